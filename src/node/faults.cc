@@ -29,6 +29,8 @@ class FaultySocket final : public Socket {
 
   Address address() const override { return socket_->address(); }
   void set_receiver(Receiver receiver) override { socket_->set_receiver(std::move(receiver)); }
+  Duration waited() override { return socket_->waited(); }
+  void favour(std::span<const Address> senders) override { socket_->favour(senders); }
 
   void send(Address to, std::span<const uint8_t> datagram) override {
     if (is_spared(to)) return socket_->send(to, datagram);

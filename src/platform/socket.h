@@ -7,6 +7,7 @@
 #include <span>
 
 #include "wick/address.h"
+#include "wick/time.h"
 
 namespace wick {
 
@@ -22,6 +23,11 @@ class Socket {
 
   virtual Address address() const = 0;
   virtual void set_receiver(Receiver receiver) = 0;
+  // For the receiver: how long its datagram waited on this machine, or zero if that is not known.
+  virtual Duration waited() = 0;
+  // Datagrams from these senders, and no longer from those named before, are neither delayed nor dropped
+  // because of anyone else's. Not for the receiver.
+  virtual void favour(std::span<const Address> senders) = 0;
 
   // Never blocks; a datagram that cannot be sent is lost like any other.
   virtual void send(Address to, std::span<const uint8_t> datagram) = 0;

@@ -84,6 +84,31 @@ TEST_P(LoopTest, SendManyArrivesAsSeparateDatagrams) {
   });
 }
 
+TEST(LinuxLoopTest, AFavouredSenderPassesAFullSocket) {
+  const auto loop = LinuxLoop::create();
+  loop->run([&] {
+    const auto crowd = loop->bind({kLoopback, 0}).value();
+    const auto peer = loop->bind({kLoopback, 0}).value();
+    const auto receiver = loop->bind({kLoopback, 0}).value();
+    receiver->favour(std::array{Address{kLoopback, 1}, peer->address()});
+    EXPECT_EQ(loop->bind(receiver->address()).error().code, Code::exists);
+    int ahead = 0;
+    std::optional<Duration> waited;
+    Signal arrived(*loop);
+    receiver->set_receiver([&](Address from, std::span<uint8_t> /*datagram*/) {
+      if (from == peer->address()) waited = receiver->waited();
+      if (!waited) ++ahead;
+      arrived.notify_all();
+    });
+    for (int i = 0; i < 50'000; ++i) crowd->send(receiver->address(), as_octets("crowd"));
+    peer->send(receiver->address(), as_octets("peer"));
+    usleep(5000);
+    ASSERT_TRUE(arrived.wait_for([&] { return waited.has_value(); }, loop->now() + 10s));
+    EXPECT_LE(ahead, 256);
+    EXPECT_GE(*waited, 5ms);
+  });
+}
+
 TEST(LinuxLoopTest, ManyOffloadedWorksWaitAtOnce) {
   const auto loop = LinuxLoop::create();
   std::latch all_here(100);

@@ -3,22 +3,13 @@
 
 #include <memory>
 
+#include "platform/linux/udp_intake.h"
 #include "platform/socket.h"
 #include "wick/linux_loop.h"
 
 namespace wick {
 
-class Pollable {
- public:
-  // Delivers what has arrived, if anything has.
-  virtual bool poll() = 0;
-
- protected:
-  ~Pollable() = default;
-};
-
 // `exists` if the address is taken.
-// The socket puts itself in `last_active` whenever it receives, and takes itself out when it is destroyed.
 Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, Pollable*& last_active);
 
 }  // namespace wick

@@ -22,6 +22,9 @@ class NetworkCard::BoundSocket final : public Socket {
 
   Address address() const override { return address_; }
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  Duration waited() override { return card_.loop_.now() - arrival_; }
+  // Receiving takes no time here, so no datagram waits for another.
+  void favour(std::span<const Address> /*senders*/) override {}
   void send(Address to, std::span<const uint8_t> datagram) override { card_.send(address_, to, datagram); }
 
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
@@ -31,6 +34,7 @@ class NetworkCard::BoundSocket final : public Socket {
   }
 
   void receive(Packet& packet) {
+    arrival_ = packet.arrival;
     if (receiver_) receiver_(packet.from, packet.bytes);
   }
 
@@ -38,6 +42,7 @@ class NetworkCard::BoundSocket final : public Socket {
   NetworkCard& card_;
   Address address_;
   Receiver receiver_;
+  Instant arrival_;
 };
 
 NetworkCard::NetworkCard(Wires& wires, Loop& loop)
