@@ -40,6 +40,9 @@ struct JobOptions {
   uint32_t retries = 0;
   std::string name = {};
   bool paused = false;
+  // A missing directory is refused, unless the job is paused or has dependencies: it may yet be made. A caller
+  // that is about to wait can save the lookup, and learn of it from the result.
+  bool check_cwd = true;
 };
 
 struct JobResult {

@@ -53,8 +53,8 @@ Result<void> JobRequest::resolve(const Client& client) {
   if (frames_) require(parse_frames(options.frames = *frames_, options.chunk));
   if (!frames_ && options.chunk != 1) command_.wrong_usage("--chunk needs --frames");
   for (std::string& variable : process.environment) {
-    if (variable.contains('=')) continue;
-    const char* value = secure_getenv(variable.c_str());
+    if (variable.find('=') != 0 && variable.contains('=')) continue;
+    const char* value = variable.contains('=') ? nullptr : secure_getenv(variable.c_str());
     if (value == nullptr)
       command_.wrong_usage("--env takes NAME=VALUE, or the name of a variable that is set");
     variable += std::string("=") + value;

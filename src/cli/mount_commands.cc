@@ -9,7 +9,7 @@
 
 #include "cli/command.h"
 #include "cli/signals.h"
-#include "client/locator.h"
+#include "client/channels.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
 #include "platform/linux/descriptor.h"
@@ -26,17 +26,6 @@ void leave_caller(const Descriptor& ready) {
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(nowhere.get(), standard);
   std::ignore = chdir("/");
   std::ignore = write(ready.get(), "", 1);
-}
-
-// All together, so that the first program does not wait for them one by one.
-Result<void> open_channels(const Client& client) {
-  const auto map = WICK_TRY(client.session.locator().map(client.deadline()));
-  Kernel& kernel = client.session.kernel();
-  for (const std::string& port : map->group_ports()) kernel.warm(WICK_TRY(Port::from_wire(port)));
-  for (const proto::ServerRecord& server : map->servers()) {
-    if (server.state() != proto::ServerRecord::GONE) kernel.warm(WICK_TRY(Port::from_wire(server.port())));
-  }
-  return {};
 }
 
 // Linux keeps the connection while any copy of the mount is left, as there is in each mount namespace that
@@ -59,7 +48,8 @@ struct Wanted {
 Result<void> serve_folder(Command& command, const Wanted& wanted, const Descriptor& ready) {
   const auto serve = [&](Client& client, const Descriptor& signals) -> Result<void> {
     WICK_TRY(Names(client).directory_time(client.login.root));
-    WICK_TRY(open_channels(client));
+    WICK_TRY(client.session.locator().map(client.deadline()));
+    open_channels(client.session);
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
     const Attachment attachment = WICK_TRY(attach_mount(wanted.folder, wanted.allow_other));
     const MountOptions how = {.fuse_descriptor = attachment.fuse_descriptor,

@@ -6,7 +6,8 @@
 #include "client/admin.h"
 #include "client/jobs_calls.h"
 #include "protocol/cluster.h"
-#include "wick/entry.h"
+#include "protocol/descriptor.h"
+#include "wick/names.h"
 
 namespace wick {
 namespace {
@@ -15,6 +16,24 @@ proto::RunStub run_service(const Client& client) { return proto::RunStub(client.
 
 Result<void> without_value(const auto& result) {
   if (!result) return fail(result.error());
+  return {};
+}
+
+// Only a definite answer refuses the job: a symlink on the way or a silent server is for the processor to
+// meet.
+Result<void> check_directory(Client client, const Command& command) {
+  constexpr Duration kPatience = 2s;
+  const Target start = WICK_TRY(Target::parse(command.root.value_or(client.login.root), command.cwd));
+  if (start.names.empty()) return {};
+  client.timeout = std::min(client.timeout / 2, kPatience);
+  const Result<Entry> entry = Names(client).lookup(start);
+  const auto refuse = [&](Code code, std::string_view why) {
+    return fail(code, fmt::format("cannot start in /{}: {}", fmt::join(start.names, "/"), why));
+  };
+  if (!entry && entry.error().code == Code::not_found) {
+    return refuse(Code::not_found, entry.error().message + "; make it with `wick mkdir -p`");
+  }
+  if (entry && entry->kind == EntryKind::file) return refuse(Code::not_directory, "it is a file");
   return {};
 }
 
@@ -42,6 +61,7 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
 Result<Capability> Jobs::submit(const Command& command, const JobOptions& options) {
   proto::Submission submission;
   *submission.mutable_process() = WICK_TRY(command.describe(client_.login));
+  WICK_TRY(check_descriptor(submission.process()));
   submission.set_frames(options.frames);
   submission.set_chunk(options.chunk);
   submission.set_priority(options.priority);
@@ -56,6 +76,8 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
     }
   }
   const Via via = WICK_TRY(via_run_group(client_));
+  if (options.check_cwd && !options.paused && submission.after().empty())
+    WICK_TRY(check_directory(client_, command));
   return Capability::from_wire(
       WICK_TRY(run_service(client_).submit(client_.login.run_pass, submission, via)).capability());
 }

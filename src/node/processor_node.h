@@ -21,8 +21,8 @@ class ProcessorNode final : public Node {
                 const NodeConfig& config)
       : Node(std::move(opened), config),
         sandboxes_(std::move(sandboxes)),
-        server_(ProcessServer::start(session(), *sandboxes_, {config.name, config.pool_pass, config.slots})) {
-  }
+        server_(ProcessServer::start(session(), *sandboxes_,
+                                     {config.name, config.pool_pass, config.slots, config.cluster.port})) {}
 
   std::string waiting_for() override { return server_->waiting_for(); }
   void leave() override { server_->leave(); }

@@ -1,6 +1,7 @@
 // Processes and segments as objects, on the production process server with fake commands.
 #include <gmock/gmock.h>
 
+#include "client/admin.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "support/fake_sandboxes.h"
@@ -157,6 +158,32 @@ TEST_F(ObjectsTest, ALogIsExactUpToItsLimitAndThenVisiblyCut) {
     const std::string out = result_of({{"flood"}}).out;
     EXPECT_EQ(out.find_first_not_of('\xff'), kLogLimit);
     EXPECT_EQ(out.substr(kLogLimit), "\nwick: the log is cut here, at its limit of 16 MiB\n");
+  });
+}
+
+TEST_F(ObjectsTest, ARemovedUsersProcessesAndSegmentsGo) {
+  bool stopped = false;
+  cluster_.commands()["serve"] = [&](FakeProcess& self) {
+    const Finally note([&] { stopped = true; });
+    self.work_for(1h);
+    return 0;
+  };
+  cluster_.run([&] {
+    Admin admin = must(Admin::of(cluster_.client()));
+    Client user = cluster_.client();
+    user.login.run_pass = must(admin.add_account("leaver", {ObjectKind::run_pass})).at(0);
+    const Capability process = must(Processes(user).spawn("p0", {{"serve"}}));
+    const Capability segment = must(Processes(user).create_segment("p1", 10));
+    const Capability others = spawn({{"sleep", "20000"}});
+    cluster_.loop().sleep_for(5s);
+    EXPECT_FALSE(stopped);
+
+    ASSERT_OK(admin.remove_account("leaver"));
+    cluster_.loop().sleep_for(1100ms);
+    EXPECT_TRUE(stopped);
+    EXPECT_CODE(processes().wait(process), Code::not_found);
+    EXPECT_CODE(processes().read(segment, 0, 1), Code::not_found);
+    EXPECT_EQ(must(processes().wait(others)).status, 0);
   });
 }
 

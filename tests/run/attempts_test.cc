@@ -58,8 +58,35 @@ TEST(Attempts, TheLogsOfOneThatWasGivenUpAreDestroyed) {
     studio.sleep(30s);
     EXPECT_EQ(studio.history(job).at(0).ending().cause(), proto::Ending::LOST);
     studio.cluster.partition({});
-    studio.sleep(20s);
+    studio.sleep(1min);  // The grace of a file that nobody keeps.
     EXPECT_EQ(stored_files(studio.cluster), 0);
+  });
+}
+
+TEST(Attempts, NoLogLeaksWheneverTheProcessorOrTheLeaderDies) {
+  Studio::test({.processors = 1, .settings = {.job_memory = 10s}}, [](Studio& studio) {
+    SimCluster& cluster = studio.cluster;
+    const std::string log(100'000, 'x');
+    for (int step = 0; step < 60; ++step) {
+      Signal exiting(cluster.loop());
+      const Capability job = studio.submit([&](Execution& run) {
+        run.process.work_for(100ms);
+        run.process.print(log);
+        exiting.notify_all();
+        return 0;
+      });
+      const std::string leader = cluster.leader(kRunGroup);
+      exiting.wait();
+      studio.sleep(step * 150us);
+      if (step % 2 == 0) cluster.restart(leader);
+      cluster.restart("p0");
+      const Result<JobResult> result = studio.jobs().wait(job);
+      EXPECT_TRUE(result ? result->out == log : result.error().code == Code::outcome_unknown);
+      ASSERT_TRUE(cluster.wait_until_serving());
+    }
+    studio.sleep(2min);
+    EXPECT_GT(cluster.world().total("files_reclaimed_total"), 0);
+    EXPECT_EQ(stored_files(cluster), 0);
   });
 }
 

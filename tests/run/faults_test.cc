@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "client/admin.h"
+#include "protocol/process.wick.h"
 #include "run/studio.h"
 #include "wick/names.h"
 
@@ -261,6 +262,59 @@ TEST(Faults, NoJobIsLostOrRunTwiceWhateverHappens) {
     EXPECT_GT(accepted.size(), 100);
     EXPECT_LE(must(studio.jobs().list(SIZE_MAX)).size(), accepted.size() + unknown);
     EXPECT_GT(studio.cluster.world().total("run_reigns_total"), 0);
+  });
+}
+
+TEST(Faults, AProcessorThatMissedEveryServersMoveIsShownTheWayBack) {
+  under_loss(2, {.processors = 1}, [](Studio& studio) {
+    const Capability job = studio.submit([](Execution& run) {
+      run.process.work_for(1s);
+      Names names(run.process.client());
+      return names.symlink(must(names.target("/frame")), "done") ? 0 : 1;
+    });
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 1; }));
+    studio.cluster.machine("p0").pause();
+    for (const std::string& server : studio.cluster.names(Role::server)) {
+      studio.cluster.move(server);
+      studio.sleep(1200ms);
+    }
+    studio.cluster.machine("p0").resume();
+    EXPECT_EQ(must(studio.jobs().wait(job, studio.now() + 1min)).status, 0);
+  });
+}
+
+// Says yes to every order.
+class Nodder : public Service {
+ public:
+  Nodder() : Service(Mint(Secret{})) {}
+  uint16_t number() const override { return 14; }
+
+ private:
+  Result<Message> dispatch(Call& /*call*/) override { return Message(); }
+};
+
+TEST(Faults, AProcessorThatAnswersButNeverCallsGetsNoMoreWorkAndIsGivenUp) {
+  under_loss(2, {}, [](Studio& studio) {
+    Kernel& kernel = studio.cluster.client().session.kernel();
+    const PortKey key = PortKey::from_secret(Secret{1});
+    Nodder nodder;
+    Server server(kernel, key);
+    server.add(nodder);
+    proto::Heartbeat only;
+    only.mutable_boot()->set_name("mute");
+    only.mutable_boot()->set_port(key.port.wire());
+    only.mutable_boot()->set_secret(std::string(sizeof(Secret), '\0'));
+    only.mutable_boot()->set_slots(2);
+    Admin admin = must(Admin::of(studio.cluster.client()));
+    const Capability pass = must(admin.add_account("mute", {ObjectKind::pool_pass})).at(0);
+    ASSERT_OK(
+        proto::PoolStub(kernel).pulse(pass, only, {kNever, studio.cluster.keys().group_key(kRunGroup).port}));
+
+    const Capability taken = studio.submit(lasting(0s));
+    studio.sleep(10s);
+    const Capability later = studio.submit(lasting(0s));
+    EXPECT_CODE(studio.jobs().wait(taken, studio.now() + 25s), Code::outcome_unknown);
+    EXPECT_EQ(must(studio.jobs().status(later)).state(), proto::WAITING);
   });
 }
 

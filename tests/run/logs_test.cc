@@ -92,5 +92,14 @@ TEST(Logs, GoWhenTheJobIsForgotten) {
   });
 }
 
+TEST(Logs, OutlastTheGraceOfAProvisionalFile) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const Capability job = studio.submit(printing(100'000));
+    EXPECT_EQ(studio.status_of(job), 0);
+    studio.sleep(3min);
+    EXPECT_TRUE(must(studio.jobs().wait(job)).out == binary(100'000));
+  });
+}
+
 }  // namespace
 }  // namespace wick::test

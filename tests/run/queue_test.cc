@@ -3,6 +3,7 @@
 
 #include "client/admin.h"
 #include "run/studio.h"
+#include "wick/names.h"
 
 namespace wick::test {
 namespace {
@@ -225,6 +226,23 @@ TEST(Queue, BadSubmissionsAreRefused) {
     EXPECT_CODE(jobs.submit({{"x"}}, {.retries = 101}), Code::invalid);
     EXPECT_CODE(jobs.submit({{"x"}}, {.after = {studio.cluster.login().root}}), Code::invalid);
     EXPECT_TRUE(must(jobs.list(10)).empty());
+  });
+}
+
+TEST(Queue, AMissingDirectoryIsRefusedUnlessItMayYetBeMade) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Names names(studio.cluster.client());
+    must(names.symlink(must(names.target("/link")), "anywhere"));
+    must(names.link(must(names.target("/file")),
+                    must(Files(studio.cluster.client()).create(Bytes("x"))).capability));
+    const auto submit = [&](const char* cwd, const JobOptions& options = {}) {
+      return studio.jobs().submit({.arguments = {"true"}, .cwd = cwd}, options);
+    };
+    EXPECT_CODE(submit("/missing"), Code::not_found);
+    EXPECT_CODE(submit("/file"), Code::not_directory);
+    EXPECT_TRUE(must(studio.jobs().list(1)).empty());
+    EXPECT_OK(submit("/link/below"));
+    EXPECT_OK(submit("/missing", {.after = {must(submit("/missing", {.paused = true}))}}));
   });
 }
 

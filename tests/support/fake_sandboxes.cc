@@ -35,9 +35,12 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
  public:
   FakeSandbox(Loop& loop, const FakeCommands& commands) : loop_(loop), commands_(commands) {}
 
-  Ending run(const proto::Plan& plan, const Client& client, const OutputSink& sink) override {
+  void prepare(const proto::Plan& plan, const Client& client) override {
     plan_ = plan;
     client_.emplace(client);
+  }
+
+  Ending run(const proto::Plan& /*plan*/, const OutputSink& sink) override {
     sink_ = sink;
     Threads command(loop_);
     command.spawn([this] { end(make_ending(Ending::EXITED, "", execute())); });
@@ -126,6 +129,8 @@ class FakeSegment final : public SegmentMemory {
   explicit FakeSegment(uint64_t size) : bytes_(size, '\0') {}
 
   Result<Bytes> read(uint64_t offset, size_t size) override { return Bytes(bytes_.substr(offset, size)); }
+
+  void trim() override {}
 
   Result<void> write(uint64_t offset, std::string_view data) override {
     bytes_.replace(offset, data.size(), data);

@@ -45,6 +45,14 @@ def eventually(look: Callable[[], T], seconds: float = 30, what: str = "the cond
     return value
 
 
+def children(pid: int) -> list[int]:
+    """None, if the process has gone."""
+    try:
+        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
 class Cluster:
     """A cluster's folder, beside a scratch folder for the test's own files. Nothing runs until `up`."""
 

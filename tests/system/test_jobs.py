@@ -1,5 +1,6 @@
 """Jobs with real processes, through the command and the Python client."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -8,7 +9,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, children, eventually
 
 import wick
 
@@ -26,13 +27,10 @@ def names(cluster: Cluster, folder: str) -> list[str]:
 
 def sleepers(pid: int) -> list[int]:
     """The `sleep` commands among a process and its descendants."""
-    try:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         if Path(f"/proc/{pid}/comm").read_text() == "sleep\n":
             return [pid]
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    except (FileNotFoundError, ProcessLookupError):
-        return []
-    return [found for child in children for found in sleepers(int(child))]
+    return [found for child in children(pid) for found in sleepers(child)]
 
 
 class Running(ClusterTest):
@@ -86,6 +84,8 @@ class Running(ClusterTest):
         self.assertEqual(late["ending"], "time_limit")
         self.cluster.run("run", "--", "no-such-program", status=127)
         self.assertIn("`:`", self.cluster.error("submit", "--frames", "1:9", "--", "true", status=2))
+        self.assertIn("NAME=VALUE", self.cluster.error("run", "--env", "=x", "--", "true", status=2))
+        self.assertIn("/missing", self.cluster.error("submit", "--cwd", "/missing", "--", "true"))
         self.cluster.error("wait", "99999", status=125)
         self.cluster.error("wait", "nonsense", status=125)
 
@@ -170,6 +170,15 @@ class Running(ClusterTest):
             result = w.spawn("p1", ["sh", "-c", script], segments=segments).wait()
             self.assertEqual((result.status, result.stdout), (0, b"new"))
             self.assertEqual(w.read(segment), b"new" + data[3:])
+
+    def test_what_a_process_adds_to_a_segment_counts_as_its_memory_and_is_cut_off(self) -> None:
+        with wick.connect(self.cluster.dir) as w:
+            segments = {"s": w.create_segment(5, node="p0")}
+            script = "head -c 100M /dev/zero >> /segments/s; sleep 30"
+            result = w.spawn("p0", ["sh", "-c", script], segments=segments, memory="32M").wait()
+            self.assertEqual(result.ending, "memory_limit")
+            result = w.spawn("p0", ["stat", "-c%s", "/segments/s"], segments=segments).wait()
+            self.assertEqual(result.stdout, b"5\n")
 
 
 class Failing(ClusterTest):

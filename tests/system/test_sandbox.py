@@ -11,7 +11,7 @@ import unittest
 import uuid
 from pathlib import Path
 
-from cluster import CORES, WICK, Cluster, ClusterTest, eventually
+from cluster import CORES, WICK, Cluster, ClusterTest, children, eventually
 
 
 def unique_sleep():
@@ -103,16 +103,13 @@ class SandboxTest(ClusterTest):
         self.assertEqual(self.shell("echo again"), "again")
 
     def test_a_job_does_not_pay_for_a_spare_sandbox_that_was_killed(self):
-        def children(pid):
-            return Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-
         cluster = self.new_cluster().up(processors=1)
         [launcher] = children(cluster.nodes()["p0"]["pid"])
         eventually(lambda: len(children(launcher)) == 2)
         time.sleep(0.5)
         first, second = children(launcher)
-        os.kill(int(first), signal.SIGKILL)
-        os.kill(int(children(second)[0]), signal.SIGKILL)
+        os.kill(first, signal.SIGKILL)
+        os.kill(children(second)[0], signal.SIGKILL)
         self.assertEqual(cluster.text("run", "--", "echo", "ran"), "ran")
 
     def test_a_command_that_cannot_start_says_why(self):

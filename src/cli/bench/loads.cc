@@ -33,7 +33,8 @@ Result<JobSample> run_job(const Client& client, const Stage& stage, const Planne
 
   const Instant launched = loop.now();
   Jobs jobs(client);
-  const Capability capability = WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}));
+  // As `wick run` does it.
+  const Capability capability = WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}, {.check_cwd = false}));
   const Instant submitted = loop.now();
   const JobResult result = WICK_TRY(jobs.wait(capability, client.deadline()));
   if (result.status != 0) {

@@ -2,6 +2,7 @@
 
 #include "client/permits.h"
 #include "servers/directory/audit.h"
+#include "replica/lease_table.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
@@ -225,6 +226,10 @@ Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const prot
   stored::DirectoryCommand command;
   *command.mutable_raise_fences()->mutable_fences() = request.fences();
   WICK_TRY(names_.commit(command));
+  // A change that got in ahead of the fence must not turn up in some cache afterwards.
+  Group& group = names_.group();
+  const uint64_t index = WICK_TRY(group.query([](View& view) -> Result<uint64_t> { return view.index(); }));
+  if (!group.leases().settle_all(index)) return fail(Code::not_here, "the group has changed its leader");
   return proto::Nothing();
 }
 

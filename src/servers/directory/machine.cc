@@ -20,8 +20,9 @@ uint64_t fenced_below(View& view, const proto::Fence& fence) {
 }
 
 template <typename Command>
-Result<void> check_fence(View& view, const Command& command) {
+Result<void> check_fence(Loop& loop, View& view, const Command& command) {
   if (!command.has_fence() || command.fence().epoch() >= fenced_below(view, command.fence())) return {};
+  ++loop.counter("directory_changes_fenced_total");
   return fail(Code::fenced, "this attempt of the job has ended, so it may change nothing more");
 }
 
@@ -87,7 +88,7 @@ Result<std::string> Machine::apply(Transaction& transaction, std::string_view by
 }
 
 Result<std::string> Machine::perform(Transaction& transaction, const DirectoryCommand::Perform& command) {
-  WICK_TRY(check_fence(transaction, command));
+  WICK_TRY(check_fence(names_.loop(), transaction, command));
   if (command.has_decides()) {
     const std::string key = key::transaction(command.decides().id());
     const auto record = get_record<stored::Transaction>(transaction, key);
@@ -106,7 +107,7 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
     // The first preparation's reply may still be waiting for caches, so this one must too.
     transaction.observe({part->step().object(), part->step().name()});
   } else {
-    WICK_TRY(check_fence(transaction, command));
+    WICK_TRY(check_fence(names_.loop(), transaction, command));
     part = command.part();
     part->set_ticket(transaction.index());
     WICK_TRY(Steps(names_, transaction).hold(*part->mutable_step()));

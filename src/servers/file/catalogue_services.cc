@@ -76,7 +76,14 @@ Result<proto::FileDescription> FileObjects::create(Call& call, const proto::Uplo
   WICK_TRY(group_.require_room());
   proto::CatalogueCommand command;
   *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));
+  command.mutable_create()->set_provisional(proof.provisional());
   return group_.change<proto::FileDescription>(MachineId::catalogue, command, {.answers = &call});
+}
+
+Result<proto::Nothing> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
+  proto::CatalogueCommand command;
+  *command.mutable_keep() = subject_of(call);
+  return group_.change<proto::Nothing>(MachineId::catalogue, command);
 }
 
 Result<proto::FileDescription> FileObjects::open(Call& call, const proto::Nothing& /*request*/) {

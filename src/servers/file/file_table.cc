@@ -64,6 +64,16 @@ bool is_first(uint64_t file, Reference reference) {
   return reference.group == group_of(file) && reference.number == 0;
 }
 
+void orphan(Transaction& transaction, uint64_t file, proto::FileRecord& record) {
+  record.set_orphaned_at(transaction.index());
+  transaction.put(orphan_key(transaction.index(), file), "");
+}
+
+void spare(Transaction& transaction, uint64_t file, proto::FileRecord& record) {
+  if (record.orphaned_at() != 0) transaction.erase(orphan_key(record.orphaned_at(), file));
+  record.set_orphaned_at(0);
+}
+
 void attach(Transaction& transaction, uint64_t file, proto::FileRecord& record, Reference reference) {
   if (is_first(file, reference)) {
     record.set_first_reference(true);
@@ -71,8 +81,7 @@ void attach(Transaction& transaction, uint64_t file, proto::FileRecord& record, 
     transaction.put(reference_key(file, reference), "");
     record.set_other_references(record.other_references() + 1);
   }
-  if (record.orphaned_at() != 0) transaction.erase(orphan_key(record.orphaned_at(), file));
-  record.set_orphaned_at(0);
+  spare(transaction, file, record);
 }
 
 void remove_file(Transaction& transaction, uint64_t file, const proto::FileRecord& record) {
@@ -95,6 +104,14 @@ Result<proto::FileRecord> record_at(View& view, const proto::FileAtGeneration& c
   if (record.generation() != command.generation())
     return fail(Code::bad_capability, "the capability has been revoked");
   return record;
+}
+
+Result<void> keep(Transaction& transaction, const proto::FileAtGeneration& command) {
+  proto::FileRecord record = WICK_TRY(record_at(transaction, command));
+  record.set_bare(true);
+  spare(transaction, command.file(), record);
+  write_record(transaction, command.file(), record);
+  return {};
 }
 
 Result<void> move_copy(Transaction& transaction, const proto::CopyMove& move) {
@@ -235,7 +252,8 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   transaction.put(kSequenceKey, big_endian(sequence));
   if (carried) transaction.put(carried_key(file), proof.SerializeAsString());
   record.set_carried(carried);
-  record.set_bare(!reference);
+  record.set_bare(!reference && !proof.provisional());
+  if (proof.provisional()) orphan(transaction, file, record);
   if (reference) attach(transaction, file, record, *reference);
   list_places(transaction, file, record, true);
   write_record(transaction, file, record);
@@ -264,8 +282,7 @@ void FileTable::drop_reference(Transaction& transaction, uint64_t file, Referenc
     record->set_other_references(record->other_references() - 1);
   }
   if (!record->bare() && !record->first_reference() && record->other_references() == 0) {
-    record->set_orphaned_at(transaction.index());
-    transaction.put(orphan_key(transaction.index(), file), "");
+    orphan(transaction, file, *record);
   }
   write_record(transaction, file, *record);
 }
@@ -317,6 +334,9 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
                       big_endian(std::max(number_at(transaction, key), command.raise_horizon().stamp())));
       return "";
     }
+    case Command::kKeep:
+      WICK_TRY(keep(transaction, command.keep()));
+      return "";
     case Command::kMove:
       WICK_TRY(move_copy(transaction, command.move()));
       return "";

@@ -1,7 +1,9 @@
 #include "servers/process/objects.h"
 
 #include <ranges>
+#include <set>
 
+#include "client/passes.h"
 #include "servers/process/order.h"
 #include "wick/entry.h"
 
@@ -14,6 +16,7 @@ constexpr size_t kMostLogBytesKept = 256 << 20;
 constexpr size_t kMostSegments = 4096;
 constexpr size_t kMostSegmentsInProcess = 64;
 constexpr uint64_t kMemoryShareOfSegments = 4;  // A quarter.
+constexpr Duration kOwnerCheckInterval = 1s;
 
 std::unexpected<Error> no_such_object() {
   return fail(Code::not_found, "the processor no longer has this process or segment");
@@ -21,11 +24,17 @@ std::unexpected<Error> no_such_object() {
 
 }  // namespace
 
-Result<std::shared_ptr<Process>> Objects::start_attempt(const proto::Descriptor& descriptor,
-                                                        const Fence& fence) {
-  auto started = WICK_TRY(start(descriptor, fence));
-  objects_[fence.epoch] = {.process = started};
-  return started;
+Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descriptor,
+                                                  std::optional<Fence> fence) {
+  Order order = WICK_TRY(read_order(descriptor, node_));
+  order.login.fence = fence;
+  WICK_TRY(add_segments(descriptor, order));
+  return std::make_shared<Process>(session_, sandboxes_, std::move(order));
+}
+
+void Objects::start(uint64_t object, std::shared_ptr<Process> process) {
+  process->start();
+  objects_[object] = {.process = std::move(process)};
 }
 
 void Objects::follow_job(uint64_t epoch, uint64_t generation) {
@@ -33,18 +42,17 @@ void Objects::follow_job(uint64_t epoch, uint64_t generation) {
   if (found != objects_.end()) found->second.generation = std::max(found->second.generation, generation);
 }
 
-Result<Capability> Objects::spawn(const proto::Descriptor& descriptor) {
+Result<Capability> Objects::spawn(const std::string& owner, const proto::Descriptor& descriptor) {
   if (trim_spawned() >= kMostSpawnedRunning) {
     return fail(Code::no_space,
                 fmt::format("{} already runs {} spawned processes: wait for some, or submit a job", node_,
                             kMostSpawnedRunning));
   }
-  auto started = WICK_TRY(start(descriptor, std::nullopt));
-  objects_[next_object_] = {.process = std::move(started)};
-  return mint_.make(port_, next_object_++, 0);
+  start(next_object_, WICK_TRY(prepare(descriptor, std::nullopt)));
+  return hand_out(owner);
 }
 
-Result<Capability> Objects::make_segment(uint64_t size) {
+Result<Capability> Objects::make_segment(const std::string& owner, uint64_t size) {
   size_t count = 0;
   uint64_t room = sandboxes_.memory() / kMemoryShareOfSegments;
   for (const auto& [number, object] : objects_) {
@@ -59,7 +67,37 @@ Result<Capability> Objects::make_segment(uint64_t size) {
     return fail(Code::no_space, fmt::format("{} has room for {} more bytes of segments", node_, room));
   auto memory = WICK_TRY(sandboxes_.make_segment(next_object_, size));
   objects_[next_object_] = {.segment = {std::move(memory), size}};
+  return hand_out(owner);
+}
+
+Capability Objects::hand_out(const std::string& owner) {
+  objects_.at(next_object_).owner = owner;
+  if (watcher_.size() == 0) watcher_.spawn([this] { watch_owners(); });
   return mint_.make(port_, next_object_++, 0);
+}
+
+void Objects::watch_owners() {
+  for (;;) {
+    session_.loop().sleep_for(kOwnerCheckInterval);
+    std::set<std::string> distinct;
+    for (const auto& [number, object] : objects_) {
+      const bool idle = object.process && object.process->ending();
+      if (!object.owner.empty() && !idle) distinct.insert(object.owner);
+    }
+    if (distinct.empty()) return;
+    const std::vector owners(distinct.begin(), distinct.end());
+    std::ignore = parallel_for(session_.loop(), owners.size(), owners.size(), [&](size_t index) {
+      if (is_revoked(check_pass(session_, owners[index], ObjectKind::run_pass))) {
+        std::erase_if(objects_, [&](const auto& each) {
+          const Object& object = each.second;
+          if (object.owner != owners[index]) return false;
+          if (object.process) object.process->kill(proto::Ending::KILLED, "its owner's login was revoked");
+          return true;
+        });
+      }
+      return Result<void>();
+    });
+  }
 }
 
 void Objects::kill_all(const std::string& reason) {
@@ -100,14 +138,6 @@ Result<void> Objects::destroy(uint64_t object, uint64_t from) {
   return {};
 }
 
-Result<std::shared_ptr<Process>> Objects::start(const proto::Descriptor& descriptor,
-                                                std::optional<Fence> fence) {
-  Order order = WICK_TRY(read_order(descriptor, node_));
-  order.login.fence = fence;
-  WICK_TRY(add_segments(descriptor, order));
-  return std::make_shared<Process>(session_, sandboxes_, std::move(order));
-}
-
 Result<void> Objects::add_segments(const proto::Descriptor& descriptor, Order& order) {
   if (descriptor.segments().size() > int{kMostSegmentsInProcess}) {
     return fail(Code::too_large,
@@ -125,9 +155,11 @@ Result<void> Objects::add_segments(const proto::Descriptor& descriptor, Order& o
     const uint64_t generation = WICK_TRY(get(capability.object));
     WICK_TRY(mint_.verify(capability, generation));
     WICK_TRY(require_rights(capability, kRead));
-    order.segments.push_back(WICK_TRY(segment(capability.object)).memory);
+    const Segment given = WICK_TRY(segment(capability.object));
+    order.segments.push_back(given.memory);
     proto::Plan::Segment& shown = *order.plan.add_segments();
     shown.set_name(mapping.name());
+    shown.set_size(given.size);
     shown.set_id(capability.object);
     shown.set_writable(capability.allows(kWrite));
   }

@@ -20,14 +20,16 @@ class Objects final : public Generations {
   Objects(Session& session, Sandboxes& sandboxes, std::string node, const Port& port, const Mint& mint)
       : session_(session), sandboxes_(sandboxes), node_(std::move(node)), port_(port), mint_(mint) {}
 
-  // Checks the descriptor, and starts an attempt's process under the number of its epoch.
-  Result<std::shared_ptr<Process>> start_attempt(const proto::Descriptor& descriptor, const Fence& fence);
+  // Checks the descriptor. The process is not an object yet.
+  Result<std::shared_ptr<Process>> prepare(const proto::Descriptor& descriptor, std::optional<Fence> fence);
+  void start(uint64_t object, std::shared_ptr<Process> process);
   // An attempt's process is revoked with its job.
   void follow_job(uint64_t epoch, uint64_t generation);
   void forget(uint64_t object) { objects_.erase(object); }
 
-  Result<Capability> spawn(const proto::Descriptor& descriptor);
-  Result<Capability> make_segment(uint64_t size);
+  // `owner` is a run pass. Once it is revoked, what was made with it is destroyed.
+  Result<Capability> spawn(const std::string& owner, const proto::Descriptor& descriptor);
+  Result<Capability> make_segment(const std::string& owner, uint64_t size);
   void kill_all(const std::string& reason);
 
   Result<std::shared_ptr<Process>> process(uint64_t object) const;
@@ -44,13 +46,15 @@ class Objects final : public Generations {
     std::shared_ptr<Process> process = nullptr;
     Segment segment = {};
     uint64_t generation = 0;
+    std::string owner = {};  // Empty for an attempt.
   };
 
-  Result<std::shared_ptr<Process>> start(const proto::Descriptor& descriptor, std::optional<Fence> fence);
   Result<void> add_segments(const proto::Descriptor& descriptor, Order& order);
   Result<Object*> at_generation(uint64_t object, uint64_t generation);
   // Forgets the oldest ended processes while too many are kept, and returns how many are running.
   size_t trim_spawned();
+  Capability hand_out(const std::string& owner);
+  void watch_owners();
 
   Session& session_;
   Sandboxes& sandboxes_;
@@ -59,6 +63,7 @@ class Objects final : public Generations {
   Mint mint_;
   uint64_t next_object_ = kFirstOwnObject;
   std::map<uint64_t, Object> objects_;
+  Threads watcher_{session_.loop()};
 };
 
 }  // namespace wick::process

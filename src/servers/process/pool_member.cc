@@ -1,7 +1,10 @@
 #include "servers/process/pool_member.h"
 
+#include "client/channels.h"
 #include "client/locator.h"
+#include "protocol/file.pb.h"
 #include "protocol/outage.h"
+#include "protocol/record.h"
 #include "servers/process/endings.h"
 #include "wick/files.h"
 
@@ -13,7 +16,20 @@ using proto::Ending;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLeavingTimeout = 1s;
+constexpr Duration kPreparedLife = 1s;
 constexpr Duration kPatienceWithLogs = 15s;
+constexpr Duration kWarmingInterval = 30s;
+
+// It goes by itself unless the run service keeps it, so no crash or repeated save can leak one.
+Result<File> create_provisional(Files files, std::string_view text) {
+  const std::unique_ptr<Draft> draft = files.draft();
+  WICK_TRY(draft->write(0, text));
+  Upload upload = WICK_TRY(draft->upload());
+  auto proof = parse_record<proto::UploadProof>(upload.proof);
+  proof.set_provisional(true);
+  upload.proof = proof.SerializeAsString();
+  return files.commit(upload);
+}
 
 }  // namespace
 
@@ -28,13 +44,30 @@ PoolMember::PoolMember(Session& session, Objects& objects, const Capability& poo
   pulser_.spawn([this] { keep_pulsing(); });
 }
 
+Result<void> PoolMember::prepare(const proto::Launch& launch) {
+  const proto::Fence& fence = launch.fence();
+  WICK_TRY(check(fence));
+  if (fence.epoch() <= slot_epochs_[fence.slot()]) return {};
+  prepared_[fence.slot()] = {fence.epoch(), loop_.now(), process_for(launch)};
+  return {};
+}
+
+std::shared_ptr<Process> PoolMember::process_for(const proto::Launch& launch) {
+  const proto::Fence& fence = launch.fence();
+  const auto prepared = prepared_.extract(fence.slot());
+  if (prepared && prepared.mapped().epoch == fence.epoch()) return prepared.mapped().process;
+  const auto process =
+      objects_.prepare(launch.process(), Fence{fence.processor(), fence.slot(), fence.epoch()});
+  if (process) return *process;
+  return std::make_shared<Process>(session_, make_ending(Ending::REFUSED, process.error().message));
+}
+
 Result<void> PoolMember::start(const proto::Launch& launch) {
   const proto::Fence& fence = launch.fence();
   if (WICK_TRY(claim_slot(fence))) {
-    auto process = objects_.start_attempt(launch.process(), {fence.processor(), fence.slot(), fence.epoch()});
-    if (!process)
-      process = std::make_shared<Process>(session_, make_ending(Ending::REFUSED, process.error().message));
-    follow(fence, std::move(*process), launch.record());
+    const std::shared_ptr<Process> process = process_for(launch);
+    objects_.start(fence.epoch(), process);
+    follow(fence, process);
   }
   objects_.follow_job(fence.epoch(), launch.generation());
   return {};
@@ -62,20 +95,24 @@ void PoolMember::leave() {
   std::ignore = pulse(deadline);
 }
 
-Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
+Result<void> PoolMember::check(const proto::Fence& fence) const {
   if (leaving_) return fail(Code::unavailable, boot_.name() + " is stopping");
   if (fence.slot() >= kMaxSlots || fence.epoch() < kFirstEpoch || fence.epoch() >= kFirstOwnObject) {
     return fail(Code::invalid, "the attempt's slot or epoch is out of range");
   }
+  return {};
+}
+
+Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
+  WICK_TRY(check(fence));
   uint64_t& latest = slot_epochs_[fence.slot()];
   if (fence.epoch() <= latest || attempts_.contains(fence.epoch())) return false;
   give_up(std::exchange(latest, fence.epoch()));
   return true;
 }
 
-void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process,
-                        const proto::RecordName& record) {
-  Attempt& attempt = attempts_[fence.epoch()] = {fence, std::move(process), record};
+void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process) {
+  Attempt& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
   reporters_.spawn([this, &attempt] {
     attempt.process->wait();
     report(attempt);
@@ -97,50 +134,52 @@ void PoolMember::report(Attempt& attempt) {
   proto::Finished finished;
   *finished.mutable_boot() = boot_;
   *finished.mutable_fence() = attempt.fence;
-  *finished.mutable_record() = attempt.record;
   Ending& ending = *finished.mutable_ending() = *attempt.process->ending();
-  save_long_log(attempt, Stream::out, *ending.mutable_out());
-  save_long_log(attempt, Stream::err, *ending.mutable_err());
-
-  // Only the run service knows whether the logs are wanted, so it must hear of them even if given up.
-  const bool has_files = !ending.out().file().empty() || !ending.err().file().empty();
-  do {
+  const std::array holds = {save_long_log(attempt, Stream::out, *ending.mutable_out()),
+                            save_long_log(attempt, Stream::err, *ending.mutable_err())};
+  while (!attempt.given_up) {
     const Result<Via> via = to_run_service(loop_.now() + kCallTimeout);
     if (via && proto::PoolStub(session_.kernel()).report(pool_pass_, finished, *via)) return;
     ++loop_.counter("process_report_retries_total");
     pause_about(kRetryPause);
-  } while (!attempt.given_up || (has_files && !refused_));
-}
-
-// If it cannot be saved, the summary keeps its end. While the run service is away too, waiting costs nothing.
-void PoolMember::save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary) {
-  if (summary.size() <= kInlineLog) return;
-  Client client = attempt.process->client();
-  client.timeout = kCallTimeout;
-  const Bytes text(attempt.process->log(stream).text());
-  const Instant began = loop_.now();
-  while (!attempt.given_up && loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs) {
-    const Result<File> file = Files(client).create(text);
-    if (file) {
-      summary.set_file(file->capability.wire());
-      summary.clear_text();
-    }
-    if (file || !is_outage(file.error())) return;
-    pause_about(kRetryPause);
   }
 }
 
+// If it cannot be saved, the summary keeps its end. While the run service is away too, waiting costs nothing.
+std::shared_ptr<void> PoolMember::save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary) {
+  if (summary.size() <= kInlineLog) return nullptr;
+  Client client = attempt.process->client();
+  client.timeout = kCallTimeout;
+  const Instant began = loop_.now();
+  while (!attempt.given_up && loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs) {
+    const Result<File> file = create_provisional(Files(client), attempt.process->log(stream).text());
+    if (file) {
+      summary.set_file(file->capability.wire());
+      return Files(client).hold(*file);
+    }
+    if (!is_outage(file.error())) break;
+    pause_about(kRetryPause);
+  }
+  return nullptr;
+}
+
 void PoolMember::keep_pulsing() {
-  for (;;) {
+  for (Instant next_warming = loop_.now();;) {
+    std::erase_if(prepared_, [&](const auto& each) { return loop_.now() > each.second.at + kPreparedLife; });
     const Result<void> answered = pulse(loop_.now() + kCallTimeout);
     waiting_for_ = answered ? "" : "the run service: " + answered.error().message;
     if (!answered) last_failed_pulse_ = loop_.now();
-    refused_ =
+    // Expelled, or replaced by another boot.
+    const bool refused =
         !answered && (answered.error().code == Code::denied || answered.error().code == Code::bad_capability);
-    if (refused_) {
+    if (answered && loop_.now() >= next_warming) {
+      open_channels(session_);
+      next_warming = loop_.now() + kWarmingInterval;
+    }
+    if (refused) {
       for (const auto& [epoch, attempt] : attempts_) give_up(epoch);
     }
-    pause_about(answered || refused_ ? kPulseInterval : kRetryPause);
+    pause_about(answered || refused ? kPulseInterval : kRetryPause);
   }
 }
 

@@ -17,6 +17,8 @@ class PoolMember {
  public:
   PoolMember(Session& session, Objects& objects, const Capability& pool_pass, proto::Boot boot);
 
+  // What is prepared and not started soon is dropped.
+  Result<void> prepare(const proto::Launch& launch);
   Result<void> start(const proto::Launch& launch);
   Result<void> stop(const proto::Fence& fence);
   // Blocks briefly.
@@ -30,17 +32,24 @@ class PoolMember {
   struct Attempt {
     proto::Fence fence;
     std::shared_ptr<Process> process;
-    proto::RecordName record;
     bool given_up = false;
   };
 
+  struct Prepared {
+    uint64_t epoch = 0;
+    Instant at;
+    std::shared_ptr<Process> process;
+  };
+
+  Result<void> check(const proto::Fence& fence) const;
+  std::shared_ptr<Process> process_for(const proto::Launch& launch);
   // False if the slot has already been told about this epoch or a later one.
   Result<bool> claim_slot(const proto::Fence& fence);
-  void follow(const proto::Fence& fence, std::shared_ptr<Process> process,
-              const proto::RecordName& record = {});
+  void follow(const proto::Fence& fence, std::shared_ptr<Process> process);
   void give_up(uint64_t epoch);
   void report(Attempt& attempt);
-  void save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary);
+  // The file is held for as long as the result lives.
+  std::shared_ptr<void> save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary);
 
   void keep_pulsing();
   Result<void> pulse(Instant deadline);
@@ -53,11 +62,11 @@ class PoolMember {
   Capability pool_pass_;
   proto::Boot boot_;
   std::map<uint32_t, uint64_t> slot_epochs_;
-  std::map<uint64_t, Attempt> attempts_;  // By epoch.
+  std::map<uint64_t, Attempt> attempts_;   // By epoch.
+  std::map<uint32_t, Prepared> prepared_;  // By slot.
   std::string waiting_for_ = "the run service to answer";
   Instant last_failed_pulse_;
   bool network_allowed_ = false;
-  bool refused_ = false;  // Expelled, or replaced by another boot.
   bool leaving_ = false;
   Threads reporters_;
   Threads pulser_;

@@ -36,6 +36,12 @@ Process::Process(Session& session, Ending ending) : loop_(session.loop()), clien
   end(std::move(ending));
 }
 
+void Process::start() {
+  born_ = input_heard_ = loop_.now();
+  may_start_ = true;
+  started_.notify_all();
+}
+
 bool Process::wait(Instant deadline) {
   return ended_.wait_for([this] { return ending_.has_value(); }, deadline);
 }
@@ -83,9 +89,12 @@ void Process::kill(Ending::Cause cause, std::string reason) {
 }
 
 void Process::live() {
+  sandbox_->prepare(order_.plan, client_);
+  started_.wait_for([this] { return may_start_; });
   ++loop_.counter("processes_started_total");
   Ending ending = run();
   ending.set_exited_us(age_in_microseconds());
+  for (const std::shared_ptr<SegmentMemory>& segment : order_.segments) segment->trim();
   if (!killed_ && (ending.cause() == Ending::EXITED || ending.cause() == Ending::SIGNALLED))
     judge_files(ending);
   if (killed_) ending.MergeFrom(*killed_);
@@ -112,7 +121,7 @@ Ending Process::run() {
     input_watch.start(loop_.now() + kInputPulse);
   });
   if (order_.input_open) input_watch.start(born_ + kPatienceWithInput);
-  Ending ending = sandbox_->run(order_.plan, client_, [this](Stream stream, std::string_view bytes) {
+  Ending ending = sandbox_->run(order_.plan, [this](Stream stream, std::string_view bytes) {
     (stream == Stream::out ? out_ : err_).append(bytes);
     output_grew_.notify_all();
   });

@@ -14,10 +14,12 @@ namespace wick::process {
 
 class Process {
  public:
-  // Starts it.
+  // Prepares it.
   Process(Session& session, Sandboxes& sandboxes, Order order);
   // One that never ran.
   Process(Session& session, proto::Ending ending);
+
+  void start();
 
   const std::optional<proto::Ending>& ending() const { return ending_; }
   // Blocks until it has ended (true) or until the deadline (false).
@@ -53,8 +55,10 @@ class Process {
   Instant input_heard_ = born_;
   uint64_t input_taken_ = 0;
   bool input_ended_ = false;
+  bool may_start_ = false;
   std::optional<proto::Ending> killed_;
   std::optional<proto::Ending> ending_;
+  Signal started_{loop_};
   Signal output_grew_{loop_};
   Signal ended_{loop_};
   Semaphore input_turn_{loop_, 1};

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "capability/random_secret.h"
+#include "client/locator.h"
 #include "client/permits.h"
 #include "client/registration.h"
 #include "servers/process/pool_member.h"
@@ -40,6 +41,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
         objects_(session, sandboxes, options.name, key_.port, mint()),
         pool_(session, objects_, options.pool_pass, describe_boot(sandboxes, options, secret)),
         pool_pass_(options.pool_pass),
+        cluster_(options.cluster),
         server_(session.kernel(), key_) {
     keep_generations_in(&objects_);
     server_.add(*this);
@@ -69,9 +71,20 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     return info;
   }
 
-  // A sandbox is always ready, so there is nothing more to do.
-  Result<Nothing> probe(Call& call, const Nothing& /*nothing*/) override {
+  // All the servers may have moved while this node was away, and then only one that calls can tell it where.
+  void ask_the_way(Address server) {
+    if (asking_.size() > 0) return;
+    asking_.spawn([this, server] {
+      session_.kernel().hint(cluster_, server);
+      std::ignore = session_.locator().refresh(session_.loop().now() + kPulseInterval);
+      session_.loop().sleep_for(kPulseInterval);
+    });
+  }
+
+  Result<Nothing> prepare(Call& call, const proto::Launch& launch) override {
     WICK_TRY(require_object(call, kPoolObject));
+    if (!pool_.waiting_for().empty()) ask_the_way(call.from);
+    if (launch.has_fence()) WICK_TRY(pool_.prepare(launch));
     return {};
   }
 
@@ -114,12 +127,12 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     if (request.process().network() && !pool_.network_allowed()) {
       return fail(Code::denied, "this site does not let processes use the network");
     }
-    return as_granted(objects_.spawn(request.process()));
+    return as_granted(objects_.spawn(request.run_pass(), request.process()));
   }
 
   Result<Granted> create_segment(Call& call, const proto::NewSegment& request) override {
     WICK_TRY(admit_user(call, request.run_pass()));
-    return as_granted(objects_.make_segment(request.size()));
+    return as_granted(objects_.make_segment(request.run_pass(), request.size()));
   }
 
   Result<Nothing> signal(Call& call, const proto::SignalNumber& signal) override {
@@ -185,7 +198,9 @@ class Processor final : public ProcessServer, private proto::ProcessService {
   Objects objects_;
   PoolMember pool_;
   Capability pool_pass_;
+  Port cluster_;
   bool registered_ = false;
+  Threads asking_{session_.loop()};
   Server server_;
 };
 

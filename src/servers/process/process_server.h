@@ -15,6 +15,7 @@ struct ProcessorOptions {
   std::string name;
   Capability pool_pass;
   uint32_t slots = 1;
+  Port cluster = {};
 };
 
 class ProcessServer {

@@ -23,9 +23,11 @@ class Sandbox {
  public:
   virtual ~Sandbox() = default;
 
-  // Starts the command, with `client`'s name space at /wick. Blocks until every process has gone and its
-  // output has been passed on. Gives the cause, status, reason, processor time and peak memory.
-  virtual proto::Ending run(const proto::Plan& plan, const Client& client, const OutputSink& sink) = 0;
+  // Puts `client`'s name space at /wick. It may block, but only reads: the command may never be started.
+  virtual void prepare(const proto::Plan& plan, const Client& client) = 0;
+  // Starts the prepared command. Blocks until every process has gone and its output has been passed on. Gives
+  // the cause, status, reason, processor time and peak memory.
+  virtual proto::Ending run(const proto::Plan& plan, const OutputSink& sink) = 0;
   // After `run`: blocks until the files that it wrote are saved and named, or are known not to be.
   virtual Result<void> settle() = 0;
 
@@ -49,6 +51,8 @@ class SegmentMemory {
 
   virtual Result<Bytes> read(uint64_t offset, size_t size) = 0;
   virtual Result<void> write(uint64_t offset, std::string_view data) = 0;
+  // Gives it its size again, whatever a process has made of that. May block.
+  virtual void trim() = 0;
 };
 
 class Sandboxes {

@@ -6,7 +6,7 @@
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "servers/run/keys.h"
-#include "servers/run/passes.h"
+#include "client/passes.h"
 
 namespace wick::run {
 namespace {
@@ -18,10 +18,18 @@ constexpr size_t kFalseStarts = 8;
 
 using Ending = proto::Ending;
 
-// Whether the processor has seen every change that the attempt made through to its end.
-bool has_settled(Ending::Cause cause) {
-  return cause == Ending::EXITED || cause == Ending::OUTPUT_MISSING || cause == Ending::REFUSED ||
-         cause == Ending::NOT_STARTED;
+bool never_ran(const Ending& ending) {
+  return ending.cause() == Ending::REFUSED || ending.cause() == Ending::NOT_STARTED;
+}
+
+bool has_succeeded(const Ending& ending) { return ending.cause() == Ending::EXITED && ending.status() == 0; }
+
+// A command may fail because a change timed out, and that change may still be on its way.
+bool needs_fence(const Ending& ending) { return !never_ran(ending) && !has_succeeded(ending); }
+
+// Whether it says more than LOST, and owes nothing to the fence that the loss is raising.
+bool stands_alone(const Ending& ending) {
+  return never_ran(ending) || ending.cause() == Ending::EXITED || ending.cause() == Ending::OUTPUT_MISSING;
 }
 
 void apply_frames(proto::Descriptor& process, Chunk chunk) {
@@ -140,39 +148,36 @@ Result<proto::Launch> Attempts::describe(Attempt& attempt) {
   if (job.descriptor) {
     process = *job.descriptor;
   } else {
-    process = WICK_TRY(journal_.get_committed<proto::Descriptor>(key(Table::descriptor, job.id())))
-                  .value_or(process);
+    const std::string stored_at = key(Table::descriptor, job.id());
+    auto stored = WICK_TRY(journal_.get_committed<proto::Descriptor>(stored_at));
+    // The job itself may be that new.
+    if (!stored) stored = WICK_TRY(journal_.get<proto::Descriptor>(stored_at));
+    process = stored.value_or(process);
     if (job.has_ready()) job.descriptor = std::make_shared<proto::Descriptor>(process);
   }
   launch.set_generation(job.record.generation());
-  launch.mutable_record()->set_job(job.id());
-  launch.mutable_record()->set_task(attempt.task());
-  launch.mutable_record()->set_number(attempt.record.attempt().number());
   if (!job.chunks().empty()) apply_frames(process, job.chunks()[attempt.task()]);
   process.add_environment(fmt::format("WICK_ATTEMPT={}", attempt.record.attempt().number()));
   return launch;
 }
 
-// The probes share the commit's round trip. They keep a task from being spent on a processor that has
-// died unnoticed or been expelled, which gives false.
-Result<bool> Attempts::commit_and_probe(Attempt& attempt) {
+// The processor gets ready during the commit's round trip. Its answer also keeps a task from being spent on
+// one that has died unnoticed or been expelled, which gives false.
+Result<bool> Attempts::commit_and_prepare(Attempt& attempt) {
   Processor& processor = processor_of(attempt);
   const Capability server = processor.capability(kPoolObject);
-  bool member = false;
   bool answered = false;
-  Threads probes(loop_);
-  probes.spawn([&] {
-    member = check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass, kAnswerTime)
-                 .has_value();
-  });
-  probes.spawn([&] {
-    answered =
-        proto::ProcessStub(context_.kernel()).probe(server, {}, {loop_.now() + kAnswerTime}).has_value();
+  Threads preparing(loop_);
+  preparing.spawn([&] {
+    // An order holds its owner's capabilities, so the pass comes first. A busy leader has the verdict cached.
+    if (!check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass, kAnswerTime)) return;
+    const Result<proto::Launch> launch = describe(attempt);
+    answered = launch && proto::ProcessStub(context_.kernel()).prepare(server, *launch, {loop_.now() + kAnswerTime});
   });
   WICK_TRY(journal_.flush());
   attempt.record.mutable_attempt()->set_committed(loop_.wall_time());
-  probes.join();
-  if (member && answered) return true;
+  preparing.join();
+  if (answered) return true;
   if (server.port == processor.port) {
     processor.answering = false;
     pool_.update(processor);
@@ -182,7 +187,7 @@ Result<bool> Attempts::commit_and_probe(Attempt& attempt) {
 
 void Attempts::launch(Attempt& attempt) {
   if (attempt.never_started) {
-    const Result<bool> answered = commit_and_probe(attempt);
+    const Result<bool> answered = commit_and_prepare(attempt);
     if (!answered) return;  // The next reign takes the attempt over.
     if (!*answered) withdraw(attempt);
   }
@@ -265,9 +270,9 @@ void Attempts::lose_all(const Processor& processor, std::string_view what_happen
 void Attempts::end(const std::shared_ptr<Attempt>& attempt, Ending ending) {
   Ending& kept = *attempt->record.mutable_attempt()->mutable_ending();
   const bool first = !std::exchange(attempt->ending, true);
-  if (first || (kept.cause() == Ending::LOST && has_settled(ending.cause()))) kept = std::move(ending);
+  if (first || (kept.cause() == Ending::LOST && stands_alone(ending))) kept = std::move(ending);
   if (!first) return;
-  if (has_settled(kept.cause())) return record(*attempt);
+  if (!needs_fence(kept)) return record(*attempt);
   to_fence_.push_back(attempt);
   fence_needed_.notify_one();
 }
@@ -303,7 +308,7 @@ Progress Attempts::judge(Attempt& attempt) {
   Processor& processor = processor_of(attempt);
   const Ending& ending = attempt.record.attempt().ending();
   std::vector<uint64_t>& failed_on = job.failed_on[attempt.task()];
-  if (ending.cause() == Ending::EXITED && ending.status() == 0) {
+  if (has_succeeded(ending)) {
     pool_.count_success(processor);
     for (const uint64_t other : failed_on) pool_.strike(pool_.at(other));
     return proto::SUCCEEDED;

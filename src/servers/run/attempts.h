@@ -58,7 +58,7 @@ class Attempts {
 
   Result<proto::Launch> describe(Attempt& attempt);
   void launch(Attempt& attempt);
-  Result<bool> commit_and_probe(Attempt& attempt);
+  Result<bool> commit_and_prepare(Attempt& attempt);
   void withdraw(Attempt& attempt);
   void deliver(Attempt& attempt, const std::function<Result<proto::Nothing>(const Capability&, Via)>& send);
   void send_stop(const std::shared_ptr<Attempt>& attempt);

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "servers/run/keys.h"
-#include "servers/run/passes.h"
+#include "client/passes.h"
 #include "servers/run/sweeper.h"
 
 namespace wick::run {
@@ -142,7 +142,7 @@ Result<uint32_t> Farm::skip(const std::shared_ptr<Job>& job, std::span<const Chu
 }
 
 Result<void> Farm::check_pass(const std::string& run_pass) {
-  return run::check_pass(context.session, run_pass, ObjectKind::run_pass);
+  return wick::check_pass(context.session, run_pass, ObjectKind::run_pass);
 }
 
 void Farm::kill_jobs_of_removed_users() {

@@ -5,7 +5,7 @@
 #include "client/permits.h"
 #include "protocol/process_objects.h"
 #include "servers/run/keys.h"
-#include "servers/run/passes.h"
+#include "client/passes.h"
 #include "servers/run/submission.h"
 #include "servers/run/views.h"
 

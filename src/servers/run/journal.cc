@@ -7,12 +7,17 @@
 namespace wick::run {
 namespace {
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr uint64_t kMaxInFlight = 64;
 constexpr size_t kKeysPerScan = 1000;
 // One failure can cancel any number of jobs, and a log entry takes at most 8 MiB.
 constexpr size_t kPartBytes = 2 << 20;
 constexpr Duration kPauseWhenBusy = 10ms;
+
+// Refusing would leave this member's state different from the others'.
+void require_known_format(uint32_t format) {
+  if (format > kFormat) panic("the job queue was written by a later release of Wick: upgrade this server");
+}
 
 void perform(Transaction& transaction, stored::Command& command) {
   for (stored::Write& write : *command.mutable_writes()) {
@@ -40,12 +45,16 @@ std::unexpected<Error> not_leading() {
   return fail(Code::not_here, "this server does not lead the run group");
 }
 
+void JournalMachine::reload(View& view) {
+  require_known_format(parse_record<stored::Head>(view.get(key(Table::head)).value_or("")).format());
+}
+
 Result<std::string> JournalMachine::apply(Transaction& transaction, std::string_view command_bytes) {
   auto command = parse_record<stored::Command>(command_bytes);
   auto head = parse_record<stored::Head>(transaction.get(key(Table::head)).value_or(""));
-  if (head.format() > kFormat) return fail(Code::invalid, "a newer Wick wrote the job queue; upgrade");
+  require_known_format(command.format());
   if (command.reign() == 0) {
-    head.set_format(kFormat);
+    head.set_format(std::max({head.format(), command.format(), 1U}));
     head.set_reign(head.reign() + 1);
     command.set_reply(head.SerializeAsString());
   } else if (command.reign() != head.reign() || command.sequence() != head.sequence() + 1) {
@@ -69,7 +78,7 @@ Journal::Journal(Loop& loop, Group& group, const JournalMachine& machine)
 
 Result<void> Journal::begin_reign() {
   stored::Command takeover;
-  takeover.set_reply("-");  // So that the command is not empty.
+  takeover.set_format(kFormat);
   reign_ = WICK_TRY(group_.change<stored::Head>(MachineId::run, takeover)).reign();
   return group_.read([&](View& view) -> Result<void> {
     time_zero_ = loop_.now() - view.time();
@@ -110,6 +119,7 @@ Result<std::string> Journal::commit(const Call* call, std::string reply) {
 }
 
 Result<std::string> Journal::propose(stored::Command& command, uint64_t sequence, const Call* call) {
+  command.set_format(kFormat);
   command.set_reign(reign_);
   command.set_sequence(sequence);
   for (; !closed_; loop_.sleep_for(kPauseWhenBusy)) {

@@ -19,6 +19,7 @@ namespace wick::run {
 class JournalMachine : public StateMachine {
  public:
   Result<std::string> apply(Transaction& transaction, std::string_view command) override;
+  void reload(View& view) override;
   bool has_applied(uint64_t reign, uint64_t sequence) const {
     return head_.reign() == reign && head_.sequence() >= sequence;
   }

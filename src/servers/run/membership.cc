@@ -5,7 +5,7 @@
 
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
-#include "servers/run/passes.h"
+#include "client/passes.h"
 
 namespace wick::run {
 namespace {
@@ -17,6 +17,7 @@ constexpr Duration kGivenUpAfter = 8s;
 // What is left to a processor when its judge is new, or has been cut off.
 constexpr Duration kLastChance = 3s;
 constexpr Duration kIsolatedAfter = 4s;
+constexpr Duration kMostExcused = 30s;
 constexpr size_t kMaxProcessors = 20'000;
 constexpr int kEarlierPorts = 8;
 
@@ -75,18 +76,21 @@ void Membership::tick(Processor& processor) {
 void Membership::probe(Processor& processor) {
   const Capability server = processor.capability(kPoolObject);
   context_.kernel().hint(server.port, Address::unpack(processor.record.address()));
-  const auto answer = proto::ProcessStub(context_.kernel()).probe(server, {}, {context_.loop().now() + 1s});
+  const auto answer = proto::ProcessStub(context_.kernel()).prepare(server, {}, {context_.loop().now() + 1s});
   const std::string pass = processor.record.pool_pass();
-  const bool expelled = is_revoked(check_pass(context_.session, pass, ObjectKind::pool_pass, 1s));
+  const Result<void> member = check_pass(context_.session, pass, ObjectKind::pool_pass, 1s);
   probing_.erase(processor.id());
   if (server.port != processor.port || pass != processor.record.pool_pass()) return;
-  if (expelled) {
+  if (is_revoked(member)) {
     processor.record.set_expelled(true);
     return give_up(processor, "was expelled");
   }
   if (!answer) return;
+  // One that answers but cannot call could never report. While no pass can be checked, nobody can call.
+  if (member) processor.excused += processor.silence;
+  if (processor.excused > kMostExcused) return give_up(processor, "lost touch with the servers");
   end_silence(processor);
-  processor.answering = true;
+  processor.answering = processor.excused <= kOverdue;
   take_back(processor);
 }
 
@@ -191,6 +195,7 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
     pool_.save(*processor);
   }
   end_silence(*processor);
+  processor->excused = {};
   if (!std::exchange(processor->answering, true) || returned) {
     context_.kernel().hint(port, from);
     take_back(*processor);

@@ -27,6 +27,7 @@ struct Processor {
 
   bool answering = false;
   Duration silence = {};  // Counts only while this server runs and leads.
+  Duration excused = {};  // Silence that only its answers to probes have ended, since its last pulse.
 
   uint32_t failures_in_a_row = 0;
   uint32_t strikes = 0;  // Failures since its last success that were shown not to be the task's fault.

@@ -53,11 +53,13 @@ class PoolService : public proto::PoolService {
     const std::shared_ptr<Attempt> attempt = farm->attempts.find(finished.fence().epoch());
     // Otherwise it has been recorded already, or given up with the boot that it was given to.
     if (attempt && farm->membership.is_from(*attempt, finished.boot())) {
-      farm->attempts.end(attempt, within_bounds(finished.ending()));
+      proto::Ending ending = within_bounds(finished.ending());
+      WICK_TRY(keep_logs(context_.kernel(), farm->journal, attempt->job->id(), attempt->epoch(), ending));
+      if (farm->journal.closed()) return not_leading();
+      farm->attempts.end(attempt, std::move(ending));
       farm->attempts.wait_until_recorded(*attempt);
     }
     WICK_TRY(farm->journal.sync());
-    WICK_TRY(destroy_unrecorded_logs(context_.kernel(), farm->journal, finished));
     return proto::Nothing{};
   }
 

@@ -1,5 +1,6 @@
 #include "servers/run/sweeper.h"
 
+#include "protocol/file.wick.h"
 #include "servers/run/keys.h"
 
 namespace wick::run {
@@ -8,20 +9,30 @@ namespace {
 constexpr size_t kJobsPerSweep = 256;
 constexpr size_t kRecordsPerStep = 128;
 constexpr size_t kWidth = 16;
+constexpr Duration kKeepTimeout = 2s;
+
+std::optional<Capability> file_of(const proto::Log& log) {
+  const Result<Capability> file = Capability::from_wire(log.file());
+  if (!file || kind_of(file->object) != ObjectKind::file) return std::nullopt;
+  return *file;
+}
+
+bool is_gone(const Error& error) {
+  return error.code == Code::not_found || error.code == Code::bad_capability || error.code == Code::denied;
+}
 
 Result<void> destroy_logs(Kernel& kernel, const proto::Ending& ending) {
   for (const proto::Log* log : {&ending.out(), &ending.err()}) {
-    const Result<Capability> file = Capability::from_wire(log->file());
-    if (!file || kind_of(file->object) != ObjectKind::file) continue;
+    const std::optional<Capability> file = file_of(*log);
+    if (!file) continue;
     const Result<void> destroyed = object::destroy(kernel, *file, kernel.loop().now() + 10s);
-    const Code code = destroyed ? Code::not_found : destroyed.error().code;
-    if (code != Code::not_found && code != Code::bad_capability && code != Code::denied) return destroyed;
+    if (!destroyed && !is_gone(destroyed.error())) return destroyed;
   }
   return {};
 }
 
 Result<void> erase_remains(ServerContext& context, Journal& journal, uint64_t job) {
-  for (const Table table : {Table::attempt, Table::tasks, Table::child}) {
+  for (const Table table : {Table::attempt, Table::logs, Table::tasks, Table::child}) {
     const std::string end = prefix_end(key(table, job));
     for (std::string next = key(table, job); next != end;) {
       std::vector<std::pair<std::string, std::string>> records;
@@ -29,7 +40,7 @@ Result<void> erase_remains(ServerContext& context, Journal& journal, uint64_t jo
           next, end, kRecordsPerStep,
           [&](std::string_view key, std::string_view value) { records.emplace_back(key, value); }));
       for (auto& [key, value] : records) {
-        if (table == Table::attempt)
+        if (table == Table::attempt || table == Table::logs)
           WICK_TRY(destroy_logs(context.kernel(), parse_record<proto::Attempt>(value).ending()));
         journal.erase(std::move(key));
       }
@@ -42,14 +53,21 @@ Result<void> erase_remains(ServerContext& context, Journal& journal, uint64_t jo
 
 }  // namespace
 
-Result<void> destroy_unrecorded_logs(Kernel& kernel, Journal& journal, const proto::Finished& finished) {
-  const auto files = [](const proto::Ending& ending) { return ending.out().file() + ending.err().file(); };
-  if (files(finished.ending()).empty() || !finished.has_record()) return {};
-  const proto::RecordName& name = finished.record();
-  const auto recorded =
-      WICK_TRY(journal.get<proto::Attempt>(key(Table::attempt, name.job(), name.task(), name.number())));
-  if (recorded && files(recorded->ending()) == files(finished.ending())) return {};
-  return destroy_logs(kernel, finished.ending());
+Result<void> keep_logs(Kernel& kernel, Journal& journal, uint64_t job, uint64_t epoch, proto::Ending& ending) {
+  if (ending.out().file().empty() && ending.err().file().empty()) return {};
+  proto::Attempt files;
+  files.mutable_ending()->mutable_out()->set_file(ending.out().file());
+  files.mutable_ending()->mutable_err()->set_file(ending.err().file());
+  journal.put(key(Table::logs, job, epoch), files);
+  WICK_TRY(journal.flush());
+  for (proto::Log* log : {ending.mutable_out(), ending.mutable_err()}) {
+    const std::optional<Capability> file = file_of(*log);
+    if (!file) continue;
+    const auto kept = proto::FileCatalogueStub(kernel).keep(*file, {}, {kernel.loop().now() + kKeepTimeout});
+    if (!kept && !is_gone(kept.error())) return fail(Code::unavailable, kept.error().message);
+    kept ? log->clear_text() : log->clear_file();
+  }
+  return {};
 }
 
 Result<size_t> sweep(ServerContext& context, Journal& journal, JobTable& jobs) {

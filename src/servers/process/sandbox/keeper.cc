@@ -166,7 +166,7 @@ class Keeper {
                     preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
-    if (plan.memory() != 0) meter_.emplace(plan.memory());
+    if (plan.memory() != 0) meter_.emplace(plan);
     // It fails only if a signal has already killed the command, which `reap` will find.
     std::ignore = send_note(command_socket_.get(), {.kind = Note::Kind::start});
     return {};

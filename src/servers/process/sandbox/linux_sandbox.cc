@@ -71,10 +71,15 @@ class LinuxSandbox final : public Sandbox {
     workshop_.cores.give_back(cores_);
   }
 
-  Ending run(const proto::Plan& plan, const Client& client, const OutputSink& sink) override {
-    const Result<void> started = start(plan, client);
+  void prepare(const proto::Plan& plan, const Client& client) override {
+    prepared_ = set_up(plan, client);
     waited_for_build_ = true;
     built_.notify_all();
+  }
+
+  Ending run(const proto::Plan& plan, const OutputSink& sink) override {
+    const Result<void> started =
+        prepared_ && !killed_ ? send_note(socket_.get(), {.kind = Note::Kind::start}) : prepared_;
     if (!started) {
       std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
       return make_ending(Ending::NOT_STARTED, started.error().message);
@@ -130,7 +135,7 @@ class LinuxSandbox final : public Sandbox {
   }
 
  private:
-  Result<void> start(proto::Plan plan, const Client& client) {
+  Result<void> set_up(proto::Plan plan, const Client& client) {
     if (!loop_.wait_readable(socket_.get(), loop_.now() + kLongestBuild)) {
       return fail(Code::timeout, "the sandbox was not built in time");
     }
@@ -152,7 +157,7 @@ class LinuxSandbox final : public Sandbox {
     if (write(descriptors_[kPlan].get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
       return system_error("cannot pass the command to its sandbox");
     }
-    return send_note(socket_.get(), {.kind = Note::Kind::start});
+    return {};
   }
 
   Ending wait_for_exit(const proto::Plan& plan) {
@@ -202,6 +207,7 @@ class LinuxSandbox final : public Sandbox {
   std::array<Descriptor, kReadyDescriptors> descriptors_;
   std::vector<uint32_t> cores_;
   JobMount mount_;
+  Result<void> prepared_;
   bool waited_for_build_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "platform/linux/disk_file.h"
+#include "platform/linux/offloaded.h"
 #include "servers/process/sandbox/linux_sandbox.h"
 #include "servers/process/sandbox/system.h"
 
@@ -21,6 +22,7 @@ class SegmentFile final : public SegmentMemory {
 
   Result<void> create(uint64_t size) {
     const Descriptor file = WICK_TRY(must_open(folder_, name_, O_RDWR | O_CREAT | O_EXCL));
+    size_ = size;
     WICK_TRY(must(fchmod(file.get(), 0666), "share a segment"));
     return must(ftruncate(file.get(), size), "size a segment");
   }
@@ -38,6 +40,11 @@ class SegmentFile final : public SegmentMemory {
     return file->write(offset, std::array{Bytes(nullptr, data)}, false);
   }
 
+  void trim() override {
+    const Result<Descriptor> file = must_open(folder_, name_, O_RDWR | O_NONBLOCK);
+    if (file) std::ignore = offloaded(loop_, [&] { return must(ftruncate(file->get(), size_), "size a segment"); });
+  }
+
  private:
   Result<std::unique_ptr<DiskFile>> open() {
     Descriptor file = WICK_TRY(must_open(folder_, name_, O_RDWR | O_NONBLOCK));
@@ -47,6 +54,7 @@ class SegmentFile final : public SegmentMemory {
   Loop& loop_;
   int folder_;
   std::string name_;
+  uint64_t size_ = 0;
 };
 
 class LinuxSandboxes final : public Sandboxes {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 
@@ -54,13 +55,25 @@ uint64_t measure(const Source& source) {
   return own + std::max(shared, (temporary.f_blocks - temporary.f_bfree) * temporary.f_frsize);
 }
 
+uint64_t growth_of_segments(const proto::Plan& plan) {
+  constexpr uint64_t kBlock = 512;
+  uint64_t growth = 0;
+  for (const proto::Plan::Segment& segment : plan.segments()) {
+    struct stat status{};
+    if (!segment.writable() || stat(("/segments/" + segment.name()).c_str(), &status) != 0) continue;
+    growth += std::max(status.st_blocks * kBlock, segment.size()) - segment.size();
+  }
+  return growth;
+}
+
 }  // namespace
 
 bool MemoryMeter::over_limit() {
-  uint64_t used = measure(kQuick);
-  if (used > limit_) used = measure(kExact);
+  const uint64_t growth = growth_of_segments(plan_);
+  uint64_t used = growth + measure(kQuick);
+  if (used > plan_.memory()) used = growth + measure(kExact);
   peak_ = std::max(peak_, used);
-  return used > limit_;
+  return used > plan_.memory();
 }
 
 }  // namespace wick::process

@@ -1,22 +1,24 @@
-// Measures a sandbox from inside: what its processes have that is no file's, and what is in its /tmp.
+// Measures a sandbox from inside: what its processes have that is no file's, what is in its /tmp, and what it has added to its segments.
 //
 // This needs no cgroup, so it works the same for any user on any machine.
 #pragma once
 
 #include <cstdint>
 
+#include "servers/process/plan.pb.h"
+
 namespace wick::process {
 
 class MemoryMeter {
  public:
-  explicit MemoryMeter(uint64_t limit) : limit_(limit) {}
+  explicit MemoryMeter(proto::Plan plan) : plan_(std::move(plan)) {}
 
   // Takes a measurement.
   bool over_limit();
   uint64_t peak() const { return peak_; }
 
  private:
-  uint64_t limit_;
+  proto::Plan plan_;
   uint64_t peak_ = 0;
 };
 

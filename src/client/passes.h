@@ -1,11 +1,11 @@
-// Passes that the run service keeps, and must stop honouring when their account is removed.
+// Passes that a service keeps, and must stop honouring when their account is removed.
 #pragma once
 
 #include <string>
 
 #include "client/permits.h"
 
-namespace wick::run {
+namespace wick {
 
 // May block, for at most `patience`.
 inline Result<void> check_pass(Session& session, const std::string& pass, ObjectKind kind,
@@ -20,4 +20,4 @@ inline bool is_revoked(const Result<void>& checked) {
          (checked.error().code == Code::bad_capability || checked.error().code == Code::not_found);
 }
 
-}  // namespace wick::run
+}  // namespace wick
