@@ -17,6 +17,8 @@ class Trial:
     servers: int = 1
     clients: int = 1
     client_cores: int = 6
+    # Lets every process use all four cores of its end, instead of one.
+    four_cores: bool = False
     server_waiting: str = "adaptive"
     options: dict[str, object] = field(default_factory=dict)
 
@@ -72,7 +74,7 @@ def run(trial: Trial, program: Path, cores: list[int]) -> dict[str, float]:
     options = [f"--{name}={value}" for name, value in trial.options.items()]
     shared = [option for option in options if option.startswith(("--piece-bytes", "--work-us"))]
     with ExitStack() as stack:
-        network = Network(stack, trial.link, program, pin(10, 11))
+        network = Network(stack, trial.link, program, pin(-2, -1))
         servers, clients = [], []
         for number, address in enumerate(addresses):
             command = [
@@ -82,15 +84,15 @@ def run(trial: Trial, program: Path, cores: list[int]) -> dict[str, float]:
                 f"--servers={address}",
                 f"--waiting={trial.server_waiting}",
             ]
-            servers.append(start(stack, network.servers.prefix + pin(number) + command + shared))
+            pinned = pin(0, 1, 2, 3) if trial.four_cores else pin(number)
+            servers.append(start(stack, network.servers.prefix + pinned + command + shared))
             read_line(servers[-1])
         for number in range(trial.clients):
             first = number % trial.servers
             targets = ",".join(addresses[first:] + addresses[:first])
             command = [str(program), "call", trial.system, f"--servers={targets}"] + options
-            clients.append(
-                start(stack, network.clients.prefix + pin(4 + number % trial.client_cores) + command)
-            )
+            pinned = pin(4, 5, 6, 7) if trial.four_cores else pin(4 + number % trial.client_cores)
+            clients.append(start(stack, network.clients.prefix + pinned + command))
         for client in clients:
             read_line(client)
         network.start_losing()

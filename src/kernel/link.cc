@@ -7,7 +7,12 @@ constexpr uint32_t kNoEcho = 0;
 // Over longer than this, the drift between two clocks would spoil the measurement.
 constexpr Duration kLongestEcho = 1s;
 // Often enough that several acknowledgements cover each packet, so losing one costs nothing.
-constexpr uint32_t kChunksPerAck = 64;
+constexpr uint32_t kPacketsPerAck = 64;
+constexpr uint32_t kChunksPerSpareCopy = 16;
+constexpr uint32_t kMostSpareCopies = 48;
+constexpr Duration kBesideBulk = 5ms;
+// With more loss than this, two copies would both be lost too often.
+constexpr double kHeavyLoss = 0.04;
 constexpr size_t kMostPadding = kMaxFrames / 5;
 
 uint32_t microseconds(Duration time) { return static_cast<uint32_t>(time / 1us); }
@@ -62,13 +67,39 @@ uint32_t Link::server_clock() const {
 }
 
 void Link::note_chunk(const Frame& chunk) {
-  if (++unacknowledged_chunks_ >= kChunksPerAck) {
+  if (chunk.total > kChunkSize) {
+    earn_spare_copies(last_heard_);
+    message_tail_heard_ |= chunk.index + 1 == chunks_in(chunk.total);
+  }
+  if (arrived_.newest() - newest_acknowledged_ >= kPacketsPerAck) {
     ack_due_ = true;
     flush();
   } else if (chunk.type == FrameType::last_chunk) {
     ack_due_ = true;
     host_.flush_soon(*this);
   }
+}
+
+void Link::earn_spare_copies(Instant now) {
+  copy_credit_ = std::min(copy_credit_ + 1, kMostSpareCopies * kChunksPerSpareCopy);
+  last_chunk_at_ = now;
+}
+
+bool Link::take_spare_copy() {
+  if (copy_credit_ < kChunksPerSpareCopy) return false;
+  copy_credit_ -= kChunksPerSpareCopy;
+  return true;
+}
+
+size_t Link::copies_of_gathered(Instant now) {
+  if (now - last_chunk_at_ > kBesideBulk) return 1;
+  // The next acknowledgement makes up for a lost one, unless there may be no next.
+  const bool only_ack =
+      gathered_size_ == Ack::kFrameSize && gathered_[0] == std::to_underlying(FrameType::ack);
+  if (!std::exchange(message_tail_heard_, false) && only_ack) return 1;
+  const double loss = arrived_.share_missing();
+  if (loss == 0 || !take_spare_copy()) return 1;
+  return loss > kHeavyLoss && take_spare_copy() ? 3 : 2;
 }
 
 Writer Link::add_frame(size_t size) {
@@ -98,8 +129,8 @@ void Link::add_close(size_t slots, size_t first, std::span<const uint32_t> start
 
 void Link::add_ack() {
   ack_due_ = false;
-  unacknowledged_chunks_ = 0;
   const Ack ack = arrived_.ack();
+  newest_acknowledged_ = ack.newest;
   Writer out = add_frame(Ack::kFrameSize);
   write_type(out, FrameType::ack).number(ack.newest);
   for (const uint64_t word : ack.words) out.number(word);
@@ -113,15 +144,17 @@ void Link::flush() {
 
 void Link::send_gathered(bool more_follow) {
   if (gathered_size_ == 0) return;
+  const Instant time = now();
+  const size_t copies = more_follow ? 1 : copies_of_gathered(time);
   Writer out = begin_packet();
   const size_t spare = kMaxFrames - gathered_size_;
   out.bytes({gathered_.data(), std::exchange(gathered_size_, 0)});
   // Only full packets can be followed in a burst, and a burst costs little more than one packet.
   if (more_follow && spare <= kMostPadding) std::memset(out.skip(spare), 0, spare);
-  end_packet(out.position(), now());
+  end_packet(out.position(), time, copies);
 }
 
-void Link::end_packet(const char* end, Instant now) {
+void Link::end_packet(const char* end, Instant now, size_t copies) {
   char* packet = host_.next_packet(peer_);
   uint32_t echo = kNoEcho;
   if (clock_to_echo_ && now - last_heard_ < kLongestEcho) {
@@ -132,7 +165,12 @@ void Link::end_packet(const char* end, Instant now) {
   write_prefix(packet, sends_, id_).number(number).number(microseconds(now.time_since_epoch())).number(echo);
   const std::span bytes(reinterpret_cast<uint8_t*>(packet), end - packet);
   sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
-  host_.add_to_burst(bytes.size() + kTagSize);
+  const size_t size = bytes.size() + kTagSize;
+  host_.add_to_burst(size);
+  while (--copies > 0) {
+    packet = static_cast<char*>(std::memmove(host_.next_packet(peer_), packet, size));
+    host_.add_to_burst(size);
+  }
 }
 
 Outflow& Link::outflow() {

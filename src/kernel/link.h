@@ -1,9 +1,13 @@
 // One end of an open channel, below the level of calls: it gathers frames into sealed packets, refuses
 // forged and replayed ones, measures the round trip and acknowledges chunks.
 //
-// No packet is ever sent twice: a repeated frame goes in a new packet, with a new number. Each packet
+// No packet is ever sent again later: a repeated frame goes in a new packet, with a new number. Each packet
 // carries its sender's clock, and echoes the last clock heard plus the time since, so every answer measures
 // the round trip without the time that a handler took.
+//
+// Beside bulk, a few more packets cost next to nothing, and waiting for a timer costs a lot. So chunks earn
+// spare copies, which are spent on the packets whose loss would hold something up. The replay window drops
+// all but the first to arrive.
 #pragma once
 
 #include <memory>
@@ -64,7 +68,10 @@ class Link : public Flushable {
 
   // Where to write a packet's frames; and sealing and sending it once they are there, up to `end`.
   Writer begin_packet() { return Writer(host_.next_packet(peer_) + kFramesOffset); }
-  void end_packet(const char* end, Instant now);
+  void end_packet(const char* end, Instant now, size_t copies);
+  void earn_spare_copies(Instant now);
+  bool take_spare_copy();
+  size_t copies_of_gathered(Instant now);
   bool read_timestamps(Reader& reader);
   // In microseconds, as of the last packet heard.
   uint32_t server_clock() const;
@@ -77,7 +84,10 @@ class Link : public Flushable {
   Address peer_;
   PacketType sends_;
   bool ack_due_ = false;
-  uint32_t unacknowledged_chunks_ = 0;
+  bool message_tail_heard_ = false;
+  uint32_t copy_credit_ = 0;
+  Instant last_chunk_at_;
+  uint64_t newest_acknowledged_ = 0;
   std::optional<uint32_t> clock_to_echo_;
   Instant last_heard_;
   RoundTrip round_trip_;

@@ -1,6 +1,7 @@
 #include "kernel/outflow.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "kernel/link.h"
 
@@ -8,8 +9,7 @@ namespace wick::kernel {
 namespace {
 
 constexpr size_t kShortMessage = 64 << 10;
-// A chunk is lost, and not just overtaken, once a packet this much later has arrived.
-constexpr uint64_t kReorderTolerance = 3;
+constexpr Duration kReorderingMemory = 1s;
 // Timers are no more exact than this, so a pause that short is not worth taking.
 constexpr Duration kPaceSlack = 200us;
 constexpr Duration kIdleTime = 200ms;
@@ -33,7 +33,7 @@ void Outflow::send(Ticket ticket, const Encoded& message) {
     entry->second.sent = 1;
     return send_with_small_frames({ticket, 0});
   }
-  if (in_flight_.empty() && link_.now() - next_burst_at_ > kIdleTime) rate_.on_idle();
+  if (lost_.empty() && !has_fresh() && link_.now() >= idle_at_) rate_.on_idle(link_.now());
   waiting_[message.size() <= kShortMessage ? 0 : 1].push_back(ticket);
   if (!pump_timer_.running()) pump_timer_.start_when_idle();
 }
@@ -104,54 +104,92 @@ size_t Outflow::send_burst(size_t most) {
   // Small frames overtake the burst; they have also been promised the next packet number.
   link_.flush();
   const Instant now = link_.now();
-  size_t count = 0;
-  for (std::optional<Chunk> chunk = take_next(); chunk;) {
-    const Chunk current = *chunk;
-    chunk = ++count < most ? take_next() : std::nullopt;
+  size_t chunks = 0;
+  for (size_t packets = 0; packets < most;) {
+    const std::optional<Chunk> chunk = take_next();
+    if (!chunk) break;
+    const bool ends_message = chunk->index + 1 == find(chunk->ticket)->chunks();
+    // Nothing follows these that would show their loss, and a second repair would hold up the whole message.
+    const bool is_tail = !has_fresh() && !rate_.flooded();
+    const size_t copies = is_tail && packets + 2 <= Host::kMaxBurst && link_.take_spare_copy() ? 2 : 1;
+    packets += copies;
+    const bool last = packets >= most || ends_message || (lost_.empty() && !has_fresh());
     Writer out = link_.begin_packet();
-    write_chunk(out, chunk ? FrameType::chunk : FrameType::last_chunk, current);
-    in_flight_.push_back({current, link_.next_packet_, now});
-    link_.end_packet(out.position(), now);
+    write_chunk(out, last ? FrameType::last_chunk : FrameType::chunk, *chunk);
+    in_flight_.push_back({*chunk, link_.next_packet_, now});
+    link_.end_packet(out.position(), now, copies);
+    link_.earn_spare_copies(now);
+    ++chunks;
+    if (last) break;
   }
   link_.host().send_burst();
+  if (link_.host().socket().sending()) {
+    for (Flight& flight : in_flight_ | std::views::reverse | std::views::take(chunks))
+      flight.rivals_from = link_.next_packet_;
+  }
   turn_ = 1 - turn_;
-  return count;
+  return chunks;
 }
 
 // Sends one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
 void Outflow::pump() {
-  if (lost_.empty() && waiting_[0].empty() && waiting_[1].empty()) return;
-  if (in_flight_.size() >= rate_.window()) return rate_.on_window_full();
+  if (lost_.empty() && !has_fresh()) return;
+  const size_t window = rate_.window();
+  const size_t most = std::min(Host::kMaxBurst, rate_.burst());
+  // Filling each small gap as it opens would break the stream into ever shorter bursts.
+  const size_t least = std::clamp<size_t>(window / 8, 1, most);
+  if (in_flight_.size() + least > window) return rate_.on_window_full();
   const Instant now = link_.now();
   if (next_burst_at_ > now + kPaceSlack) return pump_timer_.start(next_burst_at_);
-  const size_t sent =
-      send_burst(std::min({Host::kMaxBurst, rate_.burst(), rate_.window() - in_flight_.size()}));
+  const size_t sent = send_burst(std::min(most, window - in_flight_.size()));
+  rate_.on_sent(sent, link_.next_packet_);
   next_burst_at_ = std::max(next_burst_at_, now) + rate_.spacing() * static_cast<int64_t>(sent);
+  idle_at_ = next_burst_at_ + kIdleTime;
   watch_for_loss();
   pump_timer_.start(now);
 }
 
 void Outflow::on_ack(const Ack& ack) {
-  const Instant overdue = link_.last_heard() - link_.retry_time(link_.last_heard());
+  review_verdicts(ack);
+  judge_flights(ack);
+  rate_.on_ack(ack.newest, link_.next_packet_);
+  unanswered_probes_ = 0;
+  watch_for_loss();
+  if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();
+}
+
+void Outflow::review_verdicts(const Ack& ack) {
+  std::erase_if(given_up_, [&](uint64_t packet) {
+    if (!ack.covers(packet)) return ack.has_passed(packet);
+    reordering_until_ = link_.last_heard() + kReorderingMemory;
+    return true;
+  });
+}
+
+void Outflow::judge_flights(const Ack& ack) {
+  const Instant now = link_.last_heard();
+  const Instant overdue = now - link_.retry_time(now);
   std::vector<Flight> undecided;
   while (!in_flight_.empty() && in_flight_.front().packet <= ack.newest) {
-    const Flight flight = in_flight_.front();
+    Flight flight = in_flight_.front();
     in_flight_.pop_front();
     if (ack.covers(flight.packet)) {
-      rate_.on_delivered();
+      if (flight.overtaken) reordering_until_ = now + kReorderingMemory;
+      rate_.on_delivered(flight.packet);
       deliver(flight.chunk);
-    } else if (ack.newest - flight.packet >= kReorderTolerance || flight.sent_at <= overdue) {
-      rate_.on_lost();
+      continue;
+    }
+    flight.overtaken = ack.covers_any(flight.packet, flight.rivals_from);
+    if ((flight.overtaken && now >= reordering_until_) || flight.sent_at <= overdue ||
+        ack.has_passed(flight.packet)) {
+      rate_.on_lost(flight.packet);
       lost_.push_back(flight.chunk);
+      if (flight.overtaken) given_up_.push_back(flight.packet);
     } else {
       undecided.push_back(flight);
     }
   }
   in_flight_.insert(in_flight_.begin(), undecided.begin(), undecided.end());
-  rate_.on_ack(ack.newest, link_.next_packet_);
-  unanswered_probes_ = 0;
-  watch_for_loss();
-  if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();
 }
 
 void Outflow::deliver(Chunk chunk) {
@@ -181,12 +219,12 @@ void Outflow::watch_for_loss() {
 void Outflow::probe() {
   if (++unanswered_probes_ == 2) rate_.on_silence();
   while (!in_flight_.empty()) {
-    const Chunk chunk = in_flight_.front().chunk;
+    const Flight flight = in_flight_.front();
     in_flight_.pop_front();
-    if (find(chunk.ticket) == nullptr) continue;
+    if (find(flight.chunk.ticket) == nullptr) continue;
     ++link_.host().counters().retransmissions;
-    if (unanswered_probes_ > 1) rate_.on_lost();
-    return send_with_small_frames(chunk);
+    if (unanswered_probes_ > 1) rate_.on_lost(flight.packet);
+    return send_with_small_frames(flight.chunk);
   }
   pump();
 }

@@ -3,6 +3,9 @@
 //
 // Every chunk of a live message is in exactly one place: not yet sent, in flight, lost, or delivered.
 // Repairs go first, then short and long messages take turns, each kind in order of arrival.
+//
+// A chunk is lost once a packet that left after it has arrived. On a path that has been seen to reorder
+// packets, it must also be overdue.
 #pragma once
 
 #include <array>
@@ -52,6 +55,8 @@ class Outflow {
     Chunk chunk;
     uint64_t packet = 0;
     Instant sent_at;
+    uint64_t rivals_from = UINT64_MAX;  // Packets from this number on may have left before it.
+    bool overtaken = false;
   };
 
   Transfer* find(Ticket ticket);
@@ -59,8 +64,11 @@ class Outflow {
   std::optional<Chunk> take_fresh(std::deque<Ticket>& queue);
   void write_chunk(Writer& out, FrameType type, Chunk chunk);
   void send_with_small_frames(Chunk chunk);
+  bool has_fresh() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
   size_t send_burst(size_t most);
   void pump();
+  void judge_flights(const Ack& ack);
+  void review_verdicts(const Ack& ack);
   void deliver(Chunk chunk);
   void watch_for_loss();
   void probe();
@@ -72,7 +80,10 @@ class Outflow {
   size_t turn_ = 0;
   std::deque<Chunk> lost_;
   std::deque<Flight> in_flight_;
+  std::deque<uint64_t> given_up_;  // Packets taken for lost, while an acknowledgement could still show them.
+  Instant reordering_until_;
   Instant next_burst_at_;
+  Instant idle_at_ = Instant::min();
   unsigned unanswered_probes_ = 0;
   Timer pump_timer_;
   Timer loss_timer_;

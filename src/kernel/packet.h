@@ -90,6 +90,13 @@ struct Ack {
     const uint64_t age = newest / 64 - packet / 64;
     return age < kWords && (words[kWords - 1 - age] >> packet % 64 & 1) != 0;
   }
+  bool covers_any(uint64_t first, uint64_t end) const {
+    if (newest < end) return newest >= first;
+    while (first < end && !covers(first)) ++first;
+    return first < end;
+  }
+  // Neither this acknowledgement nor a later one can tell of the packet.
+  bool has_passed(uint64_t packet) const { return packet / 64 + kWords <= newest / 64; }
 };
 
 // Each type uses some of the fields.

@@ -7,12 +7,25 @@ namespace wick::kernel {
 namespace {
 
 constexpr Duration kQueueAllowance = 1500us;
+// Delay that comes and goes from one packet to the next is no queue.
+constexpr int kJitters = 3;
+constexpr int kJitterMemory = 32;
 constexpr double kOwnChunks = 2;
 // Below one chunk, the pause between chunks is longer than a round trip.
 constexpr double kSmallestWindow = 0.25;
 constexpr double kLargestWindow = 8192;
-// More loss than this is an overflowing queue too short to show as delay.
-constexpr double kMostRandomLoss = 0.2;
+constexpr double kOpeningWindow = 768;
+// About 5 Gbit/s.
+constexpr Duration kOpeningSpacing = 2500ns;
+// So that the first acknowledgement comes soon, even over a slow link.
+constexpr size_t kFirstBurst = 8;
+// Nothing on a local network is this far away, so it is a deep queue or a path with no room for an opening.
+constexpr Duration kFloodedRoundTrip = 15ms;
+constexpr double kWindowAfterFlood = 8;
+constexpr double kCautiousWindow = 16;
+constexpr double kLeastAfterOpening = 128;
+// A transfer that ends sooner than this would only be delayed by a drain.
+constexpr Duration kTimeBeforeDrains = 20ms;
 constexpr Duration kBurstTime = 500us;
 constexpr Duration kShortestDrainGap = 60ms;
 constexpr unsigned kMostDoublings = 3;
@@ -22,10 +35,43 @@ double ratio(Duration part, Duration whole) { return std::chrono::duration<doubl
 }  // namespace
 
 Duration RateControl::spacing() const {
+  if (opening_) return kOpeningSpacing;
   return std::chrono::duration_cast<Duration>(round_trip_ / (window_ < 1 ? window_ : 2 * window_));
 }
 
-size_t RateControl::burst() const { return std::max<int64_t>(1, kBurstTime / std::max(spacing(), 1ns)); }
+size_t RateControl::burst() const {
+  if (opening_ && opening_size_ == 0) return kFirstBurst;
+  return std::max<int64_t>(1, kBurstTime / std::max(spacing(), 1ns));
+}
+
+void RateControl::on_delivered(uint64_t packet) {
+  if (packet < forgiven_below_) return;
+  ++delivered_;
+  loss_ -= loss_ / kLossMemory;
+}
+
+void RateControl::on_lost(uint64_t packet) {
+  if (packet < forgiven_below_) return;
+  ++lost_;
+  loss_ += (1 - loss_) / kLossMemory;
+  if (packet < opening_ends_at_ && overflowing()) on_flooded();
+}
+
+void RateControl::on_sent(size_t chunks, uint64_t next_packet) {
+  next_packet_ = next_packet;
+  if (!opening_) return;
+  opening_size_ += static_cast<double>(chunks);
+  opening_ends_at_ = next_packet;
+}
+
+// What became of the flood says nothing about the small window that follows it.
+void RateControl::on_flooded() {
+  flooded_ = true;
+  opening_ = starting_ = false;
+  window_ = kWindowAfterFlood;
+  forgiven_below_ = round_ends_at_ = next_packet_;
+  loss_ = delivered_ = lost_ = 0;
+}
 
 void RateControl::on_round_trip(Duration sample, Instant now, uint32_t server_clock) {
   sample = std::max<Duration>(sample, 1us);
@@ -36,6 +82,9 @@ void RateControl::on_round_trip(Duration sample, Instant now, uint32_t server_cl
   }
   shortest_ = std::min(shortest_, sample);
   next_shortest_ = std::min(next_shortest_, sample);
+  if (!flooded_ && newest_acked_ < opening_ends_at_ && sample > kFloodedRoundTrip) on_flooded();
+  jitter_ += (std::chrono::abs(sample - latest_[0]) - jitter_) / kJitterMemory;
+  latest_ = {sample, latest_[0], latest_[1]};
   drain_if_due(now, server_clock);
   // The queue that a drain has emptied is no reason to grow.
   if (now >= refilled_at_) least_in_round_ = std::min(least_in_round_, sample);
@@ -50,7 +99,8 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
   const uint64_t period = std::bit_ceil(static_cast<uint64_t>(drain_gap(drains_) / 1us));
   const uint32_t previous = std::exchange(last_server_clock_, server_clock).value_or(server_clock);
   const Duration since_boundary = static_cast<int64_t>(server_clock % period) * 1us;
-  if (previous / period != server_clock / period && since_boundary < 2 * round_trip_) {
+  if (previous / period != server_clock / period && since_boundary < 2 * round_trip_ &&
+      now - opened_at_ > kTimeBeforeDrains) {
     ++drains_;
     drained_at_ = now - since_boundary + 2 * round_trip_;
     refilled_at_ = drained_at_ + round_trip_;
@@ -59,16 +109,20 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
 }
 
 void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet) {
+  newest_acked_ = std::max(newest_acked_, newest_acked);
+  if (std::exchange(opening_, false))
+    window_ = std::clamp(2 * opening_size_, kLeastAfterOpening, kOpeningWindow);
   if (newest_acked < round_ends_at_ || delivered_ == 0 || least_in_round_ == Duration::max()) return;
   const Duration least = std::exchange(least_in_round_, Duration::max());
   round_trip_ = std::min(least, std::exchange(least_in_last_round_, least));
   const double arrived = static_cast<double>(delivered_) / (delivered_ + lost_);
-  const Duration allowed = shortest_ / 4 + kQueueAllowance;
-  starting_ = starting_ && least - shortest_ < allowed / 8;
-  const double room = starting_ ? 2 : ratio(shortest_ + allowed, least);
-  const bool overflowing = loss_ > kMostRandomLoss;
-  const double gain = arrived * std::min(room, overflowing ? 1.0 : 2.0);
-  const double aim = window_ * gain + (overflowing ? 0 : std::min(kOwnChunks, window_));
+  const Duration allowed = shortest_ / 4 + std::max(kQueueAllowance, kJitters * jitter_);
+  starting_ = starting_ && std::ranges::min(latest_) - shortest_ < allowed / 8;
+  double room = starting_ ? 2 : ratio(shortest_ + allowed, least);
+  // The least of a round is mostly its first, from before the last growth had any effect.
+  if (room > 1 && !starting_) room = std::max(1.0, ratio(shortest_ + allowed, std::ranges::min(latest_)));
+  const double gain = arrived * std::min(room, overflowing() ? 1.0 : 2.0);
+  const double aim = window_ * gain + (overflowing() ? 0 : std::min(kOwnChunks, window_));
   // Halfway down, because the delay shows a change only a round later.
   if (aim < window_) window_ = std::max((window_ + aim) / 2, kSmallestWindow);
   if (aim > window_ && window_was_full_) window_ = std::min(aim, kLargestWindow);
@@ -80,8 +134,12 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet) {
 
 void RateControl::on_silence() { window_ = std::max(window_ / 2, kSmallestWindow); }
 
-void RateControl::on_idle() {
-  window_ = std::clamp(window_, kFirstWindow, 8 * kFirstWindow);
+void RateControl::on_idle(Instant now) {
+  opening_ = !std::exchange(flooded_, false);
+  opened_at_ = now;
+  window_ = opening_ ? kOpeningWindow : std::clamp(window_, kCautiousWindow, kLeastAfterOpening);
+  opening_size_ = 0;
+  round_ends_at_ = delivered_ = lost_ = 0;
   least_in_round_ = Duration::max();
   round_trip_ = least_in_last_round_ = {};
   starting_ = true;

@@ -6,6 +6,9 @@
 // sender settles with the same few chunks of its own in the excess, so all get the same rate. Random loss
 // only takes its share off the delivery rate, which the 5/4 makes up for.
 //
+// A transfer that starts from idle sends up to a megabyte, at a steady pace, without waiting to hear. The
+// first acknowledgement ends that, and a path that it flooded gets a cautious start the next time.
+//
 // A sender that arrives when there is already a queue would take it for distance, and crowd the others out.
 // So now and then all channels of a server hold back together, timed by its clock, and see the path empty.
 #pragma once
@@ -29,30 +32,30 @@ class RateControl {
 
   // `server_clock` is in microseconds.
   void on_round_trip(Duration sample, Instant now, uint32_t server_clock);
+  void on_sent(size_t chunks, uint64_t next_packet);
   void on_window_full() { window_was_full_ = true; }
-  void on_delivered() {
-    ++delivered_;
-    loss_ -= loss_ / kLossMemory;
-  }
-  void on_lost() {
-    ++lost_;
-    loss_ += (1 - loss_) / kLossMemory;
-  }
+  void on_delivered(uint64_t packet);
+  void on_lost(uint64_t packet);
   // Ends the round if the packet that began it has been answered.
   void on_ack(uint64_t newest_acked, uint64_t next_packet);
   // Not even a probe has been answered.
   void on_silence();
   // Nothing has been in flight for a while, so what was learnt may be out of date.
-  void on_idle();
+  void on_idle(Instant now);
+  // The path has no room to spare.
+  bool flooded() const { return flooded_ || overflowing(); }
 
  private:
-  static constexpr double kFirstWindow = 16;
+  static constexpr double kMostRandomLoss = 0.2;
   static constexpr double kLossMemory = 64;
 
+  // More is lost than chance explains: a queue is full, though too short to show as delay.
+  bool overflowing() const { return loss_ > kMostRandomLoss; }
+  void on_flooded();
   Duration drain_gap(unsigned drains) const;
   void drain_if_due(Instant now, uint32_t server_clock);
 
-  double window_ = kFirstWindow;
+  double window_ = 1;
   Duration shortest_ = Duration::max();
   Duration next_shortest_ = Duration::max();
   Instant next_shortest_at_;
@@ -61,11 +64,21 @@ class RateControl {
   Duration round_trip_{};
   Duration least_in_last_round_{};
   Duration least_in_round_ = Duration::max();
+  std::array<Duration, 3> latest_{};
+  Duration jitter_{};
   uint64_t round_ends_at_ = 0;
   uint32_t delivered_ = 0;
   uint32_t lost_ = 0;
   double loss_ = 0;  // Smoothed, because a small window's rounds are too short to tell.
   bool window_was_full_ = false;
+  bool flooded_ = false;
+  bool opening_ = false;
+  double opening_size_ = 0;
+  uint64_t opening_ends_at_ = 0;
+  uint64_t forgiven_below_ = 0;
+  uint64_t next_packet_ = 0;
+  uint64_t newest_acked_ = 0;
+  Instant opened_at_;
   bool starting_ = true;  // The window doubles until the first sign of a queue.
 
   std::optional<uint32_t> last_server_clock_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "kernel/packet.h"
@@ -29,6 +30,17 @@ class ReplayWindow {
   }
 
   uint64_t newest() const { return newest_; }
+
+  // Of the packets before the newest word's, as far back as is remembered.
+  double share_missing() const {
+    const uint64_t words = std::min<uint64_t>(newest_ / 64, kWords - 1);
+    int missing = 0;
+    for (uint64_t age = 1; age <= words; ++age) {
+      const uint64_t word = newest_ / 64 - age;
+      missing += std::popcount(~(words_[word % kWords] | (word == 0 ? 1 : 0)));  // No packet is number 0.
+    }
+    return missing == 0 ? 0 : missing / (64.0 * static_cast<double>(words));
+  }
 
   Ack ack() const {
     Ack ack{newest_};

@@ -32,6 +32,8 @@ class FaultySocket final : public Socket {
   Duration waited() override { return socket_->waited(); }
   void favour(std::span<const Address> senders) override { socket_->favour(senders); }
 
+  bool sending() const override { return socket_->sending(); }
+
   void send(Address to, std::span<const uint8_t> datagram) override {
     if (is_spared(to)) return socket_->send(to, datagram);
     if (!is_lost(to) && !is_disturbed(to, datagram)) socket_->send(to, datagram);

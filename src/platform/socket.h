@@ -33,6 +33,8 @@ class Socket {
   virtual void send(Address to, std::span<const uint8_t> datagram) = 0;
   // Sends `bytes` as datagrams of `size` bytes each, the last one perhaps shorter. At most 44 at a time.
   virtual void send_many(Address to, std::span<const uint8_t> bytes, size_t size) = 0;
+  // Whether some of those have yet to leave, so that what is sent next may overtake them.
+  virtual bool sending() const { return false; }
 };
 
 }  // namespace wick

@@ -111,6 +111,43 @@ TEST(Load, BulkFillsTheLinkDespiteLossAndDelayAndLetsSmallCallsPass) {
   }
 }
 
+TEST(Load, BulkDoesNotCollapseWhenJitterOrReorderingJoinsLoss) {
+  for (const sim::Network& network : {sim::Network{.jitter = 1700us}, {.reorder = 0.9, .delay = 850us}}) {
+    Rig rig;
+    rig.world->network() = network;
+    rig.world->network().loss = 0.1;
+    rig.world->network().link_bytes_per_second = 50'000'000;
+    const Bytes bulk = pattern(30 << 20, 1);
+    rig.add_client({address_of(rig.add_server(sink()))}, [&](Client& client) {
+      const Instant start = rig.now();
+      ASSERT_TRUE(client.call("bulk", Resend::never, 30s, bulk));
+      EXPECT_GT(bulk.size() / seconds(rig.now() - start), 25e6);
+      EXPECT_LT(rig.world->total("kernel_bytes_sent_total"), 1.1 * bulk.size() / 0.9);
+    });
+    rig.run();
+  }
+}
+
+TEST(Load, AMegabyteOnANewChannelTakesOneRoundTripAndOneOfRepairs) {
+  Rig rig;
+  rig.world->network() = {.loss = 0.02, .delay = 1250us};
+  const Address server = address_of(rig.add_server(sink()));
+  const Bytes bulk = pattern(1 << 20, 1);
+  std::vector<Duration> times;
+  for (int i = 0; i < 100; ++i) {
+    rig.add_client({server}, [&, i](Client& client) {
+      client.kernel->loop().sleep_for(i * 107ms);
+      ASSERT_TRUE(client.call("open"));
+      const Instant start = rig.now();
+      ASSERT_TRUE(client.call("bulk", Resend::never, 30s, bulk));
+      times.push_back(rig.now() - start);
+    });
+  }
+  rig.run();
+  std::ranges::sort(times);
+  EXPECT_LT(times[90], 3 * 2500us);
+}
+
 TEST(Load, NoLossOnAQuietChannelTakesLongToRepair) {
   Rig rig;
   rig.world->network().loss = 0.02;

@@ -1,16 +1,12 @@
 #include "platform/linux/offload_pool.h"
 
-#include <pthread.h>
-
-#include <csignal>
-
+#include "platform/linux/helper_thread.h"
 #include "platform/thread.h"
 
 namespace wick {
 namespace {
 
 constexpr size_t kMostWorkers = 1024;
-constexpr Duration kIdleLife = 5s;
 
 }  // namespace
 
@@ -60,7 +56,7 @@ void OffloadPool::submit(Job& job) {
     auto& worker = idle_workers_.back<Worker>();
     worker.unlink();
     worker.called.notify_one();
-  } else if (workers_ < kMostWorkers && start_worker()) {
+  } else if (workers_ < kMostWorkers && start_helper_thread([this] { serve(); })) {
     ++workers_;
   } else if (workers_ == 0) {
     // Linux has no thread to give, and stalling the loop is better than waiting for ever.
@@ -77,31 +73,13 @@ void OffloadPool::withdraw(Job& job) {
   job.unlink();
 }
 
-bool OffloadPool::start_worker() {
-  sigset_t signals;
-  sigfillset(&signals);
-  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&signals, fault);
-  pthread_attr_t attributes;
-  pthread_attr_init(&attributes);
-  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
-  pthread_attr_setsigmask_np(&attributes, &signals);
-  const auto enter = [](void* pool) -> void* {
-    static_cast<OffloadPool*>(pool)->serve();
-    return nullptr;
-  };
-  pthread_t thread{};
-  const int error = pthread_create(&thread, &attributes, enter, this);
-  pthread_attr_destroy(&attributes);
-  return error == 0;
-}
-
 void OffloadPool::serve() {
   Worker self;
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     if (!queued_.linked()) {
       idle_workers_.push_back(self);
-      if (!self.called.wait_for(lock, kIdleLife, [&self] { return !self.linked(); })) break;
+      if (!self.called.wait_for(lock, kHelperIdleLife, [&self] { return !self.linked(); })) break;
       continue;
     }
     auto& job = queued_.front<Job>();

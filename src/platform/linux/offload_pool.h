@@ -1,5 +1,5 @@
 // System threads for work that would stall the loop. Such work mostly waits, so each piece gets a thread at
-// once; threads start when needed and end when idle, since a thousand nodes may share one machine.
+// once.
 #pragma once
 
 #include <condition_variable>
@@ -28,7 +28,6 @@ class OffloadPool {
 
   void submit(Job& job);
   void withdraw(Job& job);
-  bool start_worker();
   void serve();
 
   std::function<void()> wake_loop_;

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "platform/linux/descriptor.h"
+#include "platform/linux/send_lanes.h"
 
 namespace wick {
 namespace {
@@ -15,7 +16,10 @@ namespace {
 class UdpSocket final : public Socket {
  public:
   UdpSocket(LinuxLoop& loop, Descriptor socket, Address address, Pollable*& last_active)
-      : socket_(std::move(socket)), address_(address), intake_(loop, socket_.get(), address, last_active) {}
+      : socket_(std::move(socket)),
+        address_(address),
+        intake_(loop, socket_.get(), address, last_active),
+        lanes_(loop, std::bind_front(&UdpSocket::send_now, this)) {}
 
   Address address() const override { return address_; }
   void set_receiver(Receiver receiver) override { intake_.set_receiver(std::move(receiver)); }
@@ -29,13 +33,19 @@ class UdpSocket final : public Socket {
   }
 
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
+    lanes_.send(to, bytes, size);
+  }
+
+  bool sending() const override { return lanes_.busy(); }
+
+ private:
+  void send_now(Address to, std::span<const uint8_t> bytes, size_t size) {
     if (bytes.size() > size && send_segmented(to, bytes, size)) return;
     for (size_t at = 0; at < bytes.size(); at += size) {
       send(to, bytes.subspan(at, std::min(size, bytes.size() - at)));
     }
   }
 
- private:
   // False if the kernel, the route or the device does not segment.
   bool send_segmented(Address to, std::span<const uint8_t> bytes, uint16_t size) {
     sockaddr_in target = to_linux(to);
@@ -51,6 +61,7 @@ class UdpSocket final : public Socket {
   Descriptor socket_;
   Address address_;
   UdpIntake intake_;
+  SendLanes lanes_;
 };
 
 }  // namespace

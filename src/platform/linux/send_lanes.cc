@@ -1,0 +1,102 @@
+#include "platform/linux/send_lanes.h"
+
+#include <sched.h>
+
+#include "platform/linux/clock.h"
+#include "platform/linux/helper_thread.h"
+
+namespace wick {
+namespace {
+
+// With the loop's, that is four cores, which send about as fast as one can receive.
+constexpr size_t kMostLanes = 3;
+// A burst that costs less than this is sent sooner than another core wakes.
+constexpr Duration kWorthALane = 40us;
+// Beyond this many the loop sends too, which holds back whoever is making them.
+constexpr size_t kMostWaiting = 3;
+// A lane that has not come by then is waiting for a core, and the loop has one.
+constexpr Duration kLaneOverdue = 150us;
+
+size_t most_lanes() {
+  static const size_t most = [] {
+    cpu_set_t cores;
+    if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMostLanes;
+    return std::min<size_t>(kMostLanes, CPU_COUNT(&cores) - 1);
+  }();
+  return most;
+}
+
+int64_t packets_in(std::span<const uint8_t> bytes, size_t size) {
+  return static_cast<int64_t>((bytes.size() + size - 1) / size);
+}
+
+}  // namespace
+
+SendLanes::SendLanes(Loop& loop, Sender sender)
+    : loop_(loop), sender_(std::move(sender)), stand_in_timer_(loop, [this] { stand_in(); }) {}
+
+SendLanes::~SendLanes() {
+  std::unique_lock lock(mutex_);
+  while (!waiting_.empty()) send_oldest(lock);
+  stopping_ = true;
+  called_.notify_all();
+  ended_.wait(lock, [this] { return lanes_ == 0; });
+}
+
+void SendLanes::send(Address to, std::span<const uint8_t> bytes, size_t size) {
+  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || most_lanes() == 0) {
+    return send_timed(to, bytes, size);
+  }
+  Burst burst{to, {bytes.begin(), bytes.end()}, size};
+  ++unsent_;
+  std::unique_lock lock(mutex_);
+  waiting_.push_back(std::move(burst));
+  if (waiting_.size() > kMostWaiting) send_oldest(lock);
+  const bool wake = idle_lanes_ > 0;
+  if (waiting_.size() > idle_lanes_ && lanes_ < most_lanes() && start_helper_thread([this] { serve(); }))
+    ++lanes_;
+  lock.unlock();
+  if (wake) called_.notify_one();
+  stand_in_timer_.start(loop_.now() + kLaneOverdue);
+}
+
+void SendLanes::send_timed(Address to, std::span<const uint8_t> bytes, size_t size) {
+  const Duration start = read_clock(CLOCK_MONOTONIC);
+  sender_(to, bytes, size);
+  // The fixed cost of the system call would make short bursts look dear.
+  constexpr int64_t kEnoughToJudge = 16;
+  if (const int64_t packets = packets_in(bytes, size); packets >= kEnoughToJudge) {
+    nanoseconds_per_packet_ = (read_clock(CLOCK_MONOTONIC) - start).count() / packets;
+  }
+}
+
+void SendLanes::send_oldest(std::unique_lock<std::mutex>& lock) {
+  const Burst burst = std::move(waiting_.front());
+  waiting_.pop_front();
+  lock.unlock();
+  send_timed(burst.to, burst.bytes, burst.size);
+  --unsent_;
+  lock.lock();
+}
+
+void SendLanes::serve() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_lanes_;
+    called_.wait_for(lock, kHelperIdleLife, [this] { return stopping_ || !waiting_.empty(); });
+    --idle_lanes_;
+    if (waiting_.empty()) break;
+    send_oldest(lock);
+  }
+  --lanes_;
+  ended_.notify_all();
+}
+
+void SendLanes::stand_in() {
+  std::unique_lock lock(mutex_);
+  if (waiting_.empty()) return;
+  send_oldest(lock);
+  stand_in_timer_.start(loop_.now());
+}
+
+}  // namespace wick
