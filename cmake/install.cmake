@@ -37,6 +37,7 @@ install(TARGETS wick_python DESTINATION lib/python3/dist-packages/wick)
 
 install(FILES packaging/wick.service DESTINATION lib/systemd/system)
 install(FILES packaging/wick-mount@.service DESTINATION lib/systemd/user)
+install(PROGRAMS packaging/wick-sleep DESTINATION lib/systemd/system-sleep)
 install(FILES packaging/60-wick.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME wick)
 install(FILES ${CMAKE_BINARY_DIR}/wick.1.gz DESTINATION share/man/man1)

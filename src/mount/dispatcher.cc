@@ -76,10 +76,11 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
 
 void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
               fuse_file_info* file) {
-  const bool append = (file->flags & O_APPEND) != 0 && file->writepage == 0;
+  const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
+  const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
   const auto write = [=, message = dispatcher(raw).message](Tree& tree, Request& request,
                                                             const InodeRef& inode) -> Result<void> {
-    WICK_TRY(tree.drafts.write(*inode, request.thread(), offset, {data, size}, append));
+    WICK_TRY(tree.drafts.write(*inode, request.thread(), offset, {data, size}, kind));
     request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(size)});
     return {};
   };

@@ -1,24 +1,8 @@
 #include "mount/drafts.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <csignal>
-#include <ranges>
-#include <set>
-
 namespace wick::mount {
-namespace {
-
-constexpr size_t kMaxWriters = 64;
-
-// Scripts end their helpers with these four in the ordinary course of things.
-bool is_crash(int signal) {
-  return signal != 0 && signal != SIGPIPE && signal != SIGTERM && signal != SIGINT && signal != SIGHUP;
-}
-
-}  // namespace
 
 void Writing::release_reservation() {
   if (const auto held = std::move(reservation)) std::ignore = held->release();
@@ -29,27 +13,19 @@ Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& ke
 
 Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (!inode.writing) {
-    inode.writing = std::make_shared<Writing>();
+    inode.writing = std::make_shared<Writing>(Writers(processes_, inode.number));
     inode.writing->appended_from = inode.entry.size;
   }
   Writing& writing = *inode.writing;
   ++writing.handles;
   open_.emplace(inode.id, inode.shared_from_this());
-  writing.mappable = writing.mappable || (flags & O_ACCMODE) == O_RDWR;
-  note_writer(writing, thread);
+  writing.writers.opened_by(thread, flags);
   return writing;
 }
 
 void Drafts::create(Inode& inode) {
   inode.writing->draft = Files(client_).draft();
   inode.writing->dirty = true;
-}
-
-void Drafts::note_writer(Writing& writing, pid_t thread) {
-  if (thread == 0 || writing.writers.contains(thread)) return;
-  // The lowest is most likely the opener, and the next most likely to have ended.
-  if (writing.writers.size() == kMaxWriters) writing.writers.erase(std::next(writing.writers.begin()));
-  writing.writers.emplace(thread, processes_.process_of(thread));
 }
 
 Result<Draft*> Drafts::begin_change(Inode& inode) {
@@ -71,12 +47,14 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
   return {};
 }
 
-Result<void> Drafts::write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data, bool append) {
+Result<void> Drafts::write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data,
+                           WriteKind kind) {
   const auto turn = take_turn(client_.session.loop(), inode);
   if (!inode.writing) return fail(Code::io, "the file is closed");
   Draft* draft = WICK_TRY(begin_change(inode));
-  note_writer(*inode.writing, thread);
-  if (!append) inode.writing->appended_from.reset();
+  Writers& writers = inode.writing->writers;
+  kind == WriteKind::mapped ? writers.written_through_mapping() : writers.written_by(thread);
+  if (kind != WriteKind::appended) inode.writing->appended_from.reset();
   return end_change(inode, draft->write(offset, data));
 }
 
@@ -100,39 +78,17 @@ Result<void> Drafts::sync(Inode& inode) {
 Result<void> Drafts::flush(Inode& inode, pid_t thread) {
   const auto turn = take_turn(client_.session.loop(), inode);
   if (!inode.writing) return {};
-  const Writing& writing = *inode.writing;
+  Writing& writing = *inode.writing;
   if (writing.failure) return fail(*writing.failure);
   if (!writing.dirty || !inode.parent) return {};
-
-  // A process that only inherited the descriptor knows nothing of the others that did.
-  if (!writing.writers.contains(thread)) {
-    const auto writers = writing.writers | std::views::values;
-    if (std::ranges::find(writers, processes_.process_of(thread)) == writers.end()) {
-      // It may have been meant to write the file, as the command of `render > frame` is.
-      if (inode.entry.size == 0 && is_crash(processes_.fatal_signal(thread)))
-        inode.writing->heir_killed = true;
-      return {};
-    }
-  }
-  if (processes_.dying_of_signal(thread)) return fail(discard(inode, {Code::io, "its writer was killed"}));
-  return still_writable(inode) ? Result<void>() : publish(inode);
-}
-
-bool Drafts::still_writable(const Inode& inode) const {
-  const auto writers = inode.writing->writers | std::views::values;
-  const std::set<pid_t> distinct(writers.begin(), writers.end());
-  return processes_.can_write({distinct.begin(), distinct.end()}, inode.number, inode.writing->mappable);
+  const bool last = writing.writers.last_close(thread, inode.entry.size == 0);
+  return last || writing.writers.killed() ? publish(inode) : Result<void>();
 }
 
 Result<void> Drafts::release(Inode& inode) {
   const auto turn = take_turn(client_.session.loop(), inode);
   Writing& writing = *inode.writing;
-  // A writer that has only a mapping left never flushes, but it may still be there to be asked.
-  const auto killed = [&](pid_t process) { return processes_.dying_of_signal(process); };
-  if (writing.dirty && writing.mappable &&
-      std::ranges::any_of(writing.writers | std::views::values, killed)) {
-    discard(inode, {Code::io, "its writer was killed"});
-  }
+  if (writing.handles > 1) writing.writers.forget_former_mappers();
   Result<void> outcome = writing.handles == 1 ? publish(inode) : Result<void>();
   if (--writing.handles > 0) return outcome;
   writing.writers.clear();
@@ -154,7 +110,8 @@ Result<void> Drafts::settle() {
   for (const auto open = open_; const auto& [id, inode] : open) {
     const auto turn = take_turn(client_.session.loop(), *inode);
     if (!inode->unpublished()) continue;
-    if (still_writable(*inode)) discard(*inode, {Code::io, "it was still being written"});
+    if (inode->writing->writers.can_write(inode->entry.size == 0))
+      discard(*inode, {Code::io, "it was still being written"});
     std::ignore = publish(*inode);
   }
   if (first_failure_) return fail(*first_failure_);

@@ -11,21 +11,24 @@
 
 #include "mount/inodes.h"
 #include "mount/kernel_cache.h"
-#include "mount/processes.h"
+#include "mount/writers.h"
 #include "wick/names.h"
 
 namespace wick::mount {
 
+// Where written bytes come from.
+enum class WriteKind : uint8_t { placed, appended, mapped };
+
 struct Writing {
+  explicit Writing(Writers writers) : writers(std::move(writers)) {}
+
   // Blocks, so that the name can be created again at once.
   void release_reservation();
 
   std::unique_ptr<Draft> draft;  // Made at the first change.
-  bool heir_killed = false;      // A process that had inherited it crashed while it was still empty.
   bool dirty = false;
   uint32_t handles = 0;
-  bool mappable = false;
-  std::map<pid_t, pid_t> writers;  // The threads that opened or wrote it, each with its process.
+  Writers writers;
 
   // What to do if another machine has changed the name meanwhile: a file that was started afresh replaces
   // that version, one that was only appended to is added to it, and any other is refused.
@@ -48,7 +51,7 @@ class Drafts {
   void create(Inode& inode);
 
   // All of these block, and take the inode's turn.
-  Result<void> write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data, bool append);
+  Result<void> write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data, WriteKind kind);
   Result<void> truncate(Inode& inode, uint64_t size);
   Result<void> sync(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
@@ -66,12 +69,10 @@ class Drafts {
  private:
   Result<Draft*> begin_change(Inode& inode);
   Result<void> end_change(Inode& inode, Result<void> outcome);
-  void note_writer(Writing& writing, pid_t thread);
   Result<void> publish(Inode& inode);
   Result<void> save(Inode& inode);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current);
   Result<std::optional<Entry>> current_entry(const Inode& inode);
-  bool still_writable(const Inode& inode) const;
   Error discard(Inode& inode, Error cause);
 
   Client client_;

@@ -31,9 +31,12 @@ struct CachedName {
 struct Directory {
   std::multimap<std::string, Inode*, std::less<>> children;  // At each name, the newest comes last.
   std::unordered_map<std::string, CachedName> cached_names;
-  bool swept = false;     // It is on the list of those whose expired names get cleared away.
-  uint64_t changes = 0;   // An answer from before the latest change must not be cached.
-  uint32_t requests = 0;  // In hand. Linux may hold the directory's lock for them.
+  uint64_t records = 0;           // Counts additions to those.
+  bool swept = false;             // It is on the list of those whose expired names get cleared away.
+  uint64_t changes = 0;           // An answer from before the latest change must not be cached.
+  Instant mode_fresh_until = {};  // Of its own mode, which its parent's entry holds.
+  bool to_be_removed = false;     // The next lookup of it clears its names from Linux's cache first.
+  uint32_t requests = 0;          // In hand. Linux may hold the directory's lock for them.
 };
 
 struct Inode : std::enable_shared_from_this<Inode> {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <ranges>
 
 #include "mount/detached.h"
 #include "mount/reply_guard.h"
@@ -21,10 +22,11 @@ Duration time_suspended() {
 }  // namespace
 
 KernelCache::KernelCache(LinuxLoop& loop, Inodes& inodes, const Processes& processes,
-                         std::shared_ptr<fuse_session> session)
+                         std::shared_ptr<fuse_session> session, bool checks_search)
     : loop_(loop),
       inodes_(inodes),
       session_(std::move(session)),
+      checks_search_(checks_search),
       time_suspended_(time_suspended()),
       sleepers_(loop, processes),
       unlocked_(loop),
@@ -38,6 +40,7 @@ void KernelCache::record(pid_t thread, const InodeRef& parent, const std::string
   sleepers_.add(thread, parent->id, fresh_until);
   auto& names = parent->directory->cached_names;
   if (!std::exchange(parent->directory->swept, true)) recorded_.push_back(parent);
+  ++parent->directory->records;
   CachedName& cached = names[name];
   cached = {std::max(cached.until, fresh_until), directory};
   if (!sweeper_.running()) sweeper_.start(loop_.now() + kSweepPeriod);
@@ -48,10 +51,34 @@ bool KernelCache::holds(const Inode& parent, const std::string& name) const {
   return found != parent.directory->cached_names.end() && found->second.until > loop_.now();
 }
 
+Instant KernelCache::holds_any_until(const Inode& parent) {
+  Instant until = {};
+  for (const auto& [name, cached] : parent.directory->cached_names) until = std::max(until, cached.until);
+  return until;
+}
+
 void KernelCache::drop(const Port& port, uint64_t object, std::string_view name) {
-  const std::vector<InodeRef> parents = inodes_.directories(port, object);
-  for (const InodeRef& parent : parents) ++parent->directory->changes;
+  drop_from_all(inodes_.directories(port, object), name);
+}
+
+void KernelCache::drop_from_all(const std::vector<InodeRef>& parents, std::string_view name) {
+  // A subdirectory's entry holds its search bit, on which the names that Linux has from it rest.
+  std::vector<InodeRef> subdirectories;
+  for (const InodeRef& parent : parents) {
+    ++parent->directory->changes;
+    const auto& children = parent->directory->children;
+    const auto [first, last] =
+        name.empty() ? std::pair(children.begin(), children.end()) : children.equal_range(name);
+    for (const auto& [unused, child] : std::ranges::subrange(first, last)) {
+      if (!child->directory) continue;
+      child->directory->mode_fresh_until = {};
+      subdirectories.push_back(child->shared_from_this());
+    }
+  }
   for (const InodeRef& parent : parents) drop_from(parent, name);
+  for (const InodeRef& subdirectory : subdirectories) {
+    if (checks_search_ && holds_any_until(*subdirectory) > loop_.now()) drop_from(subdirectory, {});
+  }
 }
 
 void KernelCache::drop(const Inode& parent, std::string_view name) {
@@ -59,11 +86,17 @@ void KernelCache::drop(const Inode& parent, std::string_view name) {
 }
 
 void KernelCache::changed(const InodeRef& parent, const std::string& name) {
-  for (const InodeRef& alias :
-       inodes_.directories(parent->entry.capability.port, parent->entry.capability.object)) {
-    ++alias->directory->changes;
-    if (alias != parent) drop_from(alias, name);
-  }
+  ++parent->directory->changes;
+  auto aliases = inodes_.directories(parent->entry.capability.port, parent->entry.capability.object);
+  std::erase(aliases, parent);
+  drop_from_all(aliases, name);
+}
+
+void KernelCache::clear(const InodeRef& directory) {
+  ++directory->directory->changes;
+  const uint64_t records = directory->directory->records;
+  drop_from(directory, {});
+  if (directory->directory->records == records) directory->directory->cached_names.clear();
 }
 
 void KernelCache::drop_from(const InodeRef& parent, std::string_view name) {

@@ -19,12 +19,16 @@ namespace wick::mount {
 class KernelCache final : public NameWatcher {
  public:
   KernelCache(LinuxLoop& loop, Inodes& inodes, const Processes& processes,
-              std::shared_ptr<fuse_session> session);
+              std::shared_ptr<fuse_session> session, bool checks_search);
+
+  // Whether a directory's search bit binds the mount's user.
+  bool checks_search() const { return checks_search_; }
 
   // Call it before the reply that gives Linux the name, or its absence.
   void record(pid_t thread, const InodeRef& parent, const std::string& name, Instant fresh_until,
               bool directory);
   bool holds(const Inode& parent, const std::string& name) const;
+  static Instant holds_any_until(const Inode& parent);
 
   void heard_from(pid_t thread) { sleepers_.heard_from(thread); }
   // Linux before 6.2 cannot, so a change to a directory's name waits for its timeout there.
@@ -35,6 +39,9 @@ class KernelCache final : public NameWatcher {
   void drop(const Inode& parent, std::string_view name);
   // For a change that Linux asked for, and so has applied to `parent` but not to its other inodes. Blocks.
   void changed(const InodeRef& parent, const std::string& name);
+
+  // Drops all of a directory's names, and gives none from before. Blocks.
+  void clear(const InodeRef& directory);
 
   // Linux keeps inodes until its own memory runs short. Past the limit, this has it give some back.
   void limit_inodes(size_t limit);
@@ -58,6 +65,7 @@ class KernelCache final : public NameWatcher {
   };
 
   void drop_from(const InodeRef& parent, std::string_view name);
+  void drop_from_all(const std::vector<InodeRef>& parents, std::string_view name);
   bool send(const InodeRef& parent, const Batch& batch);
   bool in_use(const Inode& parent, const std::string& name) const;
   void sweep();
@@ -65,6 +73,7 @@ class KernelCache final : public NameWatcher {
   LinuxLoop& loop_;
   Inodes& inodes_;
   std::shared_ptr<fuse_session> session_;
+  bool checks_search_;
   std::vector<std::weak_ptr<Inode>> recorded_;  // The directories that have cached names.
   Duration time_suspended_;
   Sleepers sleepers_;

@@ -6,6 +6,8 @@
 #include <cstring>
 #include <map>
 
+#include "mount/lookups.h"
+
 namespace wick::mount {
 
 void Listing::rewind() {
@@ -71,6 +73,7 @@ Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t
   const auto lock = tree.kernel_cache.lock_held(directory_);
   // An interrupted read of this listing may still be running.
   const auto turn = take_turn(tree.loop, *directory_);
+  if (plus && tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
   WICK_TRY(seek(tree, offset));
 
   std::string reply(size, '\0');

@@ -38,7 +38,7 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
 void answer_attributes(Tree& tree, Request& request, const Inode& inode, Instant fresh_until) {
   fuse_attr_out out = {.attr = tree.inodes.attributes(inode)};
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
-                                inode.directory ? fresh_until : kNever};
+                                inode.directory ? tree.for_linux(fresh_until) : kNever};
   request.answer_with(out, {&timeout, 1});
 }
 
@@ -78,12 +78,17 @@ Result<void> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
 Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const std::string& name) {
   if (name.size() > kMaxNameSize) return request.refuse(ENAMETOOLONG);
   const auto lock = tree.kernel_cache.lock_held(parent);
+  if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = {tree.inodes.unpublished(*parent, name)};
   if (!found.inode) {
     const auto entry = WICK_TRY(find_entry(tree, *parent, name));
     found = {tree.inodes.unpublished(*parent, name), entry.fresh_until};
     if (!found.inode && entry.value) found.inode = tree.inodes.find_or_add(parent, *entry.value);
+  }
+  if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {
+    tree.kernel_cache.clear(found.inode);
+    found.fresh_until = {};
   }
   tree.index.looked_up(*parent, name);
   tree.answer_entry(request, parent, name, found);
@@ -93,15 +98,20 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
 // Whoever sits in a directory need not be able to read its parent, so this cannot fail.
 Instant refresh_mode(Tree& tree, Inode& directory) {
   const InodeRef parent = directory.parent;
-  if (!parent) return kNever;
+  Instant& fresh_until = directory.directory->mode_fresh_until;
+  if (!parent) return fresh_until = kNever;
   const auto found = find_entry(tree, *parent, std::string(directory.entry.name));
-  if (!found || !found->value || found->value->capability != directory.entry.capability) return {};
+  if (!found || !found->value || found->value->capability != directory.entry.capability) {
+    // It has been moved to where this mount does not know, and keeps the mode that it had.
+    fresh_until = found ? found->fresh_until : Instant();
+    return {};
+  }
   if (found->value->version >= directory.entry.version) {
     directory.entry.version = found->value->version;
     directory.entry.mode = found->value->mode;
     directory.entry.changed = found->value->changed;
   }
-  return found->fresh_until;
+  return fresh_until = found->fresh_until;
 }
 
 Result<void> get_attributes(Tree& tree, Request& request, const InodeRef& inode) {
@@ -131,6 +141,9 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);
     const auto lock = tree.kernel_cache.lock_held(inode);
     WICK_TRY(change_attributes(tree, *inode, options));
+    // Linux holds the directory's lock for this call, so the names in it cannot be dropped.
+    if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
+      tree.loop.sleep_until(KernelCache::holds_any_until(*inode));
   }
   answer_attributes(tree, request, *inode, {});
   return {};

@@ -115,6 +115,19 @@ bool must_look_up_again(Tree& tree, const Request& request, const Place& from) {
   return true;
 }
 
+// Removing a directory outdates the names that Linux has from it, which cannot be dropped while Linux holds
+// its lock for the removal. The lookup that follows ESTALE can drop them, which saves waiting for their
+// lease.
+bool must_clear_first(Tree& tree, const Request& request, const Place& place) {
+  if (tree.is_retry(request)) return false;
+  bool must = false;
+  for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) {
+    if (inode->directory && KernelCache::holds_any_until(*inode) > tree.loop.now())
+      must = inode->directory->to_be_removed = true;
+  }
+  return must;
+}
+
 }  // namespace
 
 Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode) {
@@ -131,13 +144,17 @@ Result<void> make_symlink(Tree& tree, Request& request, const Place& place, cons
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
+  if (removal == Removal::only_directory && must_clear_first(tree, request, place))
+    return tree.ask_for_retry(request);
   return change_names(tree, request, place, place, [&]() -> Result<bool> {
     const Stilled there(tree, place);
     if (there.has_drafts_inside()) return fail(Code::not_empty);
     WICK_TRY(remove_entry(tree, place, there, removal));
     there.unlink();
     tree.kernel_cache.changed(place.parent, place.name);
-    return request.answer();
+    const bool heard = request.answer();
+    if (heard) place.parent->directory->cached_names.erase(place.name);
+    return heard;
   });
 }
 

@@ -1,20 +1,29 @@
 // What FUSE does not tell about the process behind a request, read from /proc.
 //
 // A process that is in `execve` closes files while holding a lock that much of its /proc folder needs. So
-// only `status`, which takes no lock, is read on the loop while the process may be in that state.
+// only `status` and `children`, which take no lock, are read on the loop while it may be in that state.
 #pragma once
 
 #include <sys/types.h>
 
 #include <cstdint>
 #include <memory>
-#include <vector>
+#include <optional>
 
 #include "wick/linux_loop.h"
 
 namespace wick::mount {
 
 class ProcFolder;
+
+// A process that a signal is ending.
+struct Death {
+  int signal = 0;
+  pid_t parent = 0;
+  bool in_background = false;  // A shell started it with `&`.
+  bool only_forked = false;    // It still ran its parent's program.
+  bool over = false;           // Its files and mappings have all gone.
+};
 
 class Processes {
  public:
@@ -25,14 +34,13 @@ class Processes {
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.
   bool told_to_end(pid_t thread) const;
-  int fatal_signal(pid_t thread) const;  // 0 unless it is dying of one.
-  bool dying_of_signal(pid_t thread) const { return fatal_signal(thread) != 0; }
+  std::optional<Death> death_of(pid_t thread) const;
   // Asleep, stopped or gone, so not in the middle of acting on an answer.
   bool at_rest(pid_t thread) const;
 
-  // Whether one of `processes` can still write the file: through a descriptor, through a mapping (if
-  // `mappable`), or through the standard output or error of a descendant. Blocks.
-  bool can_write(std::vector<pid_t> processes, uint64_t inode_number, bool mappable) const;
+  LinuxLoop& loop() const { return loop_; }
+  // Shared with searches that run on threads of their own.
+  const std::shared_ptr<const ProcFolder>& folder() const { return folder_; }
 
  private:
   LinuxLoop& loop_;

@@ -22,8 +22,8 @@ Result<void> Drafts::publish(Inode& inode) {
   if (writing.failure) return fail(*writing.failure);
   if (!writing.dirty || !inode.parent) return {};
   if (abandoned_) return fail(discard(inode, {Code::io, "the job was stopped"}));
-  if (writing.heir_killed && inode.entry.size == 0)
-    return fail(discard(inode, {Code::io, "its writer was killed"}));
+  writing.writers.check_mappers();
+  if (writing.writers.unfinished()) return fail(discard(inode, {Code::io, "its writer was killed"}));
   if (auto saved = save(inode); !saved) return fail(discard(inode, std::move(saved).error()));
 
   Loop& loop = client_.session.loop();

@@ -1,5 +1,7 @@
 #include "mount/tree.h"
 
+#include <sys/stat.h>
+
 #include <cerrno>
 
 #include "mount/shared_indexes.h"
@@ -18,7 +20,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options,
     : loop(loop),
       processes(loop, options.proc_descriptor),
       inodes(user.login.root, options.uid, options.gid),
-      kernel_cache(loop, inodes, processes, std::move(session)),
+      kernel_cache(loop, inodes, processes, std::move(session),
+                   options.uid != 0 || !options.user_zero_is_root),
       client{user.session, user.login, user.timeout, &kernel_cache},
       drafts(client, processes, kernel_cache),
       index(client, options.indexes == nullptr ? nullptr : options.indexes->for_root(user.login.root)),
@@ -26,14 +29,20 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options,
 
 std::array<TimeoutField, 2> Tree::describe(const Request& request, const InodeRef& parent,
                                            const std::string& name, const Found& found, fuse_entry_out& out) {
-  Instant name_fresh_until = found.fresh_until;
+  Instant name_fresh_until = for_linux(found.fresh_until);
+  // Linux does not check the directory's search bit for a name that it has cached.
+  if (kernel_cache.checks_search()) {
+    const bool searchable = (parent->entry.mode & S_IXUSR) != 0;
+    name_fresh_until =
+        std::min(name_fresh_until, searchable ? parent->directory->mode_fresh_until : Instant());
+  }
   Instant attributes_fresh_until = {};
   if (const InodeRef& inode = found.inode) {
     if (!inode->directory) {
       attributes_fresh_until = kNever;
     } else if (const auto time = client.session.name_cache().known_directory_time(inode->entry.capability)) {
       inode->entry.modified = time->value;
-      attributes_fresh_until = std::min(found.fresh_until, time->fresh_until);
+      attributes_fresh_until = for_linux(std::min(found.fresh_until, time->fresh_until));
     }
     if (inode->uncached_until > loop.now() || inode->writing) name_fresh_until = {};
     inodes.remember(inode);
@@ -46,6 +55,10 @@ std::array<TimeoutField, 2> Tree::describe(const Request& request, const InodeRe
                       found.inode && found.inode->directory);
   return {{{&out.entry_valid, &out.entry_valid_nsec, name_fresh_until},
            {&out.attr_valid, &out.attr_valid_nsec, attributes_fresh_until}}};
+}
+
+Instant Tree::for_linux(Instant fresh_until) {
+  return suspend_notice.given(loop.now()) ? Instant() : fresh_until;
 }
 
 bool Tree::answer_entry(Request& request, const InodeRef& parent, const std::string& name,

@@ -9,6 +9,7 @@
 #include "mount/mount.h"
 #include "mount/processes.h"
 #include "mount/request.h"
+#include "mount/suspend_notice.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -28,6 +29,9 @@ struct Tree {
   std::array<TimeoutField, 2> describe(const Request& request, const InodeRef& parent,
                                        const std::string& name, const Found& found, fuse_entry_out& out);
   bool answer_entry(Request& request, const InodeRef& parent, const std::string& name, const Found& found);
+
+  // What Linux may be given of a lease: nothing, if a suspend is about to stop its timeouts.
+  Instant for_linux(Instant fresh_until);
 
   // Answers ESTALE, on which Linux looks the whole path up again and repeats the call, but only once.
   Result<void> ask_for_retry(Request& request);
@@ -54,6 +58,7 @@ struct Tree {
   Drafts drafts;
   IndexFeeder index;
   bool user_zero_is_root = false;
+  SuspendNotice suspend_notice;
   Instant impatient_until = {};
   std::map<pid_t, Instant> retrying;  // Threads, each with the time by which its repeat is due.
 };

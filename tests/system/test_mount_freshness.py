@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster import eventually
+from cluster import SOURCE, WICK, Word, eventually
 from mounts import MountTest, failing_with, shell
 
 
@@ -104,6 +104,24 @@ class FreshnessTest(MountTest):
             for _ in range(200):
                 self.assertEqual((folder / "f").stat().st_size, size)
         self.assertEqual(errors, [])
+
+    def test_linux_holds_no_name_once_a_suspend_has_been_announced(self) -> None:
+        (self.a / "f").touch()
+        (self.cluster.scratch / "point").mkdir()
+        # With its process stopped, a mount can be answered for only by Linux's cache.
+        script = """mount -t tmpfs run /run
+            "$1" mount --foreground point & trap 'kill -CONT $!; kill $!; wait' EXIT
+            until [ -e "$3" ]; do sleep .05; done
+            answers() { for _ in {1..3000}; do [ -e "$1" ]; done
+                        kill -STOP $2; (sleep .1; kill -CONT $2) & [ -e "$1" ]
+                        grep -q 'State:.T' /proc/$2/status && echo linux || echo mount; wait $!; }
+            look() { for _ in {1..8}; do (answers "$@"); done | sort | head -1; }
+            look "$3" $!; "$2" pre; look "$3" $!; "$2" post; look "$3" $!"""
+        hook = SOURCE / "packaging/wick-sleep"
+        private = ["unshare", "--mount", *([] if os.getuid() == 0 else ["--map-root-user"])]
+        words: list[Word] = [*private, "bash", "-euc", script, "bash", WICK, hook, f"point{self.name}/f"]
+        said = subprocess.check_output(words, cwd=self.cluster.scratch, env=self.cluster.env, text=True, timeout=60)
+        self.assertEqual(said.split(), ["linux", "mount", "linux"])
 
     def test_a_killed_holder_leaves_nothing_hanging(self) -> None:
         mount, folder = self.new_mount("w1")

@@ -2,7 +2,7 @@
 
 import shutil
 
-from cluster import SOURCE, WICK
+from cluster import SOURCE, WICK, eventually
 from mounts import MountTest, shell
 
 PROJECT = r"""
@@ -94,6 +94,35 @@ END
             chmod 400 f; refused truncate -s0 f; refused test -w f; chmod 200 f; refused cat f
             chmod 500 d; refused touch d/f; refused mv f d; ls d; chmod 300 d; touch d/f; refused ls d
             chmod 600 d; refused cd d; chmod 700 d; cd d; rm f""")
+
+    def test_a_directorys_search_bit_binds_names_that_linux_has_cached(self) -> None:
+        shell("mkdir -p d/e; touch d/e/f; mkdir signs", self.a)
+        sitter = """python3 - <<'END'
+import os
+def reaches(path):
+    try: return bool(os.stat(path))
+    except PermissionError: return False
+for _ in range(5):
+    assert reaches("d/e/f") and reaches("d/e/f")
+    os.chmod("d", 0o600)
+    assert not reaches("d/e/f") and not reaches("d/e")
+    os.chmod("d", 0o700)
+os.chdir("d/e")
+for turn in range(5):
+    while not reaches("f"): pass
+    os.mkdir(os.getcwd().replace("d/e", f"signs/ready{turn}"))
+    while not os.path.exists(os.getcwd().replace("d/e", f"signs/closed{turn}")): reaches("f")
+    assert not reaches("f")
+    os.mkdir(os.getcwd().replace("d/e", f"signs/seen{turn}"))
+END"""
+        job = self.cluster.text("submit", "--cwd", self.name, "--", "bash", "-c", sitter)
+        for turn in range(5):
+            eventually((self.a / f"signs/ready{turn}").exists)
+            (self.a / "d/e").chmod(0o600)
+            (self.a / f"signs/closed{turn}").mkdir()
+            eventually((self.a / f"signs/seen{turn}").exists)
+            (self.a / "d/e").chmod(0o700)
+        self.cluster.run("wait", job)
 
     def test_a_job_started_inside_a_mount_starts_in_that_directory(self) -> None:
         self.assertEqual(shell('WICK_DIR="$1" "$2" run -- pwd', self.a, self.cluster.dir, WICK),

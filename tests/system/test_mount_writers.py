@@ -1,10 +1,13 @@
 """Writers that die, cannot save, or write more than fits in memory. No part of a file passes as whole."""
 
+import os
 import re
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually
 from mounts import MountTest, shell
+
+LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 # Like OpenEXR, it goes back at the end to fill in a header.
 LARGE_WRITER = """python3 -c '
@@ -19,6 +22,19 @@ with open("large", "wb") as file:
     file.seek(0)
     file.write(digest.hexdigest().encode())'"""
 LARGE_CHECK = 'test "$(head -c 40 large)" = "$(tail -c +41 large | sha1sum | head -c 40)"'
+
+# It closes the file, and then works through a mapping alone.
+MAPPER = """python3 -c '
+import ctypes, os, sys
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+file = os.open("frame", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+os.ftruncate(file, 8192)
+start = libc.mmap(None, 8192, 3, 1, file, 0)
+os.close(file)
+def fill(size): ctypes.memset(start, ord("x"), size)
+def die(): os.kill(os.getpid(), 9)
+{}'"""
 
 
 def peak_memory(pid: int) -> int:
@@ -53,6 +69,42 @@ class WritersTest(MountTest):
         self.assertEqual((self.b / "frame").read_text(), "old")
         self.job("{ sh -c 'kill -SEGV $$' || echo again; } > frame; { timeout .1 sleep 9 || true; } 2> log")
         self.assertEqual([(self.b / name).read_text() for name in ("frame", "log")], ["again\n", ""])
+
+    def check_spoils(self, script: str) -> None:
+        """On a workstation and in a job."""
+        with self.subTest(script):
+            (self.a / "frame").write_text("old")
+            shell(f"set +e; {script}; true", self.a)
+            eventually(lambda: (self.a / "frame").read_text() == "old", 5, "dropping the draft")
+            self.assertIn(b"frame", self.job(f"set +e; {script}; true", status=125).stderr)
+            self.assertEqual((self.b / "frame").read_text(), "old")
+
+    def test_a_command_killed_before_it_wrote_its_share_leaves_the_old_version(self) -> None:
+        self.check_spoils("{ echo header; sh -c 'kill -9 $$'; echo trailer; } > frame")
+        self.check_spoils("{ timeout .1 sleep 9; } > frame")
+        self.check_spoils("{ echo header; timeout .1 sleep 9; } > frame")
+        self.check_spoils("{ echo header >&3; sh -c 'kill -SEGV $$'; } 3> frame")
+        self.check_spoils("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait")
+
+    def test_a_killed_writer_that_had_only_a_mapping_leaves_the_old_version(self) -> None:
+        self.check_spoils(MAPPER.format("fill(4096); die()"))
+        self.check_spoils(MAPPER.format("os.wait() if os.fork() else (fill(4096), die())"))
+        if LINUX >= (6, 15):
+            self.check_spoils(MAPPER.format("die()"))
+        self.job(MAPPER.format("fill(8192)"))
+        self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
+
+    def test_helpers_that_a_program_ends_spoil_nothing(self) -> None:
+        pool = ("import multiprocessing as m; f = open('pool', 'w'); print(1, file=f, flush=True); "
+                "m.Pool(2).terminate()")
+        parent = ("import subprocess as s; c = s.Popen(['sleep', '9']); print(1, flush=True); "
+                  "c.terminate(); c.wait()")
+        self.job(f"""{{ sleep 9 & echo 1; sleep .1; kill $!; wait; }} > script
+                     python3 -c "{pool}"; python3 -c "{parent}" > parent
+                     {{ echo 1 >&2; sh -c 'kill -9 $$' 2>&2 & wait; }} 2> log
+                     {{ sleep 9 & echo 1; }} > leftover""")
+        for name in ("script", "pool", "parent", "log", "leftover"):
+            self.assertEqual((self.b / name).read_text()[:2], "1\n", name)
 
     def test_a_killed_job_publishes_nothing_more(self) -> None:
         (self.a / "frame").write_text("old")

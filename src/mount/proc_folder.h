@@ -1,0 +1,76 @@
+// Reads files under /proc. What is missing or forbidden reads as empty.
+#pragma once
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <charconv>
+#include <sstream>
+#include <string>
+#include <vector>
+
+#include "platform/linux/descriptor.h"
+#include "platform/linux/read_file.h"
+
+namespace wick::mount {
+
+// The number after `label` in a file of "Label:\tvalue" lines, or 0.
+inline uint64_t field(std::string_view text, std::string_view label, int base = 10) {
+  const size_t at = text.find(fmt::format("\n{}:\t", label));
+  if (at == std::string_view::npos) return 0;
+  text.remove_prefix(std::min(text.find_first_not_of(' ', at + label.size() + 3), text.size()));
+  uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, base);
+  return value;
+}
+
+// A process gives up its memory just before it closes its files for the last time.
+inline bool is_exiting(std::string_view status) { return !status.contains("\nVmSize:"); }
+// `execve` closes files after it has dropped the old program, and before it has loaded the new one.
+inline bool is_in_execve(std::string_view status) {
+  return !is_exiting(status) && field(status, "VmExe") == 0;
+}
+
+class ProcFolder {
+ public:
+  explicit ProcFolder(int descriptor) : descriptor_(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)) {}
+
+  int open(pid_t process, std::string_view name) const {
+    return openat(descriptor_.get(), fmt::format("{}/{}", process, name).c_str(), O_RDONLY | O_CLOEXEC);
+  }
+
+  std::string read(pid_t process, std::string_view name) const {
+    return wick::read_file(descriptor_.get(), fmt::format("{}/{}", process, name));
+  }
+
+  std::vector<std::string> list(pid_t process, std::string_view name) const {
+    std::vector<std::string> names;
+    DIR* folder = fdopendir(open(process, name));
+    if (folder == nullptr) return names;
+    while (const dirent* entry = readdir(folder)) {
+      if (entry->d_name[0] != '.') names.emplace_back(entry->d_name);
+    }
+    closedir(folder);
+    return names;
+  }
+
+  // The nearest, up to a bound. It takes no lock of theirs.
+  std::vector<pid_t> descendants(const std::vector<pid_t>& processes) const {
+    constexpr size_t kMost = 64;
+    std::vector<pid_t> family;
+    const auto add_children = [&](pid_t process) {
+      std::istringstream children(read(process, fmt::format("task/{}/children", process)));
+      for (pid_t child = 0; family.size() < kMost && children >> child;) family.push_back(child);
+    };
+    for (const pid_t process : processes) add_children(process);
+    // By position, since it grows meanwhile.
+    for (size_t next = 0; next != family.size();) add_children(family[next++]);
+    return family;
+  }
+
+ private:
+  Descriptor descriptor_;
+};
+
+}  // namespace wick::mount
