@@ -61,6 +61,7 @@ def summarise(reports: list[dict[str, Any]], server_cpu: float, packets: int,
         "calls/s": calls / seconds,
         "CPU us/call": cpu / calls * 1e6,
         "packets/call": packets / calls,
+        "server busy %": 100 * server_cpu / seconds,
     }
 
 

@@ -109,6 +109,8 @@ struct KernelLimits {
   size_t assembly_bytes = 256 << 20;  // Requests that are still arriving.
   size_t request_bytes = 1 << 30;     // Requests that await their reply.
   size_t reply_bytes = 1 << 30;       // Replies that the client may not have yet.
+  // A client moves to a new channel, and so to new keys, at half of this. A server closes one that passes it.
+  uint64_t packets_per_key = uint64_t{1} << 28;
 };
 
 // Its listeners, and the threads that are in `trans`, must end before it does.
@@ -132,6 +134,9 @@ class Kernel {
   virtual void hint(const Port& port, Address address) = 0;
   // Starts opening a channel, so that the first call need not wait for it. Never blocks.
   virtual void warm(const Port& port) = 0;
+  // Names the few kernels that this one works with, in place of those named before. However many others
+  // call, packets and calls from these do not wait behind theirs, and calls to these are never held back.
+  virtual void favour(std::vector<Address> peers) = 0;
 };
 
 }  // namespace wick

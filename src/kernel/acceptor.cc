@@ -65,6 +65,11 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     host_.send_hint(from, PacketType::no_such_port, id);
     return false;
   }
+  if (!hellos_) hellos_ = std::make_unique<HelloBudget>(host_.loop());
+  if (!host_.favours(from) && !hellos_->spend(from, host_.loop().now())) {
+    ++host_.counters().hellos_dropped;
+    return false;
+  }
   auto welcome =
       answer_hello(host_.loop(), datagram, *inbox->key(), {inbox->stamp(), limits_.channel_idle_life});
   if (!welcome) return false;
@@ -83,7 +88,10 @@ bool Acceptor::on_sealed(Address from, ChannelId id, std::span<uint8_t> datagram
     if (!known) host_.send_hint(from, PacketType::no_such_channel, id);
     return false;
   }
-  if (entry->second->closed_by_client()) {
+  if (entry->second->worn_out()) {
+    entry->second->say_goodbye();
+    channels_.erase(entry);
+  } else if (entry->second->closed_by_client()) {
     channels_.erase(entry);
   } else if (!known && channels_.size() > limits_.channels) {
     tidy_soon();

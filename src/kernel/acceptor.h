@@ -10,6 +10,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "kernel/hello_budget.h"
 #include "kernel/inbox.h"
 #include "kernel/server_channel.h"
 
@@ -59,6 +60,7 @@ class Acceptor {
   std::unordered_map<ChannelId, std::unique_ptr<ServerChannel>> channels_;
   // The channels opened most recently, oldest first. All unconfirmed ones are among them.
   std::deque<ChannelId> newcomers_;
+  std::unique_ptr<HelloBudget> hellos_;  // Made at the first hello.
   Instant last_tidied_;
   Timer tidy_timer_;
 };

@@ -1,6 +1,6 @@
 // Tells a backlog from a burst or a stall: a queue that has not been empty for several periods, and holds
-// more than could be served in two at the best recent rate. For a while after that, it is kept to one
-// period's work, however much is offered.
+// more than could be served in three at the best recent rate. For a while after that, it is kept to that
+// length without further proof.
 #pragma once
 
 #include <algorithm>
@@ -25,13 +25,14 @@ class Backlog {
     }
     const bool wary = now < wary_until_;
     if (length < kLeastLimit || (!wary && periods_ < recent_.size())) return false;
-    if (length < (wary ? 1 : 2) * std::ranges::max(recent_)) return false;
+    if (length < kPeriodsOfWork * std::ranges::max(recent_)) return false;
     wary_until_ = now + kWariness;
     return true;
   }
 
  private:
   static constexpr Duration kPeriod = 25ms;
+  static constexpr size_t kPeriodsOfWork = 3;
   static constexpr Duration kWariness = 500ms;
   // A few callers of a slow service are better off in its queue.
   static constexpr size_t kLeastLimit = 32;

@@ -13,6 +13,7 @@
 #include "kernel/assembly.h"
 #include "kernel/handshake.h"
 #include "kernel/link.h"
+#include "kernel/throttle.h"
 #include "wick/threads.h"
 
 namespace wick::kernel {
@@ -22,6 +23,7 @@ class ClientChannel;
 // What the client ends of one kernel share.
 struct ClientState {
   Host& host;
+  uint64_t packets_per_key;
   std::unordered_map<ChannelId, ClientChannel*> channels = {};
   RetryBudget budget = {};
   ServiceTimes service_times = {};
@@ -32,7 +34,7 @@ class Attempt : public ListHook {
  public:
   // The request's body and bulk must outlive the attempt. `ended` is notified when there is a result.
   Attempt(std::shared_ptr<ClientChannel> channel, Operation operation, const Encoded& request,
-          std::optional<Duration> keep_alive, Signal& ended);
+          const CallOptions& options, Signal& ended);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt();
@@ -49,14 +51,18 @@ class Attempt : public ListHook {
  private:
   friend class ClientChannel;
 
+  bool launched() const { return launched_at_ != kNever; }
+
   std::shared_ptr<ClientChannel> channel_;
   Operation operation_;
   Encoded request_;
+  Instant deadline_;
   std::optional<Duration> keep_alive_;
   Signal& ended_;
   Ticket ticket_;
   unsigned retries_ = 0;
-  Instant sent_at_ = kNever;
+  Instant launched_at_ = kNever;  // Until then it is held, and has no ticket.
+  Instant sent_at_;
   Instant retry_at_;
   std::unique_ptr<Assembly> assembly_;
   std::optional<Result<Message>> result_;
@@ -73,7 +79,6 @@ class ClientChannel final : public Link {
   bool suspect() const { return suspect_; }
   // New calls need a new channel. Calls already on this one may yet get their replies.
   bool spent(Instant now) const;
-  bool has_free_slot();
   Duration silence() const { return silence_; }
   std::optional<uint8_t> other_version() const { return other_version_; }
   uint64_t stamp() const { return stamp_; }
@@ -93,16 +98,30 @@ class ClientChannel final : public Link {
   };
 
   // In client_channel.cc: attempts.
-  void begin(Attempt& attempt);
-  void transmit(Attempt& attempt, Instant now);
-  void retry(Attempt& attempt, Instant now);
-  bool may_retry_unbudgeted(const Attempt& attempt, Instant now);
+  void take_slot(Attempt& attempt);
   void finish(Attempt& attempt, Result<Message> result);
   void finish_unanswered(Attempt& attempt);
   void on_frame(const Frame& frame) override;
   void on_reply(Attempt& attempt, std::string_view bytes, const Bytes* owner);
   void on_close(const Frame& frame);
-  bool has_attempts() const { return free_slots_.size() < slots_.size(); }
+  bool has_attempts() const { return attempts_ > 0; }
+  bool has_free_slot() const { return !free_slots_.empty() || slots_.size() < kMaxSlots; }
+
+  // In client_sending.cc: when requests go.
+  void begin(Attempt& attempt);
+  bool has_held() const { return !held_.empty() || !hurried_.empty(); }
+  bool has_room(Instant now) const;
+  Instant opens_at() const;
+  void release_soon();
+  void release(Instant now);
+  void launch(Attempt& attempt, Instant now);
+  void stop_asking(Attempt& attempt);
+  void transmit(Attempt& attempt, Instant now);
+  Duration backed_off(Duration first, unsigned doublings) const;
+  void resend_overdue(Instant now);
+  void on_answer(Instant now);
+  bool retry(Attempt& attempt, Instant now);
+  bool may_retry_unbudgeted(const Attempt& attempt, Instant now);
 
   // In client_health.cc: the timer, and the judgement of silence.
   void on_packet(bool answers) override;
@@ -120,16 +139,23 @@ class ClientChannel final : public Link {
   std::unique_ptr<Greeting> greeting_;
   Task on_change_;
   uint64_t stamp_ = kNotDurable;
-  Duration queueing_{};  // How long the last call waited for a thread at the server.
+  Duration queueing_{};  // How long the last call waited at the server for a thread.
   Duration idle_life_ = Duration::max();
 
   std::vector<Slot> slots_;
   std::vector<uint16_t> free_slots_;
+  List<Attempt> held_;
+  List<Attempt> hurried_;  // Also held, but too near their deadlines to go ahead of the others.
   List<Attempt> unanswered_;
+  size_t in_flight_ = 0;  // The length of `unanswered_`.
+  size_t attempts_ = 0;
   uint64_t attempts_begun_ = 0;
   size_t eager_attempts_ = 0;  // Those with the default keep-alive.
   Instant last_begun_;
   Instant hold_until_;
+  Throttle throttle_;
+  unsigned unheard_rounds_ = 0;
+  Instant next_resend_;
   Instant last_unbudgeted_;
   Instant next_unbudgeted_;
 
@@ -140,6 +166,7 @@ class ClientChannel final : public Link {
   bool change_awaited_ = false;
   std::optional<uint8_t> other_version_;
   Duration silence_{};
+  Instant answer_due_;
   Instant silence_counted_to_;
   Instant next_probe_;
   Instant last_answer_;

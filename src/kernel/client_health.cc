@@ -50,6 +50,7 @@ void ClientChannel::on_packet(bool answers) {
   awaiting_answer_ = disowned_ = false;
   silence_ = {};
   other_version_.reset();
+  on_answer(last_answer_);
   if (suspect_) wake_by(last_answer_);
   if (suspect_ || change_awaited_) {
     suspect_ = change_awaited_ = false;
@@ -60,7 +61,7 @@ void ClientChannel::on_packet(bool answers) {
 void ClientChannel::expect_answer(Instant due) {
   if (awaiting_answer_) return;
   awaiting_answer_ = true;
-  silence_counted_to_ = due;
+  answer_due_ = silence_counted_to_ = due;
   next_probe_ = due + probe_gap(due);
   wake_by(next_probe_);
 }
@@ -78,10 +79,8 @@ void ClientChannel::on_timer() {
 
   // One probe speaks for all the requests that a suspect server has not answered.
   if (!suspect_) {
-    for (Attempt& attempt : unanswered_) {
-      if (attempt.retry_at_ <= time) retry(attempt, time);
-      wake_by(attempt.retry_at_);
-    }
+    resend_overdue(time);
+    release(time);
   }
   if (!awaiting_answer_ && !has_attempts()) return;
   const Instant probe_at = awaiting_answer_ ? next_probe_ : keep_alive_at();
@@ -137,6 +136,7 @@ void ClientChannel::close() {
   for (const Slot& slot : slots_) {
     if (slot.attempt != nullptr) finish_unanswered(*slot.attempt);
   }
+  while (has_held()) finish_unanswered(held_.empty() ? hurried_.front() : held_.front());
   on_change_();
 }
 

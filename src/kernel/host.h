@@ -1,9 +1,11 @@
 // What all the channels of one kernel share: the socket, and the moment at which gathered frames are sent.
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "kernel/counters.h"
 #include "kernel/packet.h"
@@ -34,6 +36,9 @@ class Host {
   Address address() const { return socket_->address(); }
   Counters& counters() { return counters_; }
 
+  void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
+  bool favours(Address peer) const { return std::ranges::find(favoured_, peer) != favoured_.end(); }
+
   void send(Address to, std::string_view datagram);
   void send_hint(Address to, PacketType type, ChannelId channel);
 
@@ -55,6 +60,7 @@ class Host {
 
   Counters counters_;
   std::unique_ptr<Socket> socket_;
+  std::vector<Address> favoured_;
   std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kMaxDatagram);
   size_t burst_size_ = 0;
   Address burst_to_;

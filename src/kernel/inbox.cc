@@ -25,6 +25,7 @@ void Inbox::open(const PortKey& key) {
 
 void Inbox::close() {
   key_.reset();
+  favoured_ = 0;
   for (const Request& request : std::exchange(queue_, {})) reply(request.reply_handle, fail(Code::not_here));
   for (uint64_t handle = 0; handle < origins_.size(); ++handle) {
     if (origins_[handle]) reply(handle, fail(Code::outcome_unknown, "the service stopped during the call"));
@@ -35,7 +36,7 @@ bool Inbox::full() const {
   return origins_.size() - free_handles_.size() >= acceptor_.limits().calls_in_progress;
 }
 
-Result<void> Inbox::push(Request&& request, const Origin& origin) {
+Result<void> Inbox::push(Request&& request, const Origin& origin, Instant now) {
   // Only a listener with durable replies can tell whether a resent call has run.
   if (!key_ || (request.id && request.id->resent && stamp_ == kNotDurable)) return fail(Code::not_here);
   if (free_handles_.empty()) {
@@ -46,9 +47,13 @@ Result<void> Inbox::push(Request&& request, const Origin& origin) {
   free_handles_.pop_back();
   origins_[request.reply_handle] = origin;
   acceptor_.usage().requests += origin.size;
-  clock_ = origin.arrived;
-  if (queue_.empty()) slice_started_ = origin.arrived;
-  queue_.push_back(std::move(request));
+  clock_ = now;
+  if (queue_.empty()) slice_started_ = now;
+  if (origin.favoured) {
+    queue_.insert(queue_.begin() + favoured_++, std::move(request));
+  } else {
+    queue_.push_back(std::move(request));
+  }
   arrived_.notify_one();
   return {};
 }
@@ -59,6 +64,7 @@ Request Inbox::take() {
     Request request = std::move(queue_.front());
     queue_.pop_front();
     Origin& origin = *origins_[request.reply_handle];
+    if (origin.favoured) --favoured_;
     origin.queued = clock_ - origin.arrived;
     ServerChannel* channel = acceptor_.find(origin);
     if (channel != nullptr && channel->start(origin.ticket)) {
@@ -77,7 +83,7 @@ void Inbox::reply(uint64_t handle, const Result<Message>& result) {
   acceptor_.usage().requests -= origin.size;
   const Instant now = clock_ = acceptor_.host().loop().now();
   if (ServerChannel* channel = acceptor_.find(origin))
-    channel->reply(origin.ticket, result, {origin.queued, now - origin.arrived - origin.queued});
+    channel->reply(origin.ticket, result, {origin.queued, now - origin.arrived - origin.queued}, now);
   if (!queue_.empty() && now - slice_started_ > kSlice) next_slice_.start(now);
 }
 

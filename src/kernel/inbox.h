@@ -23,7 +23,8 @@ struct Origin {
   uint64_t channel = 0;  // Its serial number, because a replayed hello can bring back a forgotten id.
   Ticket ticket;
   size_t size = 0;
-  Instant arrived;
+  Instant arrived;  // At the socket.
+  bool favoured = false;
   Duration queued = {};
 };
 
@@ -42,7 +43,7 @@ class Inbox {
 
   bool full() const;
   bool swamped(Instant now) { return backlog_.refuses(queue_.size(), now); }
-  Result<void> push(Request&& request, const Origin& origin);
+  Result<void> push(Request&& request, const Origin& origin, Instant now);
   Request take();
   void reply(uint64_t handle, const Result<Message>& result);
 
@@ -51,6 +52,7 @@ class Inbox {
   std::optional<PortKey> key_;
   uint64_t stamp_ = kNotDurable;
   std::deque<Request> queue_;
+  ptrdiff_t favoured_ = 0;  // How many at the front of the queue are from favoured peers.
   Backlog backlog_;
   // A request's `reply_handle` is its place here.
   std::vector<std::optional<Origin>> origins_;

@@ -18,7 +18,7 @@ class SocketKernel final : public Kernel {
   SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits)
       : host_(loop, std::move(socket)),
         acceptor_(host_, limits),
-        client_{host_},
+        client_{host_, limits.packets_per_key},
         tidy_timer_(loop, [this] { tidy(); }),
         lookups_{nullptr, Threads(loop)} {
     host_.socket().set_receiver([this](Address from, std::span<uint8_t> datagram) {
@@ -53,6 +53,7 @@ class SocketKernel final : public Kernel {
 
   void hint(const Port& port, Address address) override { route_to(port).hint(address); }
   void warm(const Port& port) override { route_to(port).warm(); }
+  void favour(std::vector<Address> peers) override { host_.favour(std::move(peers)); }
 
  private:
   Route& route_to(const Port& port) {

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "kernel/client_channel.h"
-#include "kernel/throttle.h"
 
 namespace wick::kernel {
 
@@ -35,7 +34,6 @@ class Route {
 
   Route(ClientState& state, Lookups& lookups, const Port& port);
 
-  Throttle& throttle() { return throttle_; }
   void join(Traveller& call) { calls_.push_back(call); }
 
   // A healthy channel to the current server. If there is none it takes the search a step further, and the
@@ -84,7 +82,6 @@ class Route {
   Lookups& lookups_;
   Port port_;
   List<Traveller> calls_;
-  Throttle throttle_{state_.host.loop()};
 
   std::vector<Candidate> candidates_;
   size_t current_ = 0;

@@ -4,6 +4,13 @@
 #include "kernel/inbox.h"
 
 namespace wick::kernel {
+namespace {
+
+// For this long a queued call is left to be asked after again. `working` would cost more packets than that,
+// and would tell the client that the server is keeping up.
+constexpr Duration kBriefQueue = 50ms;
+
+}  // namespace
 
 ServerChannel::ServerChannel(Acceptor& acceptor, std::shared_ptr<Inbox> inbox, ChannelId id, Address peer,
                              Welcome welcome)
@@ -23,7 +30,16 @@ ServerChannel::~ServerChannel() {
   --host().counters().server_channels;
 }
 
+bool ServerChannel::worn_out() const { return packets_exchanged() > acceptor_.limits().packets_per_key; }
+
+// Of the packet being read.
+Instant ServerChannel::arrival() {
+  if (!arrival_) arrival_ = last_heard() - host().socket().waited();
+  return *arrival_;
+}
+
 void ServerChannel::on_packet(bool /*answers*/) {
+  arrival_.reset();
   if (!confirmed()) std::string().swap(welcome_);
 }
 
@@ -80,6 +96,9 @@ void ServerChannel::on_cancel(Ticket ticket) {
 
 void ServerChannel::repeat_answer(Ticket ticket, Slot& slot) {
   ++host().counters().duplicate_requests;
+  // A copy that was already here when the reply left does not show that the reply was lost.
+  if (slot.state == State::finished && arrival() < slot.since) return;
+  if (slot.state == State::queued && arrival() < slot.since + kBriefQueue) return;
   if (!slot.kept_reply.empty()) {
     add_message(ticket, slot.kept_reply.size()).bytes(slot.kept_reply);
   } else {
@@ -90,17 +109,20 @@ void ServerChannel::repeat_answer(Ticket ticket, Slot& slot) {
 
 void ServerChannel::admit(Ticket ticket, std::string_view bytes, const Bytes* owner) {
   slots_[ticket.slot].state = State::queued;
+  slots_[ticket.slot].since = arrival();
+  const bool favoured = host().favours(peer());
   if (!acceptor_.has_room(bytes.size()) || inbox_->full()) return refuse(ticket, Code::busy);
-  if (inbox_->swamped(last_heard())) return refuse(ticket, kSwamped);
+  if (!favoured && inbox_->swamped(last_heard())) return refuse(ticket, kSwamped);
   Request request{.from = peer()};
   Result<void> admitted = decode_request(bytes, owner, request);
-  if (admitted) admitted = inbox_->push(std::move(request), {serial_, ticket, bytes.size(), last_heard()});
-  if (!admitted) reply(ticket, fail(admitted.error()), {});
+  const Origin origin{serial_, ticket, bytes.size(), arrival(), favoured};
+  if (admitted) admitted = inbox_->push(std::move(request), origin, last_heard());
+  if (!admitted) reply(ticket, fail(admitted.error()), {}, last_heard());
 }
 
 void ServerChannel::refuse(Ticket ticket, Code why) {
   ++host().counters().busy_replies;
-  reply(ticket, fail(why), {});
+  reply(ticket, fail(why), {}, last_heard());
 }
 
 bool ServerChannel::start(Ticket ticket) {
@@ -111,10 +133,11 @@ bool ServerChannel::start(Ticket ticket) {
   return true;
 }
 
-void ServerChannel::reply(Ticket ticket, const Result<Message>& result, Stay stay) {
+void ServerChannel::reply(Ticket ticket, const Result<Message>& result, Stay stay, Instant now) {
   Slot& slot = slots_[ticket.slot];
   if (slot.sequence != ticket.sequence || slot.state == State::finished) return;
   slot.state = State::finished;
+  slot.since = now;
   drop_assembly(slot);
   const Encoded encoded(result, inbox_->stamp(), stay);
   if (slot.promised || encoded.size() > kMaxWholeMessage) {

@@ -27,11 +27,13 @@ class ServerChannel final : public Link {
   bool confirmed() const { return welcome_.empty(); }
   const std::string& welcome() const { return welcome_; }
   bool closed_by_client() const { return closed_by_client_; }
+  // Its keys have sealed as much as is safe.
+  bool worn_out() const;
 
   // Marks a queued call as started. False if the client has given it up, and then it must not run.
   bool start(Ticket ticket);
   // Does nothing if the client has moved on.
-  void reply(Ticket ticket, const Result<Message>& result, Stay stay);
+  void reply(Ticket ticket, const Result<Message>& result, Stay stay, Instant now);
   // Frees the memory of half-received requests by refusing them.
   void refuse_incomplete();
   // Tells the client which calls never started. The channel must be destroyed next.
@@ -45,6 +47,7 @@ class ServerChannel final : public Link {
     uint32_t last_started = 0;
     State state = State::finished;
     bool promised = false;  // The client has stopped asking, so the reply must repair its own loss.
+    Instant since;          // When it was queued, or answered.
     std::string kept_reply;
     std::unique_ptr<Assembly> assembly;
   };
@@ -60,6 +63,7 @@ class ServerChannel final : public Link {
   void admit(Ticket ticket, std::string_view bytes, const Bytes* owner);
   void refuse(Ticket ticket, Code why);
 
+  Instant arrival();
   Slot& slot_of(Ticket ticket);
   void move_on(Ticket ticket, Slot& slot);
   void drop_assembly(Slot& slot);
@@ -69,6 +73,7 @@ class ServerChannel final : public Link {
   uint64_t serial_;
   std::shared_ptr<Inbox> inbox_;
   std::vector<Slot> slots_;
+  std::optional<Instant> arrival_;
   int64_t kept_bytes_ = 0;
   bool closed_by_client_ = false;
   std::string welcome_;

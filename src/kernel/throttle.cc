@@ -1,71 +1,52 @@
 #include "kernel/throttle.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "kernel/timing.h"
 
 namespace wick::kernel {
 namespace {
 
-constexpr Duration kShortestGap = 20us;
-constexpr Duration kLongestGap = 500ms;
-constexpr std::chrono::duration<double> kHalfLife = 300ms;
-// A client that calls less often than this is not the cause, and is let off lightly.
-constexpr Duration kLongestUsualGap = 20ms;
-// For the queue at the server, and the way there and back.
-constexpr Duration kTimeNeeded = 150ms;
-// Complaints closer together than this are about the same backlog.
-constexpr Duration kOneComplaint = 50ms;
+// A wait of a few handlers' time is how a slow service keeps its threads busy.
+constexpr int kHandlersPerWait = 8;
+constexpr Duration kPrompt = 1ms;
+constexpr Duration kMemory = 250ms;
+constexpr Duration kFirstPause = 10ms;
+constexpr Duration kLongestPause = 320ms;
+constexpr unsigned kMostRefusals = 6;
 
 }  // namespace
 
-Throttle::Throttle(Loop& loop) : loop_(loop), timer_(loop, [this] { release(); }) {}
-
-void Throttle::slow_down(Instant now) {
-  if (now - slowed_at_ < kOneComplaint) return;
-  gap_ = std::clamp(std::max(gap(now), usual_gap_) * 5 / 4, kShortestGap, kLongestGap);
-  slowed_at_ = now;
-  next_turn_ = now + jittered(loop_, gap_);
-}
-
-Duration Throttle::gap(Instant now) const {
-  return std::chrono::duration_cast<Duration>(gap_ * std::exp2((slowed_at_ - now) / kHalfLife));
-}
-
-bool Throttle::admit(Place& call, Instant now) {
-  if (!std::exchange(call.has_turn, false) && gap_ > 0ns && !queue_for_turn(call, now)) return false;
-  usual_gap_ += (std::min(now - std::exchange(last_admitted_, now), kLongestUsualGap) - usual_gap_) / 4;
-  return true;
-}
-
-bool Throttle::queue_for_turn(Place& call, Instant now) {
-  if (call.is_linked()) return false;
-  if (waiting_.empty() && take_turn(now)) return true;
-  waiting_.push_back(call);
-  timer_.start(next_turn_);
-  return false;
-}
-
-bool Throttle::take_turn(Instant now) {
-  if (now < next_turn_) return false;
-  const Duration pause = gap(now);
-  if (pause < kShortestGap / 2) gap_ = {};
-  next_turn_ = gap_ == 0ns ? now : now + pause;
-  return true;
-}
-
-void Throttle::release() {
-  const Instant now = loop_.now();
-  const auto has_time = [now](const Place& call) { return call.deadline > now + kTimeNeeded; };
-  for (auto next = waiting_.begin(); !waiting_.empty() && take_turn(now);) {
-    next = std::find_if(next, waiting_.end(), has_time);
-    Place& call = next != waiting_.end() ? *next++ : waiting_.back();
-    call.unlink();
-    call.has_turn = true;
-    call.signal.notify_one();
+void Throttle::on_served(Stay stay, Instant sent, size_t in_flight, Instant now) {
+  if (refusals_ > 0) --refusals_;
+  const Duration late = std::max(kLate, kHandlersPerWait * stay.handled);
+  if (stay.queued < late) {
+    if (stay.queued < kPrompt) behind_until_ = {};
+    if (in_flight >= window_) widen();
+    return;
   }
-  if (!waiting_.empty()) timer_.start(next_turn_);
+  behind_until_ = now + kMemory;
+  if (sent < cut_at_) return;
+  // The first sign may be only a stall, after which one slow call must not hold up the rest.
+  const size_t least = window_ == kUnlimited ? 2 : 1;
+  window_ = std::max<size_t>(least, std::min(window_, in_flight) * 3 * late / (4 * stay.queued));
+  cut_at_ = now;
+}
+
+// With one call from each, a crowd can still be too much. So a refusal also makes the channel pause.
+void Throttle::on_swamped(Instant sent, size_t in_flight, Loop& loop) {
+  if (sent < cut_at_) return;
+  cut_at_ = loop.now();
+  window_ = std::max<size_t>(1, std::min(window_, in_flight) / 2);
+  paused_until_ = cut_at_ + jittered(loop, doubled(kFirstPause, refusals_, kLongestPause));
+  behind_until_ = paused_until_ + kMemory;
+  refusals_ = std::min(refusals_ + 1, kMostRefusals);
+}
+
+void Throttle::on_drained(Instant now) {
+  if (now < behind_until_) return;
+  window_ = kUnlimited;
+  refusals_ = 0;
 }
 
 }  // namespace wick::kernel

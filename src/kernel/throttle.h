@@ -1,45 +1,44 @@
-// Spaces out a client's calls to a server that says it is swamped.
+// How many of a channel's calls may be on their way to a server that is behind.
 //
-// Refusing a call costs a server nearly as much as a cheap call does, so the excess has to wait here. Each
-// complaint widens the gap between calls, and the gap fades by itself. Calls go in order, except that one
-// which would probably miss its deadline, and so waste the server's work, gives way.
+// A packet costs a server nearly as much as a cheap call does, refused or not, so the excess has to wait at
+// the clients. A call goes only when another has come back, which bounds the server's queue by the number of
+// its clients, however slow it becomes.
 #pragma once
 
-#include "kernel/host.h"
-#include "wick/threads.h"
+#include <cstddef>
+#include <cstdint>
+
+#include "kernel/envelope.h"
+#include "wick/loop.h"
 
 namespace wick::kernel {
 
 class Throttle {
  public:
-  // A call's place in the queue. `signal` is notified when its turn comes.
-  struct Place : ListHook {
-    Place(Signal& wakes, Instant until) : signal(wakes), deadline(until) {}
-    Signal& signal;
-    Instant deadline;
-    bool has_turn = false;
-  };
+  // The longest that a server which keeps up makes a call wait.
+  static constexpr Duration kLate = 20ms;
 
-  explicit Throttle(Loop& loop);
+  size_t window() const { return window_; }
+  Instant paused_until() const { return paused_until_; }
 
-  // True if the call may go now. Otherwise it waits in the queue.
-  bool admit(Place& call, Instant now);
-  void slow_down(Instant now);
+  // What became of a call that was first sent at `sent`, one of `in_flight`.
+  void on_served(Stay stay, Instant sent, size_t in_flight, Instant now);
+  void on_swamped(Instant sent, size_t in_flight, Loop& loop);
+  void on_working() { widen(); }
+  // No call is waiting to go.
+  void on_drained(Instant now);
 
  private:
-  bool queue_for_turn(Place& call, Instant now);
-  Duration gap(Instant now) const;
-  bool take_turn(Instant now);
-  void release();
+  static constexpr size_t kUnlimited = SIZE_MAX;
 
-  Loop& loop_;
-  Duration gap_{};  // As of the last complaint. Zero only when nobody waits.
-  Duration usual_gap_{};
-  Instant last_admitted_;
-  Instant slowed_at_;
-  Instant next_turn_;
-  List<Place> waiting_;
-  Timer timer_;
+  void widen() { window_ += window_ != kUnlimited ? 1 : 0; }
+
+  size_t window_ = kUnlimited;
+  unsigned refusals_ = 0;
+  // Calls that were sent before the last cut say nothing of its effect.
+  Instant cut_at_;
+  Instant paused_until_;
+  Instant behind_until_;
 };
 
 }  // namespace wick::kernel

@@ -55,12 +55,12 @@ Instant Transaction::advance(Instant now) {
   if (!needs_another_copy()) return watch_for_successor(now);
   if (now < not_before_) return not_before_;
   const std::shared_ptr<ClientChannel>* channel = route_.channel(now);
-  if (channel == nullptr || !(*channel)->has_free_slot()) return route_.next_step(now);
+  if (channel == nullptr) return route_.next_step(now);
   if (!is_fresh_enough(**channel, now)) {
     (*channel)->poke();
     return route_.next_step(now);
   }
-  if (route_.throttle().admit(place_, now)) send_copy(*channel);
+  send_copy(*channel);
   return kNever;
 }
 
@@ -101,8 +101,8 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel) {
   }
   Copy& copy = copies_[copies_[0].attempt ? 1 : 0];
   copy.marked_resent = id_ && id_->resent;
-  copy.attempt.emplace(channel, operation_, Encoded(capability_, operation_, id_, request_),
-                       options_.keep_alive, traveller_.signal);
+  copy.attempt.emplace(channel, operation_, Encoded(capability_, operation_, id_, request_), options_,
+                       traveller_.signal);
 }
 
 void Transaction::abandon(Copy& copy) {
@@ -120,9 +120,7 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
   const std::shared_ptr<ClientChannel> channel = copy.attempt->release_channel();
   copy.attempt.reset();
   const bool others_may_run = options_.resend != Resend::harmless && (doubt_ || has_copies());
-  const Code code = result ? Code{} : result.error().code;
-  if (code == kSwamped) route_.throttle().slow_down(host_.loop().now());
-  switch (code == kSwamped ? Code::busy : code) {
+  switch (result ? Code{} : result.error().code) {
     case Code::not_here:
       route_.on_refused(*channel, result.error().elsewhere);
       return std::nullopt;
@@ -174,7 +172,7 @@ Result<Message> Transaction::give_up() {
   if (slow_server) {
     return fail(Code::timeout, fmt::format("the server at {} did not answer in time", slow_server->text()));
   }
-  if (backoffs_ > 0 || place_.is_linked())
+  if (backoffs_ > 0)
     return fail(Code::timeout, "the server stayed too busy to take the call; try again later");
   if (options_.deadline <= started_) return fail(Code::timeout, "the time allowed for the call had passed");
   return fail(Code::unavailable, route_.trouble());

@@ -50,7 +50,6 @@ class Transaction {
   const CallOptions& options_;
   Instant started_;
   Traveller traveller_;
-  Throttle::Place place_{traveller_.signal, options_.deadline};
   std::optional<CallId> id_;
   // Why a copy that is no longer awaited may have run. Never set for a harmless call.
   std::optional<Error> doubt_;

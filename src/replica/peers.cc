@@ -43,8 +43,18 @@ void Peers::learn(const proto::ServerRecord& server) {
   link.name = server.name();
   link.gone = server.state() == proto::ServerRecord::GONE;
   if (std::exchange(link.listed_address, server.address()) == server.address()) return;
-  link.address = Address::unpack(server.address());
+  move(link, Address::unpack(server.address()));
   kernel_.hint(link.port, link.address);
+}
+
+// Votes and heartbeats must get through however many clients are calling.
+void Peers::move(Link& link, Address address) {
+  if (std::exchange(link.address, address) == address) return;
+  std::vector<Address> all;
+  for (const auto& [server, each] : links_) {
+    if (!each.gone) all.push_back(each.address);
+  }
+  kernel_.favour(std::move(all));
 }
 
 void Peers::post(Outgoing outgoing) {
@@ -122,7 +132,7 @@ Result<void> Peers::receive(const Envelope& envelope, Address from) {
   if (port != link.port) return fail(Code::denied, "another server has that id");
   // It has moved or come back: calls that are waiting for it can go at once.
   if (from != link.address || link.silence > kPromise) kernel_.hint(port, from);
-  link.address = from;
+  move(link, from);
   link.silence = {};
   handlers_.deliver(envelope);
   return {};

@@ -62,6 +62,7 @@ class Peers {
   };
 
   static bool has_work(const Link& link);
+  void move(Link& link, Address address);
   Envelope take(Link& link);
   void send(Link& link);
 

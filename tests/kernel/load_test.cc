@@ -41,7 +41,8 @@ TEST(Load, AServerOfferedThreeTimesItsCapacityKeepsServingAndRecovers) {
   });
   rig.check_promise();
   // The excess waits at the clients, so most of it is never even refused.
-  EXPECT_GT(rig.world->total("kernel_busy_replies_total"), 0);
+  EXPECT_GT(rig.world->total("kernel_calls_held_total"), rig.errors[Code::timeout] / 2);
+  EXPECT_GT(rig.errors[Code::timeout], 0);
   EXPECT_LT(rig.world->total("kernel_busy_replies_total"), rig.errors[Code::timeout] / 2);
 }
 
