@@ -14,14 +14,11 @@ import time
 from pathlib import Path
 
 import judge
+from crew import KINDS
 from faults import FAULTS
-from ground import Ground, wait_until
+from ground import Ground
 from record import now
-
-KINDS = ["python", "python", "mount", "mount", "command", "files", "capabilities", "jobs", "jobs",
-         "call-red", "call-blue", "sharing", "sharing", "crowd", "tree", "tree"]
-TREE = ["0", "1", "2", "3"]
-FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/shared", *(f"/tree/{name}" for name in TREE)]
+from system import wait_until
 
 
 def parse() -> argparse.Namespace:
@@ -73,28 +70,17 @@ def main() -> int:
     if "CHECK_INSIDE" not in os.environ:
         enter_namespaces()
     folder = options.folder.resolve()
-    for part in ("record", "ready"):
-        (folder / part).mkdir(parents=True)
     os.environ["WICK_DIR"] = str(folder / "cluster")
     ground = Ground(folder, options.servers, options.processors, options.workstations)
     ground.spared = options.spare
-    for path in FOLDERS:
-        ground.wick("mkdir", "-p", path)
-    for service in ("red", "blue"):
-        ground.instances[service] = ground.client(f"serve-{service}")
-        wait_until((folder / f"{service}.capabilities").exists, "a service's start")
-    clients = [ground.client(kind) for kind in KINDS * options.crews]
-    wait_until(lambda: len(os.listdir(folder / "ready")) == len(clients), "the clients' start", 60)
+    ground.crew.prepare_cluster()
+    ground.crew.start(options.crews)
     threading.Thread(target=keep_sampling, args=[ground], daemon=True).start()
     break_things(ground, options)
-    (folder / "stop").touch()
-    for client in clients:
-        ground.log.note("exit", status=client.wait(300))
-    ground.wick("get", "-r", "/tree", folder / "tree")
-    ground.log.note("tree", made=TREE, found=sorted(path.name for path in (folder / "tree").rglob("*")))
-    ground.log.note("fsck", said=ground.wick("fsck", "--read", "/"))
+    ground.crew.stop()
+    ground.crew.inspect_cluster()
     ground.wick("down")
-    return judge.main(folder)
+    return judge.main([folder])
 
 
 if __name__ == "__main__":

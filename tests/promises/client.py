@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import load_ledger
 import load_names
 import load_objects
 import load_sharing
@@ -25,9 +26,10 @@ def serve(folder: Path, log: Recorder, name: str, node: str) -> None:
         time.sleep(milliseconds / 1000)
         return f"{log.who} {call}".encode()
 
-    log.note("instance", service=name)
+    published = folder / f"{name}.capabilities"
+    log.note("instance", service=name, moved=published.exists())
     service = wick.Service(wick.connect(node=node), str(folder / f"{name}.key"))
-    if not (published := folder / f"{name}.capabilities").exists():
+    if not published.exists():
         objects = [service.capability(object=number) for number in (1, 2, 3)]
         (folder / log.who).write_text(" ".join(map(str, objects)))
         (folder / log.who).rename(published)
@@ -45,12 +47,16 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "python": lambda: load_names.names(log, Python(node)),
         "command": lambda: load_names.names(log, Command(node)),
         "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
+        "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),
+        "ledger": lambda: load_ledger.ledger(log, Python(node), other_node),
+        "mount-ledger": lambda: load_ledger.ledger(log, Mount(node, folder / log.who), other_node),
         "sharing": lambda: load_sharing.sharing(log, Mount(node, folder / log.who)),
         "crowd": lambda: load_sharing.crowd(log, Python(node)),
         "tree": lambda: load_names.crossed_moves(log, Python(node)),
         "files": lambda: load_objects.files(log, Python(node), other_node),
         "capabilities": lambda: load_objects.capabilities(log, Python(node), other_node),
         "jobs": lambda: load_objects.jobs(log, Python(node)),
+        "segments": lambda: load_objects.segments(log, Python(node)),
         "call-red": lambda: load_objects.calls(log, Python(node), folder, "red"),
         "call-blue": lambda: load_objects.calls(log, Python(node), folder, "blue"),
     }[kind]()

@@ -9,8 +9,9 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from delays import RESENT_TTL, resending
-from ground import DISK, Ground, shell
+from ground import DISK, Ground
 from record import REACH_SECONDS, load
+from system import shell
 
 Fault = Callable[[Ground], AbstractContextManager[object]]
 FAULTS: dict[str, Fault] = {}
@@ -42,7 +43,8 @@ def firewall(*rules: str, hook: str = "input") -> Iterator[None]:
 
 
 def side(ground: Ground) -> tuple[list[str], str]:
-    names = victims(ground) + some(ground.busy_workstations, len(ground.busy_workstations) // 2)
+    busy = ground.crew.busy_workstations
+    names = victims(ground) + some(busy, len(busy) // 2)
     return names, "{" + ",".join(ground.nodes[name]["address"].partition(":")[0] for name in names) + "}"
 
 
@@ -232,10 +234,11 @@ def damaged_disk(ground: Ground) -> Iterator[object]:
 @fault
 def move_service(ground: Ground) -> Iterator[object]:
     """The old instance is killed, paused or left running. No other fault begins while the move is timed."""
-    service = random.choice(sorted(ground.instances))
-    old, fate = ground.instances[service], random.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT])
+    instances = ground.crew.instances
+    service = random.choice(sorted(instances))
+    old, fate = instances[service], random.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT])
     old.send_signal(fate)
-    ground.instances[service] = ground.client(f"serve-{service}")
+    instances[service] = ground.crew.client(f"serve-{service}")
     time.sleep(REACH_SECONDS + 1)
     old.send_signal(signal.SIGCONT)
     yield service, fate.name

@@ -1,53 +1,33 @@
-"""The cluster under test, and the processes that load it. It must be made inside namespaces of its own.
+"""A cluster under test on this machine. It must be made inside namespaces of its own.
 
 Each server's data folder is a tmpfs, so that it can fill up, and every node has shim.c preloaded.
 """
 
 import json
 import os
-import random
 import shutil
 import struct
-import subprocess
-import sys
-import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from record import Recorder, now
+from crew import Crew
+from record import Recorder
+from system import HERE, shell, wait_until
 
-HERE = Path(__file__).resolve().parent
 SETTINGS = 'retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
 DISK = "3g"
 SHIM_ROW = struct.Struct("iii")
-
-
-def shell(*words: object, text: str = "", **options: Any) -> str:
-    done = subprocess.run(list(map(str, words)), input=text, capture_output=True, text=True, **options)
-    if done.returncode != 0:
-        raise RuntimeError(f"{words} gave {done.returncode}: {done.stderr}")
-    return str(done.stdout)
-
-
-def wait_until(look: Callable[[], object], what: str, seconds: float = 180) -> None:
-    deadline = now() + seconds
-    while not look():
-        if now() > deadline:
-            raise RuntimeError(f"{what} did not come about in {seconds} s")
-        time.sleep(0.2)
 
 
 class Ground:
     def __init__(self, folder: Path, servers: int, processors: int, workstations: int) -> None:
         self.folder = folder
         self.dir = Path(os.environ["WICK_DIR"])
-        self.log = Recorder(folder, "faults")
         self.servers, self.processors, self.workstations = (
             [f"{letter}{number}" for number in range(count)]
             for letter, count in (("s", servers), ("p", processors), ("w", workstations)))
-        self.instances: dict[str, subprocess.Popen[bytes]] = {}
-        self.busy_workstations: list[str] = []
+        self.crew = Crew(folder, self.workstations)
+        self.log = Recorder(folder, "faults")
         self.spared: list[str] = []
         # Without batches, so that a fault meets each packet on its own.
         shell("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
@@ -108,11 +88,6 @@ class Ground:
         status = self.status()
         return (status["files_short_of_copies"] == 0 and all(group["leader"] for group in status["groups"])
                 and not any(self.nodes[server].get("waiting_for") for server in self.servers))
-
-    def client(self, kind: str) -> "subprocess.Popen[bytes]":
-        nodes = random.sample(self.workstations, 2)
-        self.busy_workstations = sorted({*self.busy_workstations, nodes[0]})
-        return subprocess.Popen([sys.executable, HERE / "client.py", self.folder, kind, *nodes])
 
     def sample(self) -> None:
         """Records what each node holds. One that is being restarted is left out."""

@@ -1,4 +1,7 @@
-"""Judges a record: `judge.py FOLDER`. Each rule takes all the events, and yields a line for each breach."""
+"""Judges a run: `judge.py FOLDER...`, with a folder from each machine that recorded it.
+
+Each rule takes all the events, and yields a line for each breach.
+"""
 
 import itertools
 import sys
@@ -6,8 +9,9 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
+from clocks import merged
 from judge_names import names
-from record import REACH_SECONDS, TIMEOUT, Event, load
+from record import REACH_SECONDS, TIMEOUT, Event
 
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
 ANY_CALL = {"ok", "unknown", "timeout", "unavailable", "no_space", "unreadable:timeout",
@@ -15,7 +19,7 @@ ANY_CALL = {"ok", "unknown", "timeout", "unavailable", "no_space", "unreadable:t
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
         "put": {"version_conflict", "exists"}, "forbidden": {"denied", "bad_capability", "not_found"},
         "claim": {"exists"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
-        "move_directory": {"not_found", "invalid"}}
+        "move_directory": {"not_found", "invalid"}, "segment": {"not_found"}}
 
 
 def only(events: list[Event], *ops: str) -> list[Event]:
@@ -50,6 +54,29 @@ def files(events: list[Event]) -> Iterator[str]:
             yield f"a saved file is not on two disks: {found}"
 
 
+def ledgers(events: list[Event]) -> Iterator[str]:
+    """Promises 2 and 3, for listings and sealed trees too."""
+    entered = defaultdict(list)
+    for entry in only(events, "enter"):
+        entered[entry["page"]].append(entry)
+    for look in only(events, "page"):
+        if look["outcome"] == "ok":
+            tried = [((str(entry["number"]), entry["value"]), entry["outcome"])
+                     for entry in entered[look["page"]] if entry["number"] < look["count"]]
+            found = set(look["entries"].items())
+            lost = {entry for entry, outcome in tried if outcome == "ok"} - found
+            strange = found - {entry for entry, outcome in tried if outcome in ("ok", "unknown")}
+            if lost or strange:
+                yield f"{look['path']} has lost {lost or 'nothing'} and gained {strange or 'nothing'}"
+        elif look["last"]:
+            yield f"a directory of saved files cannot be read: {look}"
+
+
+def segments(events: list[Event]) -> Iterator[str]:
+    yield from (f"a segment gave other bytes than were written: {use}" for use in only(events, "segment")
+                if set(use["reads"]) - {use["value"]})
+
+
 def capabilities(events: list[Event]) -> Iterator[str]:
     """Promise 4."""
     yield from (f"a capability was accepted: {call}" for call in only(events, "forbidden")
@@ -66,8 +93,7 @@ def reach_times(events: list[Event]) -> Iterator[tuple[float, str]]:
         callers[call["service"]].add(call["who"])
         if call["outcome"] == "ok":
             answered.setdefault((call["instance"], call["who"]), call["end"])
-    began = min((fault["start"] for fault in only(events, "fault")), default=0)
-    for instance in (event for event in only(events, "instance") if event["end"] > began):
+    for instance in (event for event in only(events, "instance") if event["moved"]):
         for caller in callers[instance["service"]]:
             yield (answered.get((instance["who"], caller), float("inf")) - instance["end"],
                    f"{caller} to reach {instance['who']}")
@@ -142,12 +168,13 @@ def survival(events: list[Event]) -> Iterator[str]:
     """Nothing died unasked, and all works again in the end: else a cluster that refused all would pass."""
     yield from (f"a node fell: {event}" for event in only(events, "fell"))
     yield from (f"a client failed: {event}" for event in only(events, "exit") if event["status"] != 0)
+    yield from (f"fsck failed: {event}" for event in only(events, "fsck") if event["status"] != 0)
     last = {event["who"]: event for event in only(events, "get", "read", "guard", "job_left", "call")}
     yield from (f"a client's last call failed: {event}" for event in last.values()
                 if event["outcome"] not in ("ok", "not_found"))
 
 
-RULES = [calls, files, names, capabilities, moves, jobs, sharing, survival]
+RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, survival]
 
 
 def listed(tally: Counter[str]) -> str:
@@ -155,9 +182,9 @@ def listed(tally: Counter[str]) -> str:
 
 
 def summary(events: list[Event]) -> Iterator[str]:
-    faults = only(events, "fault")
-    kinds = Counter(fault["fault"] for fault in faults)
-    yield f"{len(faults)} faults in {faults[-1]['end'] - faults[0]['start']:.0f} s: {listed(kinds)}"
+    if faults := only(events, "fault"):
+        kinds = Counter(fault["fault"] for fault in faults)
+        yield f"{len(faults)} faults in {faults[-1]['end'] - faults[0]['start']:.0f} s: {listed(kinds)}"
     tallies: dict[str, Counter[str]] = defaultdict(Counter)
     for event in events:
         if "outcome" in event and event["op"] != "fault":
@@ -168,13 +195,18 @@ def summary(events: list[Event]) -> Iterator[str]:
         yield f"The slowest of {len(times)} callers reached a moved service in {max(times):.2f} s."
 
 
-def main(folder: Path) -> int:
-    events = load(folder)
-    print(*summary(events), sep="\n")
-    breaches = [(rule.__name__, line) for rule in RULES for line in itertools.islice(rule(events), 12)]
+def main(folders: list[Path]) -> int:
+    """Judges by each machine's clock in turn, since only that machine's calls keep their exact times."""
+    breaches: list[tuple[str, str]] = []
+    for here in folders:
+        events = merged(here, [other for other in folders if other != here])
+        if here == folders[0]:
+            print(*summary(events), sep="\n")
+        breaches = breaches or [(rule.__name__, line) for rule in RULES
+                                for line in itertools.islice(rule(events), 12)]
     print(*(f"BREACH ({rule}) {line}" for rule, line in breaches), f"{len(breaches)} breaches.", sep="\n")
     return 1 if breaches else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1])))
+    sys.exit(main([Path(word) for word in sys.argv[1:]]))

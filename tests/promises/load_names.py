@@ -2,6 +2,7 @@
 
 import random
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from doors import Door, Python
 from record import Event, Recorder, Steps, digest
@@ -60,6 +61,14 @@ def names(log: Recorder, door: Door) -> Steps:
             with log.call("remove", name=name):
                 door.unlink(name)
         yield 1
+
+
+def readers(log: Recorder, door: Door) -> Steps:
+    """Several threads share one door, so that a lookup can be under way when its name is invalidated."""
+    with ThreadPoolExecutor(4) as threads:
+        while True:
+            list(threads.map(lambda name: get(log, door, name), random.choices(NAMES, k=4)))
+            yield 1
 
 
 def crossed_moves(log: Recorder, door: Python) -> Steps:

@@ -1,4 +1,4 @@
-"""Clients for files, capabilities, jobs and the moving services.
+"""Clients for files, capabilities, jobs, segments and the moving services.
 
 After it is told to stop, by `close`, a client looks once more at all that it has left behind.
 """
@@ -8,7 +8,7 @@ import uuid
 from pathlib import Path
 
 from doors import Command, Python
-from record import Event, Failed, Recorder, Steps, digest
+from record import TIMEOUT, Event, Failed, Recorder, Steps, digest
 
 SIZES = [0, 1, 900, 900, 900, 32_768, 32_769, 100_000, 262_145, 3_000_000]
 KEPT_FILES = 120
@@ -133,6 +133,25 @@ def jobs(log: Recorder, door: Python) -> Steps:
     finally:
         for folder in recent:
             look(folder)
+
+
+def segments(log: Recorder, door: Python) -> Steps:
+    while True:
+        data = random.randbytes(random.choice([1, 5000, 200_000]))
+        made = []
+        with log.call("segment", value=digest(data), reads=[]) as event:
+            node = random.choice(door.processors()).name
+            made.append(segment := door.create_segment(len(data), node=node))
+            door.write(segment, 0, data)
+            event["reads"].append(digest(door.read(segment)))
+            process = door.spawn(node, ["cat", "/segments/s"], segments={"s": segment})
+            made.append(process.capability)
+            if (result := door.do(process.wait, timeout=TIMEOUT)).status == 0:
+                event["reads"].append(digest(result.stdout))
+        for capability in made:
+            with log.call("tidy"):
+                door.destroy(capability)
+        yield 10
 
 
 def calls(log: Recorder, door: Python, folder: Path, service: str) -> Steps:

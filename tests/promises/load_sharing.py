@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+import time
 import uuid
 from pathlib import Path
 
@@ -20,8 +21,10 @@ def write(file: Path, mode: str, line: str) -> None:
 
 
 def sharing(log: Recorder, door: Mount) -> Steps:
+    # Machines agree on the turn by their time of day at the start, which may jump later.
+    ahead = time.time() - now()
     while True:
-        turn = int(now() / ROUND_SECONDS)
+        turn = int((now() + ahead) / ROUND_SECONDS)
         for op, mode in (("append", "a"), ("claim", "x")):
             path, line = f"/shared/{op}-{turn}", uuid.uuid4().hex
             with log.call(op, path=path, line=line):

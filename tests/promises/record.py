@@ -1,6 +1,6 @@
 """The record: one line of JSON for each call, with when it began and ended and how.
 
-Every process writes a file of its own, and all read the machine's monotonic clock. Bytes appear as digests.
+Every process writes a file of its own, and all read their machine's monotonic clock. Bytes appear as digests.
 An outcome is "ok", "unknown", or the code of a definite error.
 """
 

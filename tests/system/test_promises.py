@@ -13,6 +13,7 @@ from cluster import CORES, SANITIZED, SOURCE, Cluster
 CHECK = SOURCE / "tests" / "promises"
 sys.path.append(str(CHECK))
 
+import clocks  # noqa: E402
 import judge  # noqa: E402
 from record import Event, load  # noqa: E402
 
@@ -60,6 +61,13 @@ class Promises(unittest.TestCase):
         self.caught(judge.files, "lost", {**read, "outcome": "unavailable"})
         self.caught(judge.files, "two disks", {"op": "copies", "servers": ["s0"]})
 
+    def test_the_judge_catches_a_lost_or_altered_entry(self) -> None:
+        page = next(page for page in self.good("page") if page["entries"])
+        self.caught(judge.ledgers, "has lost {", {**page, "entries": {}})
+        self.caught(judge.ledgers, "gained {('0', 'wrong')}", {**page, "entries": {"0": "wrong"}})
+        self.caught(judge.ledgers, "cannot be read", {**page, "outcome": "unavailable", "last": True})
+        self.caught(judge.segments, "other bytes", {**self.good("segment")[0], "reads": ["wrong"]})
+
     def test_the_judge_catches_names_out_of_order(self) -> None:
         def at(start: float, op: str, value: str, **facts: Any) -> Event:
             return {"op": op, "name": "/n", "value": value, "start": start, "end": start + 1, "outcome": "ok",
@@ -87,7 +95,7 @@ class Promises(unittest.TestCase):
         newest = self.good("instance")[-1]
         call = self.good("call", service=newest["service"])[-1]
         run = self.good("executed", id=call["id"])[0]
-        self.caught(judge.moves, "it took", {**newest, "end": newest["end"] - 5}, {"op": "fault", "start": 0})
+        self.caught(judge.moves, "it took", {**newest, "end": newest["end"] - 5})
         self.caught(judge.moves, "wrong object", {**run, "object": 9})
         oldest = self.good("instance", service=run["service"])[0]
         self.caught(judge.moves, "replaced", {**run, "who": oldest["who"]})
@@ -105,3 +113,18 @@ class Promises(unittest.TestCase):
         self.caught(judge.sharing, "lacks {'lost'}", {**append, "line": "lost"})
         self.caught(judge.sharing, "two exclusive", self.good("claim")[0])
         self.caught(judge.sharing, "a frame", {**self.good("crowd", status=0)[0], "frames": 7})
+
+
+class Clocks(unittest.TestCase):
+    """The other clock is 100 s behind. One exchange took 2 ms, and one a second later took 400 ms."""
+
+    exchanges = [{"start": 109.999, "read": 10, "end": 110.001}, {"start": 110.9, "read": 11, "end": 111.3}]
+
+    def test_a_call_is_stretched_by_the_quickest_exchange_and_the_drift_since(self) -> None:
+        call = clocks.OtherClock(self.exchanges).stretched({"start": 11, "end": 20})
+        self.assertAlmostEqual(call["start"], 111 - 0.001 - clocks.DRIFT)
+        self.assertAlmostEqual(call["end"], 120 + 0.001 + 10 * clocks.DRIFT)
+
+    def test_a_clock_that_jumped_is_refused(self) -> None:
+        with self.assertRaisesRegex(RuntimeError, "drifted"):
+            clocks.OtherClock([*self.exchanges, {"start": 117, "read": 12, "end": 117.001}])

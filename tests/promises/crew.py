@@ -1,0 +1,58 @@
+"""The processes that load a cluster from one machine, and the first and last things that a run does."""
+
+import os
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+from record import Recorder
+from system import HERE, shell, wait_until
+
+KINDS = ["python", "python", "mount", "mount", "readers", "command", "files", "ledger", "mount-ledger",
+         "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing", "sharing", "crowd",
+         "tree", "tree"]
+SERVICES = ["red", "blue"]
+TREE = ["0", "1", "2", "3"]
+FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/ledgers", "/shared",
+           *(f"/tree/{name}" for name in TREE)]
+
+
+class Crew:
+    def __init__(self, folder: Path, workstations: list[str]) -> None:
+        for part in ("record", "ready"):
+            (folder / part).mkdir(parents=True)
+        self.folder = folder
+        self.workstations = workstations
+        self.log = Recorder(folder, "crew")
+        self.instances: dict[str, subprocess.Popen[bytes]] = {}
+        self.clients: list[subprocess.Popen[bytes]] = []
+        self.busy_workstations: list[str] = []
+
+    def client(self, kind: str) -> "subprocess.Popen[bytes]":
+        nodes = random.sample(self.workstations, 2) if len(self.workstations) > 1 else self.workstations * 2
+        self.busy_workstations = sorted({*self.busy_workstations, nodes[0]})
+        return subprocess.Popen([sys.executable, HERE / "client.py", self.folder, kind, *nodes])
+
+    def prepare_cluster(self) -> None:
+        for path in FOLDERS:
+            shell("wick", "mkdir", "-p", path)
+        for service in SERVICES:
+            self.instances[service] = self.client(f"serve-{service}")
+            wait_until((self.folder / f"{service}.capabilities").exists, "a service's start")
+
+    def start(self, crews: int) -> None:
+        self.clients = [self.client(kind) for kind in KINDS * crews]
+        wait_until(lambda: len(os.listdir(self.folder / "ready")) == len(self.clients), "the clients' start")
+
+    def stop(self) -> None:
+        (self.folder / "stop").touch()
+        for client in self.clients:
+            self.log.note("exit", status=client.wait(300))
+
+    def inspect_cluster(self) -> None:
+        """Only once the clients of every machine have stopped."""
+        shell("wick", "get", "-r", "/tree", tree := self.folder / "tree")
+        self.log.note("tree", made=TREE, found=sorted(path.name for path in tree.rglob("*")))
+        fsck = subprocess.run(["wick", "fsck", "--read", "/"], capture_output=True, text=True)
+        self.log.note("fsck", status=fsck.returncode, said=(fsck.stdout + fsck.stderr)[-2000:])
