@@ -18,7 +18,7 @@ from crew import KINDS
 from faults import FAULTS
 from ground import Ground
 from record import now
-from system import wait_until
+from system import enter_namespaces, wait_until
 
 
 def parse() -> argparse.Namespace:
@@ -29,17 +29,10 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=0, help="how long; by default each fault once")
     parser.add_argument("--hold", type=float, default=12, help="the longest that a fault lasts")
     parser.add_argument("--crews", type=int, default=1, help=f"how many sets of {len(KINDS)} clients")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--faults", nargs="+", choices=FAULTS,
+                        default=[name for name in FAULTS if name != "failing_disk"])
     parser.add_argument("--spare", nargs="+", default=[], help="nodes never to kill, so that a leak can show")
     return parser.parse_args()
-
-
-def enter_namespaces() -> None:
-    """A shell is the first process, to reap the nodes. All of them end with it."""
-    user = [] if os.geteuid() == 0 else ["--map-root-user"]
-    os.environ["CHECK_INSIDE"] = "1"
-    os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",
-                          '"$@"; exit $?', "check", sys.executable, *sys.argv])
 
 
 def keep_sampling(ground: Ground) -> None:
@@ -67,8 +60,7 @@ def break_things(ground: Ground, options: argparse.Namespace) -> None:
 
 def main() -> int:
     options = parse()
-    if "CHECK_INSIDE" not in os.environ:
-        enter_namespaces()
+    enter_namespaces()
     folder = options.folder.resolve()
     os.environ["WICK_DIR"] = str(folder / "cluster")
     ground = Ground(folder, options.servers, options.processors, options.workstations)

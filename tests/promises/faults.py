@@ -168,7 +168,15 @@ def clock_jump(ground: Ground) -> Iterator[object]:
 def slow_disk(ground: Ground) -> Iterator[object]:
     ground.skew(name := random.choice(ground.servers), disk_milliseconds=random.choice([50, 400, 30_000]))
     yield name
-    ground.log.note("delayed_writes", count=ground.skew(name))
+    ground.log.note("spoiled_writes", count=ground.skew(name))
+
+
+@fault
+def failing_disk(ground: Ground) -> Iterator[object]:
+    """Writes and syncs give EIO, and then work again. The server must come back unaided."""
+    ground.skew(name := random.choice(ground.servers), disk_milliseconds=-1)
+    yield name
+    ground.log.note("spoiled_writes", count=ground.skew(name))
 
 
 @fault

@@ -77,11 +77,11 @@ class Ground:
         self.status()
 
     def skew(self, name: str | None, clock_seconds: int = 0, disk_milliseconds: int = 0) -> int:
-        """Sets the shim's row for a node, or for those yet to start. Gives the writes that it delayed."""
+        """Sets the shim's row for a node, or for those yet to start. Gives the writes that it spoiled."""
         at = self.nodes[name]["pid"] * SHIM_ROW.size if name else 0
-        delayed = SHIM_ROW.unpack(os.pread(self.table, SHIM_ROW.size, at))[2]
+        spoiled = SHIM_ROW.unpack(os.pread(self.table, SHIM_ROW.size, at))[2]
         os.pwrite(self.table, SHIM_ROW.pack(clock_seconds, disk_milliseconds, 0), at)
-        return int(delayed)
+        return int(spoiled)
 
     def whole(self) -> bool:
         """Whether the manual lets an operator take the next disk away."""

@@ -1,8 +1,9 @@
-// Preloaded into the nodes, to give one process a wrong wall clock or a slow disk, and not the whole machine.
+// Preloaded into the nodes, to give one process a wrong wall clock or a bad disk, and not the whole machine.
 // $SHIM_TABLE names a file with one `struct row` for each process id, which the check writes while they run.
 // A process starts with a copy of row 0.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -13,7 +14,9 @@
 
 enum { rows = 1 << 22 };
 struct row {
-  int clock_seconds, disk_milliseconds, delayed_writes;
+  int clock_seconds;
+  int disk_milliseconds;  // Each write or sync takes this long, or fails if it is negative.
+  int spoiled_writes;
 };
 static volatile struct row* table;
 
@@ -54,18 +57,20 @@ time_t time(time_t* now) {
   return now ? (*now = exact.tv_sec) : exact.tv_sec;
 }
 
-static void wait_for_disk(void) {
+static int disk_works(void) {
   volatile struct row* mine = table ? &table[getpid()] : NULL;
-  if (!mine || !mine->disk_milliseconds) return;
-  mine->delayed_writes++;
+  if (!mine || !mine->disk_milliseconds) return 1;
+  mine->spoiled_writes++;
   for (int waited = 0; waited < mine->disk_milliseconds; waited += 10) usleep(10000);
+  if (mine->disk_milliseconds >= 0) return 1;
+  errno = EIO;
+  return 0;
 }
 
 #define SLOW(type, name, parameters, arguments) \
   type name parameters {                        \
     REAL(name);                                 \
-    wait_for_disk();                            \
-    return real arguments;                      \
+    return disk_works() ? real arguments : -1;  \
   }
 SLOW(int, fsync, (int file), (file))
 SLOW(int, fdatasync, (int file), (file))

@@ -1,6 +1,8 @@
-"""Running a program, and waiting for something to come about."""
+"""Running a program, waiting for something to come about, and keeping a run apart from the machine."""
 
+import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -24,3 +26,13 @@ def wait_until(look: Callable[[], object], what: str, seconds: float = 180) -> N
         if now() > deadline:
             raise RuntimeError(f"{what} did not come about in {seconds} s")
         time.sleep(0.2)
+
+
+def enter_namespaces() -> None:
+    """A shell is the first process, to reap the nodes. All of them end with it."""
+    if "CHECK_INSIDE" in os.environ:
+        return
+    user = [] if os.geteuid() == 0 else ["--map-root-user"]
+    os.environ["CHECK_INSIDE"] = "1"
+    os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",
+                          '"$@"; exit $?', "check", sys.executable, *sys.argv])
