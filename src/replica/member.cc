@@ -18,6 +18,9 @@ constexpr Duration kStallTime = 600ms;
 constexpr Duration kSlowMemory = 3s;
 // A member with this much still to apply would keep callers waiting if it led.
 constexpr uint64_t kFarBehind = 4096;
+// While a member is behind but answering, the groups that one server leads share this many more kept logs.
+constexpr uint64_t kCatchUpFactor = 12;
+constexpr Duration kPatienceWithLaggard = 3s;
 // Hints stop once two heartbeats or one announcement have gone missing.
 constexpr Duration kHeartbeatWorth = 2 * kHeartbeat + 20ms;
 constexpr Duration kAnnouncementWorth = 5 * kHeartbeat + 20ms;
@@ -106,8 +109,20 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
   raft_.set_health({disk_stalled_ || behind > kFarBehind || host_.stopping, disk_full, now < slow_until_});
   if (disk_stalled_ && raft_.role() != Raft::Role::leader) release_callers();
   raft_.tick(now);
-  raft_.trim(applied(), host_.limits.kept_log_bytes);
+  raft_.trim(applied(), log_allowance_ = log_allowance(now));
   advance();
+}
+
+// A member that is copying a snapshot needs all that is logged meanwhile, or it must start again.
+uint64_t Member::log_allowance(Instant now) const {
+  const uint64_t kept = host_.limits.kept_log_bytes;
+  const Log& log = raft_.log();
+  for (const auto& [server, follower] : raft_.followers()) {
+    const bool behind = log.bytes_after(std::max(follower.match, log.base().index)) > kept / 2;
+    if (behind && now < follower.answered + kPatienceWithLaggard)
+      return kept + kCatchUpFactor * kept / std::max<size_t>(host_.leaderships, 1);
+  }
+  return kept;
 }
 
 void Member::post_messages(Instant now) {

@@ -32,6 +32,7 @@ struct Host {
   std::vector<ServerId> gone = {};
   bool may_change_members = false;
   bool stopping = false;
+  size_t leaderships = 0;  // At the last tick.
 };
 
 class Member final : public Group {
@@ -80,6 +81,7 @@ class Member final : public Group {
 
   // member.cc
   bool serving() const { return raft_.role() == Raft::Role::leader && raft_.term() == serving_term_; }
+  uint64_t log_allowance(Instant now) const;
   void apply_entries();
   void apply_batch();
   void start_serving();
@@ -128,6 +130,7 @@ class Member final : public Group {
   Duration apply_stalled_for_{};
   bool disk_stalled_ = false;
   Instant slow_until_ = kLongAgo;
+  uint64_t log_allowance_ = host_.limits.kept_log_bytes;
   bool needs_sweep_ = true;
   uint64_t stamp_ = 0;
 

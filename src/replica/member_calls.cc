@@ -107,7 +107,7 @@ Result<std::string> Member::propose(Command command, const CommitOptions& option
   if (!serving()) return not_here();
   const Log& log = raft_.log();
   if (proposals_.size() >= kMostProposals || log.bytes_after(applied()) > kMostUnappliedBytes ||
-      log.bytes_after(log.base().index) > host_.limits.kept_log_bytes + kMostUnappliedBytes) {
+      log.bytes_after(log.base().index) > log_allowance_ + kMostUnappliedBytes) {
     ++host_.loop.counter("replica_busy_total");
     return fail(Code::busy, "the group has too many changes in progress");
   }

@@ -179,6 +179,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       const Duration syncing = writer_->tick(running);
       peers_.tick(running);
       snapshots_.close_idle();
+      host_.leaderships =
+          std::ranges::count_if(members_, [](const auto& member) { return member->leading(); });
       for (const auto& member : members_) member->tick(now, running, syncing, reserve_.running_out());
     }
     for (const auto& member : members_) {

@@ -42,6 +42,35 @@ TEST(Disks, AnOldOneIsBroughtUpToDate) {
   expect_recovery(&sim::Machine::roll_back_disk, "recoveries_behind");
 }
 
+// Fills the group, and leaves a follower down with an empty disk.
+ServerId wipe_a_follower(Rig& rig, Rig::Client& client, size_t count) {
+  add_many(rig, client, count, 4000);
+  const ServerId victim = rig.leader(kGroup) % 3 + 1;
+  rig.lose_power(victim);
+  rig.machine(victim).wipe_disk();
+  rig.loop().sleep_for(2s);
+  return victim;
+}
+
+bool votes(Rig& rig, ServerId server) {
+  return rig.node(server).replicas != nullptr && rig.node(server).replicas->status(kGroup).voting;
+}
+
+TEST(Disks, AnEmptyOneCatchesUpThoughMoreIsLoggedDuringItsCopyThanIsUsuallyKept) {
+  Rig rig(1, {.log_file_bytes = 1 << 20, .kept_log_bytes = 256 << 10});
+  rig.run(3, [&](Rig::Client& client) {
+    const ServerId victim = wipe_a_follower(rig, client, 2000);
+    rig.world().network().link_bytes_per_second = 2'000'000;
+    rig.world().network().link_queue_bytes = 50'000;
+    Threads writer(rig.loop());
+    writer.spawn([&] {
+      for (;; rig.loop().sleep_for(40ms)) EXPECT_OK(client.add(kGroup, 4000));
+    });
+    rig.start(victim);
+    EXPECT_TRUE(rig.await([&] { return votes(rig, victim); }, 20s)) << rig.describe();
+  });
+}
+
 TEST(Disks, ADamagedLogIsSetAside) {
   expect_recovery([](sim::Machine& machine) { machine.flip_disk_bits("replica/log", 200); }, "damaged_logs");
 }

@@ -63,6 +63,7 @@ class Raft {
     Health health = {};
     bool needs_snapshot = false;
     Instant confirmed = kLongAgo;  // When the latest append that it has answered was sent.
+    Instant answered = kLongAgo;   // The same, even if it had not recovered.
   };
 
   // Told the name of each rare event, for counters.
