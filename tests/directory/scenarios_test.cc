@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "cache/mount_model.h"
+#include "capability/random_secret.h"
+#include "client/registration.h"
 #include "directory/name_space.h"
 
 namespace wick::test {
@@ -104,6 +106,12 @@ TEST(NameScenarios, FullDisksRefuseNewNamesButNotRemovals) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     names.make("/top/sub");
     must(names.put("/top/x", "1"));
+    const auto register_node = [&](std::string_view name) {
+      return register_boot_port(cluster.client().session, cluster.login().run_pass,
+                                PortKey::from_secret(random_secret(cluster.loop())), name,
+                                cluster.client().deadline());
+    };
+    must(register_node("known"));
     for (const std::string& server : cluster.names(Role::server)) {
       sim::Machine& machine = cluster.machine(server);
       machine.set_disk_capacity(64 << 20);
@@ -116,6 +124,10 @@ TEST(NameScenarios, FullDisksRefuseNewNamesButNotRemovals) {
     }
     EXPECT_TRUE(cluster.eventually([&] { return failed_with(names.put("/top/y", "1"), Code::no_space); }));
     EXPECT_CODE(names.mkdir(names.at("/top/z")), Code::no_space);
+    cluster.loop().sleep_for(1s);  // Each leader hears of the disks by its own heartbeats.
+    EXPECT_CODE(names.rename(names.at("/top/x"), names.at("/top/sub/x")), Code::no_space);
+    EXPECT_CODE(register_node("new"), Code::no_space);
+    EXPECT_OK(register_node("known"));
     EXPECT_TRUE(cluster.eventually(
         [&] { return failed_with(Files(cluster.client()).create(Bytes()), Code::no_space); }));
     EXPECT_EQ(names.get("/top/x").content, "1");

@@ -28,6 +28,7 @@ Step& add_name_step(Plan& plan, uint64_t directory, uint64_t generation, const s
 Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   WICK_TRY(check_name(request.from_name()));
   WICK_TRY(check_name(request.name()));
+  WICK_TRY(names_.group().require_room());
   placement_.count_edits(1);
   const Capability from = WICK_TRY(Capability::from_wire(request.from_directory()));
   const proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name()));

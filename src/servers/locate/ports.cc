@@ -12,6 +12,8 @@ constexpr uint32_t kMaxGenerations = 1'000'000;
 
 std::string port_key(std::string_view port) { return "p" + std::string(port); }
 
+std::string boot_key(uint64_t account, const std::string& node) { return "b" + big_endian(account) + node; }
+
 std::string generation_key(std::string_view port, uint64_t object) {
   return "g" + std::string(port) + big_endian(object);
 }
@@ -57,12 +59,16 @@ proto::GenerationPage generations_of(View& view, std::string_view port, uint64_t
   return page;
 }
 
+bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command) {
+  return view.get(port_key(command.port())) || view.get(boot_key(account, command.node_name()));
+}
+
 proto::TenureState enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command) {
   if (!command.node_name().empty()) {
-    const std::string boot_key = "b" + big_endian(account) + command.node_name();
-    const std::optional<std::string> last_boot = transaction.get(boot_key);
+    const std::string key = boot_key(account, command.node_name());
+    const std::optional<std::string> last_boot = transaction.get(key);
     if (last_boot && *last_boot != command.port()) transaction.erase(port_key(*last_boot));
-    transaction.put(boot_key, command.port());
+    transaction.put(key, command.port());
   }
   PortRecord record = load<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
   record.set_address(command.address());

@@ -69,6 +69,11 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
   command.mutable_enlist()->set_port(WICK_TRY(proven(registration.proof())));
   command.mutable_enlist()->set_address(call.from.packed());
   command.mutable_enlist()->set_node_name(registration.node_name());
+  // A service that moves, or a node that restarts, replaces its record, and must be found again.
+  WICK_TRY(group_.read([&](View& view) -> Result<void> {
+    return was_enlisted(view, sequence_of(call.object()), command.enlist()) ? Result<void>()
+                                                                            : group_.require_room();
+  }));
   return commit<proto::TenureState>(call, command);
 }
 
@@ -105,6 +110,7 @@ Result<proto::GenerationPage> TableService::get_generations(Call& /*call*/,
 
 Result<proto::Account> TableService::add_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
+  WICK_TRY(group_.require_room());
   Command command;
   *command.mutable_add_account() = request;
   return commit<proto::Account>(call, command);
