@@ -1,6 +1,8 @@
 // Copies come back by themselves, whatever happens to one server's disk.
 #include "client/admin.h"
 #include "file/file_testing.h"
+#include "protocol/file.pb.h"
+#include "protocol/record.h"
 
 namespace wick::test {
 namespace {
@@ -34,6 +36,37 @@ TEST(Repair, AnEmptyOrOldDiskIsFilledAgain) {
     });
   }
 }
+
+// The holder has passed its first audit by the time the commit comes.
+void commit_after_wiping_a_holder(bool holder_stays) {
+  SimCluster cluster(9, {.servers = 5});
+  cluster.run([&] {
+    const std::string data = random_bytes(1, 3 * kChunk);
+    const auto draft = Files(cluster.client()).draft();
+    must(draft->write(0, data));
+    const Upload upload = must(draft->upload());
+    const auto proof = parse_record<proto::UploadProof>(upload.proof);
+    const std::string holder = cluster.names(Role::server).at(proof.receipts(0).server() - 1);
+    cluster.kill(holder);
+    cluster.machine(holder).wipe_disk();
+    cluster.machine(holder).jump_wall_clock(-48h);
+    cluster.start(holder);
+    ASSERT_TRUE(cluster.wait_until_serving() && becomes_whole(cluster));
+    if (!holder_stays) {
+      cluster.kill(holder);
+      cluster.loop().sleep_for(2s);
+    }
+    const Saved saved{must(Files(cluster.client()).commit(upload)), data};
+    EXPECT_TRUE(has_two_good_copies(cluster, saved));
+    EXPECT_EQ(cluster.world().total("file_receipts_renewed_total"), 1);
+  });
+}
+
+TEST(Repair, AHolderWipedAfterItsReceiptHasTheBytesAgainBeforeTheCommit) {
+  commit_after_wiping_a_holder(true);
+}
+
+TEST(Repair, AHolderWipedAfterItsReceiptAndThenLostIsReplaced) { commit_after_wiping_a_holder(false); }
 
 TEST(Repair, ADamagedDiskIsNotCalledWholeUntilItIsMended) {
   SimCluster cluster(4);
@@ -168,6 +201,28 @@ TEST(Repair, ANewServerGetsItsShare) {
     cluster.loop().sleep_for(2min);
     EXPECT_LT(cluster.world().total("file_copies_moved_total"), 260);
     expect_two_good_copies(cluster, saved);
+  });
+}
+
+TEST(Repair, ANearlyEmptyClusterIsLeftUneven) {
+  SimCluster cluster(10, {.servers = 5});
+  cluster.run([&] {
+    save(cluster.client(), 1, 50 << 20);
+    save_mixture(cluster.client(), 100);
+    cluster.loop().sleep_for(1min);
+    EXPECT_EQ(cluster.world().total("file_copies_moved_total"), 0);
+  });
+}
+
+TEST(Repair, AServerThatMissedManySavesGetsItsShare) {
+  SimCluster cluster(11);
+  for (const std::string& name : cluster.names(Role::server))
+    cluster.machine(name).set_disk_capacity(1 << 30);
+  cluster.run([&] {
+    cluster.kill("s2");
+    for (uint64_t index = 0; index < 400; ++index) save(cluster.client(), index, 120'000);
+    cluster.start("s2");
+    EXPECT_TRUE(becomes(cluster, [&] { return files_on(cluster, "s2") > 200; }));
   });
 }
 

@@ -45,9 +45,15 @@ class Catalogue {
   // Raises the generation, and invalidates what is cached about the file.
   virtual void revoke(Transaction& transaction, uint64_t file) = 0;
 
-  // For a file of any group, by transaction. Adding verifies the capability, and comes before the name's
-  // commit; dropping comes after the name has gone, so a crash can only leak.
-  virtual Result<File> add_reference(const Capability& file, Reference reference, Instant deadline) = 0;
+  // A link to another group's file. The leader notes its log index, and then claims the file, which verifies
+  // the capability. The command that makes the name owes the reference, or gets `busy` if the claim has
+  // lapsed.
+  virtual Result<File> claim(const Capability& file, Instant deadline) = 0;
+  virtual Result<void> owe_reference(Transaction& transaction, GroupId group, uint64_t file,
+                                     Reference reference, uint64_t planned_at) = 0;
+  // Blocks until every reference that any group owed has been added.
+  virtual Result<void> collect_references() = 0;
+  // By transaction, after the name has gone and the references have been collected.
   virtual Result<void> drop_reference(uint64_t file, Reference reference, Instant deadline) = 0;
 };
 

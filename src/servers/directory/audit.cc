@@ -18,7 +18,11 @@ Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const st
   proto::InspectRequest request;
   request.set_object(entry.object());
   if (kind_of(entry) == EntryKind::file) request.set_reference(entry.reference());
-  const proto::Inspection found = WICK_TRY(names.inspect(request));
+  proto::Inspection found = WICK_TRY(names.inspect(request));
+  if (found.unreferenced()) {
+    WICK_TRY(busy_if_silent(names.catalogue().collect_references()));
+    found = WICK_TRY(names.inspect(request));
+  }
   if (!found.exists()) return AuditReply::GONE;
   if (entry.home() && found.directory().parent() != directory) return AuditReply::WRONG_PARENT;
   if (found.unreferenced()) return AuditReply::UNREFERENCED;

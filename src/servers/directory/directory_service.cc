@@ -187,7 +187,6 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
     Result<Plan> plan = (planner.*make_plan)(request);
     Result<Reply> reply =
         plan ? coordinator_.carry_out<Reply>(std::move(*plan), call, request.origin()) : fail(plan.error());
-    if (!reply && reply.error().code != Code::outcome_unknown) planner.drop_references();
     if (!reply && reply.error().code == Code::busy) placement_.note_contention(call.object());
     return reply;
   });

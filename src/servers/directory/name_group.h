@@ -13,7 +13,7 @@
 namespace wick::directory {
 
 // The format of records and commands that this release writes.
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 // How long a server waits for another group before it hands the wait back to its own caller.
 inline constexpr Duration kPeerTimeout = 2s;
 

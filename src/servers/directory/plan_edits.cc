@@ -14,7 +14,7 @@ using proto::NameEdit;
 using stored::Step;
 
 constexpr uint32_t kModeBits = 07777;
-constexpr size_t kReferencesAtOnce = 64;
+constexpr size_t kClaimsAtOnce = 64;
 
 Result<void> check_batch(const proto::ChangeRequest& request) {
   if (static_cast<size_t>(request.edits_size()) > kMaxBatchSize) {
@@ -45,7 +45,7 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   placement_.count_edits(request.edits_size());
   size_t bulk_used = 0;
   for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, request, bulk_used));
-  WICK_TRY(add_references());
+  WICK_TRY(claim_remote_files());
   return std::move(plan_);
 }
 
@@ -154,7 +154,7 @@ Result<void> Planner::link(const NameEdit& edit) {
 
   entry.set_object(capability.object);
   const bool is_file = wick::kind_of(capability.object) == ObjectKind::file;
-  // Adding the reference checks the generation, so one that was never revoked needs no call of its own.
+  // Claiming the file checks the generation, so one that was never revoked needs no call of its own.
   const GroupId group = group_of(capability.object);
   if (!is_file || group >= kGroups ||
       names_.keys().make(capability.object, 0, capability.rights) != capability) {
@@ -194,28 +194,22 @@ void Planner::claim_file() {
   }
 }
 
-Result<void> Planner::add_references() {
-  const auto add = [&](size_t index) -> Result<void> {
-    stored::Entry& entry = *plan_.steps[steps_with_remote_files_[index]].mutable_put()->mutable_entry();
-    claimed_.push_back(entry);
-    File file = WICK_TRY(busy_if_silent(names_.catalogue().add_reference(
-        capability_of(names_.keys(), entry), reference_of(entry), names_.loop().now() + kPeerTimeout)));
+Result<void> Planner::claim_remote_files() {
+  if (steps_with_remote_files_.empty()) return {};
+  const uint64_t log_index =
+      WICK_TRY(names_.group().query([](View& view) -> Result<uint64_t> { return view.index(); }));
+  const auto claim = [&](size_t index) -> Result<void> {
+    Step::Put& put = *plan_.steps[steps_with_remote_files_[index]].mutable_put();
+    stored::Entry& entry = *put.mutable_entry();
+    File file = WICK_TRY(busy_if_silent(
+        names_.catalogue().claim(capability_of(names_.keys(), entry), names_.loop().now() + kPeerTimeout)));
     entry.set_size(file.size);
     entry.set_content(std::move(file.content));
+    put.set_claimed_at(log_index);
     return {};
   };
-  if (steps_with_remote_files_.empty()) return {};
-  return parallel_for(names_.loop(), steps_with_remote_files_.size(), kReferencesAtOnce, add);
-}
-
-void Planner::drop_references() {
-  if (claimed_.empty()) return;
-  const Instant deadline = names_.loop().now() + kPeerTimeout;
-  std::ignore = parallel_for(names_.loop(), claimed_.size(), kReferencesAtOnce, [&](size_t index) {
-    const stored::Entry& entry = claimed_[index];
-    std::ignore = names_.catalogue().drop_reference(entry.object(), reference_of(entry), deadline);
-    return Result<void>();
-  });
+  if (steps_with_remote_files_.size() == 1) return claim(0);
+  return parallel_for(names_.loop(), steps_with_remote_files_.size(), kClaimsAtOnce, claim);
 }
 
 Result<void> Planner::set_attributes(const NameEdit& edit) {

@@ -21,9 +21,6 @@ class Planner {
   // This one verifies the capability itself, since the directory may be another group's.
   Result<Plan> revoke_entry(const proto::RevokeEntryRequest& request);
 
-  // Gives back the claims on other groups' files that the plan took. Only if it certainly failed.
-  void drop_references();
-
  private:
   Result<void> edit(const proto::NameEdit& edit, const proto::ChangeRequest& request, size_t& bulk_used);
   stored::Step& add_step(const proto::NameEdit& edit);
@@ -34,7 +31,7 @@ class Planner {
   Result<void> link_foreign(const Capability& capability, stored::Entry& entry);
   // For the last step.
   void claim_file();
-  Result<void> add_references();
+  Result<void> claim_remote_files();
   Result<void> set_attributes(const proto::NameEdit& edit);
   Result<void> unlink(const proto::NameEdit& edit);
   Result<void> restore(const proto::NameEdit& edit);
@@ -50,7 +47,6 @@ class Planner {
   const Call& call_;
   Plan plan_;
   std::vector<size_t> steps_with_remote_files_;
-  std::vector<stored::Entry> claimed_;
 };
 
 }  // namespace wick::directory

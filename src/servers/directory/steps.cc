@@ -173,6 +173,10 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
     entry.set_content(std::move(file.content));
   }
 
+  if (put.has_claimed_at()) {
+    WICK_TRY(names_.catalogue().owe_reference(transaction_, names_.id(), entry.object(), reference_of(entry),
+                                              put.claimed_at()));
+  }
   // An entry that has had a version has attributes, and keeps them.
   if (entry.version() == 0) {
     const bool same_kind = subject.entry && subject.entry->kind() == entry.kind();

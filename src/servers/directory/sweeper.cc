@@ -108,10 +108,13 @@ Result<void> let_go(NameGroup& names, const stored::PastEntry& past) {
 }
 
 Result<void> end_records(NameGroup& names, const Records& records, bool& left_some) {
+  // A reference that is still owed cannot be dropped. The entry may have been linked in any group.
+  const auto was_linked = [](const auto& record) { return record.second.entry().reference() != 0; };
+  const bool collected = std::ranges::none_of(records, was_linked) || names.catalogue().collect_references();
   stored::DirectoryCommand command;
   WICK_TRY(parallel_for(names.loop(), records.size(), kDropsAtOnce, [&](size_t index) {
     const auto& [key, past] = records[index];
-    if (let_go(names, past)) {
+    if ((collected || !was_linked(records[index])) && let_go(names, past)) {
       command.mutable_expire()->add_keys(key);
     } else {
       left_some = true;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "servers/file/file_table.h"
+
 namespace wick::files {
 namespace {
 
@@ -14,11 +16,6 @@ constexpr Duration kLongestPause = 200ms;
 constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
 constexpr size_t kFetchWidth = 128;
-
-Result<void> for_each_group(Loop& loop, const std::function<Result<void>(GroupId)>& body) {
-  return parallel_for(loop, kNameGroups, kNameGroups,
-                      [&](size_t index) { return body(kFirstNameGroup + index); });
-}
 
 }  // namespace
 
@@ -58,7 +55,7 @@ Result<void> Audit::raise_horizon() {
   proto::Horizon horizon;
   horizon.set_server(context_.self);
   horizon.set_stamp(holdings_.stamp_now() - kReceiptLife.count());
-  WICK_TRY(for_each_group(loop_, [&](GroupId group) -> Result<void> {
+  WICK_TRY(for_each_name_group(loop_, [&](GroupId group) -> Result<void> {
     WICK_TRY(ledger_.raise_horizon(context_.keys.server_pass(), horizon, via(group)));
     return {};
   }));
@@ -66,14 +63,26 @@ Result<void> Audit::raise_horizon() {
   return {};
 }
 
+// A listing is final only once the group refuses the receipts of earlier runs.
+Result<proto::CopiesPage> Audit::page_of(GroupId group, const proto::CopiesRequest& request) {
+  while (true) {
+    auto page = WICK_TRY(ledger_.list_copies(context_.keys.server_pass(), request, via(group)));
+    if (page.run() == holdings_.run()) return page;
+    proto::Run run;
+    run.set_server(context_.self);
+    run.set_run(holdings_.run());
+    run.set_after(page.run());
+    WICK_TRY(ledger_.start_run(context_.keys.server_pass(), run, via(group)));
+  }
+}
+
 Result<Audit::Listing> Audit::list_from(const std::string& from) {
   proto::CopiesRequest request;
   request.set_server(context_.self);
   request.set_from(from);
-  request.set_just_started(from.empty() && !checked_opening_);
   Listing listing;
-  WICK_TRY(for_each_group(loop_, [&](GroupId group) -> Result<void> {
-    const auto page = WICK_TRY(ledger_.list_copies(context_.keys.server_pass(), request, via(group)));
+  WICK_TRY(for_each_name_group(loop_, [&](GroupId group) -> Result<void> {
+    const proto::CopiesPage page = WICK_TRY(page_of(group, request));
     // An earlier run of this server may have had a clock that was ahead.
     holdings_.advance_clock_to(page.horizon() + kReceiptLife.count());
     for (int row = 0; row < std::min(page.blobs_size(), page.files_size()); ++row) {

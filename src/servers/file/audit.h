@@ -31,6 +31,7 @@ class Audit {
 
   void run();
   Result<void> raise_horizon();
+  Result<proto::CopiesPage> page_of(GroupId group, const proto::CopiesRequest& request);
   Result<Listing> list_from(const std::string& from);
   Result<std::string> compare_page(const std::string& from, std::vector<uint64_t>& lacking, uint64_t& count);
   Result<std::vector<uint64_t>> survey();

@@ -3,6 +3,7 @@
 #include "client/files/staging.h"
 #include "client/locator.h"
 #include "servers/file/file_table.h"
+#include "servers/file/renewal.h"
 
 namespace wick::files {
 namespace {
@@ -42,6 +43,7 @@ Result<proto::UploadProof> Carrier::check_receipts(const proto::UploadProof& pro
   for (const proto::Receipt& receipt : proof.receipts()) {
     proto::Receipt& kept = *checked.add_receipts();
     kept.set_server(receipt.server());
+    kept.set_run(receipt.run());
     kept.set_stamp(receipt.stamp());
   }
   return checked;
@@ -72,7 +74,12 @@ Result<proto::UploadProof> Carrier::upload(const std::string& secret, const Byte
 }
 
 Result<proto::UploadProof> Carrier::admit(const proto::UploadProof& proof, const Bytes& bulk) {
-  if (bulk.empty()) return proof.size() == 0 ? proto::UploadProof() : check_receipts(proof);
+  if (bulk.empty()) {
+    if (proof.size() == 0) return proto::UploadProof();
+    proto::UploadProof checked = WICK_TRY(check_receipts(proof));
+    WICK_TRY(renew_receipts(context_, group_, checked));
+    return checked;
+  }
   if (bulk.size() != proof.size() || bulk.size() > kMaxCarriedSize) {
     return fail(Code::invalid, "the upload's bytes do not fit its proof");
   }
@@ -119,8 +126,9 @@ Result<size_t> Carrier::settle() {
   // Failed, or made for a commit that never came. If it is needed after all, it is made again.
   std::erase_if(deliveries_,
                 [&](const auto& entry) { return loop_.now() > entry.second->started + kDeliveryTime; });
-  const auto carried = WICK_TRY(
-      group_.query([](View& view) -> Result<CarriedFiles> { return carried_files(view, kMaxCarried); }));
+  const auto carried = WICK_TRY(group_.query(
+      [&](View& view) -> Result<CarriedFiles> { return carried_files(view, oldest_, kMaxCarried); }));
+  if (!carried.empty()) oldest_ = carried.front().first;
   proto::CatalogueCommand command;
   for (const auto& [file, proof] : carried) {
     const auto delivery = deliveries_.find(proof.blob());
@@ -134,7 +142,7 @@ Result<size_t> Carrier::settle() {
     }
   }
   waiting_ = carried.size() - command.settle().files_size();
-  if (command.has_settle()) WICK_TRY(group_.change<proto::Nothing>(MachineId::catalogue, command));
+  if (command.has_settle()) WICK_TRY(commit_to_catalogue(group_, command));
   return carried.size();
 }
 

@@ -21,8 +21,6 @@ class Carrier {
   Result<proto::UploadProof> admit(const proto::UploadProof& proof, const Bytes& bulk);
   // The leader's duty.
   void run();
-  // Has the files that are still carried uploaded again, for fresh receipts.
-  void distrust_receipts() { deliveries_.clear(); }
 
  private:
   struct Delivery {
@@ -42,7 +40,8 @@ class Carrier {
   UsageSurvey& survey_;
   Signer signer_;
   std::map<std::string, std::shared_ptr<Delivery>> deliveries_;  // By blob.
-  size_t waiting_ = 0;  // Files in the group's store, when it was last read.
+  size_t waiting_ = 0;   // Files in the group's store, when it was last read.
+  uint64_t oldest_ = 0;  // No earlier file is carried. Scans start there, to pass over no erased keys.
   Instant next_burst_{};
   Signal admitted_;
   Threads threads_;

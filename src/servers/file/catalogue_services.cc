@@ -63,13 +63,13 @@ Result<proto::Info> FileObjects::info(Call& call) {
 Result<proto::Granted> FileObjects::revoke(Call& call) {
   proto::CatalogueCommand command;
   *command.mutable_revoke() = subject_of(call);
-  return group_.change<proto::Granted>(MachineId::catalogue, command, {.answers = &call});
+  return commit_to_catalogue<proto::Granted>(group_, command, &call);
 }
 
 Result<proto::Nothing> FileObjects::destroy(Call& call) {
   proto::CatalogueCommand command;
   *command.mutable_destroy() = subject_of(call);
-  return group_.change<proto::Nothing>(MachineId::catalogue, command, {.answers = &call});
+  return commit_to_catalogue(group_, command, &call);
 }
 
 Result<proto::FileDescription> FileObjects::create(Call& call, const proto::UploadProof& proof) {
@@ -77,13 +77,13 @@ Result<proto::FileDescription> FileObjects::create(Call& call, const proto::Uplo
   proto::CatalogueCommand command;
   *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));
   command.mutable_create()->set_provisional(proof.provisional());
-  return group_.change<proto::FileDescription>(MachineId::catalogue, command, {.answers = &call});
+  return commit_to_catalogue<proto::FileDescription>(group_, command, &call);
 }
 
 Result<proto::Nothing> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
   proto::CatalogueCommand command;
   *command.mutable_keep() = subject_of(call);
-  return group_.change<proto::Nothing>(MachineId::catalogue, command);
+  return commit_to_catalogue(group_, command);
 }
 
 Result<proto::FileDescription> FileObjects::open(Call& call, const proto::Nothing& /*request*/) {
@@ -107,35 +107,58 @@ Result<proto::Nothing> FileObjects::hold(Call& /*call*/, const proto::HoldReques
   return proto::Nothing();
 }
 
-Result<proto::FileDescription> Ledger::add_reference(Call& /*call*/, const proto::FileReference& request) {
-  // A bare file stays whatever its names, so linking it needs no commit here.
+Result<proto::FileDescription> Ledger::claim(Call& /*call*/, const proto::FileReference& request) {
   const Capability file = WICK_TRY(Capability::from_wire(request.capability()));
+  if (file.port != group_.port()) return fail(Code::bad_capability, "the capability is not for a file");
   const proto::FileRecord record = WICK_TRY(group_.query([&](View& view) {
     view.observe({file.object});
     return read_record(view, file.object);
   }));
-  if (record.bare() && file.port == group_.port() && mint().verify(file, record.generation())) {
-    return files::describe(File{file, record.size(), record.content()});
+  WICK_TRY(mint().verify(file, record.generation()));
+  // The debts may have been called in for it already.
+  if (record.orphaned_at() != 0) {
+    proto::CatalogueCommand command;
+    command.set_restart_grace(file.object);
+    WICK_TRY(commit_to_catalogue(group_, command));
   }
+  return files::describe(File{file, record.size(), record.content()});
+}
+
+Result<proto::Nothing> Ledger::pay(Call& /*call*/, const proto::Debts& request) {
   proto::CatalogueCommand command;
-  *command.mutable_add_reference() = request;
-  return group_.change<proto::FileDescription>(MachineId::catalogue, command);
+  *command.mutable_payment() = request;
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::Nothing> Ledger::collect(Call& /*call*/, const proto::Collection& request) {
+  if (request.has_creditor()) {
+    proto::CatalogueCommand command;
+    command.set_call_in(request.creditor());
+    WICK_TRY(commit_to_catalogue(group_, command));
+  }
+  WICK_TRY(debts_.pay());
+  return proto::Nothing();
+}
+
+Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::Run& request) {
+  proto::CatalogueCommand command;
+  *command.mutable_start_run() = request;
+  return commit_to_catalogue(group_, command);
 }
 
 Result<proto::Nothing> Ledger::drop_reference(Call& /*call*/, const proto::FileReference& request) {
   proto::CatalogueCommand command;
   *command.mutable_drop_reference() = request;
-  return group_.change<proto::Nothing>(MachineId::catalogue, command);
+  return commit_to_catalogue(group_, command);
 }
 
 Result<proto::Nothing> Ledger::raise_horizon(Call& /*call*/, const proto::Horizon& request) {
   proto::CatalogueCommand command;
   *command.mutable_raise_horizon() = request;
-  return group_.change<proto::Nothing>(MachineId::catalogue, command);
+  return commit_to_catalogue(group_, command);
 }
 
 Result<proto::CopiesPage> Ledger::list_copies(Call& /*call*/, const proto::CopiesRequest& request) {
-  if (request.just_started()) carrier_.distrust_receipts();
   return group_.query([&](View& view) -> Result<proto::CopiesPage> {
     return files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
   });

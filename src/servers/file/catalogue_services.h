@@ -5,6 +5,7 @@
 #include "protocol/file.wick.h"
 #include "servers/common/context.h"
 #include "servers/file/carrier.h"
+#include "servers/file/debts.h"
 #include "servers/file/file_table.h"
 #include "servers/file/reclaimer.h"
 #include "servers/file/records.wick.h"
@@ -39,12 +40,15 @@ class FileObjects : public proto::FileCatalogueService {
 
 class Ledger : public proto::LedgerService {
  public:
-  Ledger(const ClusterKeys& keys, Group& group, Carrier& carrier)
-      : LedgerService(keys.mint()), keys_(keys), group_(group), carrier_(carrier) {}
+  Ledger(const ClusterKeys& keys, Group& group, Debts& debts)
+      : LedgerService(keys.mint()), keys_(keys), group_(group), debts_(debts) {}
 
  private:
   Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
-  Result<proto::FileDescription> add_reference(Call& call, const proto::FileReference& request) override;
+  Result<proto::FileDescription> claim(Call& call, const proto::FileReference& request) override;
+  Result<proto::Nothing> pay(Call& call, const proto::Debts& request) override;
+  Result<proto::Nothing> collect(Call& call, const proto::Collection& request) override;
+  Result<proto::Nothing> start_run(Call& call, const proto::Run& request) override;
   Result<proto::Nothing> drop_reference(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;
   Result<proto::CopiesPage> list_copies(Call& call, const proto::CopiesRequest& request) override;
@@ -53,7 +57,7 @@ class Ledger : public proto::LedgerService {
 
   const ClusterKeys& keys_;
   Group& group_;
-  Carrier& carrier_;
+  Debts& debts_;
 };
 
 }  // namespace wick::files

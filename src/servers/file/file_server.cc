@@ -19,14 +19,16 @@ struct GroupCatalogue {
   GroupCatalogue(ServerContext& context, Group& group, files::UsageSurvey& survey)
       : group(group),
         table(context.keys, group.id()),
-        reclaimer(context.loop(), group),
+        debts(context, group),
+        reclaimer(context, group),
         placer(context, group, survey),
         carrier(context, group, survey),
         objects(context, group, reclaimer, carrier),
-        ledger(context.keys, group, carrier) {
+        ledger(context.keys, group, debts) {
     group.add_machine(MachineId::catalogue, table);
     group.add_service(objects);
     group.add_service(ledger);
+    group.while_leading([this] { debts.run(); });
     group.while_leading([this] { reclaimer.run(); });
     group.while_leading([this] { placer.run(); });
     group.while_leading([this] { carrier.run(); });
@@ -34,6 +36,7 @@ struct GroupCatalogue {
 
   Group& group;
   files::FileTable table;
+  files::Debts debts;
   files::Reclaimer reclaimer;
   files::Placer placer;
   files::Carrier carrier;
@@ -151,12 +154,19 @@ class HostedFiles : public FileServer, private Catalogue {
     std::ignore = files::FileTable::raise_generation(transaction, file);
   }
 
-  Result<File> add_reference(const Capability& file, Reference reference, Instant deadline) override {
-    proto::FileReference request = message_for(file.object, reference);
+  Result<File> claim(const Capability& file, Instant deadline) override {
+    proto::FileReference request;
     request.set_capability(file.wire());
     const Via home = via(WICK_TRY(home_of(file.object)), deadline);
-    return files::file_from(WICK_TRY(ledger_.add_reference(context_.keys.server_pass(), request, home)));
+    return files::file_from(WICK_TRY(ledger_.claim(context_.keys.server_pass(), request, home)));
   }
+
+  Result<void> owe_reference(Transaction& transaction, GroupId group, uint64_t file, Reference reference,
+                             uint64_t planned_at) override {
+    return groups_.at(group - kFirstNameGroup)->debts.incur(transaction, file, reference.number, planned_at);
+  }
+
+  Result<void> collect_references() override { return files::collect_debts(context_, std::nullopt); }
 
   Result<void> drop_reference(uint64_t file, Reference reference, Instant deadline) override {
     const Via home = via(WICK_TRY(home_of(file)), deadline);

@@ -2,11 +2,11 @@
 
 #include "platform/encoding.h"
 #include "protocol/record.h"
+#include "servers/file/debts.h"
 
 namespace wick::files {
 namespace {
 
-constexpr uint32_t kFormat = 0;
 constexpr std::string_view kSequenceKey = "n";
 
 std::string record_key(uint64_t file) { return "o" + big_endian(file); }
@@ -20,15 +20,12 @@ std::string reference_key(uint64_t file, Reference reference) {
   return references_key(file) + big_endian(reference.group) + big_endian(reference.number);
 }
 std::string carried_key(uint64_t file) { return "u" + big_endian(file); }
+std::string run_key(ServerId server) { return "v" + big_endian(server); }
+std::string payments_key(GroupId debtor) { return "y" + big_endian(debtor); }
 std::string horizon_key(ServerId server) { return "t" + big_endian(server); }
 
 uint64_t file_ending(std::string_view key) {
   return get_big_endian<uint64_t>(&key[key.size() - sizeof(uint64_t)]);
-}
-
-uint64_t number_at(View& view, std::string_view key) {
-  const std::optional<std::string> value = view.get(key);
-  return value ? get_big_endian<uint64_t>(value->data()) : 0;
 }
 
 void write_record(Transaction& transaction, uint64_t file, const proto::FileRecord& record) {
@@ -36,6 +33,8 @@ void write_record(Transaction& transaction, uint64_t file, const proto::FileReco
 }
 
 Result<void> require_fresh(View& view, const proto::Receipt& receipt) {
+  if (const uint64_t run = run_of(view, receipt.server()); run != 0 && run != receipt.run())
+    return fail(Code::busy, "a server that holds the upload has restarted");
   if (receipt.stamp() >= number_at(view, horizon_key(receipt.server()))) return {};
   return fail(Code::timeout, "the upload was not committed in time; save the file again");
 }
@@ -77,11 +76,36 @@ void spare(Transaction& transaction, uint64_t file, proto::FileRecord& record) {
 void attach(Transaction& transaction, uint64_t file, proto::FileRecord& record, Reference reference) {
   if (is_first(file, reference)) {
     record.set_first_reference(true);
-  } else if (!transaction.get(reference_key(file, reference))) {
+  } else {
     transaction.put(reference_key(file, reference), "");
     record.set_other_references(record.other_references() + 1);
   }
   spare(transaction, file, record);
+}
+
+Result<void> restart_grace(Transaction& transaction, uint64_t file) {
+  transaction.observe({file});
+  proto::FileRecord record = WICK_TRY(read_record(transaction, file));
+  if (record.orphaned_at() == 0) return {};
+  spare(transaction, file, record);
+  orphan(transaction, file, record);
+  write_record(transaction, file, record);
+  return {};
+}
+
+// A late copy of a payment must not bring back a reference that has been dropped since.
+void take_payment(Transaction& transaction, const proto::Debts& payment) {
+  const std::string key = payments_key(payment.debtor());
+  const uint64_t taken = number_at(transaction, key);
+  for (const auto& debt : payment.debts()) {
+    if (debt.index() <= taken) continue;
+    Result<proto::FileRecord> record = read_record(transaction, debt.file());
+    if (!record || record->bare()) continue;
+    attach(transaction, debt.file(), *record, {group_of(debt.file()), debt.number()});
+    write_record(transaction, debt.file(), *record);
+  }
+  if (!payment.debts().empty())
+    transaction.put(key, big_endian(std::max(taken, payment.debts().rbegin()->index())));
 }
 
 void remove_file(Transaction& transaction, uint64_t file, const proto::FileRecord& record) {
@@ -161,6 +185,18 @@ Reference reference_in(const proto::FileReference& message) {
 
 }  // namespace
 
+Result<void> for_each_name_group(Loop& loop, const std::function<Result<void>(GroupId)>& body) {
+  return parallel_for(loop, kNameGroups, kNameGroups,
+                      [&](size_t index) { return body(kFirstNameGroup + index); });
+}
+
+uint64_t number_at(View& view, std::string_view key) {
+  const std::optional<std::string> value = view.get(key);
+  return value ? get_big_endian<uint64_t>(value->data()) : 0;
+}
+
+uint64_t run_of(View& view, ServerId server) { return number_at(view, run_key(server)); }
+
 Result<proto::FileRecord> read_record(View& view, uint64_t file) {
   const std::optional<std::string> value = view.get(record_key(file));
   if (!value) return fail(Code::not_found, "the file does not exist, or has been destroyed");
@@ -186,6 +222,7 @@ proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from
     page.add_files(file_ending(key));
     return true;
   });
+  page.set_run(run_of(view, server));
   page.set_horizon(number_at(view, horizon_key(server)));
   return page;
 }
@@ -213,9 +250,9 @@ proto::PairTotals pair_totals(View& view) {
   return totals;
 }
 
-CarriedFiles carried_files(View& view, size_t limit) {
+CarriedFiles carried_files(View& view, uint64_t from, size_t limit) {
   CarriedFiles files;
-  view.scan("u", "v", [&](std::string_view key, std::string_view value) {
+  view.scan(carried_key(from), "v", [&](std::string_view key, std::string_view value) {
     files.emplace_back(file_ending(key), parse_record<proto::UploadProof>(value));
     return files.size() < limit;
   });
@@ -267,7 +304,8 @@ Result<File> FileTable::add_reference(Transaction& transaction, const Capability
   transaction.observe({file.object});
   proto::FileRecord record = WICK_TRY(read_record(transaction, file.object));
   WICK_TRY(keys_.mint().verify(file, record.generation()));
-  attach(transaction, file.object, record, reference);
+  if (!has_reference(transaction, file.object, record, reference))
+    attach(transaction, file.object, record, reference);
   write_record(transaction, file.object, record);
   return File{file, record.size(), record.content()};
 }
@@ -308,7 +346,7 @@ Result<std::string> FileTable::revoke(Transaction& transaction,
 Result<std::string> FileTable::apply(Transaction& transaction, std::string_view bytes) {
   using Command = proto::CatalogueCommand;
   const auto command = parse_record<Command>(bytes);
-  if (command.format() > kFormat)
+  if (command.format() > kCatalogueFormat)
     panic("the catalogue was written by a later release of Wick; upgrade this server");
   switch (command.command_case()) {
     case Command::kCreate:
@@ -345,6 +383,22 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       return "";
     case Command::kSettle:
       for (const auto& settled : command.settle().files()) settle(transaction, settled);
+      return "";
+    case Command::kStartRun:
+      if (const proto::Run& run = command.start_run(); run.after() == run_of(transaction, run.server()))
+        transaction.put(run_key(run.server()), big_endian(run.run()));
+      return "";
+    case Command::kRestartGrace:
+      WICK_TRY(restart_grace(transaction, command.restart_grace()));
+      return "";
+    case Command::kPayment:
+      take_payment(transaction, command.payment());
+      return "";
+    case Command::kPaid:
+      erase_debts(transaction, command.paid());
+      return "";
+    case Command::kCallIn:
+      note_calling_in(transaction, command.call_in());
       return "";
     case Command::COMMAND_NOT_SET:
       break;

@@ -9,6 +9,9 @@
 //   s SERVER SERVER        PairTotal
 //   t SERVER               the server's horizon (8)
 //   u FILE                 the UploadProof, with the bytes, of a file that is still carried
+//   v SERVER               the server's run (8)
+//   w, x                   see debts.h
+//   y GROUP                the index in that group's log of the last debt that it has paid here (8)
 #pragma once
 
 #include "servers/common/catalogue.h"
@@ -17,6 +20,23 @@
 
 namespace wick::files {
 
+inline constexpr uint32_t kCatalogueFormat = 1;
+
+// Commits the command in this release's format.
+template <typename Reply = proto::Nothing>
+Result<Reply> commit_to_catalogue(Group& group, proto::CatalogueCommand& command,
+                                  const Call* answers = nullptr) {
+  command.set_format(kCatalogueFormat);
+  return group.change<Reply>(MachineId::catalogue, command, {.answers = answers});
+}
+
+// All at once.
+Result<void> for_each_name_group(Loop& loop, const std::function<Result<void>(GroupId)>& body);
+
+// 0 if the key is absent.
+uint64_t number_at(View& view, std::string_view key);
+// 0 until the server has first told the group.
+uint64_t run_of(View& view, ServerId server);
 // `not_found` if there is no such file.
 Result<proto::FileRecord> read_record(View& view, uint64_t file);
 bool has_reference(View& view, uint64_t file, const proto::FileRecord& record, Reference reference);
@@ -26,7 +46,7 @@ proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from
 std::vector<uint64_t> files_on(View& view, ServerId server, std::string& cursor, size_t limit);
 proto::PairTotals pair_totals(View& view);
 using CarriedFiles = std::vector<std::pair<uint64_t, proto::UploadProof>>;
-CarriedFiles carried_files(View& view, size_t limit);
+CarriedFiles carried_files(View& view, uint64_t from, size_t limit);
 Bytes carried_bytes(View& view, uint64_t file);
 // Visits files that have had no reference since log index `by`, until `visit` returns false.
 void visit_orphans(View& view, uint64_t by, const std::function<bool(uint64_t file)>& visit);

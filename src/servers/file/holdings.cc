@@ -134,7 +134,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   note_stamp(stamp);
   WICK_TRY(append(access, std::move(records), Lane::quick, need));
   if (earlier) erased_bytes_ += earlier->root.size;
-  return signer_.receipt(summary, self_, stamp);
+  return signer_.receipt(summary, self_, run_, stamp);
 }
 
 Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash) {

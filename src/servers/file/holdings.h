@@ -22,6 +22,8 @@ class Holdings {
   Holdings(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self);
 
   Shelf& shelf() { return shelf_; }
+  // Tells this start's receipts from earlier ones, which may be for a disk that has gone.
+  uint64_t run() const { return run_; }
 
   // Both block until the chunks are synced. Their hashes must have been computed or checked here.
   Result<void> put(const BlobId& blob, std::span<const Chunk> chunks, Need need);
@@ -70,6 +72,7 @@ class Holdings {
 
   Loop& loop_;
   ServerId self_;
+  uint64_t run_ = loop_.random_below(UINT64_MAX) + 1;
   Signer signer_;
   Instant started_;
   Instant clock_set_at_ = started_;

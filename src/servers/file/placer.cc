@@ -5,6 +5,7 @@
 #include "client/cluster_map.h"
 #include "client/locator.h"
 #include "servers/file/file_table.h"
+#include "servers/file/renewal.h"
 
 namespace wick::files {
 namespace {
@@ -15,8 +16,6 @@ constexpr int kRestFactor = 10;
 constexpr uint64_t kSparseRoom = 1 << 30;
 constexpr size_t kPage = 512;
 constexpr size_t kMoveWidth = 16;
-constexpr Duration kTakeTime = 15s;
-constexpr Duration kTakeTimePerByte = 500ns;
 
 // Evening out ends when the emptiest server is this close to the fullest.
 constexpr double kEvenShare = 0.04;
@@ -150,21 +149,11 @@ Result<void> Placer::move(uint64_t file, const Judge& judge) {
   to->bytes += record.size();
   if (targets_.contains(from)) targets_[from].bytes -= std::min(targets_[from].bytes, record.size());
 
-  const Via via{loop_.now() + kTakeTime + static_cast<int64_t>(record.size()) * kTakeTimePerByte,
-                WICK_TRY(Port::from_wire(to->server.port()))};
-  // A large file has a long deadline, which must not be waited out if its new holder dies.
-  std::optional<Result<proto::Receipt>> taken;
-  Threads call(loop_);
-  call.spawn(
-      [&] { taken = proto::CopiesStub(context_.kernel()).take(context_.keys.server_pass(), record, via); });
-  while (!call.join(loop_.now() + kRest)) {
-    if (context_.replicas.silence(to->server.id()) > kTakeTime / 3) return fail(Code::unavailable);
-  }
   proto::CatalogueCommand command;
-  *command.mutable_move()->mutable_to() = WICK_TRY(std::move(*taken));
+  *command.mutable_move()->mutable_to() = WICK_TRY(request_copy(context_, to->server, record));
   command.mutable_move()->set_file(file);
   command.mutable_move()->set_from(from);
-  WICK_TRY(group_.change<proto::Nothing>(MachineId::catalogue, command));
+  WICK_TRY(commit_to_catalogue(group_, command));
   ++loop_.counter("file_copies_moved_total");
   return {};
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/files/holds.h"
+#include "servers/file/debts.h"
 #include "servers/file/file_table.h"
 
 namespace wick::files {
@@ -33,7 +34,7 @@ void Reclaimer::run() {
 }
 
 Result<void> Reclaimer::reclaim(uint64_t orphaned_by) {
-  while (true) {
+  for (bool collected = false;; collected = true) {
     proto::CatalogueCommand command;
     proto::Reclaim& reclaim = *command.mutable_reclaim();
     reclaim.set_orphaned_by(orphaned_by);
@@ -45,7 +46,9 @@ Result<void> Reclaimer::reclaim(uint64_t orphaned_by) {
       return {};
     }));
     if (reclaim.files().empty()) return {};
-    WICK_TRY(group_.change<proto::Nothing>(MachineId::catalogue, command));
+    // A file that this brings a reference is no orphan any more, and the command spares it.
+    if (!collected) WICK_TRY(collect_debts(context_, group_.id()));
+    WICK_TRY(commit_to_catalogue(group_, command));
     loop_.counter("files_reclaimed_total") += reclaim.files_size();
   }
 }

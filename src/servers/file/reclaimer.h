@@ -7,12 +7,13 @@
 #include <map>
 
 #include "replica/group.h"
+#include "servers/common/context.h"
 
 namespace wick::files {
 
 class Reclaimer {
  public:
-  Reclaimer(Loop& loop, Group& group) : loop_(loop), group_(group) {}
+  Reclaimer(ServerContext& context, Group& group) : context_(context), loop_(context.loop()), group_(group) {}
 
   // The leader's duty.
   void run();
@@ -21,6 +22,7 @@ class Reclaimer {
  private:
   Result<void> reclaim(uint64_t orphaned_by);
 
+  ServerContext& context_;
   Loop& loop_;
   Group& group_;
   std::map<uint64_t, Instant> held_until_;

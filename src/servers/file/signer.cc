@@ -20,22 +20,24 @@ Tag Signer::sign(std::string_view message) const {
   return signature;
 }
 
-proto::Receipt Signer::receipt(const BlobSummary& blob, ServerId server, uint64_t stamp) const {
+proto::Receipt Signer::receipt(const BlobSummary& blob, ServerId server, uint64_t run, uint64_t stamp) const {
   std::string message = "receipt";
   message.append(view_of(blob.id)).append(view_of(blob.root));
   append_big_endian(message, blob.size);
   append_big_endian(message, server);
+  append_big_endian(message, run);
   append_big_endian(message, stamp);
   proto::Receipt receipt;
   receipt.set_server(server);
+  receipt.set_run(run);
   receipt.set_stamp(stamp);
   receipt.set_signature(std::string(view_of(sign(message))));
   return receipt;
 }
 
 bool Signer::is_genuine(const BlobSummary& blob, const proto::Receipt& receipt) const {
-  return equal_in_constant_time(this->receipt(blob, receipt.server(), receipt.stamp()).signature(),
-                                receipt.signature());
+  return equal_in_constant_time(
+      this->receipt(blob, receipt.server(), receipt.run(), receipt.stamp()).signature(), receipt.signature());
 }
 
 Tag Signer::tag(const BlobId& blob, uint64_t file) const {

@@ -17,7 +17,7 @@ class Signer {
  public:
   explicit Signer(const ClusterKeys& keys) : key_(keys.derive("file signatures")) {}
 
-  proto::Receipt receipt(const BlobSummary& blob, ServerId server, uint64_t stamp) const;
+  proto::Receipt receipt(const BlobSummary& blob, ServerId server, uint64_t run, uint64_t stamp) const;
   bool is_genuine(const BlobSummary& blob, const proto::Receipt& receipt) const;
 
   Tag tag(const BlobId& blob, uint64_t file) const;

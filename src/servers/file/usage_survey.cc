@@ -11,9 +11,13 @@ constexpr Duration kSurveyTime = 2s;
 constexpr Duration kUnevenFor = 30s;
 // How far a server may be from its share of the bytes before files are moved.
 constexpr double kUnevenShare = 0.2;
+// Chance alone leaves a nearly empty cluster uneven, so a difference must also be this share of the disk,
+// except for a while after a server has joined.
+constexpr double kLeastShareOfDisk = 0.01;
+constexpr Duration kLongestWelcome = 10min;
 constexpr double kLeastUnevenBytes = 16 << 20;
 
-bool differs_much(const UsageSurvey::Usage& usage) {
+bool differs_much(const UsageSurvey::Usage& usage, double least_share_of_disk) {
   double stored = 0;
   double total = 0;
   for (const auto& [server, disk] : usage) {
@@ -21,9 +25,10 @@ bool differs_much(const UsageSurvey::Usage& usage) {
     total += static_cast<double>(disk.total());
   }
   return std::ranges::any_of(usage, [&](const auto& entry) {
-    const double fair = stored / total * static_cast<double>(entry.second.total());
+    const auto size = static_cast<double>(entry.second.total());
+    const double fair = stored / total * size;
     return std::abs(static_cast<double>(entry.second.stored()) - fair) >
-           std::max(kUnevenShare * fair, kLeastUnevenBytes);
+           std::max({kUnevenShare * fair, least_share_of_disk * size, kLeastUnevenBytes});
   });
 }
 
@@ -50,7 +55,18 @@ UsageSurvey::Usage UsageSurvey::usage(const proto::ClusterMap& map) {
   });
   asked_at_ = loop.now();
   map_version_ = map.version();
-  if (differs_much(answers)) uneven_at_ = loop.now();
+  const ServerId newest = answers.empty() ? 0 : answers.rbegin()->first;
+  if (newest_ == 0) {
+    for (const proto::ServerRecord& server : map.servers()) newest_ = std::max(newest_, server.id());
+  } else if (newest > newest_) {
+    newest_ = newest;
+    welcome_ends_ = loop.now() + kLongestWelcome;
+  }
+  if (differs_much(answers, loop.now() < welcome_ends_ ? 0 : kLeastShareOfDisk)) {
+    uneven_at_ = loop.now();
+  } else if (newest == newest_) {
+    welcome_ends_ = Instant::min();
+  }
   return usage_ = std::move(answers);
 }
 

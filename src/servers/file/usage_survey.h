@@ -33,6 +33,8 @@ class UsageSurvey {
   Semaphore asking_;
   Instant asked_at_ = Instant::min();
   Instant uneven_at_ = Instant::min();
+  ServerId newest_ = 0;
+  Instant welcome_ends_ = Instant::min();
   uint64_t map_version_ = 0;
   Usage usage_;
 };

@@ -1,0 +1,88 @@
+#include "servers/file/renewal.h"
+
+#include "client/locator.h"
+#include "servers/file/file_table.h"
+#include "servers/file/records.wick.h"
+#include "servers/file/usage_survey.h"
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kTakeTime = 15s;
+constexpr Duration kTakeTimePerByte = 500ns;
+constexpr Duration kSilentTakerTime = 2s;
+
+Result<uint64_t> known_run(Group& group, ServerId server) {
+  return group.query([&](View& view) -> Result<uint64_t> { return run_of(view, server); });
+}
+
+// The taker may have started so lately that the group has not heard.
+Result<proto::Receipt> current_receipt(ServerContext& context, Group& group,
+                                       const proto::ServerRecord& server, const proto::FileRecord& record) {
+  const uint64_t known = WICK_TRY(known_run(group, server.id()));
+  proto::Receipt receipt = WICK_TRY(request_copy(context, server, record));
+  receipt.clear_signature();
+  if (receipt.run() == known) return receipt;
+  proto::CatalogueCommand command;
+  command.mutable_start_run()->set_server(server.id());
+  command.mutable_start_run()->set_run(receipt.run());
+  command.mutable_start_run()->set_after(known);
+  WICK_TRY(commit_to_catalogue(group, command));
+  return receipt;
+}
+
+// From the same holder if it can give one, and else from any server but the other holder.
+Result<proto::Receipt> replacement(ServerContext& context, Group& group, const proto::UploadProof& proof,
+                                   int index) {
+  const Content content{.blob = WICK_TRY(fixed_field<BlobId>(proof.blob())),
+                        .root = WICK_TRY(fixed_field<Hash>(proof.root())),
+                        .places = {proof.receipts(index).server(), proof.receipts(1 - index).server()}};
+  proto::FileRecord record;
+  record.set_size(proof.size());
+  record.set_content(content.wire());
+  const auto map = context.session.locator().known();
+  const auto absent = [&](ServerId server) { return is_absent(context, *map, server); };
+  std::vector<proto::ServerRecord> takers(map->servers().begin(), map->servers().end());
+  std::ranges::stable_partition(takers, [&](const auto& server) { return server.id() == content.places[0]; });
+  Result<proto::Receipt> taken = fail(Code::unavailable);
+  for (const proto::ServerRecord& server : takers) {
+    if (server.id() == content.places[1] || server.state() != proto::ServerRecord::ACTIVE ||
+        absent(server.id()))
+      continue;
+    if ((taken = current_receipt(context, group, server, record))) return taken;
+  }
+  if (taken.error().code == Code::no_space) return taken;
+  if (taken.error().code != Code::corrupt || std::ranges::any_of(content.places, absent))
+    return fail(Code::busy, "a server that holds the upload is not answering");
+  return fail(Code::timeout, "the upload was lost before it was committed; save the file again");
+}
+
+}  // namespace
+
+Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerRecord& server,
+                                    const proto::FileRecord& record) {
+  Loop& loop = context.loop();
+  const Via via{loop.now() + kTakeTime + static_cast<int64_t>(record.size()) * kTakeTimePerByte,
+                WICK_TRY(Port::from_wire(server.port()))};
+  // A large file has a long deadline, which must not be waited out if its new holder dies.
+  std::optional<Result<proto::Receipt>> taken;
+  Threads call(loop);
+  call.spawn(
+      [&] { taken = proto::CopiesStub(context.kernel()).take(context.keys.server_pass(), record, via); });
+  while (!call.join(loop.now() + kSilentTakerTime)) {
+    if (context.replicas.silence(server.id()) > kTakeTime / 3) return fail(Code::unavailable);
+  }
+  return std::move(*taken);
+}
+
+Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof) {
+  for (int index = 0; index < proof.receipts_size(); ++index) {
+    const uint64_t known = WICK_TRY(known_run(group, proof.receipts(index).server()));
+    if (known == 0 || known == proof.receipts(index).run()) continue;
+    *proof.mutable_receipts(index) = WICK_TRY(replacement(context, group, proof, index));
+    ++context.loop().counter("file_receipts_renewed_total");
+  }
+  return {};
+}
+
+}  // namespace wick::files
