@@ -11,6 +11,7 @@
 
 #include <span>
 
+#include "client/transfers.h"
 #include "wick/connection.h"
 #include "wick/entry.h"
 
@@ -50,11 +51,15 @@ class Link {
   Link& operator=(const Link&) = delete;
   ~Link() { close(); }
 
-  // Runs `body(client)` on the loop, and returns its value or raises its error. Ctrl-C cancels it.
+  // Runs `body(client)` on the loop, and returns its value or raises its error. Ctrl-C cancels it. All
+  // the client's calls share one timeout, unless the body takes it `in_steps`.
   template <typename Body>
   auto call(Body body) {
     std::optional<std::invoke_result_t<Body, Client&>> result;
-    run([&](Client& client) { result.emplace(body(client)); });
+    run([&](const Client& client) {
+      Client brief = client.briefly();
+      result.emplace(body(brief));
+    });
     return value_or_raise(std::move(*result));
   }
 
@@ -90,6 +95,7 @@ Result<Capability> capability_at(const Client& client, std::string_view target);
 
 void bind_capabilities(py::module_& module, LinkClass& link);
 void bind_names(py::module_& module, LinkClass& link);
+void bind_batches(LinkClass& link);
 void bind_files(py::module_& module, LinkClass& link);
 void bind_jobs(py::module_& module, LinkClass& link);
 void bind_services(py::module_& module, LinkClass& link);

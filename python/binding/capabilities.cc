@@ -19,32 +19,28 @@ std::string repr(const Capability& capability) {
 }
 
 proto::Info info(Link& link, const py::object& target) {
-  return link.call([text = text_from(target)](Client& caller) -> Result<proto::Info> {
-    Client client = caller.briefly();
+  return link.call([text = text_from(target)](Client& client) -> Result<proto::Info> {
     return object::info(client.session.kernel(), WICK_TRY(capability_at(client, text)), client.deadline());
   });
 }
 
 Capability restrict(Link& link, const py::object& target, std::string_view letters) {
   const Rights keep = value_or_raise(parse_rights(letters));
-  return link.call([keep, text = text_from(target)](Client& caller) -> Result<Capability> {
-    Client client = caller.briefly();
+  return link.call([keep, text = text_from(target)](Client& client) -> Result<Capability> {
     return object::restrict(client.session.kernel(), WICK_TRY(capability_at(client, text)), keep,
                             client.deadline());
   });
 }
 
 Capability revoke(Link& link, const py::object& target) {
-  return link.call([text = text_from(target)](Client& caller) -> Result<Capability> {
-    Client client = caller.briefly();
+  return link.call([text = text_from(target)](Client& client) -> Result<Capability> {
     Names names(client);
     return names.revoke(WICK_TRY(names.target(text)));
   });
 }
 
 void destroy(Link& link, const py::object& target) {
-  link.call([text = text_from(target)](Client& caller) -> Result<void> {
-    Client client = caller.briefly();
+  link.call([text = text_from(target)](Client& client) -> Result<void> {
     return object::destroy(client.session.kernel(), WICK_TRY(capability_at(client, text)), client.deadline());
   });
 }

@@ -12,13 +12,6 @@ namespace {
 using namespace py::literals;
 using Pieces = std::vector<Bytes>;
 
-// A transfer of more than this has the timeout for each step, and any other for all its steps together.
-constexpr uint64_t kShortTransfer = 4 << 20;
-
-Client for_transfer(const Client& client, uint64_t size) {
-  return size <= kShortTransfer ? client.briefly() : client;
-}
-
 Capability create(Link& link, const py::object& data) {
   return link
       .call([bytes = bytes_from(data)](Client& client) {
@@ -40,20 +33,24 @@ Entry save(Link& link, const py::object& target, const py::object& data, std::op
   });
 }
 
-Result<Pieces> read_file(Client client, const File& file, uint64_t offset, uint64_t size) {
+Result<Pieces> read_file(const Client& client, const File& file, uint64_t offset, uint64_t size) {
   Pieces pieces;
   offset = std::min(offset, file.size);
   size = std::min(size, file.size - offset);
-  if (size > kShortTransfer) client.finish_by = kNever;
-  WICK_TRY(Files(client).stream(file, offset, size, [&](const Bytes& piece) {
+  WICK_TRY(Files(for_transfer(client, size)).stream(file, offset, size, [&](const Bytes& piece) {
     pieces.push_back(piece);
     return Result<void>();
   }));
   return pieces;
 }
 
-Result<Pieces> read_target(const Client& caller, const std::string& text, uint64_t offset, uint64_t size) {
-  const Client client = caller.briefly();
+// Its size is not known beforehand. A short one is read in a single step, which gets the time that is left.
+Result<Pieces> read_segment(Client client, const Capability& segment, uint64_t offset, uint64_t size) {
+  client.timeout = client.deadline() - client.session.loop().now();
+  return Pieces{Bytes(WICK_TRY(Processes(in_steps(client)).read(segment, offset, size)))};
+}
+
+Result<Pieces> read_target(const Client& client, const std::string& text, uint64_t offset, uint64_t size) {
   Names names(client);
   const Target target = WICK_TRY(names.target(text));
   Capability capability = target.start;
@@ -66,7 +63,7 @@ Result<Pieces> read_target(const Client& caller, const std::string& text, uint64
   }
   WICK_TRY(client.session.locator().map(client.deadline()));
   if (!client.session.locator().group_at(capability.port))
-    return Pieces{Bytes(WICK_TRY(Processes(caller).read(capability, offset, size)))};
+    return read_segment(client, capability, offset, size);
   return read_file(client, WICK_TRY(Files(client).open(capability)), offset, size);
 }
 

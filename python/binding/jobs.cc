@@ -63,11 +63,18 @@ class Keywords {
   py::dict left_;
 };
 
-Capability resolved(Link& link, const std::string& target) {
-  return link.call([&](Client& client) { return capability_at(client, target); });
+Result<std::vector<Capability>> resolve_each(const Client& client, std::span<const std::string> targets) {
+  std::vector<Capability> found;
+  for (const std::string& target : targets) found.push_back(WICK_TRY(capability_at(client, target)));
+  return found;
 }
 
-Command command_from(Link& link, const py::object& argv, const py::object& cwd, const py::object& env,
+Result<Command> with_root(const Client& client, Command command, const std::string& root) {
+  if (!root.empty()) command.root = WICK_TRY(capability_at(client, root));
+  return command;
+}
+
+Command command_from(const py::object& argv, const py::object& cwd, const py::object& env,
                      Keywords& keywords) {
   if (py::isinstance<py::str>(argv) || py::isinstance<py::bytes>(argv)) {
     throw py::type_error("argv is a list of arguments, not one string");
@@ -78,7 +85,6 @@ Command command_from(Link& link, const py::object& argv, const py::object& cwd, 
     if (text_from(name).contains('=')) raise({Code::invalid, "the name of a variable cannot hold `=`"});
     command.environment.push_back(text_from(name) + "=" + text_from(value));
   }
-  if (const std::string root = keywords.text("root"); !root.empty()) command.root = resolved(link, root);
   if (const std::string size = keywords.text("memory"); !size.empty())
     command.memory = value_or_raise(parse_size(size));
   if (const std::string time = keywords.text("time_limit"); !time.empty()) {
@@ -96,35 +102,45 @@ Job submit(const std::shared_ptr<Link>& link, const py::object& argv, const py::
            const py::object& env, int64_t retries, const py::kwargs& more) {
   if (retries < 0) raise({Code::invalid, "retries must not be negative"});
   Keywords keywords(more);
-  const Command command = command_from(*link, argv, cwd, env, keywords);
+  const Command command = command_from(argv, cwd, env, keywords);
+  const std::string root = keywords.text("root");
   JobOptions options{.frames = keywords.text("frames"),
                      .retries = static_cast<uint32_t>(std::min<int64_t>(retries, UINT32_MAX)),
                      .name = keywords.text("name")};
   keywords.read("chunk", options.chunk);
   keywords.read("priority", options.priority);
   keywords.read("paused", options.paused);
-  for (const std::string& job : keywords.texts("after")) options.after.push_back(resolved(*link, job));
-  for (const std::string& job : keywords.texts("after_frames"))
-    options.after_frames.push_back(resolved(*link, job));
+  const std::vector<std::string> after = keywords.texts("after");
+  const std::vector<std::string> after_frames = keywords.texts("after_frames");
   keywords.finish();
-  return {{link, link->call([&](Client& client) { return Jobs(client).submit(command, options); })}};
+  const auto queue = [&](Client& client) -> Result<Capability> {
+    options.after = WICK_TRY(resolve_each(client, after));
+    options.after_frames = WICK_TRY(resolve_each(client, after_frames));
+    return Jobs(client).submit(WICK_TRY(with_root(client, command, root)), options);
+  };
+  return {{link, link->call(queue)}};
 }
 
 Process spawn(const std::shared_ptr<Link>& link, const std::string& node, const py::object& argv,
               const py::object& cwd, const py::object& env, const py::kwargs& more) {
   Keywords keywords(more);
-  const Command command = command_from(*link, argv, cwd, env, keywords);
+  const Command command = command_from(argv, cwd, env, keywords);
+  const std::string root = keywords.text("root");
   std::map<std::string, Capability> segments;
   keywords.read("segments", segments);
   keywords.finish();
-  return {
-      {link, link->call([&](Client& client) { return Processes(client).spawn(node, command, segments); })}};
+  const auto start = [&](Client& client) -> Result<Capability> {
+    return Processes(client).spawn(node, WICK_TRY(with_root(client, command, root)), segments);
+  };
+  return {{link, link->call(start)}};
 }
 
 template <typename Kind>
 JobResult wait(const Handle& self, std::optional<double> timeout) {
   return self.link->call([&, time = timeout.transform(duration_from)](Client& client) {
-    return Kind(client).wait(self.capability, time ? client.session.loop().now() + *time : kNever);
+    // The output may be long, and even a wait of no time should bring it.
+    if (time) client.timeout = std::min(client.timeout, std::max<Duration>(*time, 1s));
+    return Kind(in_steps(client)).wait(self.capability, time ? client.session.loop().now() + *time : kNever);
   });
 }
 
@@ -142,11 +158,11 @@ py::str word(const std::string& enumerator) { return py::str(enumerator).attr("l
 py::bytes logs(const Job& self, bool error) {
   std::string text;
   self.link->call([&](Client& client) {
-    return Jobs(client).logs(self.capability,
-                             [&](const proto::Attempt&, Stream stream, std::string_view bytes) {
-                               if (error == (stream == Stream::err)) text += bytes;
-                               return Result<void>();
-                             });
+    return Jobs(in_steps(client))
+        .logs(self.capability, [&](const proto::Attempt&, Stream stream, std::string_view bytes) {
+          if (error == (stream == Stream::err)) text += bytes;
+          return Result<void>();
+        });
   });
   return text;
 }
@@ -227,7 +243,7 @@ void bind_handles(py::module_& module) {
 std::vector<Job> jobs(const std::shared_ptr<Link>& link, size_t limit, bool unfinished) {
   std::vector<Job> found;
   for (const proto::JobStatus& job :
-       link->call([&](Client& client) { return Jobs(client).list(limit, unfinished); })) {
+       link->call([&](Client& client) { return Jobs(in_steps(client)).list(limit, unfinished); })) {
     found.push_back({{link, value_or_raise(Capability::from_wire(job.capability()))}});
   }
   return found;
@@ -250,13 +266,15 @@ Capability create_segment(Link& link, int64_t size, const std::string& node) {
 void write(Link& link, const py::object& segment, int64_t offset, const py::object& data) {
   if (offset < 0) raise({Code::invalid, "the offset must not be negative"});
   link.call([&, text = text_from(segment), bytes = bytes_from(data)](Client& client) -> Result<void> {
-    return Processes(client).write(WICK_TRY(capability_at(client, text)), offset, bytes);
+    return Processes(for_transfer(client, bytes.size()))
+        .write(WICK_TRY(capability_at(client, text)), offset, bytes);
   });
 }
 
 template <typename Kind>
 Kind handle(const std::shared_ptr<Link>& link, const py::object& target) {
-  return {{link, resolved(*link, text_from(target))}};
+  const auto resolve = [text = text_from(target)](Client& client) { return capability_at(client, text); };
+  return {{link, link->call(resolve)}};
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ PYBIND11_MODULE(_wick, module) {
 
   bind_capabilities(module, link);
   bind_names(module, link);
+  bind_batches(link);
   bind_files(module, link);
   bind_jobs(module, link);
   bind_services(module, link);

@@ -14,7 +14,7 @@ template <typename Body>
 auto at(Link& link, const py::object& target, Body body, bool walks_tree = false) {
   return link.call(
       [&, text = text_from(target)](Client& client) -> std::invoke_result_t<Body, Names&, Target> {
-        Names names(walks_tree ? client : client.briefly());
+        Names names(walks_tree ? in_steps(client) : client);
         return body(names, WICK_TRY(names.target(text)));
       });
 }
@@ -24,9 +24,8 @@ class Listing {
  public:
   Listing(std::shared_ptr<Link> link, const py::object& target) : link_(std::move(link)) {
     link_->call([&, text = text_from(target)](Client& client) -> Result<void> {
-      Client brief = client.briefly();
-      directory_ = WICK_TRY(capability_at(brief, text));
-      page_ = WICK_TRY(Names(brief).list_page(directory_, ""));
+      directory_ = WICK_TRY(capability_at(client, text));
+      page_ = WICK_TRY(Names(client).list_page(directory_, ""));
       return {};
     });
   }
@@ -108,6 +107,21 @@ Entry restore(Link& link, const py::object& target, Version version) {
   return at(link, target, [&](Names& names, const Target& place) { return names.restore(place, version); });
 }
 
+uint64_t restore_tree(Link& link, const py::object& target, std::optional<double> within) {
+  const auto time = within.transform(duration_from);
+  return link.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
+    Names names(in_steps(client));
+    const int64_t since = time ? client.session.loop().wall_time() - time->count() : 0;
+    return names.restore_tree(WICK_TRY(names.target(text)), since);
+  });
+}
+
+void forget(Link& link, const py::object& target, bool recursive) {
+  at(
+      link, target, [&](Names& names, const Target& place) { return names.forget(place, recursive); },
+      recursive);
+}
+
 void bind_entry(py::module_& module) {
   const auto is_symlink = [](const Entry& entry) { return entry.kind == EntryKind::symlink; };
   py::class_<Entry>(module, "Entry", "What a name stands for.")
@@ -151,7 +165,11 @@ void bind_names(py::module_& module, LinkClass& link) {
       .def("rename", rename, "old"_a, "new"_a, "Moves a name atomically, and returns its new version.")
       .def("seal", seal, "target"_a, "new"_a, "Names a copy of the tree that can never change.")
       .def("history", history, "target"_a, "The name's earlier versions that can be restored, oldest first.")
-      .def("restore", restore, "target"_a, "version"_a = py::none(), "Brings an earlier version back.");
+      .def("restore", restore, "target"_a, "version"_a = py::none(), "Brings an earlier version back.")
+      .def("restore_tree", restore_tree, "target"_a, "within"_a = py::none(),
+           "Brings back the names removed at or below it, or those of the last seconds. Returns how many.")
+      .def("forget", forget, "target"_a, "recursive"_a = false,
+           "Gives up the name's earlier versions, so that their space comes back now.");
 }
 
 }  // namespace wick::python

@@ -13,7 +13,7 @@ class NativeService {
   NativeService(std::shared_ptr<Link> link, const py::object& key_file)
       : link_(std::move(link)), connection_(link_->connection()) {
     const Secret secret = value_or_raise(read_service_key(text_from(key_file)));
-    service_ = link_->call([&](Client& client) { return UserService::open(client, secret); });
+    service_ = link_->call([&](Client& client) { return UserService::open(in_steps(client), secret); });
   }
   NativeService(const NativeService&) = delete;
   NativeService& operator=(const NativeService&) = delete;
@@ -85,11 +85,12 @@ py::bytes call(Link& link, const py::object& target, int64_t operation, const py
   const auto patience = timeout ? std::optional(duration_from(*timeout)) : std::nullopt;
   const Bytes reply =
       link.call([&, text = text_from(target), bytes = bytes_from(payload)](Client& client) -> Result<Bytes> {
-        Client hurried = client;
-        hurried.timeout = patience.value_or(client.timeout);
-        const Instant deadline = hurried.deadline();
-        return call_handler(client.session.kernel(), WICK_TRY(capability_at(hurried, text)), operation, bytes,
-                            deadline);
+        if (patience) {
+          client.timeout = *patience;
+          client.finish_by = client.session.loop().now() + *patience;
+        }
+        return call_handler(client.session.kernel(), WICK_TRY(capability_at(client, text)), operation, bytes,
+                            client.deadline());
       });
   return joined({&reply, 1});
 }

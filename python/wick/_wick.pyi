@@ -1,11 +1,12 @@
 import builtins
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from os import PathLike
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 _Text: TypeAlias = str | bytes | PathLike[str] | PathLike[bytes]
 _Target: TypeAlias = _Text | Capability
 _Data: TypeAlias = bytes | bytearray | memoryview
+_Name = TypeVar("_Name", str, bytes)
 
 __version__: str
 
@@ -113,6 +114,10 @@ class Connection:
     def seal(self, target: _Target, new: _Target) -> Capability: ...
     def history(self, target: _Target) -> builtins.list[Entry]: ...
     def restore(self, target: _Target, version: int | None = None) -> Entry: ...
+    def restore_tree(self, target: _Target, within: float | None = None) -> int: ...
+    def forget(self, target: _Target, recursive: bool = False) -> None: ...
+    def change(self, directory: _Target, changes: Mapping[_Name, Capability | _Data | None],
+               if_versions: Mapping[_Name, int] | None = None) -> builtins.list[Entry]: ...
 
     # Users' services
     def call(self, cap: _Target, op: int, payload: _Data = b"", timeout: float | None = None) -> bytes: ...

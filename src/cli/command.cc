@@ -25,10 +25,21 @@ std::string unshielded(std::string text) {
   return text;
 }
 
+// A wait that is answered at its very end still has the result to fetch.
+constexpr Duration kTimeForResult = 250ms;
+
+std::string timeout_help(Timing timing) {
+  if (timing == Timing::if_given) return "the longest that the whole may take (default: as long as the job)";
+  return timing == Timing::whole ? "how long to wait for the cluster (default: 30s)"
+                                 : "how long to wait for the cluster at each step (default: 30s)";
+}
+
 }  // namespace
 
-Command::Command(std::string_view name, std::string_view summary, std::vector<std::string> words)
+Command::Command(std::string_view name, Timing timing, std::string_view summary,
+                 std::vector<std::string> words)
     : name_(fmt::format("wick {}", name)),
+      timing_(timing),
       words_(std::move(words)),
       parser_(std::make_unique<CLI::App>(std::string(summary), name_)) {}
 
@@ -68,7 +79,7 @@ void Command::rest(const std::string& name, std::vector<std::string>& words, con
 
 void Command::parse() {
   option("--dir", dir_, "the cluster's folder (default: $WICK_DIR, or ~/.wick)");
-  option("--timeout", timeout_, "how long to wait for the cluster (default: 30s)");
+  option("--timeout", timeout_, timeout_help(timing_));
   flag("--json", json_, "report in JSON");
 
   std::vector<std::string> last_first;
@@ -106,6 +117,8 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
   return on_loop([&]() -> Result<void> {
     const auto session = WICK_TRY(open_session(loop(), settings, options));
     Client client{*session, settings.login, timeout()};
+    if (timing_ == Timing::whole) client.finish_by = client.deadline();
+    if (timing_ == Timing::if_given && timeout_) client.finish_by = client.deadline() + kTimeForResult;
     Result<void> outcome = body(client);
     session->leave();
     return outcome;
@@ -117,7 +130,8 @@ int Command::finish(const Result<void>& outcome) const {
   const Error& error = outcome.error();
   const bool unknown = error.code == Code::outcome_unknown;
   std::string message = error.message.empty() ? std::string(code_name(error.code)) : error.message;
-  if (json_) std::ignore = print_json({{"error", code_name(error.code)}, {"message", message}});
+  if (json_ && !data_begun_)
+    std::ignore = print_json({{"error", code_name(error.code)}, {"message", message}});
   if (unknown && !message.contains("outcome unknown")) message.insert(0, "outcome unknown: ");
   print_error(message);
   return unknown ? kExitUnknown : error_status_;

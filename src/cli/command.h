@@ -36,9 +36,16 @@ inline constexpr int kExitUsage = 2;
 inline constexpr int kExitUnknown = 123;
 inline constexpr int kExitJobError = 125;
 
+// What --timeout covers for the client that `with_client` gives.
+enum class Timing : uint8_t {
+  whole,     // All its calls together.
+  steps,     // Each call, because the work has no bound.
+  if_given,  // All its calls together if the option was given, and else each.
+};
+
 class Command {
  public:
-  Command(std::string_view name, std::string_view summary, std::vector<std::string> words);
+  Command(std::string_view name, Timing timing, std::string_view summary, std::vector<std::string> words);
   ~Command();
 
   // `T` is any type that values.h reads. A `std::optional` may be left out; a `std::vector` takes one or
@@ -68,6 +75,9 @@ class Command {
   Duration timeout() const { return timeout_.value_or(30s); }
   const std::optional<Duration>& given_timeout() const { return timeout_; }
 
+  // For an option, such as -r, that takes the bound off the work.
+  void time_each_step() { timing_ = Timing::steps; }
+
   // Runs `body` as a thread on `loop()`.
   Result<void> on_loop(const std::function<Result<void>()>& body);
   // The same, with the user's login on $WICK_NODE. Nothing has been sent yet. Leave `options.address` alone.
@@ -78,6 +88,8 @@ class Command {
   // The exit status after success, and after a definite error.
   void exit_with(int status) { success_status_ = status; }
   void fail_with(int status) { error_status_ = status; }
+  // From now on stdout holds data, to which no error may be added.
+  void begin_data() { data_begun_ = true; }
   // Prints the error, if any, and gives the exit status. With --json the error also goes to stdout.
   int finish(const Result<void>& outcome) const;
 
@@ -89,18 +101,20 @@ class Command {
   CLI::Option* add(const std::string& names, ValueReader reader, const std::string& help);
 
   std::string name_;
+  Timing timing_;
   std::vector<std::string> words_;
   std::unique_ptr<CLI::App> parser_;
   std::optional<std::string> dir_;
   Folder folder_;
   std::optional<Duration> timeout_;
   bool json_ = false;
+  bool data_begun_ = false;
   int success_status_ = 0;
   int error_status_ = kExitError;
   std::unique_ptr<LinuxLoop> loop_;
 };
 
-#define WICK_COMMAND(name, function, summary) Result<void> function(Command& command);
+#define WICK_COMMAND(name, function, timing, summary) Result<void> function(Command& command);
 #include "cli/commands.def"
 #undef WICK_COMMAND
 

@@ -29,7 +29,10 @@ class Listing {
  private:
   static constexpr size_t kBufferSize = 8 << 10;
 
-  Result<void> flush() { return write_out(std::exchange(text_, {})); }
+  Result<void> flush() {
+    command_.begin_data();
+    return write_out(std::exchange(text_, {}));
+  }
 
   Command& command_;
   bool detailed_;
@@ -143,6 +146,7 @@ Result<void> rm_command(Command& command) {
   command.argument("TARGET", text, "the name to remove");
   command.parse();
   if (recursive && if_version) command.wrong_usage("--if-version cannot be used with -r");
+  if (recursive) command.time_each_step();
   return with_target(command, text, [&](Client&, Names& names, const Target& target) {
     Result<void> removed = recursive ? names.remove_tree(target) : names.unlink(target, if_version);
     if (!removed && !recursive && removed.error().code == Code::not_empty)

@@ -125,6 +125,7 @@ Result<void> export_command(Command& command) {
                                 ? ::dup(STDOUT_FILENO)
                                 : ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!output) return system_error("cannot make " + path);
+    if (path == "-") command.begin_data();
     TarWriter tar = WICK_TRY(TarWriter::open(output.get()));
     WICK_TRY(Exporter(client, tar).write_tree(top));
     if (path != "-" && ::fsync(output.get()) != 0) return system_error("cannot write " + path);

@@ -6,7 +6,9 @@
 #include "cli/file_transfer.h"
 #include "cli/with_target.h"
 #include "client/file_cache.h"
+#include "client/transfers.h"
 #include "node/text.h"
+#include "platform/linux/offloaded.h"
 
 namespace wick::cli {
 namespace {
@@ -19,6 +21,31 @@ constexpr SessionOptions kTransferOptions{.file_cache_bytes = 64 << 20, .draft_b
 bool is_folder(const Path& path) {
   std::error_code ignored;
   return std::filesystem::is_directory(path, ignored);
+}
+
+// Not for a pipe, which may be any length and may take any time.
+bool is_short_file(const Path& path) {
+  std::error_code ignored;
+  return path != "-" && std::filesystem::file_size(path, ignored) <= kShortTransfer;
+}
+
+Result<void> print_file(Command& command, const Client& client, const File& file, uint64_t offset,
+                        uint64_t size, uint64_t& copied) {
+  const auto print = [&](std::string_view bytes) {
+    command.begin_data();
+    return write_out(bytes);
+  };
+  size = std::min(size, file.size - std::min(offset, file.size));
+  if (size > kShortTransfer) return copy_out(in_steps(client), file, offset, size, copied, print);
+  // Read first, so that a slow reader of the output does not use the timeout up.
+  std::vector<Bytes> pieces;
+  WICK_TRY(Files(client).stream(file, offset, size, [&](const Bytes& piece) -> Result<void> {
+    pieces.push_back(piece);
+    return {};
+  }));
+  for (const Bytes& piece : pieces)
+    WICK_TRY(offloaded(client.session.loop(), [&] { return print(piece.view()); }));
+  return {};
 }
 
 Result<void> report(const Command& command, const Progress& progress, Json fields = Json::object()) {
@@ -84,6 +111,7 @@ Result<void> put_command(Command& command) {
   command.argument("LOCAL", local, "the file to save; - for stdin");
   command.argument("TARGET", text, "its name, or a directory to put it in");
   command.parse();
+  if (!is_short_file(local)) command.time_each_step();
   const auto body = [&](Client& client, Names&, const Target& target) -> Result<void> {
     Result<void> outcome = put(command, client, local, target, recursive);
     // Tells the servers that they need not keep what a failed upload left there.
@@ -101,18 +129,20 @@ Result<void> get_command(Command& command) {
   command.argument("TARGET", text, "the file to fetch");
   command.argument("LOCAL", local, "its local name, or a folder to put it in; - for stdout");
   command.parse();
+  if (std::error_code ignored; std::filesystem::is_other(local, ignored)) command.time_each_step();
   const auto body = [&](Client& client, Names& names, const Target& target) -> Result<void> {
     const Entry entry = WICK_TRY(lookup_file(names, target, recursive && local != "-"));
     Progress progress(client.session.loop());
     if (entry.kind == EntryKind::file) {
-      const bool into_folder = local != "-" && !target.names.empty() && is_folder(local);
       progress.expected_bytes = entry.size;
-      WICK_TRY(
-          get_file(client, entry, into_folder ? Path(local) / target.names.back() : Path(local), progress));
+      if (local == "-") return print_file(command, client, entry.file(), 0, entry.size, progress.bytes);
+      const bool into_folder = !target.names.empty() && is_folder(local);
+      WICK_TRY(get_file(for_transfer(client, entry.size), entry,
+                        into_folder ? Path(local) / target.names.back() : Path(local), progress));
     } else {
-      WICK_TRY(get_tree(client, entry, local, progress));
+      WICK_TRY(get_tree(in_steps(client), entry, local, progress));
     }
-    return local == "-" ? Result<void>() : report(command, progress);
+    return report(command, progress);
   };
   return with_target(command, text, body, kTransferOptions);
 }
@@ -128,7 +158,7 @@ Result<void> cat_command(Command& command) {
   const auto body = [&](Client& client, Names& names, const Target& target) -> Result<void> {
     const File file = WICK_TRY(lookup_file(names, target, false)).file();
     uint64_t copied = 0;
-    return copy_out(client, file, offset, length.value_or(file.size), copied, write_out);
+    return print_file(command, client, file, offset, length.value_or(file.size), copied);
   };
   return with_target(command, text, body, kTransferOptions);
 }

@@ -206,7 +206,6 @@ Result<void> copy_out(const Client& client, const File& file, uint64_t offset, u
 }
 
 Result<void> get_file(const Client& client, const Entry& entry, const Path& local, Progress& progress) {
-  if (local == "-") return copy_counted(client, entry, progress, write_out);
   struct stat status = {};
   if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
     return replace(client, entry, local, progress);

@@ -33,7 +33,7 @@ class Progress {
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write);
 
-// In these two `-` stands for stdin or stdout.
+// `-` stands for stdin.
 Result<Entry> put_file(const Client& client, const Path& local, const Target& target, Progress& progress);
 Result<void> get_file(const Client& client, const Entry& entry, const Path& local, Progress& progress);
 

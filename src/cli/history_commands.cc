@@ -39,6 +39,7 @@ Result<void> restore_command(Command& command) {
   if (recursive ? version_text.has_value() : within.has_value()) {
     command.wrong_usage("give either a VERSION, or -r with an optional --within");
   }
+  if (recursive) command.time_each_step();
   std::optional<uint64_t> version;
   if (version_text) {
     const auto read = read_value(version_text->substr(version_text->starts_with('v') ? 1 : 0), version);
@@ -62,6 +63,7 @@ Result<void> forget_command(Command& command) {
   command.flag("-r,--recursive", recursive, "also every name below TARGET");
   command.argument("TARGET", text, "a name, which need not exist now");
   command.parse();
+  if (recursive) command.time_each_step();
   return with_target(command, text, [&](Client&, Names& names, const Target& target) {
     return names.forget(target, recursive);
   });

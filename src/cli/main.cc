@@ -15,11 +15,12 @@ using Words = std::vector<std::string>;
 struct Listed {
   std::string_view name;
   Result<void> (*function)(Command&);
+  Timing timing;
   std::string_view summary;
 };
 
 constexpr Listed kCommands[] = {
-#define WICK_COMMAND(name, function, summary) {name, function, summary},
+#define WICK_COMMAND(name, function, timing, summary) {name, function, Timing::timing, summary},
 #include "cli/commands.def"
 #undef WICK_COMMAND
 };
@@ -70,7 +71,7 @@ int run(Words words) {
   if (!two_words) chosen = std::ranges::find(kCommands, first, &Listed::name);
   if (chosen != std::end(kCommands)) {
     words.erase(name, name + (two_words ? 2 : 1));
-    Command command(chosen->name, chosen->summary, std::move(words));
+    Command command(chosen->name, chosen->timing, chosen->summary, std::move(words));
     return command.finish(chosen->function(command));
   }
 

@@ -19,7 +19,8 @@ Result<Capability> admin_pass_of(const Client& client) {
 }
 
 Result<Admin> Admin::of(const Client& client) {
-  return Admin(client.session, WICK_TRY(admin_pass_of(client)), client.timeout);
+  return Admin(client.session, WICK_TRY(admin_pass_of(client)),
+               client.deadline() - client.session.loop().now());
 }
 
 Result<std::vector<Capability>> Admin::add_account(std::string_view name,

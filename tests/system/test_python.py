@@ -74,6 +74,39 @@ class Client(ClusterTest):
         self.assertEqual(self.w.read(self.w.revoke(cap)), b"secret")
         self.assert_fails("bad_capability", self.w.read, reader)
 
+    def test_a_batch_is_made_whole_or_not_at_all(self) -> None:
+        self.w.mkdir("/batch")
+        version = self.w.save("/batch/old", b"old").version
+        changes: dict[str, wick.Capability | bytes | None] = {
+            "old": None, "linked": self.w.create(b"bare"), "large": os.urandom(5 << 20), "empty": b""}
+        self.assert_fails("version_conflict", self.w.change, "/batch", changes, {"old": version + 1})
+        self.assert_fails("invalid", self.w.change, "/batch", changes, {"other": 0})
+        self.assertEqual([entry.name for entry in self.w.list("/batch")], ["old"])
+        entries = self.w.change("/batch", changes, {"old": version, "linked": 0})
+        self.assertEqual([entry.name for entry in entries], ["linked", "large", "empty"])
+        self.assertEqual({entry.name: self.w.read(entry.capability) for entry in self.w.list("/batch")},
+                         {"linked": b"bare", "large": changes["large"], "empty": b""})
+
+    def test_the_largest_batch(self) -> None:
+        self.w.mkdir("/largest")
+        files = {str(number): os.urandom(16 << 10) for number in range(1024)}
+        self.assert_fails("too_large", self.w.change, "/largest", {**files, "more": b""})
+        self.w.change("/largest", files)
+        self.assertEqual({name: self.w.read(f"/largest/{name}") for name in files}, files)
+
+    def test_a_removed_tree_comes_back_until_it_is_forgotten(self) -> None:
+        self.w.mkdir("/tree/below", parents=True)
+        self.w.save("/tree/below/file", b"kept")
+        self.w.remove_tree("/tree/below")
+        self.assertEqual(self.w.restore_tree("/tree", within=0), 0)
+        self.assertEqual(self.w.restore_tree("/tree", within=600), 2)
+        self.assertEqual(self.w.read("/tree/below/file"), b"kept")
+        self.w.unlink("/tree/below/file")
+        self.w.forget("/tree")
+        self.assertNotEqual(self.w.history("/tree/below/file"), [])
+        self.w.forget("/tree", recursive=True)
+        self.assertEqual(self.w.restore_tree("/tree"), 0)
+
     def test_the_timeout_is_for_all_the_round_trips_of_a_call_together(self) -> None:
         cluster = self.new_cluster().up()
         for path in ("/a/b/c", "/d/e"):

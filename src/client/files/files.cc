@@ -46,8 +46,9 @@ Result<void> read_range(const Client& client, const File& saved, uint64_t offset
                             (index == 0 || cache.chunks.has_or_expects(file.key({0, index - 1})));
     read_ahead(client, file, index + 1, files::TreeShape(sequential ? file.size : end).count(0),
                std::min(kWidestWindow, kFirstWindow + 4 * index));
-    const Bytes part = WICK_TRY(cache.fetcher.get(file, {0, index}, client.timeout))
-                           .slice(offset % kChunkSize, end - offset);
+    const Bytes part =
+        WICK_TRY(cache.fetcher.get(file, {0, index}, client.deadline() - client.session.loop().now()))
+            .slice(offset % kChunkSize, end - offset);
     offset += part.size();
     WICK_TRY(sink(part));
   }

@@ -1,0 +1,70 @@
+// Several changes to one directory, all made or none.
+#include "binding.h"
+#include "wick/files.h"
+#include "wick/names.h"
+
+namespace wick::python {
+namespace {
+
+using namespace py::literals;
+
+constexpr size_t kUploadsAtOnce = 32;
+
+struct Batch {
+  std::vector<NameChange> changes;
+  std::vector<std::pair<size_t, Bytes>> files;  // Each with the index of its change.
+  uint64_t bytes = 0;
+};
+
+Batch batch_from(const py::dict& changes, const py::dict& versions) {
+  if (changes.size() > kMaxBatchSize)
+    raise({Code::too_large, "a batch can have at most " + std::to_string(kMaxBatchSize) + " changes"});
+  Batch batch;
+  for (const auto& [name, value] : changes) {
+    NameChange change{text_from(name), Removal::any};
+    if (py::isinstance<Capability>(value)) {
+      change.action = value.cast<Capability>();
+    } else if (!value.is_none()) {
+      batch.bytes += batch.files.emplace_back(batch.changes.size(), bytes_from(value)).second.size();
+    }
+    batch.changes.push_back(std::move(change));
+  }
+  for (const auto& [name, version] : versions) {
+    const auto change = std::ranges::find(batch.changes, text_from(name), &NameChange::name);
+    py::detail::make_caster<uint64_t> number;
+    if (change == batch.changes.end() || !number.load(version, false))
+      raise({Code::invalid, "`if_versions` takes names that the batch changes, each with a version"});
+    change->options.if_version = number;
+  }
+  return batch;
+}
+
+Result<std::vector<Entry>> send(const Client& client, const std::string& target, Batch& batch) {
+  const Capability directory = WICK_TRY(capability_at(client, target));
+  std::vector<std::unique_ptr<Draft>> drafts(batch.files.size());
+  WICK_TRY(parallel_for(client.session.loop(), drafts.size(), kUploadsAtOnce, [&](size_t at) -> Result<void> {
+    const auto& [index, bytes] = batch.files[at];
+    drafts[at] = Files(client).draft();
+    WICK_TRY(drafts[at]->write(0, bytes.view()));
+    batch.changes[index].action = WICK_TRY(drafts[at]->upload());
+    return {};
+  }));
+  return Names(client).change(directory, batch.changes);
+}
+
+std::vector<Entry> change(Link& link, const py::object& directory, const py::object& changes,
+                          const py::object& versions) {
+  Batch batch = batch_from(py::dict(changes), versions.is_none() ? py::dict() : py::dict(versions));
+  return link.call([&, target = text_from(directory)](Client& client) {
+    return send(for_transfer(client, batch.bytes), target, batch);
+  });
+}
+
+}  // namespace
+
+void bind_batches(LinkClass& link) {
+  link.def("change", change, "directory"_a, "changes"_a, "if_versions"_a = py::none(),
+           "Changes names of one directory, all or none: links a Capability, saves bytes, removes for None.");
+}
+
+}  // namespace wick::python
