@@ -118,7 +118,7 @@ class ChunkedDraft : public Draft {
       uploading_ = false;
       cache_.draft_memory.wake();
     });
-    spills_.join();
+    while (spills_.size() > 0) WICK_TRY(wait_patiently([&](Instant until) { spills_.join(until); }));
     const std::shared_ptr<Staging> staging = open_staging();
     Uploaded result{std::vector<Hash>(files::TreeShape(size_).count(0))};
     std::vector<Hash> stored;
@@ -221,15 +221,23 @@ class ChunkedDraft : public Draft {
 
   Result<void> wait_for_memory() {
     spill_error_.reset();
-    const Instant deadline = client_.deadline();
     while (cache_.draft_memory.full()) {
       if (spill_error_) return fail(*spill_error_);
-      if (!cache_.draft_memory.shed_and_wait(deadline)) {
-        return fail(Code::timeout,
-                    "the memory for unsaved files is full, and the servers are not taking them");
-      }
+      WICK_TRY(wait_patiently([&](Instant until) { cache_.draft_memory.shed_and_wait(until); }));
     }
     return {};
+  }
+
+  // All of the writer's waits share one timeout, which starts again when the servers take any draft's chunk.
+  Result<void> wait_patiently(const std::function<void(Instant until)>& wait) {
+    const Instant start = loop_.now();
+    wait(std::min(start + kSpillRetryPause, client_.deadline()));
+    waited_ += loop_.now() - start;
+    if (chunks_taken_ != cache_.draft_memory.chunks_taken) waited_ = {};
+    chunks_taken_ = cache_.draft_memory.chunks_taken;
+    if (waited_ < client_.timeout && loop_.now() < client_.finish_by) return {};
+    waited_ = {};
+    return fail(Code::timeout, "the servers are not taking the file's bytes");
   }
 
   void shed() {
@@ -262,6 +270,7 @@ class ChunkedDraft : public Draft {
       spill_failed_at_ = loop_.now();
       return false;
     }
+    ++cache_.draft_memory.chunks_taken;
     move_to(piece, staging, chunk);
     return true;
   }
@@ -314,6 +323,7 @@ class ChunkedDraft : public Draft {
         return {};
       }
       WICK_TRY(staging->put(chunk));
+      ++cache_.draft_memory.chunks_taken;
       stored.push_back(chunk.hash);
       if (pieces_.contains(index)) {
         move_to(*pieces_[index], staging, chunk);
@@ -342,6 +352,8 @@ class ChunkedDraft : public Draft {
   std::optional<Uploaded> uploaded_;  // Until the next change.
   bool uploading_ = false;
   std::shared_ptr<void> saving_;
+  Duration waited_{};
+  uint64_t chunks_taken_ = 0;
   std::optional<Error> spill_error_;
   Instant spill_failed_at_ = Instant::min();
   std::shared_ptr<void> enrolment_ = cache_.draft_memory.enrol([this] { shed(); });

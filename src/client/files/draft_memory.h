@@ -39,12 +39,14 @@ class DraftMemory {
   }
 
   bool full() const { return used_ > limit_; }
-  // Blocks until something has been freed or has failed to be (true), or until the deadline.
-  bool shed_and_wait(Instant deadline) {
+  // Blocks until something has been freed or has failed to be, or until the deadline.
+  void shed_and_wait(Instant deadline) {
     for (const auto& shed : drafts_) shed();
-    return changed_.wait(deadline);
+    changed_.wait(deadline);
   }
   void wake() { changed_.notify_all(); }
+
+  uint64_t chunks_taken = 0;  // By the servers, from any draft.
 
  private:
   int64_t limit_;
