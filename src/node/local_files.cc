@@ -2,7 +2,6 @@
 #include "node/local_files.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,12 +16,6 @@ namespace {
 constexpr size_t kLargestSmallFile = 1 << 20;
 
 }  // namespace
-
-bool sync_folder_of(const Path& path) {
-  const Descriptor folder(
-      ::open(path.has_parent_path() ? path.parent_path().c_str() : ".", O_RDONLY | O_CLOEXEC));
-  return folder && ::fsync(folder.get()) == 0;
-}
 
 Result<std::string> read_small_file(const Path& path) {
   // Under sudo, /dev/stdin is another user's pipe or terminal, and cannot be opened again.
@@ -46,16 +39,9 @@ Result<void> replace_file(const Path& path, std::string_view contents, Access ac
   errno = ENOSPC;  // What a short write means.
   const bool done = ::write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
                     ::fchmod(file.get(), std::to_underlying(access)) == 0 && ::fsync(file.get()) == 0 &&
-                    ::rename(temporary.c_str(), path.c_str()) == 0 && sync_folder_of(path);
+                    ::rename(temporary.c_str(), path.c_str()) == 0;
   if (!done) return system_error("cannot write " + path.string());
-  return {};
-}
-
-Result<void> make_folders(const Path& path) {
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) return fail(Code::io, fmt::format("cannot make {}: {}", path.string(), error.message()));
-  return {};
+  return sync_folder_of(path);
 }
 
 bool is_present(const Path& path) { return ::access(path.c_str(), F_OK) == 0; }

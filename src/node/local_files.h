@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "node/folder.h"
+#include "platform/linux/folders.h"
 #include "wick/error.h"
 
 namespace wick {
@@ -17,10 +18,6 @@ enum class Access : uint16_t { owner = 0600, everyone = 0644 };
 // Readers see the old contents or the new, never a part, and never under a wider mode.
 Result<void> replace_file(const Path& path, std::string_view contents, Access access);
 
-// So that a new name survives a power loss. If it fails, `errno` says why.
-bool sync_folder_of(const Path& path);
-
-Result<void> make_folders(const Path& path);
 bool is_present(const Path& path);
 
 }  // namespace wick

@@ -23,8 +23,7 @@ Result<void> make_key(const Path& path) {
   if (::link(finished.c_str(), path.c_str()) != 0 && errno != EEXIST) {
     return system_error("cannot make " + path.string());
   }
-  if (!sync_folder_of(path)) return system_error("cannot sync the folder of " + path.string());
-  return {};
+  return sync_folder_of(path);
 }
 
 }  // namespace

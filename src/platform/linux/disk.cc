@@ -8,6 +8,7 @@
 #include <atomic>
 
 #include "platform/linux/disk_file.h"
+#include "platform/linux/folders.h"
 #include "platform/linux/offloaded.h"
 #include "platform/linux/rocks_store.h"
 
@@ -22,19 +23,6 @@ std::unexpected<Error> failure(const char* verb, const fs::path& path, int numbe
   return system_error(std::string("cannot ") + verb + " " + path.string(), number);
 }
 
-Result<void> sync_parent(const fs::path& path) {
-  const Descriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) return failure("sync the folder of", path);
-  return {};
-}
-
-Result<void> make_folders(const fs::path& path) {
-  if (access(path.c_str(), F_OK) == 0) return {};
-  WICK_TRY(make_folders(path.parent_path()));
-  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return failure("create", path);
-  return sync_parent(path);
-}
-
 class LinuxDisk final : public Disk {
  public:
   LinuxDisk(Loop& loop, fs::path root) : loop_(loop), root_(std::move(root)), stores_(loop) {}
@@ -42,19 +30,19 @@ class LinuxDisk final : public Disk {
   Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) override {
     return offloaded(loop_, [&]() -> Result<std::unique_ptr<DiskFile>> {
       const fs::path path = root_ / name;
-      WICK_TRY(make_folders(path.parent_path()));
+      WICK_TRY(make_folders(path.parent_path(), S_IRWXU));
       Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
       if (!file) return failure("open", path);
       auto opened = make_disk_file(loop_, std::move(file), path);
       // An empty file may be new, or may have been created just before a crash.
-      if (opened->size() == 0) WICK_TRY(sync_parent(path));
+      if (opened->size() == 0) WICK_TRY(sync_folder_of(path));
       return opened;
     });
   }
 
   Result<std::unique_ptr<Store>> open_store(std::string_view name) override {
     return offloaded(loop_, [&]() -> Result<std::unique_ptr<Store>> {
-      WICK_TRY(make_folders(root_ / name));
+      WICK_TRY(make_folders(root_ / name, S_IRWXU));
       return stores_.open(root_ / name);
     });
   }
@@ -92,20 +80,20 @@ class LinuxDisk final : public Disk {
 
  private:
   Result<void> rename_now(const fs::path& from, const fs::path& to) {
-    WICK_TRY(make_folders(to.parent_path()));
+    WICK_TRY(make_folders(to.parent_path(), S_IRWXU));
     const bool moved = ::rename(from.c_str(), to.c_str()) == 0;
     // Linux replaces no folder that has something in it, but it can swap the two.
     if (!moved && ((errno != ENOTEMPTY && errno != EEXIST) ||
                    renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_EXCHANGE) != 0)) {
       return failure("rename", from);
     }
-    WICK_TRY(sync_parent(to));
+    WICK_TRY(sync_folder_of(to));
     if (!moved) return remove_now(from);
-    return from.parent_path() == to.parent_path() ? Result<void>() : sync_parent(from);
+    return from.parent_path() == to.parent_path() ? Result<void>() : sync_folder_of(from);
   }
 
   Result<void> remove_now(const fs::path& path) {
-    if (unlink(path.c_str()) == 0) return sync_parent(path);
+    if (unlink(path.c_str()) == 0) return sync_folder_of(path);
     if (errno == ENOENT) return {};
     const fs::path binned = root_ / kBin / std::to_string(removals_++);
     WICK_TRY(rename_now(path, binned));
@@ -127,7 +115,7 @@ Result<std::unique_ptr<Disk>> open_linux_disk(Loop& loop, const fs::path& folder
     std::error_code error;
     const fs::path root = fs::absolute(folder, error);
     if (error) return failure("find", folder, error.value());
-    WICK_TRY(make_folders(root));
+    WICK_TRY(make_folders(root, S_IRWXU));
     fs::remove_all(root / kBin, error);
     return std::make_unique<LinuxDisk>(loop, root);
   });
