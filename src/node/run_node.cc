@@ -1,7 +1,6 @@
 // Joins the roles to Linux: the folder's files, the real loop and disk, and signals.
 #include "node/run_node.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
@@ -10,9 +9,11 @@
 #include "node/faults.h"
 #include "node/job_mounts.h"
 #include "node/node_folders.h"
+#include "node/node_log.h"
 #include "node/node_process.h"
 #include "node/processor_node.h"
 #include "node/server_node.h"
+#include "node/usage.h"
 #include "servers/process/sandbox/linux_sandboxes.h"
 #include "wick/version.h"
 
@@ -61,6 +62,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
   if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
+  if (config.role == Role::server) background.spawn([&] { keep_usage_gauges(loop); });
   serve_until_stopped(loop, *node, signals);
 }
 
@@ -74,7 +76,7 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   if (config.role == Role::processor)
     launcher = WICK_TRY(process::Launcher::start({name, {folder.path}, config.jobs_see}));
   raise_descriptor_limit();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  start_log(folder, name);
   config.lost_servers.assign(lost.begin(), lost.end());
   if (!is_made_by_up(folder)) WICK_TRY(follow_machine(folder, config));
 

@@ -45,7 +45,11 @@ void KeyCache::add(const HashedKey& key, const Changes::Value& value) {
 }
 
 void KeyCache::update(const HashedKey& key, const Changes::Value& value) {
-  if (Slot* slot = find(key)) fill(*slot, key, value);
+  Slot* slot = find(key);
+  if (slot == nullptr) return;
+  // Few erased keys are ever asked for again, so they would fill the cache.
+  if (!value) return empty(*slot);
+  fill(*slot, key, value);
 }
 
 void KeyCache::fill(Slot& slot, const HashedKey& key, const Changes::Value& value) {

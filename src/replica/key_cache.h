@@ -24,6 +24,7 @@ class KeyCache {
   // Does nothing unless the key is here, since most of what is written is not read soon.
   void update(const HashedKey& key, const Changes::Value& value);
   void clear();
+  size_t bytes() const { return bytes_; }
 
  private:
   struct Slot {

@@ -140,6 +140,7 @@ void SharedStore::write_behind() {
     insist([&] { return store_->write(writing_.all()); });
     writing_.clear();
     written_ = held;
+    loop_.counter("replica_key_cache_bytes") = static_cast<int64_t>(cache_.bytes());
     progress_.notify_all();
   }
 }

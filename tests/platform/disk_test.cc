@@ -31,6 +31,32 @@ Result<int> count_keys(StoreReader& reader) {
   return count;
 }
 
+TEST(LinuxStore, ItsCacheFollowsWhatIsStoredAndNotWhatWasWritten) {
+  const ScratchFolder folder;
+  const auto loop = LinuxLoop::create();
+  loop->run([&] {
+    const auto disk = open_linux_disk(*loop, folder.path()).value();
+    const auto store = disk->open_store("store").value();
+    const auto write = [&](int first) {
+      std::vector<StoreChange> megabyte(256);
+      for (StoreChange& change : megabyte) {
+        change = {key_of(first++), std::string(4096, 0)};
+        for (char& byte : *change.value) byte = static_cast<char>(loop->random_below(256));
+      }
+      ASSERT_TRUE(store->write(megabyte) && store->flush());
+    };
+    const auto cached = [&] {
+      loop->sleep_for(1s);
+      EXPECT_TRUE(store->write({}));
+      return loop->counter("store_cache_bytes");
+    };
+    for (int round = 0; round < 48; ++round) write(0);
+    EXPECT_LT(cached(), 32 << 20);
+    for (int round = 0; round < 48; ++round) write(256 * round);
+    EXPECT_GT(cached(), 40 << 20);
+  });
+}
+
 TEST_P(DiskTest, AFileKeepsWhatWasWritten) {
   run_with_disk([](Loop&, Disk& disk) {
     auto file = disk.open_file("a/b/log").value();

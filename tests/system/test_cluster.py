@@ -160,6 +160,15 @@ class Faults(ClusterTest):
         self.assertEqual(self.cluster.nodes()[frozen]["waiting_for"], "does not answer")
         self.cluster.run("fault", "resume", frozen)
 
+    def test_a_full_log_is_set_aside(self) -> None:
+        log = self.cluster.dir / "nodes" / "w1" / "log"
+        self.cluster.run("node", "stop", "w1")
+        log.write_bytes(b"\n" * (8 << 20))
+        self.cluster.run("node", "start", "w1")
+        self.assertIn("started as a workstation", log.read_text())
+        self.assertLess(log.stat().st_size, 1000)
+        self.assertEqual(log.with_suffix(".1").stat().st_size, 8 << 20)
+
 
 class BadInput(ClusterTest):
     def test_wrong_usage(self) -> None:

@@ -2,21 +2,18 @@
 // off the loop only if it would have had to.
 #include "platform/linux/rocks_store.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
-#include <rocksdb/write_buffer_manager.h>
 
 #include "platform/linux/offloaded.h"
+#include "platform/linux/store_memory.h"
 #include "platform/linux/table_reads.h"
 #include "wick/threads.h"
 
 namespace wick {
 namespace {
 
-constexpr size_t kCacheBytes = 384 << 20;  // Data, indexes and filters together.
-constexpr size_t kAllWriteBufferBytes = 256 << 20;
 constexpr size_t kWriteBufferBytes = 32 << 20;
 constexpr size_t kMostChangesOnTheLoop = 32;
 // What a scan brings back from one trip off the loop. It starts small, as most scans stop early.
@@ -29,9 +26,9 @@ class NoLog final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::Options make_options() {
+rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   rocksdb::BlockBasedTableOptions tables;
-  tables.block_cache = rocksdb::NewLRUCache(kCacheBytes, /*num_shard_bits=*/4);
+  tables.block_cache = memory->cache();
   tables.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   tables.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   tables.partition_filters = true;
@@ -48,7 +45,8 @@ rocksdb::Options make_options() {
   options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = kWriteBufferBytes;
   options.max_write_buffer_number = 3;
-  options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(kAllWriteBufferBytes);
+  options.write_buffer_manager = memory->write_buffers();
+  options.listeners = {memory};
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.01;
   options.level_compaction_dynamic_level_bytes = true;
@@ -57,6 +55,7 @@ rocksdb::Options make_options() {
   // Must stay unlimited: a read that may not wait takes an unopened table for an empty value.
   options.max_open_files = -1;
   options.max_file_opening_threads = 1;
+  options.max_manifest_file_size = 4 << 20;  // It records every flush, and by default grows to 1 GiB.
   options.allow_fallocate = false;
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
@@ -166,7 +165,8 @@ class RocksSnapshot final : public StoreReader {
 
 class RocksStore final : public Store {
  public:
-  RocksStore(Loop& loop, rocksdb::DB* db) : loop_(loop), db_(db), write_order_(loop, 1) {}
+  RocksStore(Loop& loop, rocksdb::DB* db, std::shared_ptr<StoreMemory> memory)
+      : loop_(loop), db_(db), memory_(std::move(memory)), write_order_(loop, 1) {}
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     return get_at(loop_, *db_, nullptr, key);
@@ -177,6 +177,7 @@ class RocksStore final : public Store {
   }
 
   Result<void> write(std::span<const StoreChange> changes) override {
+    memory_->show(loop_);
     const Semaphore::Held turn = write_order_.acquire();
     if (changes.size() <= kMostChangesOnTheLoop) {
       const rocksdb::Status status = write_to(*db_, changes, /*may_wait=*/false);
@@ -201,6 +202,7 @@ class RocksStore final : public Store {
  private:
   Loop& loop_;
   std::unique_ptr<rocksdb::DB> db_;
+  std::shared_ptr<StoreMemory> memory_;
   Semaphore write_order_;
 };
 
@@ -215,7 +217,9 @@ bool has_tables_but_no_root(const std::filesystem::path& folder) {
 }  // namespace
 
 RocksStores::RocksStores(Loop& loop)
-    : loop_(loop), options_(std::make_unique<rocksdb::Options>(make_options())) {}
+    : loop_(loop),
+      memory_(std::make_shared<StoreMemory>()),
+      options_(std::make_unique<rocksdb::Options>(make_options(memory_))) {}
 
 RocksStores::~RocksStores() = default;
 
@@ -228,7 +232,8 @@ Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& fo
   if (status.IsInvalidArgument() || status.IsNotSupported())
     return fail(Code::corrupt, "the store failed: " + status.ToString());
   WICK_TRY(check(status));
-  return std::make_unique<RocksStore>(loop_, db);
+  memory_->fit_cache_to(*db);
+  return std::make_unique<RocksStore>(loop_, db, memory_);
 }
 
 }  // namespace wick

@@ -13,6 +13,8 @@ struct Options;
 
 namespace wick {
 
+class StoreMemory;
+
 // The stores of one disk, which share one bound on their memory.
 class RocksStores {
  public:
@@ -24,6 +26,7 @@ class RocksStores {
 
  private:
   Loop& loop_;
+  std::shared_ptr<StoreMemory> memory_;
   std::unique_ptr<const rocksdb::Options> options_;
 };
 

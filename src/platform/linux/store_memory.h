@@ -1,0 +1,48 @@
+// The memory that the stores of one disk share.
+//
+// RocksDB leaves the blocks of deleted tables in its cache until they are pushed out, so a cache of fixed
+// size fills with them however little is stored. This one's size follows that of the tables.
+#pragma once
+
+#include <rocksdb/cache.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/write_buffer_manager.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "wick/loop.h"
+
+namespace wick {
+
+class StoreMemory final : public rocksdb::EventListener {
+ public:
+  StoreMemory();
+
+  // For data, indexes and filters together.
+  const std::shared_ptr<rocksdb::Cache>& cache() const { return cache_; }
+  const std::shared_ptr<rocksdb::WriteBufferManager>& write_buffers() const { return write_buffers_; }
+
+  // Off the loop, once a store has been opened. RocksDB's threads do it whenever its tables change.
+  void fit_cache_to(rocksdb::DB& store);
+  // On the loop: sets its gauges, unless it has just done so.
+  void show(Loop& loop);
+
+  void OnFlushCompleted(rocksdb::DB* store, const rocksdb::FlushJobInfo& /*flush*/) override {
+    fit_cache_to(*store);
+  }
+  void OnCompactionCompleted(rocksdb::DB* store, const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    fit_cache_to(*store);
+  }
+
+ private:
+  std::shared_ptr<rocksdb::Cache> cache_;
+  std::shared_ptr<rocksdb::WriteBufferManager> write_buffers_;
+  std::mutex mutex_;
+  std::map<std::string, uint64_t> table_bytes_;  // By folder.
+  Instant shown_{};
+};
+
+}  // namespace wick
