@@ -89,6 +89,11 @@ class SandboxTest(ClusterTest):
             self.assertEqual(allowed.text("run", "--network", "--", "sh", "-c", connect), "")
             self.assertIn("refused", allowed.text("run", "--", "sh", "-c", connect))
 
+    def test_it_finds_no_connection_of_an_earlier_job(self):
+        script = ("import socket; server = socket.socket(); server.bind(('127.0.0.1', 5000)); server.listen();"
+                  "client = socket.create_connection(('127.0.0.1', 5000)); server.accept()[0].close()")
+        self.cluster.run("run", "--frames", "1-24", "--", "python3", "-c", script)
+
     def test_its_background_processes_end_with_it(self):
         sleep = unique_sleep()
         self.assertEqual(self.shell(f"setsid {sleep} & sleep 0.1; echo done"), "done")

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <grp.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -101,6 +102,8 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   }
   if (chdir(("/wick" + plan.directory()).c_str()) != 0)
     give_up(descriptors.node, {Note::Kind::no_directory, errno});
+  eventfd_t raised = 0;
+  if (eventfd_read(descriptors.gate, &raised) != 0) _exit(kCannotRun);
   if (!send_note(descriptors.node, {.kind = Note::Kind::executing})) _exit(kCannotRun);
   execute(plan);
 }

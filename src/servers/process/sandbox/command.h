@@ -11,6 +11,7 @@ namespace wick::process {
 struct CommandDescriptors {
   std::array<int, 3> streams;
   int plan;
+  int gate;  // An eventfd, which the node raises once the command may run.
   int keeper;
   int node;
 };

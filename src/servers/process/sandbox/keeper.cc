@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <net/if.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
@@ -14,6 +15,7 @@
 
 #include <csignal>
 
+#include "platform/linux/read_file.h"
 #include "preload/index_layout.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/memory_meter.h"
@@ -58,6 +60,21 @@ Result<Descriptor> make_empty_network() {
   return Descriptor(WEXITSTATUS(status));
 }
 
+// A connection outlives its job by a minute, and the next job would see it and find its port taken.
+bool connections_linger() {
+  const std::string counts =
+      read_file(AT_FDCWD, "/proc/self/net/sockstat") + read_file(AT_FDCWD, "/proc/self/net/sockstat6");
+  return !counts.contains("TCP: inuse 0 ") || !counts.contains(" tw 0 ") ||
+         (counts.contains("TCP6:") && !counts.contains("TCP6: inuse 0\n"));
+}
+
+Result<Descriptor> enter_empty_network(Descriptor used) {
+  if (used && setns(used.get(), CLONE_NEWNET) == 0 && !connections_linger()) return used;
+  Descriptor made = WICK_TRY(make_empty_network());
+  WICK_TRY(must(setns(made.get(), CLONE_NEWNET), "enter a network namespace"));
+  return made;
+}
+
 Result<void> replace_file(const std::string& path, std::string_view text) {
   const std::string staged = "/tmp/staged";
   WICK_TRY(write_file(AT_FDCWD, staged, text));
@@ -75,8 +92,7 @@ class Keeper {
       WICK_TRY(replace_file("/etc/hosts", shared_.hosts));
       WICK_TRY(replace_file("/etc/resolv.conf", shared_.resolver));
     } else {
-      if (!empty_network) empty_network = WICK_TRY(make_empty_network());
-      WICK_TRY(must(setns(empty_network.get(), CLONE_NEWNET), "enter a network namespace"));
+      empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
     }
     WICK_TRY(mount_proc());
     WICK_TRY(make_read_only("/proc"));
@@ -89,14 +105,16 @@ class Keeper {
     const DescriptorPair err = WICK_TRY(make_pipe(shared_.outside));
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
-    WICK_TRY(fork_command({input[0].get(), out[1].get(), err[1].get()}));
+    const Descriptor gate(eventfd(0, EFD_CLOEXEC));
+    WICK_TRY(must(gate.get(), "make an eventfd"));
+    WICK_TRY(fork_command({input[0].get(), out[1].get(), err[1].get()}, gate.get()));
     // Made after the fork, so that the node's descriptor is the only one: its death must end the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
     const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_RDONLY | O_DIRECTORY));
     return send_note(socket_,
                      {Note::Kind::ready, static_cast<int32_t>(shared_.outside.uid), shared_.outside.gid},
-                     {fuse.get(), proc.get(), plan_.get(), input[1].get(), out[0].get(), err[0].get(),
-                      empty_network.get()});
+                     {fuse.get(), proc.get(), plan_.get(), gate.get(), input[1].get(), out[0].get(),
+                      err[0].get(), empty_network.get()});
   }
 
   // Returns once every process has gone.
@@ -120,10 +138,10 @@ class Keeper {
   }
 
  private:
-  Result<void> fork_command(const std::array<int, 3>& streams) {
+  Result<void> fork_command(const std::array<int, 3>& streams, int gate) {
     DescriptorPair sockets = WICK_TRY(make_note_sockets());
     command_ = fork_into(0);
-    if (command_ == 0) await_command(shared_, {streams, plan_.get(), sockets[1].get(), socket_});
+    if (command_ == 0) await_command(shared_, {streams, plan_.get(), gate, sockets[1].get(), socket_});
     WICK_TRY(must(command_, "start a process"));
     command_socket_ = std::move(sockets[0]);
     sockets[1] = {};
@@ -195,7 +213,9 @@ class Keeper {
   }
 
   Result<void> sweep_up() {
-    kill(-1, SIGKILL);
+    // Orphans become this process's children. Without any, spare Linux a walk over every process of the
+    // machine.
+    if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) kill(-1, SIGKILL);
     while (waitpid(-1, nullptr, __WALL) > 0) continue;
     rusage usage{};
     getrusage(RUSAGE_CHILDREN, &usage);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/eventfd.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -9,6 +10,7 @@
 #include "servers/process/endings.h"
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/system.h"
 #include "wick/threads.h"
 
 namespace wick::process {
@@ -78,8 +80,9 @@ class LinuxSandbox final : public Sandbox {
   }
 
   Ending run(const proto::Plan& plan, const OutputSink& sink) override {
-    const Result<void> started =
-        prepared_ && !killed_ ? send_note(socket_.get(), {.kind = Note::Kind::start}) : prepared_;
+    const Result<void> started = prepared_ && !killed_
+                                     ? must(eventfd_write(descriptors_[kGate].get(), 1), "start the command")
+                                     : prepared_;
     if (!started) {
       std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
       return make_ending(Ending::NOT_STARTED, started.error().message);
@@ -157,7 +160,7 @@ class LinuxSandbox final : public Sandbox {
     if (write(descriptors_[kPlan].get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
       return system_error("cannot pass the command to its sandbox");
     }
-    return {};
+    return send_note(socket_.get(), {.kind = Note::Kind::start});
   }
 
   Ending wait_for_exit(const proto::Plan& plan) {

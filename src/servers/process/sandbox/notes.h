@@ -18,7 +18,7 @@ struct Note {
     // To the launcher, with the new sandbox's socket and perhaps a network namespace. `value`: has network.
     build,
     // To a sandbox.
-    start,  // The plan has been written.
+    start,  // The plan has been written. The command does all but the `exec`, and waits at its gate.
     signal,
     signal_all,
     // To the node.
@@ -41,7 +41,17 @@ struct Note {
   static Note failure(std::string_view why);
 };
 
-enum ReadyDescriptor : uint8_t { kFuse, kProc, kPlan, kInput, kOut, kErr, kNetwork, kReadyDescriptors };
+enum ReadyDescriptor : uint8_t {
+  kFuse,
+  kProc,
+  kPlan,
+  kGate,
+  kInput,
+  kOut,
+  kErr,
+  kNetwork,
+  kReadyDescriptors
+};
 
 struct Received {
   Note note;
