@@ -13,7 +13,7 @@ constexpr size_t kLookupsAtOnce = 16;
 constexpr size_t kMostIncludes = 8192;
 constexpr uint64_t kMostHeaderBytes = 32 << 20;
 // The job's own requests must not wait behind the guesses.
-constexpr size_t kStepsBetweenYields = 32;
+constexpr Duration kSlice = 50us;
 
 class Foresight {
  public:
@@ -121,7 +121,9 @@ class Foresight {
   }
 
   void pause_now_and_then() {
-    if (++steps_ % kStepsBetweenYields == 0) tree_.loop.yield();
+    if (tree_.loop.now() < slice_ends_) return;
+    tree_.loop.yield();
+    slice_ends_ = tree_.loop.now() + kSlice;
   }
 
   Tree& tree_;
@@ -131,7 +133,7 @@ class Foresight {
   std::set<uint64_t> seen_;
   std::set<std::pair<uint64_t, std::string>> asked_;
   uint64_t bytes_ = 0;
-  size_t steps_ = 0;
+  Instant slice_ends_{};
 };
 
 }  // namespace
