@@ -17,6 +17,7 @@ class Locator;
 class NameCache;
 class NameWatcher;
 class Permits;
+class Trails;
 
 struct SessionOptions {
   Address address = {};  // To send from.
@@ -45,6 +46,7 @@ class Session {
   Leases& leases() { return *leases_; }
   Permits& permits() { return *permits_; }
   NameCache& name_cache() { return *name_cache_; }
+  Trails& trails() { return *trails_; }
   FileCache& file_cache() { return *file_cache_; }
 
  private:
@@ -56,6 +58,7 @@ class Session {
   std::shared_ptr<Leases> leases_;
   std::unique_ptr<Permits> permits_;
   std::shared_ptr<NameCache> name_cache_;
+  std::shared_ptr<Trails> trails_;
   std::shared_ptr<FileCache> file_cache_;
   std::unique_ptr<Threads> background_;
 };

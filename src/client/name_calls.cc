@@ -1,6 +1,7 @@
 #include "client/name_calls.h"
 
 #include "client/fences.h"
+#include "client/trails.h"
 
 namespace wick::name_calls {
 namespace {
@@ -33,20 +34,43 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
 }
 
 Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names) {
-  const proto::DirectoryStub stub(client.session.kernel());
+  Loop& loop = client.session.loop();
+  Trails& trails = client.session.trails();
   const Via via{.deadline = client.deadline()};
-  Capability directory = start;
-  for (;;) {
+  const auto walk_from = [&](const Trails::Crossing& from) {
     proto::LookupRequest request;
-    request.mutable_names()->Assign(names.begin(), names.end());
-    proto::LookupReply reply = WICK_TRY(stub.lookup(directory, request, via));
-    if (reply.walked() == 0 || reply.walked() > names.size())
+    request.mutable_names()->Assign(names.begin() + static_cast<ptrdiff_t>(from.depth), names.end());
+    return proto::DirectoryStub(client.session.kernel()).lookup(from.directory, request, via);
+  };
+
+  const std::vector<Trails::Crossing> guesses = trails.recall(start, names);
+  std::vector<std::optional<Result<proto::LookupReply>>> early(guesses.size());
+  Signal answered(loop);
+  Threads asking(loop);
+  for (size_t index = 0; index < guesses.size(); ++index) {
+    asking.spawn([&, index] {
+      early[index] = walk_from(guesses[index]);
+      answered.notify_all();
+    });
+  }
+  const auto answer_from = [&](const Trails::Crossing& from) -> Result<proto::LookupReply> {
+    const auto index = static_cast<size_t>(std::ranges::find(guesses, from) - guesses.begin());
+    if (index == guesses.size()) return walk_from(from);
+    ++loop.counter("name_walks_shortened_total");
+    answered.wait_for([&] { return early[index].has_value(); });
+    return *std::move(early[index]);
+  };
+
+  for (Trails::Crossing at{0, start};;) {
+    proto::LookupReply reply = WICK_TRY(answer_from(at));
+    if (reply.walked() == 0 || reply.walked() > names.size() - at.depth)
       return fail(Code::corrupt, "the reply is malformed");
     Entry entry = WICK_TRY(entry_from(std::move(*reply.mutable_entry())));
-    names = names.subspan(reply.walked());
-    if (names.empty()) return entry;
+    const bool crosses = entry.kind == EntryKind::directory && entry.capability.port != at.directory.port;
+    at = {at.depth + reply.walked(), entry.capability, entry.version};
+    if (crosses) trails.remember(start, names, at);
+    if (at.depth == names.size()) return entry;
     WICK_TRY(require_directory(entry));
-    directory = entry.capability;
   }
 }
 

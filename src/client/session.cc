@@ -5,6 +5,7 @@
 #include "client/locator.h"
 #include "client/name_cache.h"
 #include "client/permits.h"
+#include "client/trails.h"
 
 namespace wick {
 
@@ -18,6 +19,7 @@ Result<std::unique_ptr<Session>> Session::open(Loop& loop, const ClusterAddress&
   session->leases_ = std::make_shared<Leases>(*session);
   session->permits_ = Permits::create(*session);
   session->name_cache_ = NameCache::create(*session);
+  session->trails_ = std::make_shared<Trails>();
   session->file_cache_ = FileCache::create(*session);
   return session;
 }

@@ -53,6 +53,26 @@ TEST(Names, TheTopLevelsSpreadAndDeeperOnesStay) {
   });
 }
 
+TEST(Names, AWalkAsksItsGroupsAtOnceYetSeesEveryChange) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    names.make("/a/b");
+    EXPECT_OK(names.put("/a/b/value", "old"));
+    const int64_t& shortened = cluster.loop().counter("name_walks_shortened_total");
+    const int64_t before = shortened;
+    EXPECT_EQ(names.get("/a/b/value").content, "old");
+    EXPECT_GT(shortened, before);
+
+    // The directories that the walk remembers still exist, and still hold the old value.
+    EXPECT_OK(names.rename(names.at("/a"), names.at("/moved")));
+    EXPECT_CODE(names.lookup(names.at("/a/b/value")), Code::not_found);
+    names.make("/a/b");
+    EXPECT_CODE(names.lookup(names.at("/a/b/value")), Code::not_found);
+    EXPECT_OK(names.put("/a/b/value", "new"));
+    EXPECT_EQ(names.get("/a/b/value").content, "new");
+    EXPECT_EQ(names.get("/moved/b/value").content, "old");
+  });
+}
+
 TEST(Names, ABatchHappensWholeOrNotAtAll) {
   with_names([](SimCluster&, NameSpace& names) {
     const Capability top = names.make("/top");
