@@ -78,9 +78,12 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
               fuse_file_info* file) {
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
-  const auto write = [=, message = dispatcher(raw).message](Tree& tree, Request& request,
-                                                            const InodeRef& inode) -> Result<void> {
+  const auto write = [=, access = access_of(file), message = dispatcher(raw).message](
+                         Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     WICK_TRY(tree.drafts.write(*inode, request.thread(), offset, {data, size}, kind));
+    // The file has found a reader since this handle was opened.
+    if (access == Access::write_direct && inode->may_have_pages)
+      WICK_TRY(tree.kernel_cache.drop_pages(*inode, offset, size, tree.client.deadline()));
     request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(size)});
     return {};
   };
@@ -99,7 +102,7 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
 
 void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto flush = [access = access_of(file)](Tree& tree, Request& request, const InodeRef& inode) {
-    return access == Access::write ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
+    return access != Access::read ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
   };
   start(raw, flush, inode_at(raw, id));
 }

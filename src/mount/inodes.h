@@ -56,6 +56,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<Directory> directory;
 
   uint32_t handles = 0;
+  bool may_have_pages = false;  // In Linux's cache.
   bool pages_pushed = false;
   bool superseded = false;  // Lookups pass it over.
   std::shared_ptr<void> hold;

@@ -166,6 +166,15 @@ void KernelCache::push_pages(const Inode& inode, std::string_view bytes) {
   fuse_lowlevel_notify_store(session_.get(), inode.id, 0, &pages, FUSE_BUF_NO_SPLICE);
 }
 
+// It waits for the pages that are being read, which needs the loop.
+Result<void> KernelCache::drop_pages(const Inode& inode, off_t offset, size_t size, Instant deadline) {
+  const auto drop = [=, session = session_, id = inode.id] {
+    fuse_lowlevel_notify_inval_inode(session.get(), id, offset, static_cast<off_t>(size));
+  };
+  if (!run_detached(loop_, deadline, drop)) return fail(Code::io, "Linux did not drop the file's old pages");
+  return {};
+}
+
 void KernelCache::sweep() {
   const Duration suspended = time_suspended();
   const bool resumed = suspended > std::exchange(time_suspended_, suspended) + 10ms;

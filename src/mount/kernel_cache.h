@@ -49,6 +49,9 @@ class KernelCache final : public NameWatcher {
   // Gives Linux a file's first pages, to save it asking. No read of that file may be in hand.
   void push_pages(const Inode& inode, std::string_view bytes);
 
+  // For a write that went past the pages: Linux 6.1 keeps the old ones. Blocks.
+  Result<void> drop_pages(const Inode& inode, off_t offset, size_t size, Instant deadline);
+
   // Marks a request during which Linux may hold the directory's lock.
   auto lock_held(const InodeRef& parent) {
     if (parent->directory) ++parent->directory->requests;

@@ -24,16 +24,19 @@ void add_handle(Tree& tree, Inode& inode) {
     inode.hold = Files(tree.client).hold(inode.entry.file());
 }
 
-fuse_open_out handle_for(const Inode& inode, int flags) {
+fuse_open_out handle_for(Inode& inode, int flags) {
   const int mode = flags & O_ACCMODE;
-  if (mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0) {
-    return {.fh = static_cast<uint64_t>(Access::read), .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
-  }
+  const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
   // What cannot be mapped or read need not pass through Linux's pages. But only that way does Linux
   // clear the set-id bits.
-  const uint32_t direct =
-      mode == O_WRONLY && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0 ? FOPEN_DIRECT_IO : 0;
-  return {.fh = static_cast<uint64_t>(Access::write), .open_flags = FOPEN_KEEP_CACHE | direct};
+  if (mode == O_WRONLY && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0 && !inode.may_have_pages) {
+    return {.fh = static_cast<uint64_t>(Access::write_direct),
+            .open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO};
+  }
+  inode.may_have_pages = true;
+  if (only_reads)
+    return {.fh = static_cast<uint64_t>(Access::read), .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
+  return {.fh = static_cast<uint64_t>(Access::write), .open_flags = FOPEN_KEEP_CACHE};
 }
 
 // Linux may have the pages already, so this is where a revoked capability is noticed.
@@ -105,7 +108,7 @@ Result<InodeRef> new_file(Tree& tree, const Request& request, const Place& place
 
 // The opener has gone without hearing of its handle, so nothing of the open may remain.
 Result<void> undo_open(Tree& tree, const InodeRef& inode, Access access) {
-  if (access == Access::write && inode->writing->handles == 1 && inode->unpublished()) {
+  if (access != Access::read && inode->writing->handles == 1 && inode->unpublished()) {
     Inodes::unlink(*inode);
     inode->writing->release_reservation();
   }
@@ -119,7 +122,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   const auto access = static_cast<Access>(handle.fh);
   const bool truncates = (flags & O_TRUNC) != 0;
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & kOpenToExecute) == 0;
-  const int needs = (reads ? R_OK : 0) | (access == Access::write ? W_OK : 0);
+  const int needs = (reads ? R_OK : 0) | (access != Access::read ? W_OK : 0);
   if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
   if (!truncates && (flags & O_ACCMODE) != O_WRONLY) WICK_TRY(check_readable(tree, *inode));
   if (access == Access::read) {
@@ -179,7 +182,7 @@ Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& 
 }
 
 Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
-  Result<void> outcome = access == Access::write ? tree.drafts.release(*inode) : Result<void>();
+  Result<void> outcome = access != Access::read ? tree.drafts.release(*inode) : Result<void>();
   if (--inode->handles == 0) inode->hold = nullptr;
   return outcome;
 }

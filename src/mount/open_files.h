@@ -10,7 +10,7 @@
 namespace wick::mount {
 
 // A handle is only this much, so nothing need be kept for it.
-enum class Access : uint8_t { read = 0, write = 1 };
+enum class Access : uint8_t { read = 0, write = 1, write_direct = 2 };
 
 Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags);
 Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags);

@@ -55,6 +55,14 @@ class FilesTest(MountTest):
             os.posix_fallocate(file.fileno(), 0, 5)
         self.assertEqual((self.a / "f").read_bytes(), b"abc\0\0")
 
+    def test_readers_of_a_draft_see_each_write(self) -> None:
+        for _ in ("new", "read before"):
+            with open(os.open(self.a / "f", os.O_WRONLY | os.O_CREAT), "wb", buffering=0) as file:
+                for size in range(9, 13):
+                    written = os.urandom(size)
+                    os.pwrite(file.fileno(), written, 0)
+                    self.assertEqual((self.a / "f").read_bytes()[:size], written)
+
     def test_fsync_publishes(self) -> None:
         with open(self.a / "f", "wb", buffering=0) as file:
             file.write(b"one")
