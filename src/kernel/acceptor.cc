@@ -65,8 +65,7 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     host_.send_hint(from, PacketType::no_such_port, id);
     return false;
   }
-  if (!hellos_) hellos_ = std::make_unique<HelloBudget>(host_.loop());
-  if (!host_.favours(from) && !hellos_->spend(from, host_.loop().now())) {
+  if (!host_.favours(from) && !hellos_.spend(from, host_.loop().now())) {
     ++host_.counters().hellos_dropped;
     return false;
   }

@@ -60,7 +60,7 @@ class Acceptor {
   std::unordered_map<ChannelId, std::unique_ptr<ServerChannel>> channels_;
   // The channels opened most recently, oldest first. All unconfirmed ones are among them.
   std::deque<ChannelId> newcomers_;
-  std::unique_ptr<HelloBudget> hellos_;  // Made at the first hello.
+  HelloBudget hellos_;
   Instant last_tidied_;
   Timer tidy_timer_;
 };

@@ -110,7 +110,7 @@ class ClientChannel final : public Link {
   // In client_sending.cc: when requests go.
   void begin(Attempt& attempt);
   bool has_held() const { return !held_.empty() || !hurried_.empty(); }
-  bool has_room(Instant now) const;
+  bool has_room() const;
   Instant opens_at() const;
   void release_soon();
   void release(Instant now);
@@ -120,7 +120,7 @@ class ClientChannel final : public Link {
   Duration backed_off(Duration first, unsigned doublings) const;
   void resend_overdue(Instant now);
   void on_answer(Instant now);
-  bool retry(Attempt& attempt, Instant now);
+  void retry(Attempt& attempt, Instant now);
   bool may_retry_unbudgeted(const Attempt& attempt, Instant now);
 
   // In client_health.cc: the timer, and the judgement of silence.
@@ -166,7 +166,6 @@ class ClientChannel final : public Link {
   bool change_awaited_ = false;
   std::optional<uint8_t> other_version_;
   Duration silence_{};
-  Instant answer_due_;
   Instant silence_counted_to_;
   Instant next_probe_;
   Instant last_answer_;

@@ -61,7 +61,7 @@ void ClientChannel::on_packet(bool answers) {
 void ClientChannel::expect_answer(Instant due) {
   if (awaiting_answer_) return;
   awaiting_answer_ = true;
-  answer_due_ = silence_counted_to_ = due;
+  silence_counted_to_ = due;
   next_probe_ = due + probe_gap(due);
   wake_by(next_probe_);
 }

@@ -16,6 +16,9 @@ constexpr Duration kLongestHold = 40ms;
 constexpr Duration kTimeNeeded = 150ms;
 // Without budget a request is still repeated, but too seldom to add to an overload.
 constexpr Duration kUnbudgetedRetryGap = 10ms;
+// More rounds of resends than this that draw nothing at all have more likely met a queue than loss. Then the
+// whole channel backs off, twice as steeply, and holds new calls.
+constexpr unsigned kRoundsOfLoss = 2;
 
 }  // namespace
 
@@ -27,31 +30,30 @@ void ClientChannel::begin(Attempt& attempt) {
   // Bulk has a window of its own.
   const bool may_go = attempt.request_.size() > kMaxWholeMessage
                           ? has_free_slot()
-                          : !has_held() && has_room(last_begun_) && last_begun_ >= opens_at();
+                          : !has_held() && has_room() && last_begun_ >= opens_at();
   if (may_go) return launch(attempt, last_begun_);
   ++host().counters().calls_held;
   held_.push_back(attempt);
   release_soon();
 }
 
-bool ClientChannel::has_room(Instant now) const {
-  const bool silent = awaiting_answer_ && now - answer_due_ > Throttle::kLate &&
-                      now - answer_due_ > Throttle::kLate + retry_time(now);
-  return has_free_slot() && ((in_flight_ < throttle_.window() && !silent) || host().favours(peer()));
+bool ClientChannel::has_room() const {
+  const bool keeps_up = in_flight_ < throttle_.window() && unheard_rounds_ <= kRoundsOfLoss;
+  return has_free_slot() && (keeps_up || host().favours(peer()));
 }
 
 Instant ClientChannel::opens_at() const { return std::max(hold_until_, throttle_.paused_until()); }
 
 // Not at once, so that the calls which one packet makes room for share the next.
 void ClientChannel::release_soon() {
-  if (has_held()) wake_by(std::max(opens_at(), last_heard()));
+  if (has_held() && (has_room() || timer_at_ == kNever)) wake_by(std::max(opens_at(), now()));
 }
 
 // Calls go in order, except that one which would probably miss its deadline, and so waste the server's work,
 // gives way.
 void ClientChannel::release(Instant now) {
   if (now < opens_at()) return release_soon();
-  while (has_held() && has_room(now)) {
+  while (has_held() && has_room()) {
     Attempt& next = held_.empty() ? hurried_.back() : held_.front();
     const bool gives_way = !held_.empty() && next.deadline_ < now + kTimeNeeded;
     next.unlink();
@@ -106,17 +108,18 @@ Duration ClientChannel::backed_off(Duration first, unsigned doublings) const {
   return jittered(host().loop(), doubled(first, doublings, std::max(first, kLongestRetryGap)));
 }
 
-// Two rounds of resends that draw nothing at all more likely met a queue than loss. Then the whole channel
-// backs off, and twice as steeply.
 void ClientChannel::resend_overdue(Instant now) {
   if (unanswered_.empty()) return;
   if (now < next_resend_) return wake_by(next_resend_);
-  bool resent = false;
+  bool overdue = false;
   for (Attempt& attempt : unanswered_) {
-    if (attempt.retry_at_ <= now && retry(attempt, now)) resent = true;
+    if (attempt.retry_at_ <= now) {
+      overdue = true;
+      retry(attempt, now);
+    }
     wake_by(attempt.retry_at_);
   }
-  if (resent && ++unheard_rounds_ >= 2 && !host().favours(peer())) {
+  if (overdue && ++unheard_rounds_ >= kRoundsOfLoss && !host().favours(peer())) {
     next_resend_ = now + backed_off(retry_time(now), 2 * unheard_rounds_ - 2);
   }
 }
@@ -128,16 +131,15 @@ void ClientChannel::on_answer(Instant now) {
   release_soon();
 }
 
-bool ClientChannel::retry(Attempt& attempt, Instant now) {
+void ClientChannel::retry(Attempt& attempt, Instant now) {
   if (!state_.budget.spend() && !may_retry_unbudgeted(attempt, now)) {
     ++host().counters().retries_deferred;
     attempt.retry_at_ = std::max(next_unbudgeted_, now + kUnbudgetedRetryGap / 2);
-    return false;
+    return;
   }
   ++host().counters().retransmissions;
   ++attempt.retries_;
   transmit(attempt, now);
-  return true;
 }
 
 // The whole channel's overdue requests go together, and less and less often. A server that answers nothing at

@@ -6,47 +6,57 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
+#include <unordered_map>
 
 #include "wick/address.h"
-#include "wick/loop.h"
+#include "wick/time.h"
 
 namespace wick::kernel {
 
 class HelloBudget {
  public:
-  explicit HelloBudget(Loop& loop) : salt_(loop.random_below(UINT64_MAX) | 1) {}
-
   bool spend(Address from, Instant now) {
-    const std::array<Account, 3> accounts{{{by_address_[place_of(from.packed())], 20ms, 64},
-                                           {by_machine_[place_of(from.ip)], 1ms, 4096},
-                                           {total_, 400us, 8192}}};
-    const auto has_credit = [now](const Account& one) { return one.repaid_at < now + one.price * one.burst; };
-    if (!std::ranges::all_of(accounts, has_credit)) return false;
-    for (const Account& one : accounts) one.repaid_at = std::max(one.repaid_at, now) + one.price;
+    if (!total_.has_credit(0, now) || !by_address_.has_credit(from.packed(), now) ||
+        !by_machine_.has_credit(from.ip, now)) {
+      return false;
+    }
+    total_.charge(0, now);
+    by_address_.charge(from.packed(), now);
+    by_machine_.charge(from.ip, now);
     return true;
   }
 
  private:
-  static constexpr int kPlaceBits = 10;
+  // Only senders in debt have an account, so the total limits their number too.
+  class Accounts {
+   public:
+    Accounts(Duration price, int burst) : price_(price), credit_(price * burst) {}
 
-  struct Account {
-    Instant& repaid_at;
-    Duration price;
-    int burst;
+    bool has_credit(uint64_t sender, Instant now) const {
+      const auto account = repaid_at_.find(sender);
+      return account == repaid_at_.end() || account->second < now + credit_;
+    }
+
+    void charge(uint64_t sender, Instant now) {
+      if (now > swept_at_ + 1s) {
+        std::erase_if(repaid_at_, [now](const auto& account) { return account.second <= now; });
+        swept_at_ = now;
+      }
+      Instant& repaid_at = repaid_at_[sender];
+      repaid_at = std::max(repaid_at, now) + price_;
+    }
+
+   private:
+    Duration price_;
+    Duration credit_;
+    Instant swept_at_;
+    std::unordered_map<uint64_t, Instant> repaid_at_;
   };
 
-  // Senders that fall on the same place share an account.
-  size_t place_of(uint64_t sender) const {
-    const uint64_t mixed = sender * salt_;
-    return (mixed ^ mixed >> 32) * salt_ >> (64 - kPlaceBits);
-  }
-
-  uint64_t salt_;
-  std::array<Instant, 1 << kPlaceBits> by_address_{};
-  std::array<Instant, 1 << kPlaceBits> by_machine_{};
-  Instant total_;
+  Accounts total_{400us, 8192};
+  Accounts by_address_{20ms, 64};
+  Accounts by_machine_{1ms, 4096};
 };
 
 }  // namespace wick::kernel

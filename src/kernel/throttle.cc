@@ -7,6 +7,8 @@
 namespace wick::kernel {
 namespace {
 
+// The longest that a server which keeps up makes a call wait.
+constexpr Duration kLate = 20ms;
 // A wait of a few handlers' time is how a slow service keeps its threads busy.
 constexpr int kHandlersPerWait = 8;
 constexpr Duration kPrompt = 1ms;

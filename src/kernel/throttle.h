@@ -15,9 +15,6 @@ namespace wick::kernel {
 
 class Throttle {
  public:
-  // The longest that a server which keeps up makes a call wait.
-  static constexpr Duration kLate = 20ms;
-
   size_t window() const { return window_; }
   Instant paused_until() const { return paused_until_; }
 

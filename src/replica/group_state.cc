@@ -84,7 +84,9 @@ Outcome GroupState::execute(Batch& batch, const Applied& applied, const Command&
   batch.begin_command(command.wall_time());
   Result<std::string> result = run_machine(batch, command);
   if (!result) batch.undo_command();
-  if (call && (result || result.error().code != Code::busy)) replies_.store(batch, *call, reply_of(result));
+  if (call && (result || result.error().code != Code::busy)) {
+    replies_.store(batch, *call, command.caller_ip(), reply_of(result), limits_);
+  }
   return {std::move(result), std::move(batch.observed), std::move(batch.invalidated)};
 }
 

@@ -53,6 +53,9 @@ class GroupState {
   const Applied& applied() const { return applied_; }
   bool blank() const { return applied_.index() == 0; }
   ReplyTable::Standing standing(const CallId& call) const { return replies_.standing(call, applied_); }
+  bool is_overdrawn(uint32_t ip, Duration log_time) const {
+    return replies_.is_overdrawn(ip, log_time, limits_);
+  }
 
  private:
   Outcome execute(Batch& batch, const Applied& applied, const Command& command);

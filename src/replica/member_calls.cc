@@ -58,6 +58,10 @@ Result<Message> Member::serve_durable(Call& call, const Server::Proceed& proceed
   }
   Result<Message> reply = fail(Code::busy);
   if (standing == ReplyTable::Standing::fresh) {
+    if (state_.is_overdrawn(call.from.ip, log_time_)) {
+      ++host_.loop.counter("replica_calls_overdrawn_total");
+      return reply;
+    }
     reply = proceed(call);
     if (!call.id->resent || is_provisional(reply)) return reply;
   }
@@ -121,6 +125,7 @@ Result<std::string> Member::propose(Command command, const CommitOptions& option
     command.set_sequence(call->sequence);
     command.set_floor(call->floor);
     command.set_stamp(call->stamp);
+    command.set_caller_ip(options.answers->from.ip);
   }
   const uint64_t term = serving_term_;
   const uint64_t index = raft_.propose(command.SerializeAsString());

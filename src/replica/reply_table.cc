@@ -13,6 +13,11 @@ std::string key_of(const decltype(CallId::client)& client, uint64_t sequence) {
   return key;
 }
 
+// One machine needs two fifths of a lifetime to pay for a whole table.
+Duration price_of_reply(const ReplicaLimits& limits) {
+  return limits.reply_lifetime * 2 / static_cast<int64_t>(5 * limits.replies);
+}
+
 }  // namespace
 
 Reply reply_of(const Result<std::string>& result) {
@@ -56,7 +61,15 @@ void ReplyTable::drop_below(Batch& batch, Client& client, std::vector<uint64_t>:
   client.sequences.erase(client.sequences.begin(), end);
 }
 
-void ReplyTable::store(Batch& batch, const CallId& call, Reply reply) {
+bool ReplyTable::is_overdrawn(uint32_t ip, Duration log_time, const ReplicaLimits& limits) const {
+  const auto debt = debts_.find(ip);
+  return debt != debts_.end() &&
+         debt->second - log_time > price_of_reply(limits) * static_cast<int64_t>(limits.replies / 4);
+}
+
+void ReplyTable::store(Batch& batch, const CallId& call, uint32_t ip, Reply reply,
+                       const ReplicaLimits& limits) {
+  const size_t before = replies_;
   Client& client = touch(call.client);
   // The latest reply always stays, since it is what records the floor.
   client.floor = std::max(client.floor, std::min(call.floor, call.sequence));
@@ -65,6 +78,10 @@ void ReplyTable::store(Batch& batch, const CallId& call, Reply reply) {
   drop_below(batch, client, std::ranges::lower_bound(client.sequences, client.floor));
   client.sequences.insert(std::ranges::lower_bound(client.sequences, call.sequence), call.sequence);
   ++replies_;
+  if (replies_ != before) {
+    Duration& debt = debts_[ip];
+    debt = std::max(debt, client.time) + price_of_reply(limits) * static_cast<int64_t>(replies_ - before);
+  }
   reply.set_index(client.index);
   reply.set_time(client.time.count());
   reply.set_floor(client.floor);
@@ -72,6 +89,10 @@ void ReplyTable::store(Batch& batch, const CallId& call, Reply reply) {
 }
 
 void ReplyTable::expire(Batch& batch, Applied& applied, const ReplicaLimits& limits) {
+  if (batch.time() > debts_swept_at_ + 1s) {
+    debts_swept_at_ = batch.time();
+    std::erase_if(debts_, [this](const auto& debt) { return debt.second <= debts_swept_at_; });
+  }
   while (!by_age_.empty()) {
     Client& oldest = by_age_.front();
     if (replies_ <= limits.replies && oldest.time + limits.reply_lifetime > batch.time()) return;

@@ -4,6 +4,9 @@
 // A reply goes when its client's floor passes it, or with the whole client once that has been idle too long.
 // A call can only have run after the index in its stamp, so one with no reply is new if nothing stored since
 // its stamp has expired.
+//
+// A full table expires its oldest clients early. So that no one machine can do that to the others, each may
+// make the table grow only so fast, and the leader holds up its calls beyond that.
 #pragma once
 
 #include <list>
@@ -26,7 +29,8 @@ class ReplyTable {
   // For a call that is `answered`; nothing if the record is missing or malformed.
   static std::optional<Reply> find(Batch& batch, const CallId& call);
   // For one that is `fresh`.
-  void store(Batch& batch, const CallId& call, Reply reply);
+  void store(Batch& batch, const CallId& call, uint32_t ip, Reply reply, const ReplicaLimits& limits);
+  bool is_overdrawn(uint32_t ip, Duration log_time, const ReplicaLimits& limits) const;
   void expire(Batch& batch, Applied& applied, const ReplicaLimits& limits);
   // False if a record is malformed.
   bool load(Batch& batch);
@@ -47,6 +51,9 @@ class ReplyTable {
   std::list<Client> by_age_;
   std::map<ClientId, std::list<Client>::iterator> clients_;
   size_t replies_ = 0;
+  // By address: the log time at which a machine will have paid for the growth that it caused.
+  std::map<uint32_t, Duration> debts_;
+  Duration debts_swept_at_{};
 };
 
 }  // namespace wick::replica

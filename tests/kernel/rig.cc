@@ -49,6 +49,7 @@ void Rig::serve(sim::Machine& machine, const Serving& serving) {
     Loop& loop = machine.loop();
     const auto kernel = Kernel::open(loop, address_of(machine), serving.limits).value();
     const auto listener = kernel->listen(serving.key);
+    kernel->favour(serving.favoured);
     if (serving.durable) listener->set_stamp(0);
     Threads threads(loop);
     for (size_t i = 0; i < serving.threads; ++i) {

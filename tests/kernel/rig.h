@@ -30,6 +30,7 @@ struct Serving {
   KernelLimits limits = {};
   size_t threads = 64;
   bool durable = false;
+  std::vector<Address> favoured = {};
   // Setting it stops the server cleanly.
   const bool* stop = nullptr;
 };

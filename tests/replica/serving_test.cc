@@ -254,6 +254,29 @@ TEST(Roster, OneServerGrowsToSevenAndShrinksUnderLoad) {
   });
 }
 
+TEST(StoredReplies, OutlastAMachineThatPosesAsManyClients) {
+  Rig rig(1, {.replies = 200});
+  rig.run(3, [&](Rig::Client& /*client*/) {
+    sim::Machine& honest = rig.world().add_machine("honest");
+    std::optional<Result<uint64_t>> outcome;
+    honest.start([&] {
+      Addition addition;
+      addition.set_counter("honest");
+      addition.set_dawdle_ms(100);
+      outcome = Rig::Client(rig, honest.loop()).add(kGroup, addition, 1min);
+    });
+    // The change is made, but its reply is lost along with the channel.
+    rig.loop().sleep_for(50ms);
+    rig.world().partition({&honest});
+    for (int i = 0; i < 400; ++i) std::ignore = Rig::Client(rig, rig.loop()).add(kGroup, {}, 20ms);
+    rig.loop().sleep_for(6s);
+    rig.world().heal();
+    ASSERT_TRUE(rig.await([&] { return outcome.has_value(); }));
+    EXPECT_EQ(must(std::move(*outcome)), 1);
+    EXPECT_GT(rig.total("calls_overdrawn"), 0);
+  });
+}
+
 TEST(Roster, AServerLostForGoodIsReplaced) {
   Rig rig;
   rig.run(4, [&](Rig::Client& client) {
