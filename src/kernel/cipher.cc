@@ -31,38 +31,56 @@ struct Nonce : std::array<uint8_t, 12> {
 uint8_t* tag_of(Text text) { return text.data() + text.size(); }
 
 #ifdef WICK_VECTOR_AES
+struct Routines {
+  void (*expand)(const void* key, void* expanded);
+  void (*prepare)(gcm_key_data* key);
+  decltype(&aes_gcm_enc_256_avx_gen4) seal;
+  decltype(&aes_gcm_dec_256_avx_gen4) open;
+};
+
+constexpr Routines kAvx512{aes_keyexp_256_enc_avx512, aes_gcm_precomp_256_vaes_avx512,
+                           aes_gcm_enc_256_vaes_avx512, aes_gcm_dec_256_vaes_avx512};
+constexpr Routines kAvx2{aes_keyexp_256_enc_avx2, aes_gcm_precomp_256_avx_gen4, aes_gcm_enc_256_avx_gen4,
+                         aes_gcm_dec_256_avx_gen4};
+
+bool has_avx2() {
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+         __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
+}
+
+bool has_avx512() {
+  return __builtin_cpu_supports("vaes") && __builtin_cpu_supports("vpclmulqdq") &&
+         __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") &&
+         __builtin_cpu_supports("avx512dq");
+}
+
 class VectorCipher final : public Cipher {
  public:
-  static bool available() {
-    return __builtin_cpu_supports("vaes") && __builtin_cpu_supports("vpclmulqdq") &&
-           __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") &&
-           __builtin_cpu_supports("avx512dq");
-  }
-
-  explicit VectorCipher(const Secret& key) {
-    aes_keyexp_256_enc_avx512(key.data(), key_.expanded_keys);
-    aes_gcm_precomp_256_vaes_avx512(&key_);
+  VectorCipher(const Secret& key, const Routines& routines) : routines_(routines) {
+    routines.expand(key.data(), key_.expanded_keys);
+    routines.prepare(&key_);
   }
   ~VectorCipher() override { sodium_memzero(&key_, sizeof key_); }
 
   void seal(uint64_t counter, Associated associated, Text text) override {
-    run(aes_gcm_enc_256_vaes_avx512, counter, associated, text, tag_of(text));
+    run(routines_.seal, counter, associated, text, tag_of(text));
   }
 
   bool open(uint64_t counter, Associated associated, Text text) override {
     std::array<uint8_t, kTagSize> expected{};
-    run(aes_gcm_dec_256_vaes_avx512, counter, associated, text, expected.data());
+    run(routines_.open, counter, associated, text, expected.data());
     return crypto_verify_16(expected.data(), tag_of(text)) == 0;
   }
 
  private:
-  void run(decltype(aes_gcm_enc_256_vaes_avx512) routine, uint64_t counter, Associated associated, Text text,
+  void run(decltype(Routines::seal) routine, uint64_t counter, Associated associated, Text text,
            uint8_t* tag) {
     alignas(64) gcm_context_data context;
     routine(&key_, &context, text.data(), text.data(), text.size(), Nonce(counter).data(), associated.data(),
             associated.size(), tag, kTagSize);
   }
 
+  const Routines& routines_;
   alignas(64) gcm_key_data key_;
 };
 #endif
@@ -123,7 +141,8 @@ class OpensslCipher final : public Cipher {
 
 std::unique_ptr<Cipher> Cipher::create(const Secret& key, Library best) {
 #ifdef WICK_VECTOR_AES
-  if (best == Library::ipsec_mb && VectorCipher::available()) return std::make_unique<VectorCipher>(key);
+  if (best == Library::ipsec_mb && has_avx512()) return std::make_unique<VectorCipher>(key, kAvx512);
+  if (best <= Library::ipsec_mb_avx2 && has_avx2()) return std::make_unique<VectorCipher>(key, kAvx2);
 #endif
   if (best <= Library::sodium && SodiumCipher::available()) return std::make_unique<SodiumCipher>(key);
   return std::make_unique<OpensslCipher>(key);

@@ -1,6 +1,6 @@
 // AES-256-GCM with Noise's nonces: four zero bytes, then a counter that must never repeat under one key.
 //
-// Three libraries give the same bytes. Each is faster than the next, and runs on fewer CPUs.
+// All the libraries give the same bytes. Each is faster than the next, and runs on fewer CPUs.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +13,7 @@ namespace wick::kernel {
 
 class Cipher {
  public:
-  enum class Library : uint8_t { ipsec_mb, sodium, openssl };
+  enum class Library : uint8_t { ipsec_mb, ipsec_mb_avx2, sodium, openssl };
 
   // Uses the first library from `best` on that this build and this CPU have.
   static std::unique_ptr<Cipher> create(const Secret& key, Library best = Library::ipsec_mb);

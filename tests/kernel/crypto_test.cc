@@ -69,7 +69,8 @@ TEST(Cipher, TheLibrariesAgreeAtEverySizeAndRefuseChanges) {
   for (size_t size = 0; size <= kMaxDatagram; ++size) {
     const std::string text(testing::pattern(size, size).view());
     const std::string expected = sealed(Library::openssl, filled(7), size << 30, "header", text);
-    for (const Library library : {Library::ipsec_mb, Library::sodium, Library::openssl}) {
+    for (const Library library :
+         {Library::ipsec_mb, Library::ipsec_mb_avx2, Library::sodium, Library::openssl}) {
       std::string box = sealed(library, filled(7), size << 30, "header", text);
       ASSERT_TRUE(box == expected) << size;
       const auto cipher = Cipher::create(filled(7), library);
