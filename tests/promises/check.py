@@ -1,6 +1,6 @@
 """Checks Wick's promises from the outside: it loads a cluster, breaks it, and judges what the clients saw.
 
-It needs `wick` on PATH and the Python package on PYTHONPATH, and runs in namespaces of its own.
+It needs root, `wick` on PATH and the Python package on PYTHONPATH, and runs in namespaces of its own.
 The record and the nodes' logs stay in FOLDER, and `judge.py FOLDER` judges them again.
 """
 
@@ -8,6 +8,7 @@ import argparse
 import itertools
 import os
 import random
+import subprocess
 import sys
 import threading
 import time
@@ -17,6 +18,7 @@ import judge
 from crew import KINDS
 from faults import FAULTS
 from ground import Ground
+from peak import begin_peak
 from record import now
 from system import enter_namespaces, wait_until
 
@@ -31,6 +33,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--crews", type=int, default=1, help=f"how many sets of {len(KINDS)} clients")
     parser.add_argument("--faults", nargs="+", choices=FAULTS,
                         default=[name for name in FAULTS if name != "failing_disk"])
+    parser.add_argument("--peak", type=int, default=0, help="seconds of the studio's peak, from half time")
     parser.add_argument("--spare", nargs="+", default=[], help="nodes never to kill, so that a leak can show")
     return parser.parse_args()
 
@@ -41,8 +44,7 @@ def keep_sampling(ground: Ground) -> None:
         time.sleep(10)
 
 
-def break_things(ground: Ground, options: argparse.Namespace) -> None:
-    deadline = now() + options.seconds
+def break_things(ground: Ground, options: argparse.Namespace, deadline: float) -> None:
     for lap in itertools.count():
         for name in random.sample(options.faults, len(options.faults)):
             if now() > deadline and (options.seconds or lap > 0):
@@ -58,6 +60,22 @@ def break_things(ground: Ground, options: argparse.Namespace) -> None:
                 wait_until(ground.whole, f"recovery from {name} on {event['on']}")
 
 
+def run(ground: Ground, options: argparse.Namespace) -> None:
+    ground.crew.prepare_cluster()
+    ground.crew.start(options.crews)
+    threading.Thread(target=keep_sampling, args=[ground], daemon=True).start()
+    deadline, peak = now() + options.seconds, None
+    if options.peak:
+        break_things(ground, options, deadline - options.seconds / 2)
+        peak = begin_peak(ground, options.peak)
+    break_things(ground, options, deadline)
+    if peak:
+        peak.join()
+    ground.crew.stop()
+    ground.crew.inspect_cluster()
+    ground.wick("down")
+
+
 def main() -> int:
     options = parse()
     enter_namespaces()
@@ -65,13 +83,10 @@ def main() -> int:
     os.environ["WICK_DIR"] = str(folder / "cluster")
     ground = Ground(folder, options.servers, options.processors, options.workstations)
     ground.spared = options.spare
-    ground.crew.prepare_cluster()
-    ground.crew.start(options.crews)
-    threading.Thread(target=keep_sampling, args=[ground], daemon=True).start()
-    break_things(ground, options)
-    ground.crew.stop()
-    ground.crew.inspect_cluster()
-    ground.wick("down")
+    try:
+        run(ground, options)
+    except (RuntimeError, subprocess.TimeoutExpired) as error:
+        ground.log.note("stuck", said=str(error))
     return judge.main([folder])
 
 

@@ -13,7 +13,7 @@ import load_names
 import load_objects
 import load_sharing
 import wick
-from doors import Command, Mount, Python
+from doors import Command, Job, Mount, Python
 from record import Recorder
 
 BEAT = 0.03
@@ -46,6 +46,7 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
     steps = {
         "python": lambda: load_names.names(log, Python(node)),
         "command": lambda: load_names.names(log, Command(node)),
+        "pool": lambda: load_names.names(log, Job(node)),
         "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
         "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),
         "ledger": lambda: load_ledger.ledger(log, Python(node), other_node),

@@ -9,9 +9,9 @@ from pathlib import Path
 from record import Recorder
 from system import HERE, shell, wait_until
 
-KINDS = ["python", "python", "mount", "mount", "readers", "command", "files", "ledger", "mount-ledger",
-         "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing", "sharing", "crowd",
-         "tree", "tree"]
+KINDS = ["python", "python", "mount", "mount", "readers", "command", "files", "ledger",
+         "mount-ledger", "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing",
+         "sharing", "crowd", "tree", "tree"]
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]
 FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/ledgers", "/shared",

@@ -1,8 +1,9 @@
-"""The three ways in, behind one set of calls that either return or raise `Failed`."""
+"""The four ways in, behind one set of calls that either return or raise `Failed`."""
 
 import errno
 import json
 import os
+import random
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -102,4 +103,36 @@ class Mount:
         self.do(os.rename, old, new)
 
 
-Door = Python | Command | Mount
+class Job:
+    """Each call is a job, so it meets a processor's caches. One that fails may have done its work."""
+
+    def __init__(self, node: str) -> None:
+        self.python = Python(node)
+
+    def run(self, script: str, *paths: str, data: bytes = b"") -> bytes:
+        job = self.python.submit(["bash", "-c", script, *(f"/wick{path}" for path in paths)], input=data)
+        try:
+            result = self.python.do(job.wait)
+        except Failed as failure:
+            raise Failed("unknown", failure.args[1]) from None
+        if result.status != 0:
+            said = result.stderr.decode() + result.reason
+            raise Failed("not_found" if os.strerror(errno.ENOENT) in said else "unknown", said)
+        return bytes(result.stdout)
+
+    def put(self, path: str, data: bytes) -> int | None:
+        self.run('cat > "$0"', path, data=data)
+        return None
+
+    def get(self, path: str) -> Reading:
+        # A program of that name is given files from the processor's shared index.
+        return self.run(f'exec -a {random.choice(["cat", "cc1"])} cat "$0"', path), None
+
+    def unlink(self, path: str) -> None:
+        self.run('unlink "$0"', path)
+
+    def rename(self, old: str, new: str) -> None:
+        self.run('mv -T "$0" "$1"', old, new)
+
+
+Door = Python | Command | Mount | Job

@@ -6,10 +6,9 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from pathlib import Path
 
 from delays import RESENT_TTL, resending
-from ground import DISK, Ground
+from ground import Ground
 from record import REACH_SECONDS, load
 from system import shell
 
@@ -55,22 +54,34 @@ def crash(ground: Ground) -> Iterator[object]:
     ground.start(names)
 
 
-def stored(folder: Path) -> list[Path]:
-    return [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]
+@fault
+def crash_all_servers(ground: Ground) -> Iterator[object]:
+    ground.kill(names := ground.mortal(ground.servers))
+    yield names
+    ground.start(names)
 
 
-def holds(folder: Path, mark: bytes) -> bool:
-    return any(mark in path.read_bytes() for path in stored(folder) if path.name != "reserve")
+def cut_power(ground: Ground, names: list[str]) -> None:
+    ground.kill(names)
+    for name in ground.disks.keys() & names:
+        ground.disks[name].cut_power()
 
 
 @fault
-def crash_all_servers(ground: Ground) -> Iterator[object]:
+def power_cut(ground: Ground) -> Iterator[object]:
+    cut_power(ground, names := ground.mortal(victims(ground)))
+    yield names
+    ground.start(names)
+
+
+@fault
+def power_cut_to_all_servers(ground: Ground) -> Iterator[object]:
     """While all are down, the newest files are looked for on the disks themselves."""
-    ground.kill(names := ground.mortal(ground.servers))
+    cut_power(ground, names := ground.mortal(ground.servers))
     if names == ground.servers:
         creates = [event for event in load(ground.folder, "files") if event.get("mark") and "file" in event]
         for saved in sorted(creates, key=lambda event: event["end"])[-2:]:
-            holders = [name for name in names if holds(ground.data(name), bytes.fromhex(saved["mark"]))]
+            holders = [name for name in names if ground.disks[name].holds(bytes.fromhex(saved["mark"]))]
             ground.log.note("copies", file=saved["file"], servers=holders)
     yield names
     ground.start(names)
@@ -181,26 +192,17 @@ def failing_disk(ground: Ground) -> Iterator[object]:
 
 @fault
 def full_disk(ground: Ground) -> Iterator[object]:
-    names = some(ground.servers, len(ground.servers))
-    for name in names:
-        with open(ground.data(name) / "filler", "wb") as filler:
-            shell("mount", "-o", f"remount,size={shutil.disk_usage(ground.data(name)).used + (32 << 20)}",
-                  ground.data(name))
-            shell("sh", "-c", f"cat /dev/zero > {filler.name}; true")
+    for name in (names := some(ground.servers, len(ground.servers))):
+        ground.disks[name].fill()
     yield names
     for name in names:
-        (ground.data(name) / "filler").unlink()
-        shell("mount", "-o", f"remount,size={DISK}", ground.data(name))
-
-
-def wipe(ground: Ground, name: str) -> None:
-    shell("find", ground.data(name), "-mindepth", 1, "-delete")
+        ground.disks[name].make_room()
 
 
 @fault
 def wiped_disk(ground: Ground) -> Iterator[object]:
     ground.kill([name := random.choice(ground.mortal(ground.servers))])
-    wipe(ground, name)
+    ground.disks[name].replace(None)
     ground.start([name])
     yield name
 
@@ -210,9 +212,8 @@ def old_disk(ground: Ground) -> Iterator[object]:
     """Swaps a server's data for what it had at its last turn, or when the cluster was founded."""
     ground.kill([name := random.choice(ground.mortal(ground.servers))])
     old, present = ground.folder / f"old-{name}", ground.folder / "present"
-    shell("cp", "-a", ground.data(name), present)
-    wipe(ground, name)
-    shell("cp", "-a", f"{old}/.", ground.data(name))
+    shell("cp", "-a", ground.disks[name].folder, present)
+    ground.disks[name].replace(old)
     shutil.rmtree(old)
     present.rename(old)
     ground.start([name])
@@ -222,7 +223,7 @@ def old_disk(ground: Ground) -> Iterator[object]:
 @fault
 def damaged_disk(ground: Ground) -> Iterator[object]:
     ground.kill([name := random.choice(ground.mortal(ground.servers))])
-    files = stored(ground.data(name))
+    files = (disk := ground.disks[name]).files()
     chosen = some(files, len(files) // 2)
     for path in chosen:
         size, dice = path.stat().st_size, random.random()
@@ -235,8 +236,9 @@ def damaged_disk(ground: Ground) -> Iterator[object]:
                 for _ in range(random.choice([1, 20])):
                     file.seek(random.randrange(size))
                     file.write(random.randbytes(random.choice([1, 512])))
+    disk.sync()
     ground.start([name])
-    yield name, [str(path.relative_to(ground.data(name))) for path in chosen]
+    yield name, [str(path.relative_to(disk.folder)) for path in chosen]
 
 
 @fault
@@ -258,7 +260,8 @@ def move_service(ground: Ground) -> Iterator[object]:
 def two_at_once(ground: Ground) -> Iterator[object]:
     """Nodes fail while packets are going astray, which is when a reply is lost and its server with it."""
     first = random.choice([one_way_partition, partition, loss, duplication, delay, slow_disk])
-    second = random.choice([crash, crash_all_servers, restart, move_server, pause, wiped_disk, old_disk])
+    second = random.choice([crash, crash_all_servers, power_cut, power_cut_to_all_servers, restart,
+                            move_server, pause, wiped_disk, old_disk])
     with first(ground) as outer:
         time.sleep(random.random())
         with second(ground) as inner:

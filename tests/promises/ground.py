@@ -1,6 +1,6 @@
 """A cluster under test on this machine. It must be made inside namespaces of its own.
 
-Each server's data folder is a tmpfs, so that it can fill up, and every node has shim.c preloaded.
+Each server's data folder is a disk of its own, kept in memory, and every node has shim.c preloaded.
 """
 
 import json
@@ -11,11 +11,11 @@ from pathlib import Path
 from typing import Any
 
 from crew import Crew
+from disks import Disk
 from record import Recorder
 from system import HERE, shell, wait_until
 
 SETTINGS = 'retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
-DISK = "3g"
 SHIM_ROW = struct.Struct("iii")
 
 
@@ -38,11 +38,14 @@ class Ground:
         self.wick("down")
         with open(self.dir / "wick.toml", "a") as file:
             file.write(SETTINGS)
+        (images := folder / "disks").mkdir()
+        shell("mount", "-t", "tmpfs", "tmpfs", images)
+        self.disks: dict[str, Disk] = {}
         for server in self.servers:
-            founded = self.data(server).rename(folder / f"old-{server}")
-            self.data(server).mkdir()
-            shell("mount", "-t", "tmpfs", "-o", f"size={DISK},mode=700", "tmpfs", self.data(server))
-            shutil.copytree(founded, self.data(server), dirs_exist_ok=True)
+            data = self.dir / "nodes" / server / "data"
+            founded = data.rename(folder / f"old-{server}")
+            self.disks[server] = Disk(images / server, data)
+            self.disks[server].replace(founded)
         self.wick("up", "--servers", servers, "--processors", processors, "--workstations", workstations)
         self.nodes: dict[str, Any] = {}
         self.status()
@@ -56,9 +59,6 @@ class Ground:
         status = json.loads(self.wick("status", "--json"))
         self.nodes = {node["name"]: node for node in status["nodes"]}
         return status
-
-    def data(self, server: str) -> Path:
-        return self.dir / "nodes" / server / "data"
 
     def mortal(self, names: list[str]) -> list[str]:
         return [name for name in names if name not in self.spared] or self.mortal(self.servers)[:1]
@@ -94,8 +94,8 @@ class Ground:
         for name, node in list(self.nodes.items()):
             try:
                 pages = int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
+                disk = shutil.disk_usage(self.disks[name].folder).used if name in self.disks else 0
                 self.log.note("sample", node=name, pid=node["pid"], memory=pages * os.sysconf("SC_PAGESIZE"),
-                              descriptors=len(os.listdir(f"/proc/{node['pid']}/fd")),
-                              disk=shutil.disk_usage(self.data(name)).used if name in self.servers else 0)
+                              descriptors=len(os.listdir(f"/proc/{node['pid']}/fd")), disk=disk)
             except OSError:
                 pass

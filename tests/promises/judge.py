@@ -33,7 +33,7 @@ def calls(events: list[Event]) -> Iterator[str]:
         if runs[call["id"]] not in {"ok": [1], "unknown": [0, 1]}.get(call["outcome"], [0]):
             yield f"a call ran {runs[call['id']]} times: {call}"
     for call in only(events, "call", "forbidden", "put", "rename", "remove", "destroy"):
-        many_calls = call["who"].startswith(("mount", "command"))
+        many_calls = call["who"].startswith(("mount", "command", "pool"))
         if call["end"] - call["start"] > TIMEOUT + LATE_SECONDS and not many_calls:
             yield f"a call outlived its timeout: {call}"
     for event in events:
@@ -164,8 +164,18 @@ def sharing(events: list[Event]) -> Iterator[str]:
             yield f"a frame was missed or repeated, or read other bytes than were saved: {job}"
 
 
+def unnoticed(events: list[Event]) -> Iterator[str]:
+    """The manual says that no call fails for these."""
+    harmless = [fault for fault in only(events, "fault") if fault["fault"] in ("restart", "clock_jump")]
+    for call in only(events, "get", "put", "rename", "remove", "create", "read", "enter"):
+        if call["outcome"] != "ok" and call["outcome"] in ANY_CALL:
+            yield from (f"a call failed during {fault['fault']}: {call}" for fault in harmless
+                        if fault["start"] < call["start"] and call["end"] < fault["end"])
+
+
 def survival(events: list[Event]) -> Iterator[str]:
     """Nothing died unasked, and all works again in the end: else a cluster that refused all would pass."""
+    yield from (f"the run could not go on: {event['said']}" for event in only(events, "stuck"))
     yield from (f"a node fell: {event}" for event in only(events, "fell"))
     yield from (f"a client failed: {event}" for event in only(events, "exit") if event["status"] != 0)
     yield from (f"fsck failed: {event}" for event in only(events, "fsck") if event["status"] != 0)
@@ -174,7 +184,7 @@ def survival(events: list[Event]) -> Iterator[str]:
                 if event["outcome"] not in ("ok", "not_found"))
 
 
-RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, survival]
+RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, unnoticed, survival]
 
 
 def listed(tally: Counter[str]) -> str:
@@ -191,6 +201,7 @@ def summary(events: list[Event]) -> Iterator[str]:
             tallies[event["op"]][event["outcome"]] += 1
     for op, tally in sorted(tallies.items()):
         yield f"{tally.total():9} {op}: {listed(tally)}"
+    yield from (peak["said"] for peak in only(events, "peak"))
     if times := [seconds for seconds, _ in reach_times(events)]:
         yield f"The slowest of {len(times)} callers reached a moved service in {max(times):.2f} s."
 

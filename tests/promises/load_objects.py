@@ -140,7 +140,7 @@ def segments(log: Recorder, door: Python) -> Steps:
         data = random.randbytes(random.choice([1, 5000, 200_000]))
         made = []
         with log.call("segment", value=digest(data), reads=[]) as event:
-            node = random.choice(door.processors()).name
+            node = random.choice([each.name for each in door.processors()] or ["p0"])
             made.append(segment := door.create_segment(len(data), node=node))
             door.write(segment, 0, data)
             event["reads"].append(digest(door.read(segment)))

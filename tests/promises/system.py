@@ -32,7 +32,6 @@ def enter_namespaces() -> None:
     """A shell is the first process, to reap the nodes. All of them end with it."""
     if "CHECK_INSIDE" in os.environ:
         return
-    user = [] if os.geteuid() == 0 else ["--map-root-user"]
     os.environ["CHECK_INSIDE"] = "1"
-    os.execvp("unshare", ["unshare", *user, "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",
+    os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",
                           '"$@"; exit $?', "check", sys.executable, *sys.argv])

@@ -18,7 +18,7 @@ import judge  # noqa: E402
 from record import Event, load  # noqa: E402
 
 
-@unittest.skipUnless(os.geteuid() == 0, "it makes namespaces and mounts small disks")
+@unittest.skipUnless(os.access("/dev/loop-control", os.W_OK) and os.geteuid() == 0, "it mounts small disks")
 @unittest.skipIf(SANITIZED, "its clients start programs, into which the sanitizers' runtime must not pass")
 class Promises(unittest.TestCase):
     events: ClassVar[list[Event]]
@@ -87,6 +87,12 @@ class Promises(unittest.TestCase):
         self.caught(judge.names, "left its source", at(0, "rename", "moved"), at(2, "remove_source", "moved"))
         self.caught(judge.names, "cut off", {**self.good("tree")[0], "found": ["0"]})
         self.caught(judge.names, "then its old", at(0, "get_source", "moved"))
+
+    def test_the_judge_catches_a_call_that_a_planned_restart_failed(self) -> None:
+        restart = self.good("fault", fault="restart")[0]
+        moment = (restart["start"] + restart["end"]) / 2
+        self.caught(judge.unnoticed, "during restart",
+                    {"op": "put", "start": moment, "end": moment, "outcome": "unknown"})
 
     def test_the_judge_catches_an_accepted_forgery(self) -> None:
         self.caught(judge.capabilities, "accepted", {"op": "forbidden", "outcome": "ok"})
