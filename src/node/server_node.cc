@@ -76,6 +76,7 @@ proto::ServerRecord::State ServerNode::state() {
 std::string ServerNode::waiting_for() {
   if (!serving_) return "reading its disk";
   if (state() == proto::ServerRecord::GONE) return "nothing: it has been expelled, and should be stopped";
+  if (const std::string error = replicas_->disk_trouble(); !error.empty()) return "its disk: " + error;
   for (GroupId group = 0; group < kGroups; ++group) {
     const GroupStatus status = replicas_->status(group);
     if (status.member && !status.voting) return fmt::format("{}: {}", group_name(group), status.waiting_for);

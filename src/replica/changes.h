@@ -29,6 +29,9 @@ class Changes {
   const Value* find(const HashedKey& key) const;
   // The position of the key's change, which is added at the end if there is none.
   size_t place(std::string key, uint64_t hash);
+  void prefetch(uint64_t hash) const {
+    if (!slots_.empty()) __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
+  }
   Value& value_at(size_t position) { return changes_[position].value; }
   // Removes the changes added last.
   void truncate(size_t size);

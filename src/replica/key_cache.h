@@ -24,6 +24,7 @@ class KeyCache {
   // Does nothing unless the key is here, since most of what is written is not read soon.
   void update(const HashedKey& key, const Changes::Value& value);
   void clear();
+  void prefetch(uint64_t hash) const { __builtin_prefetch(&sets_[hash & (sets_.size() - 1)]); }
   size_t bytes() const { return bytes_; }
 
  private:

@@ -61,7 +61,7 @@ void LogWriter::write_frame() {
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
   }
-  const Bytes payload(frame.SerializeAsString());
+  const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());
   ++syncs_;
   writing_ = false;

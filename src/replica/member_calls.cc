@@ -128,7 +128,7 @@ Result<std::string> Member::propose(Command command, const CommitOptions& option
     command.set_caller_ip(options.answers->from.ip);
   }
   const uint64_t term = serving_term_;
-  const uint64_t index = raft_.propose(command.SerializeAsString());
+  const uint64_t index = raft_.propose(std::exchange(command, {}).SerializeAsString());
   Proposal proposal{options.changer, Signal(host_.loop)};
   proposals_.emplace_hint(proposals_.end(), index, &proposal);
   ++committing_;

@@ -116,6 +116,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   GroupStatus status(GroupId id) const override { return members_.at(id)->status(); }
   bool store_checked() const override { return store_.checked(); }
+  std::string disk_trouble() const override { return reserve_.trouble(); }
   Duration silence(ServerId server) const override { return peers_.silence(server); }
 
  private:

@@ -64,6 +64,8 @@ class Replicas {
   virtual GroupStatus status(GroupId id) const = 0;
   // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
   virtual bool store_checked() const = 0;
+  // The error of a write to the log or the store that is being tried again and again; else empty.
+  virtual std::string disk_trouble() const = 0;
   // How long this server has run, unpaused, without hearing from that one.
   virtual Duration silence(ServerId server) const = 0;
 };

@@ -52,6 +52,8 @@ Result<bool> Reserve::release() {
 void Reserve::wait_out(const Error& error) {
   running_out_ |= error.code == Code::no_space;
   if (error.code == Code::no_space && release().value_or(false)) return;
+  last_error_ = error.message;
+  failing_until_ = loop_.now() + 1s;
   if (loop_.now() >= next_complaint_) {
     spdlog::error("the replicas are waiting for the disk: {}", error.message);
     next_complaint_ = loop_.now() + 1min;

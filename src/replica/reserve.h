@@ -22,6 +22,8 @@ class Reserve {
   void wait_out(const Error& error);
   // Whether what is left should go only to removals.
   bool running_out() const { return running_out_; }
+  // The error that is being waited out, or nothing.
+  std::string trouble() const { return loop_.now() < failing_until_ ? last_error_ : ""; }
 
  private:
   Result<void> top_up();
@@ -34,6 +36,8 @@ class Reserve {
   std::unique_ptr<DiskFile> file_;
   bool running_out_ = false;
   Instant next_complaint_{};
+  std::string last_error_;
+  Instant failing_until_ = Instant::min();
 };
 
 }  // namespace wick::replica

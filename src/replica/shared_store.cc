@@ -9,6 +9,8 @@ constexpr size_t kAllUsers = size_t{1} << 30;
 // Every scan passes over the waiting changes, so they are kept few.
 constexpr size_t kWorthWriting = 1 << 20;
 constexpr size_t kMostWaitingBytes = 8 << 20;
+// Each change looks into two tables that are too large for the processor's cache.
+constexpr size_t kPrefetchAhead = 6;
 constexpr Duration kLongestWait = 100ms;
 constexpr Duration kSecondScrubAfter = 1min;
 constexpr Duration kScrubEvery = 6h;
@@ -119,7 +121,13 @@ void SharedStore::hold(StoreChange& change, uint64_t hash) {
 
 void SharedStore::write(Changes& changes) {
   make_room();
-  for (size_t i = 0; i < changes.size(); ++i) hold(changes.all()[i], changes.hash_at(i));
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (const size_t ahead = i + kPrefetchAhead; ahead < changes.size()) {
+      cache_.prefetch(changes.hash_at(ahead));
+      waiting_.prefetch(changes.hash_at(ahead));
+    }
+    hold(changes.all()[i], changes.hash_at(i));
+  }
   changes.clear();
 }
 

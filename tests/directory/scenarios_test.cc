@@ -102,6 +102,16 @@ TEST(NameScenarios, AnotherServerTakesOverFromAStalledDisk) {
   });
 }
 
+TEST(NameScenarios, AServerWhoseDiskRefusesWritesSaysSo) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    cluster.machine("s1").set_disk_capacity(0);
+    for (int count = 0; count < 200; ++count) must(names.put("/x", std::string(4000, 'x')));
+    EXPECT_TRUE(cluster.eventually([&] { return cluster.waiting_for().contains("its disk: "); }));
+    cluster.machine("s1").set_disk_capacity(uint64_t{1} << 40);
+    EXPECT_TRUE(cluster.wait_until_serving());
+  });
+}
+
 TEST(NameScenarios, FullDisksRefuseNewNamesButNotRemovals) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     names.make("/top/sub");

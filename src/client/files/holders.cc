@@ -53,6 +53,9 @@ class Holders::Running {
     while (count(State::won) < race_.needed) {
       const bool hopeless = runners_.size() - count(State::failed) < race_.needed;
       if (hopeless || (error_ && ends_race(error_->code))) {
+        // To the caller, `io` would mean its own machine's disk.
+        if (error_ && error_->code == Code::io)
+          return fail(Code::unavailable, "too few servers have a working disk: " + error_->message);
         return fail(error_.value_or(Error{Code::unavailable, "too few servers are left to hold files"}));
       }
       const Instant next_due = mark_late();

@@ -58,7 +58,8 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
-    return names_.commit(command, {.answers = &call, .changer = origin.changer()});
+    plan.steps = {};
+    return names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
   };
   if (parts.empty()) return decide();
 

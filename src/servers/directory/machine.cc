@@ -53,7 +53,10 @@ void Machine::reload(View& view) {
 }
 
 Result<std::string> Machine::apply(Transaction& transaction, std::string_view bytes) {
-  const auto command = parse_record<DirectoryCommand>(bytes);
+  alignas(8) std::array<char, 2048> memory;  // Enough for the usual command.
+  google::protobuf::Arena arena(memory.data(), memory.size());
+  auto& command = *google::protobuf::Arena::CreateMessage<DirectoryCommand>(&arena);
+  WICK_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   require_known_format(command.format());
   switch (command.command_case()) {
     case DirectoryCommand::kPerform:

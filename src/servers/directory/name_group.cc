@@ -41,9 +41,11 @@ bool NameGroup::pause(int tries, Instant give_up) {
   return true;
 }
 
-Result<std::string> NameGroup::commit(stored::DirectoryCommand& command, const CommitOptions& options) {
+Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
   command.set_format(kFormat);
-  return group_.commit(MachineId::directory, command.SerializeAsString(), options);
+  // Freed before the wait, while it is still in the processor's cache.
+  std::string bytes = std::exchange(command, {}).SerializeAsString();
+  return group_.commit(MachineId::directory, std::move(bytes), options);
 }
 
 bool NameGroup::is_system(const Capability& capability) const {

@@ -52,7 +52,7 @@ class NameGroup {
   }
 
   // Returns the serialised reply.
-  Result<std::string> commit(stored::DirectoryCommand& command, const CommitOptions& options = {});
+  Result<std::string> commit(stored::DirectoryCommand command, const CommitOptions& options = {});
 
   // The machine calls this when a prepared step lets go.
   void released() { released_.notify_all(); }

@@ -14,7 +14,7 @@ Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::Pr
   stored::DirectoryCommand command;
   *command.mutable_prepare()->mutable_part() = request.part();
   if (request.origin().has_fence()) *command.mutable_prepare()->mutable_fence() = request.origin().fence();
-  const auto reply = names_.commit(command, {.changer = request.origin().changer()});
+  const auto reply = names_.commit(std::move(command), {.changer = request.origin().changer()});
   // Waiting here, while the transaction holds other names, could deadlock.
   if (!reply && reply.error().code == Code::busy) return proto::PrepareReply();
   return parse_record<proto::PrepareReply>(WICK_TRY(reply));

@@ -22,15 +22,16 @@ uint32_t default_mode(EntryKind kind) {
 
 }  // namespace
 
-void record_history(Transaction& transaction, uint64_t directory, std::string_view name,
-                    const stored::Entry& entry, Ending ending) {
+void record_history(Transaction& transaction, uint64_t directory, std::string_view name, stored::Entry entry,
+                    Ending ending) {
+  const std::string key = key::history(directory, name, entry.version());
   stored::PastEntry past;
-  *past.mutable_entry() = entry;
+  *past.mutable_entry() = std::move(entry);
   past.set_log_time(transaction.time().count());
   past.set_wall_time(transaction.wall_time());
   past.set_removed(ending != Ending::replaced);
   past.set_forgotten(ending == Ending::forgotten);
-  transaction.put(key::history(directory, name, entry.version()), past.SerializeAsString());
+  transaction.put(key, past.SerializeAsString());
 }
 
 void retire_directory(Transaction& transaction, uint64_t object, stored::Directory& directory,
@@ -199,7 +200,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   if (!put.amends() && !put.set_attributes()) {
     directory.set_modified(transaction_.wall_time());
     if (subject.entry) {
-      record_history(transaction_, step.object(), step.name(), *subject.entry, Ending::replaced);
+      record_history(transaction_, step.object(), step.name(), std::move(*subject.entry), Ending::replaced);
     } else {
       directory.set_entries(directory.entries() + 1);
     }
