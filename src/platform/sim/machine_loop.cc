@@ -33,12 +33,18 @@ void MachineLoop::set_paused(bool paused) {
   schedule(clock_.now);
 }
 
+void MachineLoop::charge_for_work(std::function<Duration()> cost) {
+  cost_ = std::move(cost);
+  card_.read_as_linux_does();
+}
+
 void MachineLoop::take_turn() {
   scheduled_ = kNever;
   if (paused_) return;
   in_turn_ = true;
   scheduler().turn(clock_.now);
   in_turn_ = false;
+  if (cost_) busy_until_ = clock_.now + cost_();
   schedule(clock_.now + kBusyStep);
 }
 
@@ -46,6 +52,7 @@ void MachineLoop::take_turn() {
 void MachineLoop::schedule(Instant earliest) {
   Instant when = scheduler().next_turn();
   if (when <= clock_.now) when = earliest;
+  when = std::max(when, busy_until_);
   if (paused_ || when >= scheduled_) return;
   scheduled_ = when;
   clock_.turns.set(turn_, when);

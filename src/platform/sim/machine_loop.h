@@ -1,5 +1,5 @@
 // A simulated machine's loop. It is a timer on the world's clock: when that fires, the machine takes a turn.
-// Computing takes no virtual time.
+// Computing takes no virtual time, unless the machine is told what to charge for it.
 #pragma once
 
 #include "platform/random.h"
@@ -28,6 +28,7 @@ class MachineLoop final : public Loop {
   const NetworkCard& card() const { return card_; }
   void set_paused(bool paused);
   void jump_wall_clock(Duration by) { wall_offset_ += by; }
+  void charge_for_work(std::function<Duration()> cost);
 
  private:
   void take_turn();
@@ -39,6 +40,8 @@ class MachineLoop final : public Loop {
   bool paused_ = false;
   bool in_turn_ = false;
   Instant scheduled_ = kNever;
+  std::function<Duration()> cost_;
+  Instant busy_until_;
   Timer turn_;
   NetworkCard card_;
 };

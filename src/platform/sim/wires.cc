@@ -9,7 +9,9 @@ namespace wick::sim {
 namespace {
 
 constexpr uint16_t kFirstFreePort = 32768;
-constexpr uint64_t kHeaderBytes = 66;  // Ethernet, IPv4 and UDP.
+constexpr uint64_t kHeaderBytes = 66;    // Ethernet, IPv4 and UDP.
+constexpr size_t kMostWaiting = 20'000;  // Small datagrams in a socket's 16 MB.
+constexpr size_t kMostInTurn = 256;
 
 }  // namespace
 
@@ -23,8 +25,9 @@ class NetworkCard::BoundSocket final : public Socket {
   Address address() const override { return address_; }
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   Duration waited() override { return card_.loop_.now() - arrival_; }
-  // Receiving takes no time here, so no datagram waits for another.
-  void favour(std::span<const Address> /*senders*/) override {}
+  void favour(std::span<const Address> senders) override {
+    card_.favoured_.assign(senders.begin(), senders.end());
+  }
   void send(Address to, std::span<const uint8_t> datagram) override { card_.send(address_, to, datagram); }
 
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
@@ -99,8 +102,9 @@ void NetworkCard::accept(Address from, Address to, std::span<const uint8_t> byte
   const Instant now = loop_.now();
   const uint64_t size = bytes.size() + kHeaderBytes;
   if (paused_) bytes_while_paused_ += size;
+  std::vector<Packet>& queue = queues_[like_linux_ && std::ranges::count(favoured_, from) == 0 ? 1 : 0];
   if (link_free_ - now > time_to_carry(conditions.link_queue_bytes) ||
-      bytes_while_paused_ > conditions.link_queue_bytes) {
+      bytes_while_paused_ > conditions.link_queue_bytes || (like_linux_ && queue.size() >= kMostWaiting)) {
     ++loop_.counter("link_drops_total");
     return;
   }
@@ -117,20 +121,31 @@ void NetworkCard::accept(Address from, Address to, std::span<const uint8_t> byte
     const uint64_t bit = random.below(bytes.size() * 8);
     packet.bytes[bit / 8] ^= 1 << bit % 8;
   }
-  if (arriving_.empty() || arrival < arriving_.front().arrival) delivery_.start(arrival);
-  arriving_.push_back(std::move(packet));
-  std::ranges::push_heap(arriving_, arrives_later);
+  if (arrival < next_arrival()) delivery_.start(arrival);
+  queue.push_back(std::move(packet));
+  std::ranges::push_heap(queue, arrives_later);
+}
+
+Instant NetworkCard::next_arrival() const {
+  Instant next = kNever;
+  for (const std::vector<Packet>& queue : queues_) {
+    if (!queue.empty()) next = std::min(next, queue.front().arrival);
+  }
+  return next;
 }
 
 void NetworkCard::deliver() {
-  while (!arriving_.empty() && arriving_.front().arrival <= loop_.now()) {
-    std::ranges::pop_heap(arriving_, arrives_later);
-    Packet packet = std::move(arriving_.back());
-    arriving_.pop_back();
-    const auto found = sockets_.find(packet.to.packed());
-    if (found != sockets_.end()) found->second->receive(packet);
+  for (std::vector<Packet>& queue : queues_) {
+    for (size_t count = 0; !queue.empty() && queue.front().arrival <= loop_.now(); ++count) {
+      if (like_linux_ && count == kMostInTurn) break;
+      std::ranges::pop_heap(queue, arrives_later);
+      Packet packet = std::move(queue.back());
+      queue.pop_back();
+      const auto found = sockets_.find(packet.to.packed());
+      if (found != sockets_.end()) found->second->receive(packet);
+    }
   }
-  if (!arriving_.empty()) delivery_.start(arriving_.front().arrival);
+  if (const Instant next = next_arrival(); next != kNever) delivery_.start(next);
 }
 
 }  // namespace wick::sim

@@ -2,6 +2,7 @@
 // card, behind a timer of that machine's, so that a paused machine receives nothing.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <unordered_map>
 #include <vector>
@@ -37,6 +38,8 @@ class NetworkCard {
   void set_paused(bool paused);
   void set_plugged(bool plugged) { plugged_ = plugged; }
   void set_partitioned(bool partitioned) { partitioned_ = partitioned; }
+  // Bounds the packets that may wait for a busy machine, and those that it gets in one turn.
+  void read_as_linux_does() { like_linux_ = true; }
 
  private:
   class BoundSocket;
@@ -53,6 +56,7 @@ class NetworkCard {
   void send(Address from, Address to, std::span<const uint8_t> bytes);
   bool reaches(const NetworkCard& other) const;
   void accept(Address from, Address to, std::span<const uint8_t> bytes);
+  Instant next_arrival() const;
   void deliver();
 
   Wires& wires_;
@@ -62,12 +66,15 @@ class NetworkCard {
   bool plugged_ = true;
   bool partitioned_ = false;
   bool paused_ = false;
+  bool like_linux_ = false;
   uint64_t bytes_while_paused_ = 0;
   Instant link_free_;
   Instant last_arrival_;
   uint64_t next_order_ = 0;
   std::unordered_map<uint64_t, BoundSocket*> sockets_;
-  std::vector<Packet> arriving_;  // A heap.
+  std::vector<Address> favoured_;
+  // Heaps. On a machine whose work takes time, all but the favoured senders' packets wait in the second.
+  std::array<std::vector<Packet>, 2> queues_;
   Timer delivery_;
 };
 

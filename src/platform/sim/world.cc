@@ -37,6 +37,7 @@ class SimulatedMachine final : public Machine {
   void resume() override { loop_.set_paused(false); }
   void move() override { loop_.card().take_new_ip(); }
   void jump_wall_clock(Duration by) override { loop_.jump_wall_clock(by); }
+  void charge_for_work(std::function<Duration()> cost) override { loop_.charge_for_work(std::move(cost)); }
 
   void wipe_disk() override { disk_.wipe(); }
   void remember_disk() override { disk_.remember(); }

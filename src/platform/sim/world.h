@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -46,6 +47,9 @@ class Machine {
   // Sockets bound from now on have a new address.
   virtual void move() = 0;
   virtual void jump_wall_clock(Duration by) = 0;
+  // Makes computing take time. After each of the machine's turns, `cost` says how long that took, from the
+  // loop's counters for instance. Meanwhile packets wait in a queue as long as a Linux socket's.
+  virtual void charge_for_work(std::function<Duration()> cost) = 0;
 
   // Disk faults. Wiping and rolling back are for a machine that runs nothing.
   virtual void wipe_disk() = 0;
