@@ -97,6 +97,10 @@ class Resolver {
   virtual Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) = 0;
   // The port's server has fallen silent or restarted, and the kernel has begun to look. It must not block.
   virtual void on_silence(const Port& /*port*/) {}
+  // Whether `find_leader` knows which of the port's addresses serves it. The kernel then tries no others.
+  virtual bool follows_leader(const Port& /*port*/) const { return false; }
+  // The server at `doubted` is silent or refuses. Blocks for a while, or until another has taken its place.
+  virtual Result<Address> find_leader(const Port& /*port*/, Address doubted) { return doubted; }
 };
 
 // What a kernel holds for its callers at most. Past these it answers `busy`, or forgets the quietest

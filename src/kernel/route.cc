@@ -26,7 +26,8 @@ Route::Route(ClientState& state, Lookups& lookups, const Port& port)
 const std::shared_ptr<ClientChannel>* Route::channel(Instant now) {
   if (!candidates_.empty() && now >= paused_until_) {
     if (candidates_[current_].silent() && searching_since_ == kNever && lookups_.resolver != nullptr) {
-      lookups_.resolver->on_silence(port_);
+      // Asking for the leader tells the resolver enough, but a restart is mended without that.
+      if (!guided() || candidates_[current_].channel->spent(now)) lookups_.resolver->on_silence(port_);
     }
     connect(candidates_[current_], now);
     if (candidates_[current_].silent()) {
@@ -55,7 +56,8 @@ void Route::connect(Candidate& candidate, Instant now) {
 
 // Takes the candidates in turn, so that no circle of hints can hide one.
 void Route::move_to_next(Instant now) {
-  for (size_t step = 0; step < candidates_.size(); ++step) {
+  if (guided()) ask_for_leader_if_due(now);
+  for (size_t step = 0; step < candidates_.size() && !guided(); ++step) {
     rotation_ = (rotation_ + 1) % candidates_.size();
     if (rotation_ == current_ && step + 1 < candidates_.size()) continue;
     Candidate& candidate = candidates_[rotation_];
@@ -67,6 +69,19 @@ void Route::move_to_next(Instant now) {
     candidate.channel->poke();
   }
   if (candidates_[current_].silent()) candidates_[current_].channel->poke();
+}
+
+void Route::ask_for_leader_if_due(Instant now) {
+  if (now < next_leader_question_ || std::exchange(asking_for_leader_, true)) return;
+  next_leader_question_ = now + kLongestPause;
+  lookups_.threads.spawn([this, doubted = candidates_[current_].address] {
+    const Result<Address> leader = lookups_.resolver->find_leader(port_, doubted);
+    asking_for_leader_ = false;
+    if (!leader || *leader == doubted || searching_since_ == kNever) return;
+    current_ = add(*leader);
+    paused_until_ = {};
+    wake();
+  });
 }
 
 void Route::on_served(const ClientChannel& channel) {
@@ -99,13 +114,13 @@ void Route::on_refused(const ClientChannel& channel, std::optional<Address> else
   }
 }
 
-// False for a hint that leads in a circle or to a silent server.
+// False for a hint that leads in a circle, or to a silent server whose successor nobody would tell of.
 bool Route::follow(Address hint, Instant now) {
   const size_t index = add(hint);
   Candidate& hinted = candidates_[index];
   connect(hinted, now);
   if (hinted.silent()) hinted.channel->poke();
-  if (hinted.silent() || hinted.refused_in_round == round_) return false;
+  if ((hinted.silent() && !guided()) || hinted.refused_in_round == round_) return false;
   current_ = index;
   return true;
 }
@@ -147,7 +162,7 @@ size_t Route::add(Address address) {
 }
 
 bool Route::exhausted(Instant now) const {
-  if (searching_since_ == kNever) return candidates_.empty();
+  if (searching_since_ == kNever || guided()) return candidates_.empty();
   if (now - searching_since_ >= kSearchBeforeResolving) return true;
   const auto answering =
       std::ranges::count_if(candidates_, [](const Candidate& one) { return !one.silent(); });
@@ -205,7 +220,7 @@ void Route::adopt(const std::vector<Address>& addresses) {
 }
 
 void Route::on_resolver_replaced() {
-  resolving_ = false;
+  resolving_ = asking_for_leader_ = false;
   resolver_error_.reset();
   next_resolution_ = {};
   wake();
@@ -235,7 +250,7 @@ std::string Route::trouble() const {
 }
 
 bool Route::tidy(Instant now) {
-  bool unused = calls_.empty() && !resolving_;
+  bool unused = calls_.empty() && !resolving_ && !asking_for_leader_;
   for (Candidate& candidate : candidates_) {
     if (candidate.channel && candidate.channel->spent(now)) candidate.channel.reset();
     unused = unused && !candidate.channel;

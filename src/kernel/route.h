@@ -3,6 +3,10 @@
 // All calls to the port share one search. It moves on when the current server refuses or goes silent,
 // follows hints to servers that are not themselves silent, slows down while nobody serves, and asks the
 // resolver only when the addresses that it has are of no use.
+//
+// Where the resolver follows the port's leader, the route is *guided*: it goes only where it is told. A
+// silent leader is often just busy, and a thousand clients opening channels to all its peers would swamp
+// those too.
 #pragma once
 
 #include <memory>
@@ -72,6 +76,8 @@ class Route {
   void connect(Candidate& candidate, Instant now);
   bool follow(Address hint, Instant now);
   void move_to_next(Instant now);
+  bool guided() const { return lookups_.resolver != nullptr && lookups_.resolver->follows_leader(port_); }
+  void ask_for_leader_if_due(Instant now);
   bool exhausted(Instant now) const;
   void resolve_if_due(Instant now);
   void resolve(bool stale);
@@ -92,6 +98,8 @@ class Route {
   Instant searching_since_ = kNever;
 
   bool resolving_ = false;
+  bool asking_for_leader_ = false;
+  Instant next_leader_question_;
   bool warming_ = false;
   unsigned resolutions_ = 0;
   Instant next_resolution_;

@@ -9,6 +9,9 @@ namespace {
 constexpr std::chrono::milliseconds kLongestWait = 2min;
 // After this long without the leader's answer, a member's own copy of the table is better than nothing.
 constexpr Duration kLeaderPatience = 200ms;
+// Longer than an election takes.
+constexpr Duration kSuccessorWait = 600ms;
+constexpr Duration kLookGap = 5ms;
 
 }  // namespace
 
@@ -48,6 +51,32 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
   });
   if (!own_copy) return fail(Code::not_here);
   return found;
+}
+
+Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::LeaderQuery& query) {
+  if (query.group() >= kGroups) return fail(Code::invalid, "there is no such group");
+  leaders_wanted_until_ = context_.loop().now() + kSuccessorWait;
+  if (!next_look_.running()) look_at_leaders();
+  const uint64_t& leader = leaders_[query.group()];
+  const bool doubted_here = query.doubted() == context_.kernel().address().packed();
+  leaders_changed_.wait_for([&] { return leader == 0 ? doubted_here : leader != query.doubted(); },
+                            leaders_wanted_until_);
+  if (leader == 0) return fail(Code::not_here);
+  proto::LeaderNews news;
+  news.set_address(leader);
+  if (is_ahead(*context_.session.locator().known(), query.known())) *news.mutable_map() = map_with_leaders();
+  return news;
+}
+
+void Finder::look_at_leaders() {
+  const auto map = context_.session.locator().known();
+  for (GroupId group = 0; group < kGroups; ++group) {
+    const proto::ServerRecord* server = find_server(*map, context_.replicas.status(group).leader);
+    const uint64_t address = server != nullptr ? server->address() : 0;
+    if (std::exchange(leaders_[group], address) != address) leaders_changed_.notify_all();
+  }
+  const Instant now = context_.loop().now();
+  if (now < leaders_wanted_until_) next_look_.start(now + kLookGap);
 }
 
 Result<proto::ClusterMap> Finder::announce(Call& call, const proto::ClusterMap& news) {

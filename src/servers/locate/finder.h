@@ -10,7 +10,11 @@ class Finder final : public proto::FinderService {
  public:
   // `map_changed` is notified whenever the locator's map changes.
   Finder(const ServerContext& context, Signal& map_changed)
-      : FinderService(context.keys.mint()), context_(context), map_changed_(map_changed) {}
+      : FinderService(context.keys.mint()),
+        context_(context),
+        map_changed_(map_changed),
+        leaders_changed_(context.loop()),
+        next_look_(context.loop(), [this] { look_at_leaders(); }) {}
 
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
@@ -18,11 +22,18 @@ class Finder final : public proto::FinderService {
   Result<proto::ClusterMap> get_map(Call& call, const proto::MapQuery& query) override;
   Result<proto::PortAddress> find(Call& call, const proto::PortQuery& query) override;
   Result<proto::ClusterMap> announce(Call& call, const proto::ClusterMap& news) override;
+  Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
 
   proto::ClusterMap map_with_leaders() const;
+  void look_at_leaders();
 
   const ServerContext& context_;
   Signal& map_changed_;
+  // Packed addresses, or 0. They are kept fresh only while callers may be waiting for a change.
+  std::array<uint64_t, kGroups> leaders_{};
+  Instant leaders_wanted_until_;
+  Signal leaders_changed_;
+  Timer next_look_;
 };
 
 }  // namespace wick::locate

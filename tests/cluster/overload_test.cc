@@ -1,0 +1,149 @@
+// Servers that are short of processor time, under calls that keep coming whatever became of earlier ones.
+// There are a quarter as many clients as in the studio, so a server that is four times too slow is as busy as
+// a real one.
+#include "support/sim_cluster.h"
+#include "wick/files.h"
+
+namespace wick::test {
+namespace {
+
+constexpr size_t kClients = 250;
+constexpr Duration kCallGap = 1000ms / 60;
+constexpr Duration kCallTimeout = 2s;
+constexpr size_t kFiles = 240;
+
+struct Tally {
+  size_t calls = 0;
+  size_t failed = 0;
+  Duration longest{};
+  int64_t handshakes = 0;
+  int64_t elections = 0;
+};
+
+class Overload : public testing::Test {
+ protected:
+  // Runs `events` while every client calls, on servers that take `slowness` times as long as real ones.
+  void under_load(int slowness, const std::function<void()>& events) {
+    cluster_.run([&] {
+      for (size_t file = 0; file < kFiles; ++file)
+        files_.push_back(must(Files(cluster_.client()).create(Bytes("x"))));
+      cluster_.world().network().loss = 0.02;
+      Threads clients(cluster_.loop());
+      for (const std::string& name : cluster_.names(Role::workstation)) {
+        clients.spawn([this, name] { cluster_.on(name, [this](Client& client) { keep_calling(client); }); });
+      }
+      cluster_.loop().sleep_for(2s);
+      slowness_ = slowness;
+      for (const std::string& name : cluster_.names(Role::server)) charge_for_packets(cluster_.machine(name));
+      events();
+      calling_ = false;
+      clients.join();
+    });
+  }
+
+  // Of the calls that end in the time to come.
+  Tally watch_for(Duration time) {
+    const auto handshakes = [&] { return cluster_.world().total("kernel_handshakes_total"); };
+    const auto elections = [&] { return cluster_.world().total("replica_leaderships_total"); };
+    tally_ = {.handshakes = -handshakes(), .elections = -elections()};
+    cluster_.loop().sleep_for(time);
+    tally_.handshakes += handshakes();
+    tally_.elections += elections();
+    return tally_;
+  }
+
+  void expect_caught_up() {
+    const Tally tally = watch_for(1s);
+    EXPECT_GT(tally.calls, kClients * (1s / kCallGap) * 9 / 10);
+    EXPECT_EQ(tally.failed, 0);
+    EXPECT_LT(tally.longest, 500ms);
+  }
+
+  void expect_quick_failover(const std::function<void(const std::string&)>& silence) {
+    under_load(4, [&] {
+      silence(cluster_.leader(kFirstNameGroup + 1));
+      const Tally tally = watch_for(3s);
+      EXPECT_EQ(tally.failed, 0);
+      EXPECT_LT(tally.longest, 1s);
+      // One with each new leader, and a few from the clients that used to ask the silent server.
+      EXPECT_LT(tally.handshakes, kClients * 3 / 2);
+    });
+  }
+
+  SimCluster cluster_{1, {.servers = 12, .workstations = kClients}};
+  int slowness_ = 1;
+
+ private:
+  void keep_calling(Client& client) {
+    Loop& loop = client.session.loop();
+    Threads calls(loop);
+    while (loop.sleep_for(Duration(loop.random_below(2 * kCallGap.count()))), calling_) {
+      calls.spawn([&] {
+        const Instant began = loop.now();
+        const Capability& file = files_[loop.random_below(kFiles)].capability;
+        if (!object::info(client.session.kernel(), file, began + kCallTimeout)) ++tally_.failed;
+        ++tally_.calls;
+        tally_.longest = std::max(tally_.longest, loop.now() - began);
+      });
+    }
+  }
+
+  // In the proportions of a real server's profile.
+  void charge_for_packets(sim::Machine& machine) {
+    const auto rise_of = [&](const char* name) {
+      return [&counter = machine.loop().counter(name), last = machine.loop().counter(name)]() mutable {
+        return std::max<int64_t>(counter - std::exchange(last, counter), 0);
+      };
+    };
+    machine.charge_for_work([this, received = rise_of("kernel_packets_received_total"),
+                             sent = rise_of("kernel_packets_sent_total"),
+                             requests = rise_of("kernel_requests_total"),
+                             welcomes = rise_of("kernel_server_channels")]() mutable -> Duration {
+      return slowness_ * (received() * 3us + sent() * 10us + requests() * 3us + welcomes() * 150us);
+    });
+  }
+
+  std::vector<File> files_;
+  bool calling_ = true;
+  Tally tally_;
+};
+
+TEST_F(Overload, NoCallWaitsASecondForAKilledLeader) {
+  expect_quick_failover([&](const std::string& leader) { cluster_.kill(leader); });
+}
+
+TEST_F(Overload, NoCallWaitsASecondForAPausedLeader) {
+  expect_quick_failover([&](const std::string& leader) { cluster_.machine(leader).pause(); });
+}
+
+TEST_F(Overload, NoCallWaitsASecondForALeaderThatIsCutOff) {
+  expect_quick_failover([&](const std::string& leader) { cluster_.partition({leader}); });
+}
+
+// The successor then has all that it can do, until the pause ends.
+TEST_F(Overload, OnePauseAmongHalfBusyServersDoesNotSpread) {
+  under_load(16, [&] {
+    sim::Machine& leader = cluster_.machine(cluster_.leader(kRunGroup));
+    leader.pause();
+    const Tally paused = watch_for(3s);
+    EXPECT_LE(paused.elections, 2);
+    EXPECT_LT(paused.failed, paused.calls / 6);
+    leader.resume();
+    cluster_.loop().sleep_for(3s);
+    expect_caught_up();
+  });
+}
+
+TEST_F(Overload, ServersThatAreAllSlowForAWhileCauseNoSearchAndCatchUp) {
+  under_load(32, [&] {
+    const Tally slow = watch_for(2s);
+    EXPECT_EQ(slow.elections, 0);
+    EXPECT_LT(slow.handshakes, kClients / 10);
+    slowness_ = 8;
+    cluster_.loop().sleep_for(1s);
+    expect_caught_up();
+  });
+}
+
+}  // namespace
+}  // namespace wick::test
