@@ -28,6 +28,14 @@ Result<std::vector<Chunk>> chunks_in(const Bytes& bulk, const proto::StoreReques
   return chunks;
 }
 
+// To a writer `io` would mean that its own machine had refused. A server's disk is for it to wait out or
+// avoid.
+template <typename Value>
+Result<Value> for_writer(Result<Value> result) {
+  if (!result && result.error().code == Code::io) result.error().code = Code::unavailable;
+  return result;
+}
+
 }  // namespace
 
 Storage::Storage(ServerContext& context, Holdings& holdings, Mender& mender)
@@ -74,9 +82,10 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
   const BlobId blob = blob_of(request.secret());
   context_.loop().counter("file_bytes_received_total") += static_cast<int64_t>(call.message.bulk.size());
   if (request.seal_size() > 0) {
-    *reply.mutable_receipt() = WICK_TRY(holdings_.seal(blob, request.seal_size(), chunks, Need::ordinary));
+    *reply.mutable_receipt() =
+        WICK_TRY(for_writer(holdings_.seal(blob, request.seal_size(), chunks, Need::ordinary)));
   } else {
-    WICK_TRY(holdings_.put(blob, chunks, Need::ordinary));
+    WICK_TRY(for_writer(holdings_.put(blob, chunks, Need::ordinary)));
   }
   relaying.join();
   return reply;
