@@ -150,7 +150,7 @@ void Link::send_gathered(bool more_follow) {
   const size_t spare = kMaxFrames - gathered_size_;
   out.bytes({gathered_.data(), std::exchange(gathered_size_, 0)});
   // Only full packets can be followed in a burst, and a burst costs little more than one packet.
-  if (more_follow && spare <= kMostPadding) std::memset(out.skip(spare), 0, spare);
+  if (more_follow && spare <= kMostPadding) out.zeros(spare);
   end_packet(out.position(), time, copies);
 }
 

@@ -9,6 +9,9 @@ namespace wick::kernel {
 namespace {
 
 constexpr size_t kShortMessage = 64 << 10;
+// Beside this many packets, one more is cheap.
+constexpr uint32_t kLongRun = 16;
+constexpr size_t kTailChunks = 384;
 constexpr Duration kReorderingMemory = 1s;
 // Timers are no more exact than this, so a pause that short is not worth taking.
 constexpr Duration kPaceSlack = 200us;
@@ -33,7 +36,8 @@ void Outflow::send(Ticket ticket, const Encoded& message) {
     entry->second.sent = 1;
     return send_with_small_frames({ticket, 0});
   }
-  if (lost_.empty() && !has_fresh() && link_.now() >= idle_at_) rate_.on_idle(link_.now());
+  if (lost_.empty() && fresh_ == 0 && link_.now() >= idle_at_) rate_.on_idle(link_.now());
+  fresh_ += entry->second.chunks();
   waiting_[message.size() <= kShortMessage ? 0 : 1].push_back(ticket);
   if (!pump_timer_.running()) pump_timer_.start_when_idle();
 }
@@ -44,6 +48,7 @@ bool Outflow::withdraw(uint16_t slot) {
   const Transfer& transfer = entry->second;
   const bool incomplete = transfer.sent < transfer.chunks();
   if (incomplete) {
+    fresh_ -= transfer.chunks() - transfer.sent;
     for (auto& queue : waiting_) std::erase(queue, Ticket{slot, transfer.sequence});
   }
   link_.on_outflow_resized(-static_cast<int64_t>(transfer.size()));
@@ -65,6 +70,7 @@ std::optional<Outflow::Chunk> Outflow::take_fresh(std::deque<Ticket>& queue) {
   if (queue.empty()) return std::nullopt;
   Transfer& transfer = *find(queue.front());
   const Chunk chunk{queue.front(), transfer.sent++};
+  --fresh_;
   if (transfer.sent == transfer.chunks()) queue.pop_front();
   return chunk;
 }
@@ -105,17 +111,22 @@ size_t Outflow::send_burst(size_t most) {
   link_.flush();
   const Instant now = link_.now();
   size_t chunks = 0;
-  for (size_t packets = 0; packets < most;) {
+  for (size_t packets = 0;;) {
     const std::optional<Chunk> chunk = take_next();
     if (!chunk) break;
-    const bool ends_message = chunk->index + 1 == find(chunk->ticket)->chunks();
-    // Nothing follows these that would show their loss, and a second repair would hold up the whole message.
-    const bool is_tail = !has_fresh() && !rate_.flooded();
-    const size_t copies = is_tail && packets + 2 <= Host::kMaxBurst && link_.take_spare_copy() ? 2 : 1;
+    const uint32_t length = find(chunk->ticket)->chunks();
+    const bool is_short = chunk->index + 1 == length;
+    // A short packet ends a burst, which costs a long message more than padding does.
+    const bool last = packets + (fresh_ == 0 ? 2 : 1) >= most || (lost_.empty() && fresh_ == 0) ||
+                      (is_short && length < kLongRun);
+    // No later packet would show the loss of these in time, so it would hold up the whole message.
+    const bool exposed = fresh_ == 0 || (last && fresh_ < kTailChunks && packets >= kLongRun);
+    const size_t copies = exposed && !rate_.flooded() && link_.take_spare_copy() ? 2 : 1;
     packets += copies;
-    const bool last = packets >= most || ends_message || (lost_.empty() && !has_fresh());
     Writer out = link_.begin_packet();
-    write_chunk(out, last ? FrameType::last_chunk : FrameType::chunk, *chunk);
+    const char* full = out.position() + kMaxFrames;
+    write_chunk(out, last || is_short ? FrameType::last_chunk : FrameType::chunk, *chunk);
+    if (!last || copies > 1) out.zeros(full - out.position());
     in_flight_.push_back({*chunk, link_.next_packet_, now});
     link_.end_packet(out.position(), now, copies);
     link_.earn_spare_copies(now);
@@ -133,9 +144,9 @@ size_t Outflow::send_burst(size_t most) {
 
 // Sends one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
 void Outflow::pump() {
-  if (lost_.empty() && !has_fresh()) return;
+  if (lost_.empty() && fresh_ == 0) return;
   const size_t window = rate_.window();
-  const size_t most = std::min(Host::kMaxBurst, rate_.burst());
+  const size_t most = std::min(Host::kMaxBurst - 1, rate_.burst());  // The last packet may go twice.
   // Filling each small gap as it opens would break the stream into ever shorter bursts.
   const size_t least = std::clamp<size_t>(window / 8, 1, most);
   if (in_flight_.size() + least > window) return rate_.on_window_full();

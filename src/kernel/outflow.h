@@ -64,7 +64,6 @@ class Outflow {
   std::optional<Chunk> take_fresh(std::deque<Ticket>& queue);
   void write_chunk(Writer& out, FrameType type, Chunk chunk);
   void send_with_small_frames(Chunk chunk);
-  bool has_fresh() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
   size_t send_burst(size_t most);
   void pump();
   void judge_flights(const Ack& ack);
@@ -77,6 +76,7 @@ class Outflow {
   RateControl rate_;
   std::map<uint16_t, Transfer> transfers_;
   std::array<std::deque<Ticket>, 2> waiting_;
+  size_t fresh_ = 0;  // Chunks that have never been sent.
   size_t turn_ = 0;
   std::deque<Chunk> lost_;
   std::deque<Flight> in_flight_;

@@ -55,6 +55,8 @@ class Writer {
     return *this;
   }
 
+  void zeros(size_t size) { std::memset(skip(size), 0, size); }
+
   // Returns the start of what was skipped.
   char* skip(size_t size) { return (next_ += size) - size; }
   char* position() const { return next_; }
