@@ -56,15 +56,11 @@ def peak() -> Suite:
 
 
 def overload() -> Suite:
-    suite = {}
-    for work_us, rate in ((10, 150_000), (50, 54_000), (1000, 3_000)):
-        options: dict[str, object] = {"connections": 140, "work-us": work_us, "seconds": 4}
-        suite[f"wick, {work_us} us of work, peak"] = Trial(
-            "wick", clients=5, options=options | {"connections": 8}
-        )
-        options |= {"rate": rate / 5, "timeout-ms": 200}
-        suite[f"wick, {work_us} us of work, {rate:,} offered"] = Trial("wick", clients=5, options=options)
-    return suite
+    options = {"connections": 140, "seconds": 4, "timeout-ms": 200}
+    return {
+        f"wick, {work_us} us of work": Trial("wick", clients=5, overload=3, options=options | {"work-us": work_us})
+        for work_us in (10, 50, 1000)
+    }
 
 
 def bulk() -> Suite:

@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,7 @@ class Trial:
     # Lets every process use all four cores of its end, instead of one.
     four_cores: bool = False
     server_waiting: str = "adaptive"
+    overload: int = 0  # If set, the server's peak is measured first, and this many times that is offered.
     options: dict[str, object] = field(default_factory=dict)
 
 
@@ -66,6 +67,16 @@ def summarise(reports: list[dict[str, Any]], server_cpu: float, packets: int,
 
 
 def run(trial: Trial, program: Path, cores: list[int]) -> dict[str, float]:
+    if not trial.overload:
+        return measure(trial, program, cores)
+    closed_loop = trial.options | {"connections": 8, "seconds": 2}
+    peak = measure(replace(trial, options=closed_loop), program, cores)["calls/s"]
+    open_loop = trial.options | {"rate": trial.overload * peak / trial.clients}
+    figures = measure(replace(trial, options=open_loop), program, cores)
+    return figures | {"peak/s": peak, "% of peak": 100 * figures["calls/s"] / peak}
+
+
+def measure(trial: Trial, program: Path, cores: list[int]) -> dict[str, float]:
     """Servers take the first four of the cores, clients the next six, and a delay line the last two."""
 
     def pin(*chosen: int) -> list[str]:
