@@ -4,6 +4,8 @@
 import argparse
 import contextlib
 import filecmp
+import functools
+import itertools
 import os
 import shutil
 import statistics
@@ -68,15 +70,15 @@ class Bench:
     def load(self, system: FileSystem) -> None:
         if isinstance(system, Wick):
             system.command("put", "-r", self.scratch / "inputs", "/inputs")
-            if self.options.sealed:
-                system.command("seal", "/inputs", "/sealed")
+            system.command("seal", "/inputs", "/sealed")
             return
         with system.mount() as root:
             # One file at a time: SeaweedFS fails some closes when several copies start together.
             run("cp", "-r", self.scratch / "inputs", root)
 
-    def inputs(self, system: FileSystem, root: Path) -> Path:
-        return root / ("sealed" if self.options.sealed and isinstance(system, Wick) else "inputs")
+    def kinds(self, system: FileSystem) -> list[tuple[str, str]]:
+        """The folders that hold the inputs, each with what it adds to a label."""
+        return [("inputs", ""), ("sealed", ", sealed")] if isinstance(system, Wick) else [("inputs", "")]
 
     def compiler(self, inputs: Path, step: str) -> list[str]:
         path = [f"-isystem{inputs}{folder}" for folder in self.search_path]
@@ -87,40 +89,64 @@ class Bench:
 
     def small(self, system: FileSystem) -> Figures:
         with system.mount() as root:
-            folder = self.inputs(system, root) / "a/b/c"
-            for kind in ("stat", "missing", "open"):
-                yield f"warm {kind}, µs", 1e6 * float(run(self.calls, kind, folder))
+            for (folder, kind), call in itertools.product(self.kinds(system), ("stat", "missing", "open")):
+                yield f"warm {call}, µs{kind}", 1e6 * float(run(self.calls, call, root / folder / "a/b/c"))
+
+    def checked_compile(self, inputs: Path) -> float:
+        took = self.compile_with(inputs, "-c", "words.o")
+        assert filecmp.cmp(self.scratch / "words.o", self.scratch / "right.o", shallow=False)
+        return took
+
+    def compile_in_job(self, wick: Wick, folder: str) -> float:
+        """From the launch, until the output has been saved and named."""
+        took = milliseconds(WICK, "--dir", wick.folder / "cluster", "run", "--",
+                            *self.compiler(Path("/wick", folder), "-c"), "-o", "/wick/words.o")
+        wick.command("get", "/words.o", self.scratch / "fetched.o")
+        assert filecmp.cmp(self.scratch / "fetched.o", self.scratch / "right.o", shallow=False)
+        wick.command("rm", "/words.o")
+        (self.scratch / "fetched.o").unlink()
+        return took
 
     def compile(self, system: FileSystem) -> Figures:
-        with system.mount() as root:
-            for state in ("cold", "warm"):
-                yield f"{state} compile, ms", self.compile_with(self.inputs(system, root), "-c", "words.o")
-                assert filecmp.cmp(self.scratch / "words.o", self.scratch / "right.o", shallow=False)
-        if isinstance(system, Wick):
-            yield from self.compile_in_job(system)
+        for folder, kind in self.kinds(system):
+            with system.mount() as root:
+                for state in ("cold", "warm"):
+                    yield f"{state} compile, ms{kind}", self.checked_compile(root / folder)
+            if isinstance(system, Wick):
+                system.command("node", "stop", "p0")
+                system.command("node", "start", "p0")
+                system.command("run", "--", "true")
+                yield f"cold job, ms{kind}", self.compile_in_job(system, folder)
 
-    def compile_in_job(self, wick: Wick) -> Figures:
-        """The compiler's own time, without the launch."""
-        wick.command("node", "stop", "p0")
-        wick.command("node", "start", "p0")
-        timed = 'TIMEFORMAT=%R; { time "$@" -o /tmp/words.o; } 2>&1; md5sum < /tmp/words.o'
-        for state in ("cold", "warm"):
-            seconds, digest, _ = wick.command("run", "--", "bash", "-c", timed, "bash",
-                                              *self.compiler(self.inputs(wick, Path("/wick")), "-c")).split()
-            assert digest == run("md5sum", self.scratch / "right.o").split()[0]
-            yield f"{state} compile, in a job", 1000 * float(seconds)
+    def warm(self, system: FileSystem) -> Figures:
+        """Each compile beside the local ones just before and after it, since a few percent are at stake."""
+        if not isinstance(system, Wick):
+            return
+        with system.mount() as root:
+            compiles = {}
+            for folder, kind in self.kinds(system):
+                compiles[f"warm mount, %{kind}"] = functools.partial(self.checked_compile, root / folder)
+                compiles[f"warm job, %{kind}"] = functools.partial(self.compile_in_job, system, folder)
+            for compile in compiles.values():
+                compile()
+            before = self.checked_compile(self.scratch / "inputs")
+            for label, compile in list(compiles.items()) * 3:
+                took, after = compile(), self.checked_compile(self.scratch / "inputs")
+                yield label, 100 * (2 * took / (before + after) - 1)
+                before = after
 
     def delay(self, system: FileSystem) -> Figures:
         """What 2 ms each way adds to a cold compile's reading, in round trips."""
         if not isinstance(system, Wick):
             return
-        times = []
-        for delay in ("0ms", "2ms"):
-            system.command("fault", "net", "--delay", delay)
-            with system.mount() as root:
-                times.append(self.compile_with(self.inputs(system, root), "-E", "words.ii"))
-        system.command("fault", "heal")
-        yield "sequential round trips", (times[1] - times[0]) / 4
+        for folder, kind in self.kinds(system):
+            times = []
+            for delay in ("0ms", "2ms"):
+                system.command("fault", "net", "--delay", delay)
+                with system.mount() as root:
+                    times.append(self.compile_with(root / folder, "-E", "words.ii"))
+            system.command("fault", "heal")
+            yield f"round trips{kind}", (times[1] - times[0]) / 4
 
     def tar(self, system: FileSystem) -> Figures:
         name = f"tree{system.mounts}-{time.monotonic_ns()}"
@@ -132,22 +158,29 @@ class Bench:
 
     def stream(self, system: FileSystem) -> Figures:
         size = self.options.mebibytes
-        for kind in ("write", "read"):
+        folder = f"large{time.monotonic_ns()}"
+        with system.mount() as root:
+            (root / folder).mkdir()
+            yield "write, MiB/s", size / float(run(self.calls, "write", root / folder / "f", str(size)))
+        copies = {folder: ""}
+        if isinstance(system, Wick):
+            system.command("seal", f"/{folder}", f"/{folder}-sealed")
+            copies[f"{folder}-sealed"] = ", sealed"
+        for copy, kind in copies.items():
             with system.mount() as root:
-                yield f"{kind}, MiB/s", size / float(run(self.calls, kind, root / "large", str(size)))
-                if kind == "read":
-                    (root / "large").unlink()
+                yield f"read, MiB/s{kind}", size / float(run(self.calls, "read", root / copy / "f", str(size)))
+        with system.mount() as root:
+            shutil.rmtree(root / folder)
 
 
 def main() -> None:
-    works = ["small", "compile", "delay", "tar", "stream"]
+    works = ["small", "compile", "warm", "delay", "tar", "stream"]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--work", nargs="+", choices=works, default=works)
     parser.add_argument("--systems", nargs="+", choices=list(SYSTEMS), default=list(SYSTEMS))
     parser.add_argument("--loss", type=int, default=2, help="percent of packets, each way")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--mebibytes", type=int, default=2048)
-    parser.add_argument("--sealed", action="store_true", help="Wick reads from a sealed tree")
     options = parser.parse_args()
     enter_private_network()
 
@@ -156,7 +189,7 @@ def main() -> None:
         systems = [running.enter_context(SYSTEMS[name](Path(scratch))) for name in options.systems]
         for system in systems:
             system.start()
-            if {"small", "compile", "delay"} & set(options.work):
+            if {"small", "compile", "warm", "delay"} & set(options.work):
                 bench.load(system)
         for name in options.work:
             work: Callable[[FileSystem], Figures] = getattr(bench, name)
@@ -166,8 +199,8 @@ def main() -> None:
                 for label, figure in work(system):
                     figures[label, system.name].append(figure)
             for (label, system_name), runs in sorted(figures.items()):
-                print(f"{label:24}{system_name:11}{statistics.median(runs):9.1f}   of",
-                      *(f"{each:.1f}" for each in runs), f"  (load {os.getloadavg()[0]:.0f})", flush=True)
+                print(f"{label:26}{system_name:10}{statistics.median(runs):8.1f} ({min(runs):.1f} to {max(runs):.1f})")
+            print(f"load {os.getloadavg()[0]:.0f}", flush=True)
 
 
 if __name__ == "__main__":

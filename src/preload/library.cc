@@ -202,6 +202,11 @@ char* resolve_path(const char* path, char* out) {
   if (path != nullptr && path[0] == '/') {
     const Question question(AT_FDCWD, path);
     if (question.is(Kind::file) || question.is(Kind::directory)) return tidy_path(path, out);
+    // GCC asks this of every place where a header might be. Others may want the part that was resolved.
+    if ((out == nullptr || question.wants_copy()) && question.is(Kind::absent)) {
+      errno = ENOENT;
+      return nullptr;
+    }
   }
   return (*next_realpath)(path, out);
 }
