@@ -47,16 +47,17 @@ def cluster(loss: int) -> Iterator[float]:
             run(WICK, "down")
 
 
-def studio(seconds: int, jobs: int = JOBS, calls: int = CALLS) -> None:
+def studio(seconds: int, jobs: int = JOBS, calls: int = CALLS) -> dict[str, Any]:
     command = [str(WICK), "bench", "studio", "--json", f"--duration={seconds}s", f"--jobs-per-minute={jobs}",
                f"--calls-per-second={calls}", f"--seed={time.time_ns() % 1_000_000}"]
-    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    figures: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
     for name in ("jobs_per_minute", "calls_per_second"):
         print(f"  {name}: {figures[name]['achieved']:.0f} of {figures[name]['offered']:.0f}, "
               f"{figures[name]['failed']} failed")
     names = ("overhead", "compile_overhead", "render_overhead", "control", "call_latency")
     for name, spread in {**{name: figures[name] for name in names}, **figures["steps"]}.items():
         print(f"  {name} ms:", *(f"{key} {spread[key] or 0:.2f}" for key in ("p50", "p99", "max")))
+    return figures
 
 
 def under_faults(seconds: int) -> None:
@@ -68,21 +69,33 @@ def under_faults(seconds: int) -> None:
                 "names-0": (lambda: run("nft", cut), lambda: run("nft", "delete table ip cut")),
                 "locate": (lambda: os.kill(pid, signal.SIGKILL), lambda: None)}
 
+    def leader_of(group: str) -> dict[str, Any]:
+        while not (found := [node for node in nodes() if group in node["leads"]]):
+            time.sleep(0.1)
+        return found[0]
+
     def cause_faults() -> None:
         while not json.loads(run(WICK, "jobs", "--json"))["jobs"]:
             time.sleep(0.5)
         for group in ("run", "names-0", "locate"):
             time.sleep(seconds / 9)
-            leader = next(node for node in nodes() if group in node["leads"])
+            leader = leaders[group] = leader_of(group)
             begin, end = silence(leader["pid"], leader["address"].split(":")[0])[group]
             begin()
             time.sleep(seconds / 6)
             end()
             print(f"  {leader['name']}, the leader of {group}, was silenced")
 
-    faults = threading.Thread(target=cause_faults, daemon=True)
-    faults.start()
-    studio(seconds)
+    leaders: dict[str, dict[str, Any]] = {}
+    threading.Thread(target=cause_faults, daemon=True).start()
+    callers = studio(seconds)["slowest_callers"]
+    if len(leaders) < 3:
+        sys.exit("the load ended before the last fault")
+    # The load comes from every node's address, and no call can leave the one that is cut off.
+    cut_off = leaders["names-0"]["name"]
+    longest = next(caller for caller in callers if caller["node"] != cut_off)
+    print(f"  the longest call from any address but {cut_off}'s took {longest['took']:.0f} ms, "
+          f"at {longest['at'] / 1000:.1f} s")
 
 
 def scene(_: int) -> None:
@@ -139,7 +152,7 @@ def with_names(seconds: int) -> None:
     studio(seconds)
 
 
-SCENARIOS: dict[str, Callable[[int], None]] = {
+SCENARIOS: dict[str, Callable[[int], object]] = {
     "peak": studio,
     "lossless": studio,
     "faults": under_faults,

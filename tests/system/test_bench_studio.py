@@ -16,6 +16,8 @@ class BenchStudioTest(ClusterTest):
         self.assertTrue(300 < figures["call_latency"]["count"] < 500)
         self.assertEqual(figures["jobs_per_minute"]["failed"] + figures["calls_per_second"]["failed"], 0)
         self.assertEqual(figures["nodes"], 7)
+        self.assertEqual(len({caller["node"] for caller in figures["slowest_callers"]}), 7)
+        self.assertEqual(figures["slowest_callers"][0]["took"], figures["call_latency"]["max"])
         self.assertEqual(self.cluster.text("ls", "/"), "")
 
     def test_bad_options_are_refused(self) -> None:

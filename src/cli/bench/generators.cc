@@ -54,6 +54,7 @@ Result<Measurements> run_share(std::span<const ClientSettings> nodes, Duration t
       for (size_t node = share.index; node < nodes.size(); node += share.stride) {
         sessions.push_back(WICK_TRY(open_session(*loop, nodes[node], {.file_cache_bytes = kCacheBytes})));
         clients.push_back({*sessions.back(), nodes[node].login, timeout});
+        share.names.push_back(nodes[node].node);
       }
       return parallel_for(*loop, clients.size(), 4,
                           [&](size_t index) { return open_channels(clients[index]); });
@@ -84,6 +85,7 @@ void append(std::vector<T>& all, const std::vector<T>& more) {
 void add(Measurements& all, const Measurements& more) {
   append(all.jobs, more.jobs);
   append(all.calls, more.calls);
+  append(all.longest_calls, more.longest_calls);
   append(all.control, more.control);
   all.failed_jobs.add(more.failed_jobs);
   all.failed_calls.add(more.failed_calls);

@@ -34,9 +34,12 @@ Result<JobSample> run_job(const Client& client, const Stage& stage, const Planne
   const Instant launched = loop.now();
   Jobs jobs(client);
   // As `wick run` does it.
-  const Capability capability = WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}, {.check_cwd = false}));
+  const Capability capability =
+      WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}, {.check_cwd = false}));
   const Instant submitted = loop.now();
-  const JobResult result = WICK_TRY(jobs.wait(capability, client.deadline()));
+  Result<JobResult> ended = jobs.wait(capability, client.deadline());
+  if (!ended) std::ignore = jobs.kill(capability);  // Or it might write into the stage as that is cleared.
+  const JobResult result = WICK_TRY(std::move(ended));
   if (result.status != 0) {
     return fail(Code::io, fmt::format("{} ended with status {} on {}: {}{}", job.arguments[0], result.status,
                                       result.node, result.reason, result.err.substr(0, 200)));
@@ -95,6 +98,7 @@ Measurements make_calls(const Share& share, const StudioOptions& options, double
   const auto gap = [&] { return Duration(std::llround(-std::log(1 - uniform(random)) * 1e9 / per_second)); };
   Measurements measured;
   measured.calls.reserve(static_cast<size_t>(1.1 * per_second * (options.duration / 1.0s)));
+  for (const std::string& name : share.names) measured.longest_calls.push_back({name});
   Threads threads(loop);
   size_t overdue = 0;
   for (Instant at = share.start + gap(); at < share.start + options.duration; at += gap()) {
@@ -107,12 +111,16 @@ Measurements make_calls(const Share& share, const StudioOptions& options, double
       measured.failed_calls.add("too many earlier calls were unanswered");
       continue;
     }
-    const Client* client = &share.clients[random.below(share.clients.size())];
-    threads.spawn([&, at, client, file = &stage.files[files.choose(random)]] {
-      if (const auto asked = ask_size(*client, *file); !asked)
+    const size_t node = random.below(share.clients.size());
+    threads.spawn([&, at, node, file = &stage.files[files.choose(random)]] {
+      if (const auto asked = ask_size(share.clients[node], *file); !asked)
         return measured.failed_calls.add(asked.error().message);
       const Instant now = loop.now();
       measured.calls.push_back(now - at);
+      if (SlowCall& longest = measured.longest_calls[node]; now - at > longest.took) {
+        longest.at = at - share.start;
+        longest.took = now - at;
+      }
       measured.last_call_end = now - share.start;
     });
   }

@@ -13,6 +13,7 @@ namespace wick::bench {
 // One system thread's share of a load: the nodes numbered `index`, `index + stride` and so on.
 struct Share {
   std::span<const Client> clients;
+  std::vector<std::string> names;  // Of the clients' nodes.
   size_t index = 0;
   size_t stride = 1;
   Instant start;

@@ -20,6 +20,13 @@ struct JobSample {
   Duration overhead = {};
 };
 
+// One node's longest call.
+struct SlowCall {
+  std::string node;
+  Duration at = {};  // From the start of the run.
+  Duration took = {};
+};
+
 struct Failures {
   void add(const std::string& reason) {
     if (count++ == 0) first = reason;
@@ -39,6 +46,7 @@ struct Measurements {
   Duration last_job_end = {};  // From the start of the run.
 
   std::vector<Duration> calls;
+  std::vector<SlowCall> longest_calls;
   Failures failed_calls;
   Duration last_call_end = {};
 

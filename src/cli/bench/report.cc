@@ -60,6 +60,15 @@ Json slowest(std::vector<JobSample> jobs, const Workload& workload) {
   return list;
 }
 
+Json slowest_callers(std::vector<SlowCall> calls) {
+  std::ranges::sort(calls, std::greater(), &SlowCall::took);
+  calls.resize(std::min(calls.size(), kSlowestShown));
+  Json list = Json::array();
+  for (const SlowCall& call : calls)
+    list.push_back({{"node", call.node}, {"at", milliseconds(call.at)}, {"took", milliseconds(call.took)}});
+  return list;
+}
+
 std::string spread_line(std::string_view label, const Json& figures) {
   std::string line = fmt::format("{:<24}{:>9}", label, figures["count"].get<size_t>());
   for (const char* name : {"p50", "p99", "max"}) {
@@ -102,6 +111,7 @@ Json report(const StudioOptions& options, const Workload& workload, Measurements
         {"wait", job_spread(jobs, &JobSample::wait, any)},
         {"read", job_spread(jobs, &JobSample::read, any)}}},
       {"slowest", slowest(jobs, workload)},
+      {"slowest_callers", slowest_callers(std::move(measured.longest_calls))},
   };
 }
 

@@ -134,7 +134,7 @@ Result<void> bench_studio_command(Command& command) {
   command.option("--headers", options.headers, "headers that compiles choose from (2000)");
   command.option("--images", options.images, "1 MB images that renders choose from (64)");
   command.option("--seed", options.seed, "fixes the data and the schedule (1)");
-  command.option("--threads", options.threads, "threads that make the calls (one for each 20,000 a second)");
+  command.option("--threads", options.threads, "threads that make the calls (one for each 8,000 a second)");
   command.flag("--keep", keep, "leave the inputs and outputs in the name space");
   std::string through;
   std::string folder;
@@ -148,7 +148,12 @@ Result<void> bench_studio_command(Command& command) {
     Stage stage;
     const Result<void> measured = measure(command, client, options, stage);
     const Result<void> cleared = keep ? Result<void>() : clear_stage(client, stage);
-    return measured ? cleared : measured;
+    if (measured && !cleared) {
+      // The figures are out already, and with `--json` nothing may follow them.
+      print_error(fmt::format("cannot remove {}: {}", stage.path, cleared.error().message));
+      command.exit_with(kExitError);
+    }
+    return measured;
   });
 }
 
