@@ -5,6 +5,11 @@
 #include "platform/linux/clock.h"
 #include "platform/linux/helper_thread.h"
 
+#define X(n)                        \
+  ([] {                             \
+    static bool v = getenv("X_" n); \
+    return v;                       \
+  }())
 namespace wick {
 namespace {
 
@@ -44,7 +49,8 @@ SendLanes::~SendLanes() {
 }
 
 void SendLanes::send(Address to, std::span<const uint8_t> bytes, size_t size) {
-  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || most_lanes() == 0) {
+  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || most_lanes() == 0 ||
+      X("NOLANES")) {
     return send_timed(to, bytes, size);
   }
   Burst burst{to, {bytes.begin(), bytes.end()}, size};
@@ -52,12 +58,20 @@ void SendLanes::send(Address to, std::span<const uint8_t> bytes, size_t size) {
   std::unique_lock lock(mutex_);
   waiting_.push_back(std::move(burst));
   if (waiting_.size() > kMostWaiting) send_oldest(lock);
-  const bool wake = idle_lanes_ > 0;
-  if (waiting_.size() > idle_lanes_ && lanes_ < most_lanes() && start_helper_thread([this] { serve(); }))
-    ++lanes_;
+  // Waking a thread costs as much as several packets, so the loop leaves that to a lane when it can.
+  if (lanes_ == idle_lanes_) call_lane();
   lock.unlock();
-  if (wake) called_.notify_one();
   stand_in_timer_.start(loop_.now() + kLaneOverdue);
+}
+
+void SendLanes::call_lane() {
+  if (idle_lanes_ > 0) {
+    --idle_lanes_;
+    ++calls_;
+    called_.notify_one();
+  } else if (lanes_ < most_lanes() && start_helper_thread([this] { serve(); })) {
+    ++lanes_;
+  }
 }
 
 void SendLanes::send_timed(Address to, std::span<const uint8_t> bytes, size_t size) {
@@ -82,12 +96,16 @@ void SendLanes::send_oldest(std::unique_lock<std::mutex>& lock) {
 void SendLanes::serve() {
   std::unique_lock lock(mutex_);
   while (true) {
+    while (!waiting_.empty()) {
+      if (waiting_.size() > 1) call_lane();
+      send_oldest(lock);
+    }
     ++idle_lanes_;
-    called_.wait_for(lock, kHelperIdleLife, [this] { return stopping_ || !waiting_.empty(); });
-    --idle_lanes_;
-    if (waiting_.empty()) break;
-    send_oldest(lock);
+    called_.wait_for(lock, kHelperIdleLife, [this] { return stopping_ || calls_ > 0; });
+    if (calls_ == 0) break;
+    --calls_;
   }
+  --idle_lanes_;
   --lanes_;
   ended_.notify_all();
 }

@@ -37,6 +37,7 @@ class SendLanes {
 
   void send_timed(Address to, std::span<const uint8_t> bytes, size_t size);
   void send_oldest(std::unique_lock<std::mutex>& lock);
+  void call_lane();
   void serve();
   void stand_in();
 
@@ -52,6 +53,7 @@ class SendLanes {
   std::deque<Burst> waiting_;
   size_t lanes_ = 0;
   size_t idle_lanes_ = 0;
+  size_t calls_ = 0;  // Lanes that have been woken, and are no longer counted as idle.
   bool stopping_ = false;
 };
 
