@@ -2,14 +2,11 @@
 
 #include <sched.h>
 
+#include <vector>
+
 #include "platform/linux/clock.h"
 #include "platform/linux/helper_thread.h"
 
-#define X(n)                        \
-  ([] {                             \
-    static bool v = getenv("X_" n); \
-    return v;                       \
-  }())
 namespace wick {
 namespace {
 
@@ -49,14 +46,19 @@ SendLanes::~SendLanes() {
 }
 
 void SendLanes::send(Address to, std::span<const uint8_t> bytes, size_t size) {
-  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || most_lanes() == 0 ||
-      X("NOLANES")) {
+  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || !available()) {
     return send_timed(to, bytes, size);
   }
-  Burst burst{to, {bytes.begin(), bytes.end()}, size};
+  lend([this, to, size, copy = std::vector(bytes.begin(), bytes.end())] { send_timed(to, copy, size); });
+}
+
+bool SendLanes::available() { return most_lanes() > 0; }
+
+void SendLanes::lend(Task sending) {
+  if (!available()) return sending();
   ++unsent_;
   std::unique_lock lock(mutex_);
-  waiting_.push_back(std::move(burst));
+  waiting_.push_back(std::move(sending));
   if (waiting_.size() > kMostWaiting) send_oldest(lock);
   // Waking a thread costs as much as several packets, so the loop leaves that to a lane when it can.
   if (lanes_ == idle_lanes_) call_lane();
@@ -85,10 +87,10 @@ void SendLanes::send_timed(Address to, std::span<const uint8_t> bytes, size_t si
 }
 
 void SendLanes::send_oldest(std::unique_lock<std::mutex>& lock) {
-  const Burst burst = std::move(waiting_.front());
+  Task sending = std::move(waiting_.front());
   waiting_.pop_front();
   lock.unlock();
-  send_timed(burst.to, burst.bytes, burst.size);
+  sending();
   --unsent_;
   lock.lock();
 }

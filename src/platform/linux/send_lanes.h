@@ -10,7 +10,6 @@
 #include <functional>
 #include <mutex>
 #include <span>
-#include <vector>
 
 #include "wick/loop.h"
 
@@ -26,15 +25,12 @@ class SendLanes {
 
   // As `Socket::send_many`. Cheap bursts are sent before it returns.
   void send(Address to, std::span<const uint8_t> bytes, size_t size);
+  // Leaves any other sending to a lane, or does it now if this process has only one core.
+  void lend(Task sending);
+  static bool available();
   bool busy() const { return unsent_ > 0; }
 
  private:
-  struct Burst {
-    Address to;
-    std::vector<uint8_t> bytes;
-    size_t size = 0;
-  };
-
   void send_timed(Address to, std::span<const uint8_t> bytes, size_t size);
   void send_oldest(std::unique_lock<std::mutex>& lock);
   void call_lane();
@@ -50,7 +46,7 @@ class SendLanes {
   std::mutex mutex_;
   std::condition_variable called_;
   std::condition_variable ended_;
-  std::deque<Burst> waiting_;
+  std::deque<Task> waiting_;
   size_t lanes_ = 0;
   size_t idle_lanes_ = 0;
   size_t calls_ = 0;  // Lanes that have been woken, and are no longer counted as idle.
