@@ -69,8 +69,8 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     ++host_.counters().hellos_dropped;
     return false;
   }
-  auto welcome =
-      answer_hello(host_.loop(), datagram, *inbox->key(), {inbox->stamp(), limits_.channel_idle_life});
+  auto welcome = answer_hello(host_.take_ephemeral(), datagram, *inbox->key(),
+                              {inbox->stamp(), limits_.channel_idle_life});
   if (!welcome) return false;
   host_.send(from, welcome->packet);
   channels_[id] = std::make_unique<ServerChannel>(*this, std::move(inbox), id, from, std::move(*welcome));

@@ -5,14 +5,14 @@
 namespace wick::kernel {
 
 Attempt::Attempt(std::shared_ptr<ClientChannel> channel, Operation operation, const Encoded& request,
-                 const CallOptions& options, Signal& ended)
+                 const CallOptions& options, Signal& ended, Instant now)
     : channel_(std::move(channel)),
       operation_(operation),
       request_(request),
       deadline_(options.deadline),
       keep_alive_(options.keep_alive),
       ended_(ended) {
-  channel_->begin(*this);
+  channel_->begin(*this, now);
 }
 
 Attempt::~Attempt() { abandon(); }

@@ -34,7 +34,7 @@ class Attempt : public ListHook {
  public:
   // The request's body and bulk must outlive the attempt. `ended` is notified when there is a result.
   Attempt(std::shared_ptr<ClientChannel> channel, Operation operation, const Encoded& request,
-          const CallOptions& options, Signal& ended);
+          const CallOptions& options, Signal& ended, Instant now);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt();
@@ -108,7 +108,7 @@ class ClientChannel final : public Link {
   bool has_free_slot() const { return !free_slots_.empty() || slots_.size() < kMaxSlots; }
 
   // In client_sending.cc: when requests go.
-  void begin(Attempt& attempt);
+  void begin(Attempt& attempt, Instant now);
   bool has_held() const { return !held_.empty() || !hurried_.empty(); }
   bool has_room() const;
   Instant opens_at() const;

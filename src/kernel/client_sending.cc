@@ -22,16 +22,16 @@ constexpr unsigned kRoundsOfLoss = 2;
 
 }  // namespace
 
-void ClientChannel::begin(Attempt& attempt) {
+void ClientChannel::begin(Attempt& attempt, Instant now) {
   ++attempts_;
   if (!attempt.keep_alive_) ++eager_attempts_;
-  last_begun_ = now();
-  if (!has_held()) throttle_.on_drained(last_begun_);
+  last_begun_ = now;
+  if (!has_held()) throttle_.on_drained(now);
   // Bulk has a window of its own.
   const bool may_go = attempt.request_.size() > kMaxWholeMessage
                           ? has_free_slot()
-                          : !has_held() && has_room() && last_begun_ >= opens_at();
-  if (may_go) return launch(attempt, last_begun_);
+                          : !has_held() && has_room() && now >= opens_at();
+  if (may_go) return launch(attempt, now);
   ++host().counters().calls_held;
   held_.push_back(attempt);
   release_soon();

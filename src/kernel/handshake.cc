@@ -25,9 +25,20 @@ ChannelId channel_of(std::string_view port_and_message) {
 
 }  // namespace
 
-Greeting::Greeting(Loop& loop, const Port& port)
+PortKey Ephemerals::make(Loop& loop) { return PortKey::from_secret(random_secret(loop)); }
+
+PortKey Ephemerals::take() {
+  timer_.start_when_idle();
+  if (!spare_) return make(loop_);
+  const PortKey key = *spare_;
+  sodium_memzero(spare_->secret.data(), spare_->secret.size());
+  spare_.reset();
+  return key;
+}
+
+Greeting::Greeting(const PortKey& ephemeral, const Port& port)
     : port_(port),
-      initiator_(prologue(port), random_secret(loop), std::string(kPadding, '\0')),
+      initiator_(prologue(port), ephemeral, std::string(kPadding, '\0')),
       channel_(channel_of(port.wire() + initiator_.first_message())) {}
 
 std::string Greeting::hello() const {
@@ -56,12 +67,12 @@ std::optional<Port> port_of_hello(std::string_view hello) {
   return port;
 }
 
-std::optional<Welcome> answer_hello(Loop& loop, std::string_view hello, const PortKey& key,
+std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view hello, const PortKey& key,
                                     const Terms& terms) {
   std::array<char, kTermsSize> payload;
   Writer(payload.data()).number(terms.stamp).number(static_cast<uint32_t>(terms.idle_life / 1ms));
-  const auto response = noise::respond(prologue(key.port), key, random_secret(loop),
-                                       hello.substr(kFirstMessageOffset), view_of(payload));
+  const auto response =
+      noise::respond(prologue(key.port), key, ephemeral, hello.substr(kFirstMessageOffset), view_of(payload));
   if (!response) return std::nullopt;
   std::string packet(kWelcomeSize, '\0');
   write_prefix(packet.data(), PacketType::welcome, read_prefix(hello)->channel)

@@ -20,6 +20,21 @@ struct Terms {
   Duration idle_life{};  // How long it keeps a channel that it hears nothing on.
 };
 
+// The key pairs that each serve one handshake. Making one is a third of either end's work, so the next is
+// made while the other end does its part.
+class Ephemerals {
+ public:
+  explicit Ephemerals(Loop& loop) : loop_(loop), timer_(loop, [this] { spare_ = make(loop_); }) {}
+
+  static PortKey make(Loop& loop);
+  PortKey take();
+
+ private:
+  Loop& loop_;
+  std::optional<PortKey> spare_;
+  Timer timer_;
+};
+
 // The client's half.
 class Greeting {
  public:
@@ -28,7 +43,7 @@ class Greeting {
     noise::Keys keys;
   };
 
-  Greeting(Loop& loop, const Port& port);
+  Greeting(const PortKey& ephemeral, const Port& port);
 
   ChannelId channel() const { return channel_; }
   std::string hello() const;
@@ -50,7 +65,7 @@ struct Welcome {
 };
 
 // For a hello that `port_of_hello` has passed.
-std::optional<Welcome> answer_hello(Loop& loop, std::string_view hello, const PortKey& key,
+std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view hello, const PortKey& key,
                                     const Terms& terms);
 
 }  // namespace wick::kernel

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kernel/counters.h"
+#include "kernel/handshake.h"
 #include "kernel/packet.h"
 #include "platform/socket.h"
 #include "wick/loop.h"
@@ -35,6 +36,7 @@ class Host {
   Socket& socket() { return *socket_; }
   Address address() const { return socket_->address(); }
   Counters& counters() { return counters_; }
+  PortKey take_ephemeral() { return ephemerals_.take(); }
 
   void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
   bool favours(Address peer) const { return std::ranges::find(favoured_, peer) != favoured_.end(); }
@@ -61,6 +63,7 @@ class Host {
   Counters counters_;
   std::unique_ptr<Socket> socket_;
   std::vector<Address> favoured_;
+  Ephemerals ephemerals_{counters_.loop};
   std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kMaxDatagram);
   size_t burst_size_ = 0;
   Address burst_to_;

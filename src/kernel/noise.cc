@@ -25,12 +25,6 @@ std::pair<Secret, Secret> hkdf(const Secret& chaining_key, std::string_view mate
   return {first, hmac(key, std::string(view_of(first)) + '\x02')};
 }
 
-PublicKey public_half(const Secret& secret) {
-  PublicKey key;
-  crypto_scalarmult_base(key.data(), secret.data());
-  return key;
-}
-
 std::span<uint8_t> before_tag(std::string& box) {
   return {reinterpret_cast<uint8_t*>(box.data()), box.size() - kTagSize};
 }
@@ -75,8 +69,8 @@ Keys Transcript::split() const {
   return {first, second};
 }
 
-Initiator::Initiator(std::string_view prologue, const Secret& ephemeral, std::string_view payload)
-    : transcript_(prologue), ephemeral_(ephemeral), first_message_(view_of(public_half(ephemeral))) {
+Initiator::Initiator(std::string_view prologue, const PortKey& ephemeral, std::string_view payload)
+    : transcript_(prologue), ephemeral_(ephemeral.secret), first_message_(view_of(ephemeral.public_key)) {
   transcript_.mix_hash(first_message_);
   transcript_.mix_hash(payload);
   first_message_ += payload;
@@ -102,7 +96,7 @@ std::optional<Initiator::Finished> Initiator::finish(std::string_view second_mes
   return Finished{responder, std::move(*payload), transcript.split()};
 }
 
-std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const Secret& ephemeral,
+std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const PortKey& ephemeral,
                                 std::string_view first_message, std::string_view payload) {
   Transcript transcript(prologue);
   Reader reader(first_message);
@@ -111,9 +105,9 @@ std::optional<Response> respond(std::string_view prologue, const PortKey& identi
   transcript.mix_hash(view_of(theirs));
   transcript.mix_hash(reader.rest());
 
-  std::string message(view_of(public_half(ephemeral)));
+  std::string message(view_of(ephemeral.public_key));
   transcript.mix_hash(message);
-  if (!transcript.mix_key(ephemeral, theirs)) return std::nullopt;
+  if (!transcript.mix_key(ephemeral.secret, theirs)) return std::nullopt;
   message += transcript.encrypt_and_hash(view_of(identity.public_key));
   if (!transcript.mix_key(identity.secret, theirs)) return std::nullopt;
   message += transcript.encrypt_and_hash(payload);

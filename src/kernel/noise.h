@@ -50,7 +50,7 @@ class Initiator {
     Keys keys;
   };
 
-  Initiator(std::string_view prologue, const Secret& ephemeral, std::string_view payload);
+  Initiator(std::string_view prologue, const PortKey& ephemeral, std::string_view payload);
   ~Initiator();
 
   const std::string& first_message() const { return first_message_; }
@@ -68,7 +68,7 @@ struct Response {
   Keys keys;
 };
 
-std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const Secret& ephemeral,
+std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const PortKey& ephemeral,
                                 std::string_view first_message, std::string_view payload);
 
 }  // namespace wick::kernel::noise

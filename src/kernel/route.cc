@@ -50,8 +50,9 @@ Instant Route::next_step(Instant now) const {
 
 void Route::connect(Candidate& candidate, Instant now) {
   if (candidate.channel && !candidate.channel->spent(now)) return;
-  candidate.channel = std::make_shared<ClientChannel>(
-      state_, std::make_unique<Greeting>(state_.host.loop(), port_), candidate.address, [this] { wake(); });
+  candidate.channel =
+      std::make_shared<ClientChannel>(state_, std::make_unique<Greeting>(state_.host.take_ephemeral(), port_),
+                                      candidate.address, [this] { wake(); });
 }
 
 // Takes the candidates in turn, so that no circle of hints can hide one.

@@ -34,7 +34,7 @@ Transaction::Transaction(Host& host, Route& route, const Capability& capability,
 
 Transaction::~Transaction() {
   if (id_) route_.retire(*id_);
-  host_.counters().record_latency(host_.loop().now() - started_);
+  host_.counters().record_latency((answered_ ? *answered_ : host_.loop().now()) - started_);
 }
 
 Result<Message> Transaction::run() {
@@ -60,7 +60,7 @@ Instant Transaction::advance(Instant now) {
     (*channel)->poke();
     return route_.next_step(now);
   }
-  send_copy(*channel);
+  send_copy(*channel, now);
   return kNever;
 }
 
@@ -92,7 +92,7 @@ bool Transaction::is_fresh_enough(const ClientChannel& channel, Instant now) con
   return now - channel.last_heard() <= (durable ? kFreshForStamp : kFreshForOneTry);
 }
 
-void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel) {
+void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Instant now) {
   if (copies_[0].attempt && copies_[1].attempt) abandon(copies_[1]);
   if (options_.resend == Resend::durable) {
     if (!id_) id_ = route_.enrol();
@@ -102,7 +102,7 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel) {
   Copy& copy = copies_[copies_[0].attempt ? 1 : 0];
   copy.marked_resent = id_ && id_->resent;
   copy.attempt.emplace(channel, operation_, Encoded(capability_, operation_, id_, request_), options_,
-                       traveller_.signal);
+                       traveller_.signal, now);
 }
 
 void Transaction::abandon(Copy& copy) {
@@ -141,7 +141,10 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
       return std::nullopt;
     default:
       route_.on_served(*channel);
-      if (!others_may_run || copy.marked_resent) return result;
+      if (!others_may_run || copy.marked_resent) {
+        answered_ = channel->last_heard();
+        return result;
+      }
       // The server did not know of the other copy, so it did not make sure that that one gets the same
       // answer.
       doubt_ =

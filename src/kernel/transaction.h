@@ -33,7 +33,7 @@ class Transaction {
   bool needs_another_copy() const;
   bool may_send_again(const ClientChannel& earlier) const;
   bool is_fresh_enough(const ClientChannel& channel, Instant now) const;
-  void send_copy(const std::shared_ptr<ClientChannel>& channel);
+  void send_copy(const std::shared_ptr<ClientChannel>& channel, Instant now);
   void abandon(Copy& copy);
   bool has_copies() const { return copies_[0].attempt || copies_[1].attempt; }
 
@@ -49,6 +49,7 @@ class Transaction {
   const Message& request_;
   const CallOptions& options_;
   Instant started_;
+  std::optional<Instant> answered_;
   Traveller traveller_;
   std::optional<CallId> id_;
   // Why a copy that is no longer awaited may have run. Never set for a harmless call.

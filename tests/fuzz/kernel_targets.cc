@@ -57,7 +57,7 @@ void check_datagrams(std::string_view input) {
     peer.send_datagram(server, input.substr(0, kMaxDatagram));
     loop.sleep_for(1ms);
     for (const std::string& reply : peer.heard) WICK_CHECK(reply.size() <= input.size());
-    WICK_CHECK(!kernel::Greeting(loop, key().port).accept(input));
+    WICK_CHECK(!kernel::Greeting(kernel::Ephemerals::make(loop), key().port).accept(input));
   });
 }
 

@@ -99,7 +99,8 @@ TEST(Hellos, AFloodGetsFewKeyExchangesAndDelaysNoReturningClient) {
   rig.run([&] {
     RawPeer stranger(rig.world->loop(), {});
     for (int i = 0; i < 10'000; ++i, rig.sleep(200us)) {
-      stranger.send_datagram(server, kernel::Greeting(rig.world->loop(), key_number(1).port).hello());
+      stranger.send_datagram(
+          server, kernel::Greeting(kernel::Ephemerals::make(rig.world->loop()), key_number(1).port).hello());
     }
     EXPECT_LT(stranger.heard.size(), 200);
   });

@@ -17,6 +17,8 @@ Secret filled(uint8_t byte) {
   return secret;
 }
 
+PortKey pair_of(uint8_t byte) { return PortKey::from_secret(filled(byte)); }
+
 std::span<uint8_t> text_of(std::string& box) {
   return {reinterpret_cast<uint8_t*>(box.data()), box.size() - kTagSize};
 }
@@ -30,11 +32,11 @@ std::string sealed(Library library, const Secret& key, uint64_t counter, std::st
 
 // The expected bytes are what dissononce 0.34.3 gives for the same inputs.
 TEST(Noise, MatchesAnotherImplementation) {
-  const noise::Initiator initiator("prologue", filled(1), "first");
+  const noise::Initiator initiator("prologue", pair_of(1), "first");
   EXPECT_EQ(to_hex(initiator.first_message()),
             "a4e09292b651c278b9772c569f5fa9bb13d906b46ab68c9df9dc2b4409f8a2096669727374");
-  const PortKey identity = PortKey::from_secret(filled(3));
-  const auto response = noise::respond("prologue", identity, filled(2), initiator.first_message(), "second");
+  const PortKey identity = pair_of(3);
+  const auto response = noise::respond("prologue", identity, pair_of(2), initiator.first_message(), "second");
   EXPECT_EQ(
       to_hex(response->second_message),
       "ce8d3ad1ccb633ec7b70c17814a5c76ecd029685050d344745ba05870e587d592139109455573d28171951b8a453eda12b7"
@@ -50,10 +52,10 @@ TEST(Noise, MatchesAnotherImplementation) {
 }
 
 TEST(Noise, RefusesAResponderThatLacksTheSecretOrAnyChangedBit) {
-  const noise::Initiator initiator("", filled(1), "");
-  PortKey identity = PortKey::from_secret(filled(3));
+  const noise::Initiator initiator("", pair_of(1), "");
+  PortKey identity = pair_of(3);
   const std::string genuine =
-      noise::respond("", identity, filled(2), initiator.first_message(), "")->second_message;
+      noise::respond("", identity, pair_of(2), initiator.first_message(), "")->second_message;
   for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
     std::string changed = genuine;
     changed[bit / 8] ^= static_cast<char>(1 << bit % 8);
@@ -61,8 +63,8 @@ TEST(Noise, RefusesAResponderThatLacksTheSecretOrAnyChangedBit) {
   }
   identity.secret = filled(4);
   EXPECT_FALSE(initiator.finish(
-      noise::respond("", identity, filled(2), initiator.first_message(), "")->second_message));
-  EXPECT_FALSE(noise::respond("", identity, filled(2), std::string(32, '\0'), ""));
+      noise::respond("", identity, pair_of(2), initiator.first_message(), "")->second_message));
+  EXPECT_FALSE(noise::respond("", identity, pair_of(2), std::string(32, '\0'), ""));
 }
 
 TEST(Cipher, TheLibrariesAgreeAtEverySizeAndRefuseChanges) {

@@ -18,7 +18,7 @@ class RawPeer {
   }
 
   void connect(const Port& port, Address server) {
-    greeting_.emplace(host_.loop(), port);
+    greeting_.emplace(host_.take_ephemeral(), port);
     host_.send(server, greeting_->hello());
   }
   // Welcomes whoever greets it, whatever port they ask for.
@@ -52,7 +52,7 @@ class RawPeer {
     if (link_) {
       link_->receive(datagram);
     } else if (key_) {
-      const auto welcome = kernel::answer_hello(host_.loop(), bytes, *key_, {1, 10min});
+      const auto welcome = kernel::answer_hello(host_.take_ephemeral(), bytes, *key_, {1, 10min});
       host_.send(from, welcome->packet);
       link_ = std::make_unique<RawLink>(host_, id, from, kernel::PacketType::to_client, welcome->keys);
     } else if (const auto accepted = greeting_ ? greeting_->accept(bytes) : std::nullopt) {
