@@ -26,6 +26,9 @@ void LeaseTable::changed(uint64_t index, std::span<const Topic> topics, uint64_t
       name_changed(index, topic, changer);
     }
   }
+  if (unsettled_.empty() || unsettled_.back()->index != index) return;
+  std::ranges::copy(topics, std::back_inserter(unsettled_.back()->topics));
+  prune();
 }
 
 void LeaseTable::object_changed(uint64_t index, uint64_t object) {
@@ -89,7 +92,11 @@ bool LeaseTable::too_hot(uint64_t directory) const {
 void LeaseTable::notify(uint64_t index, const Topic& topic, const std::vector<LeaseHolder*>& holders) {
   if (holders.empty()) return;
   const Instant now = loop_.now();
-  const auto change = std::make_shared<UnsettledChange>(loop_, index, topic);
+  if (unsettled_.empty() || unsettled_.back()->index != index)
+    unsettled_.push_back(std::make_shared<UnsettledChange>(loop_, index));
+  const std::shared_ptr<UnsettledChange>& change = unsettled_.back();
+  // The notice for a name in a hot directory is for all its names.
+  if (topic.name.empty()) change->topics.push_back(topic);
   for (LeaseHolder* holder : holders) {
     const bool running = holder->expires > now;
     if (running) {
@@ -104,8 +111,6 @@ void LeaseTable::notify(uint64_t index, const Topic& topic, const std::vector<Le
     holder->notices.push_back({topic, running ? change : nullptr, holder->expires});
     holder->has_news.notify_all();
   }
-  prune();
-  if (!change->waiting_for.empty()) unsettled_.push_back(change);
 }
 
 void LeaseTable::prune() {
@@ -125,7 +130,7 @@ bool LeaseTable::wait_for_changes(uint64_t index, Matches matches) {
   prune();
   std::vector<std::shared_ptr<UnsettledChange>> changes;
   for (const auto& change : unsettled_) {
-    if (change->index <= index && matches(change->topic)) changes.push_back(change);
+    if (change->index <= index && std::ranges::any_of(change->topics, matches)) changes.push_back(change);
   }
   for (const auto& change : changes) {
     while (!deposed() && change->settled_at() > loop_.now()) {

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <unordered_set>
+#include <vector>
 
 #include "protocol/lease.pb.h"
 #include "replica/group.h"
@@ -15,15 +16,15 @@
 
 namespace wick {
 
-// A change that running leases may still hide.
+// A change that running leases may still hide. None of its topics is shown until all have been dropped, or a
+// reader could meet the new half of a batch or a rename and then the old.
 struct UnsettledChange {
-  UnsettledChange(Loop& loop, uint64_t index, Topic topic)
-      : index(index), topic(std::move(topic)), done(loop) {}
+  UnsettledChange(Loop& loop, uint64_t index) : index(index), done(loop) {}
 
   Instant settled_at() const { return waiting_for.empty() ? Instant::min() : *waiting_for.rbegin(); }
 
   uint64_t index;
-  Topic topic;
+  std::vector<Topic> topics;
   // When the lease ends of each holder that has not dropped it, as that stood at the change: later renewals
   // carry its notice.
   std::multiset<Instant> waiting_for;

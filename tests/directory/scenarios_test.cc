@@ -87,6 +87,33 @@ TEST(NameScenarios, ARenameNeverShowsNeitherNameToACache) {
   });
 }
 
+TEST(NameScenarios, ARenameWithinADirectoryNeverShowsBothNamesToACache) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability directory = names.make("/busy");
+    must(names.symlink({directory, {"old"}}, "anywhere"));
+    // Too large to be leased whole, so the cache holds only the name that it has asked for.
+    for (int count = 0; count < 5000; ++count)
+      must(names.symlink({directory, {std::to_string(count)}}, std::string(1000, 'x')));
+    cluster.on("w0", [&](Client client) {
+      client.timeout = 10ms;
+      MountModel mount(client);
+      EXPECT_NE(must(mount.version(directory, "old")), 0);
+      cluster.partition({"w0"});
+      Threads threads(cluster.loop());
+      bool arrived = false;
+      threads.spawn([&] { EXPECT_OK(names.rename({directory, {"old"}}, {directory, {"new"}})); });
+      threads.spawn([&] {
+        cluster.loop().sleep_for(10ms);
+        EXPECT_OK(names.lookup({directory, {"new"}}));
+        arrived = true;
+      });
+      while (!arrived) client.session.loop().sleep_for(1ms);
+      EXPECT_EQ(mount.version(directory, "old").value_or(0), 0);
+      threads.join();
+    });
+  });
+}
+
 TEST(NameScenarios, AnotherServerTakesOverFromAStalledDisk) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");
