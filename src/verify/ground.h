@@ -74,6 +74,8 @@ class Ground {
   virtual bool can(Act act) = 0;
   // An error if, say, the node turns out to have crashed by itself.
   virtual Result<void> act(Act act, const std::string& node) = 0;
+  // Makes one more server and starts it. The cluster must be serving.
+  virtual Result<void> add_server() = 0;
   virtual void set_weather(const Weather& weather) = 0;
   // An empty side ends the partition.
   virtual void partition(const std::vector<std::string>& side, bool one_way) = 0;

@@ -72,6 +72,17 @@ class MountedView final : public NameView {
     });
   }
 
+  Result<uint64_t> create(const Place& place, uint64_t value) override {
+    return offloaded<uint64_t>([&]() -> Result<uint64_t> {
+      const std::string text = std::to_string(value);
+      const Descriptor file(::open(path(place).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+      if (!file) return failure(Code::unavailable);
+      if (::write(file.get(), text.data(), text.size()) == std::ssize(text) && ::fsync(file.get()) == 0)
+        return 0;
+      return failure(Code::outcome_unknown);
+    });
+  }
+
   Result<uint64_t> remove(const Place& place, Condition /*condition*/) override {
     return offloaded<uint64_t>([&] { return outcome_of_change(::unlink(path(place).c_str())); });
   }

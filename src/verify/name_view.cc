@@ -5,6 +5,16 @@
 
 namespace wick::verify {
 
+namespace {
+
+std::string stem_of(const Place& place) { return place.name.substr(0, place.name.size() - 1); }
+
+Place member_of(const Place& place, size_t index) {
+  return {place.directory, stem_of(place) + std::to_string(index), place.holds_file};
+}
+
+}  // namespace
+
 uint64_t parse_value(std::string_view text) {
   uint64_t value = UINT64_MAX;
   std::from_chars(text.data(), text.data() + text.size(), value);
@@ -28,12 +38,26 @@ Result<Sight> ClientView::sight_of(const std::optional<Entry>& entry) {
 }
 
 Result<Sight> ClientView::look(const Place& place) {
+  if (const size_t member = place.width > 1 ? client_.session.loop().random_below(place.width) : 0)
+    return Sight{WICK_TRY(look(member_of(place, member))).value};
   Result<Entry> entry = Names(client_).lookup(target(place));
   if (!entry && entry.error().code == Code::not_found) return Sight();
   return sight_of(WICK_TRY(std::move(entry)));
 }
 
+// One page is one moment, so half a batch gives a value that nothing has written.
+Result<Sight> ClientView::list_all(const Place& place) {
+  std::vector<Entry> page = WICK_TRY(Names(client_).list_page(place.directory.capability, stem_of(place)));
+  std::erase_if(page, [&](const Entry& entry) { return !entry.name.starts_with(stem_of(place)); });
+  if (page.empty()) return Sight();
+  const Sight first = WICK_TRY(sight_of(page.front()));
+  bool whole = page.size() == place.width;
+  for (const Entry& entry : page) whole &= WICK_TRY(sight_of(entry)).value == first.value;
+  return whole ? first : Sight{UINT64_MAX};
+}
+
 Result<Sight> ClientView::list(const Place& place) {
+  if (place.width > 1) return list_all(place);
   std::optional<Entry> found;
   WICK_TRY(Names(client_).list({place.directory.capability}, [&](const Entry& entry) {
     if (entry.name == place.name) found = entry;
@@ -42,16 +66,49 @@ Result<Sight> ClientView::list(const Place& place) {
   return sight_of(found);
 }
 
-Result<uint64_t> ClientView::put(const Place& place, uint64_t value, Condition condition) {
-  const std::string text = std::to_string(value);
-  if (!place.holds_file) return WICK_TRY(Names(client_).symlink(target(place), text, {condition})).version;
+Result<NameChange::Action> ClientView::action_for(const Place& place, uint64_t value) {
+  if (!place.holds_file) return NameChange::Symlink{std::to_string(value)};
   const auto draft = Files(client_).draft();
-  WICK_TRY(before_sending(draft->write(0, text)));
-  const Upload upload = WICK_TRY(before_sending(draft->upload()));
-  return WICK_TRY(Names(client_).save(target(place), upload, {condition})).version;
+  WICK_TRY(before_sending(draft->write(0, std::to_string(value))));
+  return WICK_TRY(before_sending(draft->upload()));
+}
+
+// The name with the condition goes last, so that a refusal has the others to undo.
+Result<uint64_t> ClientView::change_all(const Place& place, const NameChange::Action& action,
+                                        Condition condition) {
+  std::vector<NameChange> batch;
+  for (size_t member = 1; member < place.width; ++member)
+    batch.push_back({member_of(place, member).name, action});
+  batch.push_back({place.name, action, {condition}});
+  const std::vector<Entry> left = WICK_TRY(Names(client_).change(place.directory.capability, batch));
+  return left.empty() ? 0 : left.back().version;
+}
+
+Result<uint64_t> ClientView::put(const Place& place, uint64_t value, Condition condition) {
+  const NameChange::Action action = WICK_TRY(action_for(place, value));
+  if (place.width > 1) return change_all(place, action, condition);
+  Names names(client_);
+  return WICK_TRY(place.holds_file ? names.save(target(place), std::get<Upload>(action), {condition})
+                                   : names.symlink(target(place), std::to_string(value), {condition}))
+      .version;
+}
+
+Result<uint64_t> ClientView::create(const Place& place, uint64_t value) {
+  Loop& loop = client_.session.loop();
+  const auto attempt = [&]() -> Result<uint64_t> {
+    if (loop.random_below(4) == 0) return ClientView::put(place, value, 0);
+    const auto reservation = WICK_TRY(before_sending(Names(client_).reserve(target(place))));
+    loop.sleep_for(1ms * loop.random_below(50));
+    const NameChange save{place.name, WICK_TRY(action_for(place, value)), {.reservation = reservation.get()}};
+    return WICK_TRY(Names(client_).change(place.directory.capability, {&save, 1})).at(0).version;
+  };
+  Result<uint64_t> version = attempt();
+  if (!version && version.error().code == Code::exists) version.error().code = Code::unavailable;
+  return version;
 }
 
 Result<uint64_t> ClientView::remove(const Place& place, Condition condition) {
+  if (place.width > 1) return change_all(place, Removal::any, condition);
   WICK_TRY(Names(client_).unlink(target(place), condition));
   return 0;
 }

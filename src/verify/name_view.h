@@ -20,6 +20,8 @@ struct Place {
   Directory directory;
   std::string name;
   bool holds_file = false;
+  // A name that ends in ".0" may stand for several, ".1" and so on, which only ever change in one batch.
+  size_t width = 1;
 
   std::string path() const { return directory.name + "/" + name; }
 };
@@ -41,6 +43,8 @@ class NameView {
   // Finds the name by listing its directory.
   virtual Result<Sight> list(const Place& place) = 0;
   virtual Result<uint64_t> put(const Place& place, uint64_t value, Condition condition) = 0;
+  // As with O_EXCL. Another's reservation refuses it too, so a refusal says nothing about the name.
+  virtual Result<uint64_t> create(const Place& place, uint64_t value) = 0;
   virtual Result<uint64_t> remove(const Place& place, Condition condition) = 0;
   virtual Result<uint64_t> rename(const Place& from, const Place& to, Condition condition) = 0;
 };
@@ -53,6 +57,7 @@ class ClientView : public NameView {
   Result<Sight> look(const Place& place) override;
   Result<Sight> list(const Place& place) override;
   Result<uint64_t> put(const Place& place, uint64_t value, Condition condition) override;
+  Result<uint64_t> create(const Place& place, uint64_t value) override;
   Result<uint64_t> remove(const Place& place, Condition condition) override;
   Result<uint64_t> rename(const Place& from, const Place& to, Condition condition) override;
 
@@ -61,6 +66,9 @@ class ClientView : public NameView {
 
  private:
   Target target(const Place& place);
+  Result<NameChange::Action> action_for(const Place& place, uint64_t value);
+  Result<uint64_t> change_all(const Place& place, const NameChange::Action& action, Condition condition);
+  Result<Sight> list_all(const Place& place);
 
   Client client_;
 };

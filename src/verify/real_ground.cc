@@ -122,6 +122,16 @@ class RealGround final : public Ground {
     }
   }
 
+  Result<void> add_server() override {
+    const std::vector<std::string> before = nodes(Role::server);
+    WICK_TRY(add_local_nodes(loop_, folder_, {.servers = before.size() + 1}));
+    nodes_ = WICK_TRY(list_nodes(folder_));
+    for (const std::string& server : nodes(Role::server)) {
+      if (std::ranges::count(before, server) == 0) WICK_TRY(start(server));
+    }
+    return {};
+  }
+
   void set_weather(const Weather& weather) override {
     faults_->loss = weather.loss * Faults::kAlways;
     faults_->duplicate = weather.duplicate * Faults::kAlways;

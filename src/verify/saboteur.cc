@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "client/admin.h"
+#include "node/local_cluster.h"
 
 namespace wick::verify {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kTimeToScrub = 70s;
 constexpr Duration kLongFault = 14s;
 // A new session takes up to 0.6 s to start following the servers, and one of them must stay until then.
 constexpr Duration kTimeBetweenMoves = 500ms;
+// Enough to take three servers to five, where groups grow to five members.
+constexpr size_t kMostAddedServers = 2;
 
 }  // namespace
 
@@ -25,6 +28,7 @@ Saboteur::Saboteur(Stage& stage, ServiceWorkload& services, CrashClients crash_c
       services_(services),
       crash_clients_(std::move(crash_clients)),
       servers_(ground_.nodes(Role::server)),
+      most_servers_(std::min<size_t>(servers_.size() + kMostAddedServers, kMostLocalServers)),
       spoiled_(stage.pick(servers_)) {}
 
 bool Saboteur::run(Duration duration, uint32_t most_rests) {
@@ -75,8 +79,9 @@ bool Saboteur::await_wholeness() {
 // What needs a cluster with no other fault than the weather.
 bool Saboteur::interlude() {
   if (!await_serving()) return false;
-  const uint64_t choice = stage_.random.below(7);
+  const uint64_t choice = stage_.random.below(8);
   if (choice == 0) return move_servers();
+  if (choice == 7 && servers_.size() < most_servers_) return add_server();
   if (choice < 3) {
     services_.move_and_follow();
   } else if (choice < 5) {
@@ -96,6 +101,15 @@ bool Saboteur::move_servers() {
     ground_.loop().sleep_for(kTimeBetweenMoves);
   }
   return true;
+}
+
+// It does not wait, so the next faults strike while groups and files move.
+bool Saboteur::add_server() {
+  bool added = false;
+  during("new server", {},
+         [&] { added = stage_.audit(kCalls, "a server joins", [&] { return ground_.add_server(); }); });
+  servers_ = ground_.nodes(Role::server);
+  return added;
 }
 
 // A bare majority commits changes. One of its members then forgets them, and meets only those who never knew.

@@ -38,6 +38,7 @@ class Saboteur {
   void spoil_disk(Duration length);
   void cause_amnesia();
   bool move_servers();
+  bool add_server();
   bool rest();
 
   Stage& stage_;
@@ -46,6 +47,7 @@ class Saboteur {
   CrashClients crash_clients_;
   Nodes servers_;
   std::set<std::string> busy_;  // The nodes that some fault has in hand.
+  size_t most_servers_;
   bool split_ = false;
   bool retiring_ = false;
   std::string spoiled_;  // The one server whose disk may be harmed.

@@ -2,6 +2,7 @@
 #include "cluster/sim_ground.h"
 
 #include "cache/mount_model.h"
+#include "client/admin.h"
 #include "platform/random.h"
 #include "support/sim_cluster.h"
 #include "verify/trial.h"
@@ -119,6 +120,15 @@ class SimGround final : public Ground {
         machine.jump_wall_clock(1s * static_cast<int64_t>(random_.below(400'000)) - 200'000s);
         break;
     }
+    return {};
+  }
+
+  Result<void> add_server() override {
+    const std::string name = cluster_.add(Role::server);
+    const auto session = WICK_TRY(Session::open(loop(), cluster_.address(), {}));
+    const Client admin{*session, login(), 1min};
+    WICK_TRY(WICK_TRY(Admin::of(admin)).add_server(cluster_.config(name).server_record()));
+    cluster_.start(name);
     return {};
   }
 
