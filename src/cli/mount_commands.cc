@@ -49,7 +49,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
   const auto serve = [&](Client& client, const Descriptor& signals) -> Result<void> {
     WICK_TRY(Names(client).directory_time(client.login.root));
     WICK_TRY(client.session.locator().map(client.deadline()));
-    open_channels(client.session);
+    keep_channels_open(client.session);
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
     const Attachment attachment = WICK_TRY(attach_mount(wanted.folder, wanted.allow_other));
     const MountOptions how = {.fuse_descriptor = attachment.fuse_descriptor,

@@ -74,7 +74,8 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   const Descriptor lock = WICK_TRY(lock_node(folder, name));
   std::unique_ptr<process::Launcher> launcher;
   if (config.role == Role::processor)
-    launcher = WICK_TRY(process::Launcher::start({name, {folder.path}, config.jobs_see}));
+    launcher = WICK_TRY(
+        process::Launcher::start({name, {folder.path}, config.jobs_see, process::delegated_cgroup()}));
   raise_descriptor_limit();
   start_log(folder, name);
   config.lost_servers.assign(lost.begin(), lost.end());

@@ -216,3 +216,36 @@ class SettingsTest(ClusterTest):
             f"mount -t tmpfs tmpfs /usr/src; cp {WICK} /usr/src; mknod -m 666 /usr/src/fuse c 10 229; "
             "mount --bind /usr/src/fuse /dev/fuse; export PATH=/usr/src:/usr/bin WICK_DIR=/usr/src/cluster; "
             f'cd /; setpriv --reuid 4242 --regid 4242 --clear-groups sh -c "{self.JOB}"'))
+
+
+@unittest.skipUnless(os.geteuid() == 0 and Path("/run/systemd/system").exists(), "needs root and systemd")
+class DelegatedCgroups(ClusterTest):
+    shape = {"processors": 1, "slots": 2}
+
+    def start_unit(self, delegate):
+        """Runs the processor under systemd, and gives its cgroup."""
+        self.cluster.run("fault", "kill", "p0")
+        unit = f"wick-test-{uuid.uuid4().hex}.service"
+        subprocess.run(["systemd-run", "--quiet", "--collect", f"--unit={unit}", f"-pDelegate={delegate}",
+                        "-pOOMPolicy=continue", "-EWICK_NODE=p0", WICK, "node", "run", "--dir",
+                        self.cluster.dir], check=True)
+        self.addCleanup(subprocess.run, ["systemctl", "stop", unit], check=True)
+        self.cluster.run("run", "--retries", 1, "--", "true")
+        return Path("/sys/fs/cgroup/system.slice") / unit
+
+    def test_linux_itself_keeps_a_job_to_its_memory(self):
+        cgroup = self.start_unit("yes")
+        self.assertRegex(self.cluster.text("run", "--", "cat", "/proc/self/cgroup"), "/shared$")
+        self.assertRegex(self.cluster.text("run", "--cores", 1, "--", "cat", "/proc/self/cgroup"), "/job-1$")
+        # Neither mapped nor in /tmp, so no measurement of the processes would see it.
+        hoard = "import os; f = os.memfd_create('x'); [os.write(f, bytes(1 << 20)) for _ in range({})]"
+        for megabytes, status, ending in ((20, 0, "exited"), (200, 137, "memory_limit")):
+            result = self.cluster.json("run", "--memory", "64M", "--", "/usr/bin/python3", "-c",
+                                       hoard.format(megabytes), status=status)
+            self.assertEqual(result["ending"], ending)
+        eventually(lambda: not list(cgroup.glob("job-*")))
+
+    def test_a_cgroup_that_was_not_delegated_is_left_alone(self):
+        cgroup = self.start_unit("no")
+        self.cluster.run("run", "--memory", "64M", "--cores", 1, "--", "true")
+        self.assertEqual([path for path in cgroup.iterdir() if path.is_dir()], [])

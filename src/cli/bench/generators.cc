@@ -7,7 +7,7 @@
 #include <latch>
 #include <thread>
 
-#include "client/locator.h"
+#include "client/channels.h"
 #include "wick/service.h"
 #include "wick/threads.h"
 
@@ -33,6 +33,7 @@ struct StartingLine {
 
 // A node that has been running has its channels open. Nothing that a job reads is touched.
 Result<void> open_channels(const Client& client) {
+  keep_channels_open(client.session);
   for (GroupId group = kRunGroup; group < kGroups; ++group) {
     const Port port = WICK_TRY(client.session.locator().group_port(group, client.deadline()));
     // The leader refuses this, and by then the way to it is open.

@@ -18,7 +18,6 @@ constexpr Duration kRetryPause = 200ms;
 constexpr Duration kLeavingTimeout = 1s;
 constexpr Duration kPreparedLife = 1s;
 constexpr Duration kPatienceWithLogs = 15s;
-constexpr Duration kWarmingInterval = 30s;
 
 // It goes by itself unless the run service keeps it, so no crash or repeated save can leak one.
 Result<File> create_provisional(Files files, std::string_view text) {
@@ -164,7 +163,7 @@ std::shared_ptr<void> PoolMember::save_long_log(const Attempt& attempt, Stream s
 }
 
 void PoolMember::keep_pulsing() {
-  for (Instant next_warming = loop_.now();;) {
+  for (bool joined = false;;) {
     std::erase_if(prepared_, [&](const auto& each) { return loop_.now() > each.second.at + kPreparedLife; });
     const Result<void> answered = pulse(loop_.now() + kCallTimeout);
     waiting_for_ = answered ? "" : "the run service: " + answered.error().message;
@@ -172,10 +171,7 @@ void PoolMember::keep_pulsing() {
     // Expelled, or replaced by another boot.
     const bool refused =
         !answered && (answered.error().code == Code::denied || answered.error().code == Code::bad_capability);
-    if (answered && loop_.now() >= next_warming) {
-      open_channels(session_);
-      next_warming = loop_.now() + kWarmingInterval;
-    }
+    if (answered && !std::exchange(joined, true)) keep_channels_open(session_);
     if (refused) {
       for (const auto& [epoch, attempt] : attempts_) give_up(epoch);
     }

@@ -7,7 +7,7 @@
 namespace wick::run {
 namespace {
 
-constexpr uint32_t kFormat = 2;
+constexpr uint32_t kFormat = 1;
 constexpr uint64_t kMaxInFlight = 64;
 constexpr size_t kKeysPerScan = 1000;
 // One failure can cancel any number of jobs, and a log entry takes at most 8 MiB.
@@ -54,7 +54,7 @@ Result<std::string> JournalMachine::apply(Transaction& transaction, std::string_
   auto head = parse_record<stored::Head>(transaction.get(key(Table::head)).value_or(""));
   require_known_format(command.format());
   if (command.reign() == 0) {
-    head.set_format(std::max({head.format(), command.format(), 1U}));
+    head.set_format(kFormat);
     head.set_reign(head.reign() + 1);
     command.set_reply(head.SerializeAsString());
   } else if (command.reign() != head.reign() || command.sequence() != head.sequence() + 1) {

@@ -53,7 +53,8 @@ Result<void> erase_remains(ServerContext& context, Journal& journal, uint64_t jo
 
 }  // namespace
 
-Result<void> keep_logs(Kernel& kernel, Journal& journal, uint64_t job, uint64_t epoch, proto::Ending& ending) {
+Result<void> keep_logs(Kernel& kernel, Journal& journal, uint64_t job, uint64_t epoch,
+                       proto::Ending& ending) {
   if (ending.out().file().empty() && ending.err().file().empty()) return {};
   proto::Attempt files;
   files.mutable_ending()->mutable_out()->set_file(ending.out().file());
@@ -62,7 +63,7 @@ Result<void> keep_logs(Kernel& kernel, Journal& journal, uint64_t job, uint64_t 
   WICK_TRY(journal.flush());
   for (proto::Log* log : {ending.mutable_out(), ending.mutable_err()}) {
     const std::optional<Capability> file = file_of(*log);
-    if (!file) continue;
+    if (!file || log->text().empty()) continue;
     const auto kept = proto::FileCatalogueStub(kernel).keep(*file, {}, {kernel.loop().now() + kKeepTimeout});
     if (!kept && !is_gone(kept.error())) return fail(Code::unavailable, kept.error().message);
     kept ? log->clear_text() : log->clear_file();

@@ -125,7 +125,7 @@ class Keeper {
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
-        WICK_TRY(obey(order->note));
+        WICK_TRY(obey(*order));
       }
       if (meter_ && meter_->over_limit()) {
         peak_memory_ = meter_->peak();
@@ -169,14 +169,15 @@ class Keeper {
     return fuse;
   }
 
-  Result<void> obey(const Note& order) {
-    if (order.kind == Note::Kind::start) return start();
+  Result<void> obey(const Received& received) {
+    const Note& order = received.note;
+    if (order.kind == Note::Kind::start) return start(received.descriptors);
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
   }
 
-  Result<void> start() {
+  Result<void> start(const std::vector<Descriptor>& cgroup) {
     const proto::Plan plan = read_plan(plan_.get());
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
     if (!plan.index_file().empty()) {
@@ -184,7 +185,11 @@ class Keeper {
                     preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
-    if (plan.memory() != 0) meter_.emplace(plan);
+    if (!cgroup.empty()) {
+      WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));
+    } else if (plan.memory() != 0) {
+      meter_.emplace(plan);
+    }
     // It fails only if a signal has already killed the command, which `reap` will find.
     std::ignore = send_note(command_socket_.get(), {.kind = Note::Kind::start});
     return {};

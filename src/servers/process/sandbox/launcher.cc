@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -109,6 +110,12 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
                               ? "jobs need /dev/fuse, which is missing: run `modprobe fuse`"
                               : "jobs need access to /dev/fuse: run `chmod 666 /dev/fuse` as root");
   }
+  std::optional<Cgroups> cgroups;
+  if (options.cgroup) {
+    Result<Cgroups> taken = Cgroups::take_over(*options.cgroup);
+    if (taken) cgroups = std::move(*taken);
+    if (!taken) spdlog::warn("jobs get no cgroups: {}", taken.error().message);
+  }
   DescriptorPair sockets = WICK_TRY(make_note_sockets());
   pid_t pid = fork_into(kLauncherNamespaces);
   const bool own_users = pid < 0 && errno == EPERM;
@@ -128,6 +135,8 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
 
   sockets[1] = {};
   auto launcher = std::make_unique<Launcher>(pid, std::move(sockets[0]));
+  if (cgroups) WICK_TRY(cgroups->move_node_out());
+  launcher->cgroups_ = std::move(cgroups);
   if (own_users) WICK_TRY(grant_identity(launcher->socket_.get()));
   launcher->segment_folder_ =
       std::move(WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors.at(0));

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "platform/linux/descriptor.h"
+#include "servers/process/sandbox/cgroups.h"
 
 namespace wick::process {
 
@@ -21,6 +22,8 @@ struct LauncherOptions {
   std::vector<std::filesystem::path> hidden = {};
   // Shown read-only besides the usual places. Each has passed `check_shown_path`.
   std::vector<std::string> shown = {};
+  // From `delegated_cgroup`.
+  std::optional<std::filesystem::path> cgroup = std::nullopt;
 };
 
 // The error completes the sentence "The list ...".
@@ -40,11 +43,14 @@ class Launcher {
 
   // The folder in memory from which sandboxes take segments, by number.
   int segment_folder() const { return segment_folder_.get(); }
+  // Null if the node has none to manage.
+  Cgroups* cgroups() { return cgroups_ ? &*cgroups_ : nullptr; }
 
  private:
   pid_t pid_;
   Descriptor socket_;
   Descriptor segment_folder_;
+  std::optional<Cgroups> cgroups_;
 };
 
 // Builds one sandbox and throws it away. The error says what the machine lacks. Call it as early as `start`.

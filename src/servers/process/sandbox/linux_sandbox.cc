@@ -57,6 +57,11 @@ Ending ending_for_directory(const proto::Plan& plan, int error) {
                      fmt::format("cannot start in {}: {}", plan.directory(), std::strerror(error)));
 }
 
+Ending ending_for_memory(const proto::Plan& plan) {
+  return make_ending(Ending::MEMORY_LIMIT,
+                     fmt::format("it went over its {} MiB of memory", plan.memory() >> 20), kKilledStatus);
+}
+
 class LinuxSandbox final : public Sandbox {
  public:
   LinuxSandbox(Workshop& workshop, Descriptor socket)
@@ -71,6 +76,7 @@ class LinuxSandbox final : public Sandbox {
     if (emptied_) workshop_.stock.retire(std::move(socket_), std::move(descriptors_[kNetwork]));
     socket_ = {};
     workshop_.cores.give_back(cores_);
+    if (cgroup_.entrance) workshop_.cgroups->remove(cgroup_.name);
   }
 
   void prepare(const proto::Plan& plan, const Client& client) override {
@@ -155,12 +161,15 @@ class LinuxSandbox final : public Sandbox {
     plan.set_index_file(mount.prepare(plan));
     if (killed_) return {};
     if (plan.cores() != 0) cores_ = workshop_.cores.take(plan.cores());
+    if (workshop_.cgroups != nullptr && (plan.cores() != 0 || plan.memory() != 0)) {
+      cgroup_ = WICK_TRY(workshop_.cgroups->add(plan));
+    }
     plan.mutable_pinned_to()->Add(cores_.begin(), cores_.end());
     const std::string bytes = plan.SerializeAsString();
     if (write(descriptors_[kPlan].get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
       return system_error("cannot pass the command to its sandbox");
     }
-    return send_note(socket_.get(), {.kind = Note::Kind::start});
+    return send_note(socket_.get(), {.kind = Note::Kind::start}, {cgroup_.entrance.get()});
   }
 
   Ending wait_for_exit(const proto::Plan& plan) {
@@ -170,6 +179,10 @@ class LinuxSandbox final : public Sandbox {
       loop_.wait_readable(socket_.get());
       const std::optional<Received> received = receive_note(socket_.get());
       const bool over = !received || received->note.kind == Note::Kind::exited;
+      if (over && cgroup_.entrance && workshop_.cgroups->went_over_memory(cgroup_)) {
+        kill();
+        cut_short = ending_for_memory(plan);
+      }
       if (over && !executing && !signalled_ && !cut_short) {
         cut_short = make_ending(Ending::NOT_STARTED, "its sandbox was killed before it started");
       }
@@ -188,9 +201,7 @@ class LinuxSandbox final : public Sandbox {
       if (note.kind == Note::Kind::no_directory) {
         cut_short = ending_for_directory(plan, note.value);
       } else if (note.kind == Note::Kind::over_memory) {
-        cut_short =
-            make_ending(Ending::MEMORY_LIMIT,
-                        fmt::format("it went over its {} MiB of memory", plan.memory() >> 20), kKilledStatus);
+        cut_short = ending_for_memory(plan);
       } else {
         cut_short = make_ending(Ending::NOT_STARTED, note.text.data());
       }
@@ -209,6 +220,7 @@ class LinuxSandbox final : public Sandbox {
   Descriptor socket_;
   std::array<Descriptor, kReadyDescriptors> descriptors_;
   std::vector<uint32_t> cores_;
+  Cgroups::Job cgroup_;
   JobMount mount_;
   Result<void> prepared_;
   bool waited_for_build_ = false;

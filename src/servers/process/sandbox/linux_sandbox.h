@@ -13,6 +13,7 @@ struct Workshop {
   MountFactory mounts;
   CoreTable cores;
   Stock stock;
+  Cgroups* cgroups;
 };
 
 // `socket` is from the stock.

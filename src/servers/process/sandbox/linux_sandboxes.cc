@@ -42,7 +42,8 @@ class SegmentFile final : public SegmentMemory {
 
   void trim() override {
     const Result<Descriptor> file = must_open(folder_, name_, O_RDWR | O_NONBLOCK);
-    if (file) std::ignore = offloaded(loop_, [&] { return must(ftruncate(file->get(), size_), "size a segment"); });
+    if (file)
+      std::ignore = offloaded(loop_, [&] { return must(ftruncate(file->get(), size_), "size a segment"); });
   }
 
  private:
@@ -60,7 +61,8 @@ class SegmentFile final : public SegmentMemory {
 class LinuxSandboxes final : public Sandboxes {
  public:
   LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts)
-      : launcher_(launcher), workshop_{loop, std::move(mounts), CoreTable(loop), Stock(loop, launcher)} {}
+      : launcher_(launcher),
+        workshop_{loop, std::move(mounts), CoreTable(loop), Stock(loop, launcher), launcher.cgroups()} {}
 
   Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) override {
     Descriptor socket = WICK_TRY(workshop_.stock.take(network));
@@ -75,7 +77,12 @@ class LinuxSandboxes final : public Sandboxes {
   }
 
   uint32_t cores() const override { return workshop_.cores.size(); }
-  uint64_t memory() const override { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+  uint64_t memory() const override {
+    const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+    return workshop_.cgroups == nullptr
+               ? installed
+               : std::min(installed, workshop_.cgroups->memory().value_or(installed));
+  }
 
  private:
   Launcher& launcher_;

@@ -27,11 +27,6 @@ struct Source {
 constexpr Source kQuick{"/status", "\nRssAnon:", "\nVmSwap:", "\nRssShmem:"};
 constexpr Source kExact{"/smaps_rollup", "\nPss_Anon:", "\nSwapPss:", "\nPss_Shmem:"};
 
-uint64_t number_after(const std::string& text, std::string_view label) {
-  const size_t at = text.find(label);
-  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, 10);
-}
-
 // True of a child between `vfork` and `exec`.
 bool borrows_parents_memory(const std::filesystem::path& process) {
   const uint64_t parent = number_after(read_file(AT_FDCWD, process / "status"), "\nPPid:");

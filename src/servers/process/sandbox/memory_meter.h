@@ -1,6 +1,7 @@
-// Measures a sandbox from inside: what its processes have that is no file's, what is in its /tmp, and what it has added to its segments.
+// Measures a sandbox from inside: what its processes have that is no file's, what is in its /tmp, and what it
+// has added to its segments.
 //
-// This needs no cgroup, so it works the same for any user on any machine.
+// This is for nodes without cgroups, and works for any user on any machine.
 #pragma once
 
 #include <cstdint>

@@ -18,7 +18,9 @@ struct Note {
     // To the launcher, with the new sandbox's socket and perhaps a network namespace. `value`: has network.
     build,
     // To a sandbox.
-    start,  // The plan has been written. The command does all but the `exec`, and waits at its gate.
+    // The plan has been written. The command enters the cgroup that may come with this, does all but the
+    // `exec`, and waits at its gate.
+    start,
     signal,
     signal_all,
     // To the node.

@@ -28,6 +28,11 @@ Result<void> write_file(int folder, const std::string& path, std::string_view te
   return must(write(file.get(), text.data(), text.size()), "write " + path);
 }
 
+uint64_t number_after(const std::string& text, std::string_view label) {
+  const size_t at = text.find(label);
+  return at == std::string::npos ? 0 : std::strtoull(text.c_str() + at + label.size(), nullptr, 10);
+}
+
 pid_t fork_into(uint64_t namespaces) {
   return static_cast<pid_t>(syscall(SYS_clone, namespaces | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
 }

@@ -17,6 +17,9 @@ Result<Descriptor> must_open(int folder, const std::string& path, int flags);
 
 Result<void> write_file(int folder, const std::string& path, std::string_view text);
 
+// For the files of /proc and /sys. 0 if the label is missing.
+uint64_t number_after(const std::string& text, std::string_view label);
+
 // As `fork`, with the child in new namespaces.
 pid_t fork_into(uint64_t namespaces);
 
