@@ -27,6 +27,11 @@ struct Command {
   std::string input = {};   // The start of its standard input.
   bool input_open = false;  // More will come through its process.
   std::vector<std::string> outputs = {};
+  // For one who will `follow` it with `whole`. Past the log's limit the command then waits for that reader.
+  bool whole_output = false;
+  // A local path, such as a mount's, at which it also sees the directory `alias_of` of its root.
+  std::string alias = {};
+  std::string alias_of = "/";
 
   Result<proto::Descriptor> describe(const Login& login) const;
 };
@@ -40,8 +45,8 @@ struct JobOptions {
   uint32_t retries = 0;
   std::string name = {};
   bool paused = false;
-  // A missing directory is refused, unless the job is paused or has dependencies: it may yet be made. A caller
-  // that is about to wait can save the lookup, and learn of it from the result.
+  // A missing directory is refused, unless the job is paused or has dependencies: it may yet be made. A
+  // caller that is about to wait can save the lookup, and learn of it from the result.
   bool check_cwd = true;
 };
 
@@ -75,11 +80,12 @@ class Jobs {
   Result<JobResult> wait(const Capability& job, Instant deadline = kNever);
   // The same, without the output.
   Result<JobResult> result(const Capability& job, Instant deadline = kNever);
-  // The same, but every attempt's output goes to `sink` as it is written, and each is fed from `input`.
+  // The same, but every attempt's output goes to `sink` as it is written, and each is fed from `input`. With
+  // `whole`, missing any of it is a failure.
   Result<JobResult> follow(const Capability& job, const OutputSink& sink, Instant deadline = kNever,
-                           const InputSource& input = nullptr);
-  // What every attempt has written so far, in order of task and attempt.
-  Result<void> logs(const Capability& job, const OutputSink& sink);
+                           const InputSource& input = nullptr, bool whole = false);
+  // What every attempt has written so far, in order of task and attempt. No frames means all.
+  Result<void> logs(const Capability& job, const OutputSink& sink, std::string_view frames = {});
 
   Result<proto::JobStatus> status(const Capability& job);
   // Every task in order, a page at a time.

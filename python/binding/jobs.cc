@@ -155,16 +155,30 @@ auto method(Result<Value> (Kind::*function)(const Capability&, Arguments...)) {
 
 py::str word(const std::string& enumerator) { return py::str(enumerator).attr("lower")(); }
 
-py::bytes logs(const Job& self, bool error) {
+py::bytes logs(const Job& self, bool error, const std::string& frames) {
   std::string text;
   self.link->call([&](Client& client) {
     return Jobs(in_steps(client))
-        .logs(self.capability, [&](const proto::Attempt&, Stream stream, std::string_view bytes) {
-          if (error == (stream == Stream::err)) text += bytes;
-          return Result<void>();
-        });
+        .logs(
+            self.capability,
+            [&](const proto::Attempt&, Stream stream, std::string_view bytes) {
+              if (error == (stream == Stream::err)) text += bytes;
+              return Result<void>();
+            },
+            frames);
   });
   return text;
+}
+
+std::vector<proto::TaskStatus> tasks(const Job& self) {
+  std::vector<proto::TaskStatus> all;
+  self.link->call([&](Client& client) {
+    return Jobs(client).tasks(self.capability, false, [&](const proto::TaskPage& page) {
+      all.insert(all.end(), page.tasks().begin(), page.tasks().end());
+      return Result<void>();
+    });
+  });
+  return all;
 }
 
 void bind_reports(py::module_& module) {
@@ -199,6 +213,15 @@ void bind_reports(py::module_& module) {
         return counts;
       });
 
+  using Task = proto::TaskStatus;
+  py::class_<Task>(module, "Task", "One chunk of a job's frames at one moment.")
+      .def_property_readonly("first_frame", &Task::first_frame)
+      .def_property_readonly("last_frame", &Task::last_frame)
+      .def_property_readonly("state",
+                             [](const Task& self) { return word(proto::Progress_Name(self.state())); })
+      .def_property_readonly("attempts", &Task::attempts)
+      .def_property_readonly("node", [](const Task& self) { return str_from(self.node()); });
+
   using Processor = proto::ProcessorStatus;
   py::class_<Processor>(module, "Processor", "A processor's state and load at one moment.")
       .def_property_readonly("name", [](const Processor& self) { return str_from(self.name()); })
@@ -217,7 +240,8 @@ void bind_handles(py::module_& module) {
       .def(
           "wait", [](const Job& self, std::optional<double> timeout) { return wait<Jobs>(self, timeout); },
           "timeout"_a = py::none(), "Waits for its end. Raises OutcomeUnknown if its processor was lost.")
-      .def("logs", logs, "stderr"_a = false, "What every attempt has written so far.")
+      .def("logs", logs, "stderr"_a = false, "frames"_a = "", "What every attempt has written so far.")
+      .def("tasks", tasks)
       .def("status", method<Job>(&Jobs::status))
       .def("kill", method<Job>(&Jobs::kill), "Returns once its processes are gone or can change nothing.")
       .def("pause", method<Job>(&Jobs::pause), "No more tasks start; those running go on.")

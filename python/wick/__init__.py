@@ -8,7 +8,7 @@ Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 """
 
 from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Process, Processor, Result,
-                    __version__)
+                    Task, __version__)
 from .connecting import connect
 from .errors import Error, OutcomeUnknown
 from .service import Service
@@ -26,6 +26,7 @@ __all__ = [
     "Processor",
     "Result",
     "Service",
+    "Task",
     "__version__",
     "connect",
 ]

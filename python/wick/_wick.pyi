@@ -52,6 +52,13 @@ class JobStatus:
     tasks: int
     counts: dict[str, int]
 
+class Task:
+    first_frame: int
+    last_frame: int
+    state: str
+    attempts: int
+    node: str
+
 class Processor:
     name: str
     state: str
@@ -64,7 +71,8 @@ class Job:
     capability: Capability
     id: int
     def wait(self, timeout: float | None = None) -> Result: ...
-    def logs(self, stderr: bool = False) -> bytes: ...
+    def logs(self, stderr: bool = False, frames: str = "") -> bytes: ...
+    def tasks(self) -> builtins.list[Task]: ...
     def status(self) -> JobStatus: ...
     def kill(self) -> None: ...
     def pause(self) -> None: ...

@@ -99,30 +99,34 @@ Result<void> wait_command(Command& command) {
 Result<void> logs_command(Command& command) {
   bool follow = false;
   command.flag("-f,--follow", follow, "go on until the job ends");
-  return with_job(command, [&](Client& client, const Capability& job) -> Result<void> {
+  std::optional<std::string> frames;
+  const auto show = [&](Client& client, const Capability& job) -> Result<void> {
+    if (frames && (follow || !is_job(job)))
+      command.wrong_usage("frames are for a job's logs so far, without -f");
     if (!is_job(job)) {
       return Processes(client).logs(job, follow, labelled_output(command));
     }
-    if (!follow) return Jobs(client).logs(job, labelled_output(command));
+    if (!follow) return Jobs(client).logs(job, labelled_output(command), frames.value_or(""));
     WICK_TRY(Jobs(client).follow(job, labelled_output(command), wait_deadline(command)));
     return {};
-  });
+  };
+  return with_job(command, show, [&] { command.argument("FRAMES", frames, "only the tasks with these"); });
 }
 
 Result<void> kill_command(Command& command) {
-  return with_job(command, [](Client& client, const Capability& job) {
+  return with_jobs(command, [](Client& client, const Capability& job) {
     return is_job(job) ? Jobs(client).kill(job) : Processes(client).signal(job, SIGKILL);
   });
 }
 
 Result<void> pause_command(Command& command) {
-  return with_job(command, [](Client& client, const Capability& job) {
+  return with_jobs(command, [](Client& client, const Capability& job) {
     return is_job(job) ? Jobs(client).pause(job) : Processes(client).pause(job);
   });
 }
 
 Result<void> resume_command(Command& command) {
-  return with_job(command, [](Client& client, const Capability& job) {
+  return with_jobs(command, [](Client& client, const Capability& job) {
     return is_job(job) ? Jobs(client).resume(job) : Processes(client).resume(job);
   });
 }

@@ -30,7 +30,9 @@ JobRequest::JobRequest(Command& command, bool queued) : command_(command) {
   command.option("--cores", process.cores, "cores to reserve, and to keep it to");
   command.option("--memory", memory_, "memory to reserve, and to keep it to, such as 8G");
   command.option("--time-limit", process.time_limit, "kill an attempt that runs longer");
-  command.option("--output", process.outputs, "a file that must exist, and not be empty, for success");
+  command.option(
+      "--output", process.outputs,
+      "a file that must exist, and not be empty, for success; {frame_each} for every frame of a chunk");
   command.flag("--network", process.network, "let it use the network, if the site allows that");
   if (queued) {
     command.option("--frames", frames_, "a task for each of these, such as 1-240 or 1-99x2,150");
@@ -50,6 +52,8 @@ Result<void> JobRequest::resolve(const Client& client) {
     return *valid;
   };
   if (memory_) process.memory = require(parse_size(*memory_));
+  if (process.memory != 0 && process.memory < (1 << 20))
+    command_.wrong_usage("--memory is at least 1M; give a unit, as in 8G");
   if (frames_) require(parse_frames(options.frames = *frames_, options.chunk));
   if (!frames_ && options.chunk != 1) command_.wrong_usage("--chunk needs --frames");
   for (std::string& variable : process.environment) {
@@ -60,7 +64,10 @@ Result<void> JobRequest::resolve(const Client& client) {
     variable += std::string("=") + value;
   }
   if (root_) process.root = WICK_TRY(capability_of(client, *root_));
-  const std::string here = root_ ? "/" : path_in_mount(".").value_or("/");
+  const PlaceInMount place = (root_ ? std::nullopt : path_in_mount(".")).value_or(PlaceInMount{"", "/", "/"});
+  const std::string& here = place.path;
+  process.alias = place.folder;
+  process.alias_of = place.root;
   process.cwd = cwd_.value_or(here);
   const bool relative =
       !process.cwd.starts_with('/') && !Capability::parse(process.cwd.substr(0, process.cwd.find('/')));
@@ -85,6 +92,19 @@ Result<void> with_job(Command& command, const std::function<Result<void>(Client&
   command.parse();
   return command.with_client(
       [&](Client& client) -> Result<void> { return body(client, WICK_TRY(find_job(client, word))); });
+}
+
+Result<void> with_jobs(Command& command,
+                       const std::function<Result<void>(Client&, const Capability&)>& body) {
+  std::vector<std::string> words;
+  command.argument("JOB", words, "capabilities, or ids from `wick jobs`");
+  command.parse();
+  return command.with_client([&](Client& client) -> Result<void> {
+    std::vector<Capability> jobs;
+    for (const std::string& word : words) jobs.push_back(WICK_TRY(find_job(client, word)));
+    return parallel_for(command.loop(), jobs.size(), 64,
+                        [&](size_t index) { return body(client, jobs[index]); });
+  });
 }
 
 bool is_job(const Capability& capability) {

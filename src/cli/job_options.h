@@ -39,6 +39,9 @@ Result<void> with_job(Command& command, const std::function<Result<void>(Client&
                       const std::function<void()>& declare_more = nullptr);
 
 // False for a spawned process, which is on its processor's port and has no kind in its number.
+// The same for one job or more. All are found before anything is done to any.
+Result<void> with_jobs(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body);
+
 bool is_job(const Capability& capability);
 
 // When a wait ends: never, unless --timeout was given.

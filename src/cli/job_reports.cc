@@ -3,6 +3,7 @@
 
 #include "cli/job_options.h"
 #include "cli/output.h"
+#include "client/admin.h"
 #include "client/frames.h"
 #include "watch/sample.h"
 
@@ -35,14 +36,20 @@ Json job_json(const proto::JobStatus& job) {
   return json;
 }
 
-Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs) {
-  constexpr std::string_view kRow = "{:>7} {:<9} {:>13} {:>7} {:>6} {:>8}  {}{}\n";
-  std::string text = fmt::format(kRow, "ID", "STATE", "DONE", "RUNNING", "FAILED", "PRIORITY", "NAME", "");
+// With `owners`, by account, there is a column for them.
+Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs,
+                        std::map<uint64_t, std::string> owners = {}) {
+  constexpr std::string_view kRow = "{:>7} {:<9} {:>13} {:>7} {:>6} {:>8}  {}{}{}\n";
+  const auto owner = [shown = !owners.empty()](std::string_view name) {
+    return shown ? fmt::format("{:<12} ", name.empty() ? "(removed)" : printable(name)) : "";
+  };
+  std::string text =
+      fmt::format(kRow, "ID", "STATE", "DONE", "RUNNING", "FAILED", "PRIORITY", owner("USER"), "NAME", "");
   for (const proto::JobStatus& job : jobs) {
     const uint32_t done = job.counts(proto::SUCCEEDED) + job.counts(proto::SKIPPED);
     text += fmt::format(kRow, job.id(), state_name(job.state()), fmt::format("{}/{}", done, job.tasks()),
                         job.counts(proto::RUNNING), job.counts(proto::FAILED), job.priority(),
-                        printable(job.name()),
+                        owner(owners[job.account()]), printable(job.name()),
                         job.why().empty() ? "" : fmt::format("  ({})", printable(job.why())));
   }
   return write_out(text);
@@ -131,9 +138,17 @@ Result<void> jobs_command(Command& command) {
     if (job) return show_job(command, Jobs(client), WICK_TRY(find_job(client, *job)));
     std::vector<proto::JobStatus> jobs = WICK_TRY(Jobs(client).list(limit, unfinished, everyone));
     std::ranges::reverse(jobs);
-    if (!command.json()) return print_jobs(jobs);
+    std::map<uint64_t, std::string> owners;
+    if (everyone) {
+      for (const proto::Account& each : WICK_TRY(WICK_TRY(Admin::of(client)).accounts()))
+        owners[each.number()] = each.name();
+    }
+    if (!command.json()) return print_jobs(jobs, owners);
     Json list = Json::array();
-    for (const proto::JobStatus& status : jobs) list.push_back(job_json(status));
+    for (const proto::JobStatus& status : jobs) {
+      list.push_back(job_json(status));
+      if (everyone) list.back()["user"] = owners[status.account()];
+    }
     return print_json({{"jobs", list}});
   });
 }

@@ -101,7 +101,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
   InputSource source;
   if (process.input_open) source = [&](uint64_t offset) { return noted(input.at(offset)); };
 
-  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source);
+  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output);
   if (result || result.error().code == Code::outcome_unknown) return result;
   if (failed_here) {
     std::ignore = Jobs(client_).kill(*job_);
@@ -118,6 +118,7 @@ Result<void> Foreground::run() {
   wick::Command process = request_.process;
   process.input = input.start();
   process.input_open = !input.ended();
+  process.whole_output = !command_.json();
   job_ = WICK_TRY(Jobs(client_).submit(process, request_.options));
   submitted_.notify_all();
 

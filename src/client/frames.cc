@@ -100,6 +100,19 @@ std::string with_frames(std::string_view text, Chunk chunk) {
   return replaced;
 }
 
+std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk) {
+  constexpr std::string_view kEach = "{frame_each";
+  std::string each = with_frames(pattern, chunk);
+  if (!each.contains(kEach)) return {each};
+  for (size_t at = 0; (at = each.find(kEach, at)) != std::string::npos; ++at)
+    each.replace(at, kEach.size(), "{frame");
+  std::vector<std::string> paths;
+  for (int64_t frame = chunk.first; frame <= chunk.last; ++frame) {
+    paths.push_back(with_frames(each, {static_cast<int32_t>(frame), static_cast<int32_t>(frame)}));
+  }
+  return paths;
+}
+
 std::string chunk_text(Chunk chunk) {
   return chunk.first == chunk.last ? fmt::format("{}", chunk.first)
                                    : fmt::format("{}-{}", chunk.first, chunk.last);

@@ -31,6 +31,9 @@ std::pair<uint32_t, uint32_t> overlapping(std::span<const Chunk> chunks, Chunk w
 // Replaces `{frame}` and `{frame_end}`, padded if written like `{frame:04}`. Other braces stay.
 std::string with_frames(std::string_view text, Chunk chunk);
 
+// For a declared output: one path, or one for each frame if it has `{frame_each}`.
+std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk);
+
 // "7" or "7-12".
 std::string chunk_text(Chunk chunk);
 

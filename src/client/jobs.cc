@@ -55,6 +55,12 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_network(network);
   process.set_input(input);
   process.set_input_open(input_open);
+  process.set_whole_output(whole_output);
+  // A `cwd` that replaces the root leaves the alias nothing to stand for.
+  if (!alias.empty() && start.start == root.value_or(login.root)) {
+    process.set_alias(alias);
+    process.set_alias_of(alias_of);
+  }
   return process;
 }
 

@@ -89,8 +89,9 @@ Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offs
 
 Result<void> read_output(const Client& client, const Capability& process, bool follow,
                          const std::function<Result<void>(Stream, uint64_t, std::string_view)>& sink,
-                         std::array<uint64_t, 2> offsets) {
+                         std::array<uint64_t, 2> offsets, bool whole) {
   proto::OutputRequest request;
+  request.set_whole(whole);
   request.set_out_offset(offsets[0]);
   request.set_err_offset(offsets[1]);
   request.set_wait_ms(follow ? kOutputPollMs : 0);

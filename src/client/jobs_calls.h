@@ -26,7 +26,7 @@ Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offs
 // `offsets` say where to start in each `Stream`.
 Result<void> read_output(const Client& client, const Capability& process, bool follow,
                          const std::function<Result<void>(Stream, uint64_t, std::string_view)>& sink,
-                         std::array<uint64_t, 2> offsets = {});
+                         std::array<uint64_t, 2> offsets = {}, bool whole = false);
 
 // The process of a running attempt, which the kernel is told where to find.
 Result<Capability> process_of(const Client& client, const proto::Attempt& attempt);

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "client/frames.h"
 #include "client/jobs_calls.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
@@ -18,21 +19,26 @@ constexpr Duration kQuickJob = 20ms;
 constexpr Duration kBetweenLooks = 100ms;
 constexpr size_t kMaxLiveAttempts = 256;
 constexpr size_t kMaxKeptOutput = 64 << 20;
+constexpr std::string_view kCutReason = "its output was too long to keep, and is cut; write it to a file";
 constexpr std::string_view kOutputCut = "\n[wick: cut here; the job's logs have the rest]\n";
 
 class Reader {
  public:
-  Reader(const Client& client, const Capability& job, const OutputSink& sink, const InputSource& input)
+  Reader(const Client& client, const Capability& job, const OutputSink& sink, const InputSource& input,
+         bool whole = false)
       : client_(client),
         loop_(client.session.loop()),
         job_(job),
         sink_(sink),
         input_(input),
+        whole_(whole),
         writing_(loop_, 1) {}
 
   Result<void> read_so_far(const proto::Attempt& attempt);
   Result<void> read_ended(const proto::Attempt& attempt);
   Result<proto::JobNews> follow(Instant deadline);
+  // Whether some attempt wrote more than was passed on.
+  bool cut() const { return cut_; }
 
  private:
   struct Position {
@@ -58,6 +64,8 @@ class Reader {
   Capability job_;
   const OutputSink& sink_;
   const InputSource& input_;
+  bool whole_;
+  bool cut_ = false;
 
   std::vector<uint32_t> attempts_read_;  // By task.
   uint32_t first_open_task_ = 0;
@@ -83,7 +91,8 @@ Result<void> Reader::emit(const proto::Attempt& attempt, Stream stream, uint64_t
 Result<void> Reader::read_live(const proto::Attempt& attempt, bool follow) {
   return read_output(
       client_, WICK_TRY(process_of(client_, attempt)), follow,
-      [&](Stream stream, uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); });
+      [&](Stream stream, uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); },
+      {}, whole_);
 }
 
 Result<void> Reader::read_ended(const proto::Attempt& attempt) {
@@ -92,8 +101,12 @@ Result<void> Reader::read_ended(const proto::Attempt& attempt) {
     position(attempt).threads.cancel();
   }
   for (const Stream stream : {Stream::out, Stream::err}) {
-    WICK_TRY(read_log(client_, stream == Stream::out ? attempt.ending().out() : attempt.ending().err(),
-                      position(attempt).offsets.at(static_cast<size_t>(stream)),
+    const proto::Log& log = stream == Stream::out ? attempt.ending().out() : attempt.ending().err();
+    const uint64_t reached = position(attempt).offsets.at(static_cast<size_t>(stream));
+    const bool all_read = whole_ && reached == log.written();
+    cut_ |= log.written() > kLogLimit && !all_read;
+    if (whole_ && reached > kLogLimit) continue;
+    WICK_TRY(read_log(client_, log, reached,
                       [&](uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); }));
   }
   positions_.erase({attempt.task(), attempt.number()});
@@ -214,6 +227,10 @@ Result<proto::JobNews> Reader::follow(Instant deadline) {
   return news;
 }
 
+const proto::TaskStatus& task_of(const proto::TaskPage& page, const proto::Attempt& attempt) {
+  return page.tasks(static_cast<int>(attempt.task() - page.tasks(0).index()));
+}
+
 Result<proto::JobNews> final_news(const Client& client, const Capability& job, Instant deadline) {
   proto::JobNews news;
   while (!is_final(news)) news = WICK_TRY(wait_for_news(client, job, 0, deadline));
@@ -237,32 +254,50 @@ Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
   Reader reader(client_, job, keep, no_input);
   if (news.status().tasks() == 1) {
     WICK_TRY(reader.read_ended(news.deciding()));
+    if (reader.cut() && result.reason.empty()) result.reason = kCutReason;
     return result;
   }
   const auto is_full = [&] { return result.out.size() + result.err.size() > kMaxKeptOutput; };
   const Result<void> read = tasks(job, true, [&](const proto::TaskPage& page) -> Result<void> {
     for (const proto::Attempt& attempt : page.attempts()) {
       if (is_full()) return fail(Code::too_large);
-      const proto::TaskStatus& task = page.tasks(static_cast<int>(attempt.task() - page.tasks(0).index()));
-      if (attempt.number() == task.attempts()) WICK_TRY(reader.read_ended(attempt));
+      if (attempt.number() == task_of(page, attempt).attempts()) WICK_TRY(reader.read_ended(attempt));
     }
     return {};
   });
   if (!read && !is_full()) return fail(read.error());
   if (!read) result.out += kOutputCut;
+  if ((!read || reader.cut()) && result.reason.empty()) result.reason = kCutReason;
   return result;
 }
 
 Result<JobResult> Jobs::follow(const Capability& job, const OutputSink& sink, Instant deadline,
-                               const InputSource& input) {
-  return result_of(WICK_TRY(Reader(client_, job, sink, input).follow(deadline)));
+                               const InputSource& input, bool whole) {
+  Reader reader(client_, job, sink, input, whole);
+  JobResult result = WICK_TRY(result_of(WICK_TRY(reader.follow(deadline))));
+  if (!reader.cut() || !result.reason.empty()) return result;
+  if (!whole) {
+    result.reason = kCutReason;
+    return result;
+  }
+  proto::Ending ending;
+  ending.set_cause(proto::Ending::NOT_SAVED);
+  ending.set_status(result.status);
+  ending.set_reason("its output was cut: past 16 MiB it must be read within a minute; write it to a file");
+  return JobResult::of(ending, result.node);
 }
 
-Result<void> Jobs::logs(const Capability& job, const OutputSink& sink) {
+Result<void> Jobs::logs(const Capability& job, const OutputSink& sink, std::string_view frames) {
+  const std::vector<Chunk> wanted = frames.empty() ? std::vector<Chunk>() : WICK_TRY(parse_frames(frames));
   const InputSource no_input;
   Reader reader(client_, job, sink, no_input);
   return tasks(job, true, [&](const proto::TaskPage& page) -> Result<void> {
-    for (const proto::Attempt& attempt : page.attempts()) WICK_TRY(reader.read_so_far(attempt));
+    for (const proto::Attempt& attempt : page.attempts()) {
+      if (!frames.empty() && attempt.frames().empty()) return fail(Code::invalid, "the job has no frames");
+      const proto::TaskStatus& task = task_of(page, attempt);
+      const auto [first, end] = overlapping(wanted, {task.first_frame(), task.last_frame()});
+      if (frames.empty() || first < end) WICK_TRY(reader.read_so_far(attempt));
+    }
     return {};
   });
 }

@@ -133,11 +133,12 @@ bool is_mounted_here(dev_t device) {
   return !table.eof();
 }
 
-std::optional<std::string> path_in_mount(const fs::path& local) {
+std::optional<PlaceInMount> path_in_mount(const fs::path& local) {
   const fs::path real = real_folder(local);
   const MountRecord mount = mount_of(real);
   if (!mount.is_wick) return std::nullopt;
-  return real == mount.folder ? mount.root : mount.root / real.lexically_relative(mount.folder);
+  return PlaceInMount{mount.folder, mount.root,
+                      real == mount.folder ? mount.root : mount.root / real.lexically_relative(mount.folder)};
 }
 
 }  // namespace wick

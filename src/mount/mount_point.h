@@ -25,7 +25,13 @@ Result<void> detach_mount(const std::filesystem::path& folder, bool lazily);
 // Whether this process can still see the file system with that device number, in any folder.
 bool is_mounted_here(dev_t device);
 
-// Where a local path is in the name space, such as "/shots/a", if it is inside a Wick mount.
-std::optional<std::string> path_in_mount(const std::filesystem::path& local);
+struct PlaceInMount {
+  std::string folder;  // Where the mount is on this machine.
+  std::string root;    // What it shows of the name space.
+  std::string path;    // In the name space, such as "/shots/a".
+};
+
+// Nothing unless the local path is inside a Wick mount.
+std::optional<PlaceInMount> path_in_mount(const std::filesystem::path& local);
 
 }  // namespace wick

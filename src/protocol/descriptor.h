@@ -6,6 +6,8 @@
 
 namespace wick {
 
+inline constexpr int kMaxOutputs = 1000;
+
 Result<void> check_descriptor(const proto::Descriptor& process);
 
 }  // namespace wick

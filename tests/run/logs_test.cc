@@ -1,6 +1,7 @@
 // A job's output: exact or visibly cut, live or afterwards, and gone with the job.
 #include <gmock/gmock.h>
 
+#include "client/admin.h"
 #include "protocol/process_objects.h"
 #include "run/studio.h"
 #include "wick/files.h"
@@ -98,6 +99,58 @@ TEST(Logs, OutlastTheGraceOfAProvisionalFile) {
     EXPECT_EQ(studio.status_of(job), 0);
     studio.sleep(3min);
     EXPECT_TRUE(must(studio.jobs().wait(job)).out == binary(100'000));
+  });
+}
+
+TEST(Logs, ThatCannotBeSavedFailTheTask) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Client user = studio.cluster.client();
+    Admin admin = must(Admin::of(user));
+    user.login.file_pass = must(admin.add_account("gone", {ObjectKind::file_pass})).at(0);
+    ASSERT_OK(admin.remove_account("gone"));
+    const JobResult result =
+        must(studio.jobs().wait(must(Jobs(user).submit(studio.command(printing(50'000))))));
+    EXPECT_EQ(result.cause, proto::Ending::NOT_SAVED);
+    EXPECT_EQ(result.status, 125);
+  });
+}
+
+// Follows a command that prints `pieces` of 1 MiB, and dawdles once it is past the log's limit.
+std::pair<JobResult, std::string> follow_whole(Studio& studio, int pieces, Duration dawdle) {
+  int printed = 0;
+  Command command = studio.command([&](Execution& run) {
+    for (; printed < pieces; ++printed) run.process.print(std::string(1 << 20, static_cast<char>(printed)));
+    return 0;
+  });
+  command.whole_output = true;
+  std::string out;
+  const OutputSink sink = [&](const proto::Attempt&, Stream, std::string_view bytes) -> Result<void> {
+    out += bytes;
+    EXPECT_LE(printed, std::max(kLogLimit, out.size()) / (1 << 20) + 4);
+    if (out.size() > kLogLimit) studio.sleep(dawdle);
+    return {};
+  };
+  const JobResult result =
+      must(studio.jobs().follow(must(studio.jobs().submit(command)), sink, kNever, nullptr, true));
+  return {result, out};
+}
+
+TEST(Logs, DoNotLimitWhatAReaderOfTheWholeOutputGets) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    studio.cluster.world().network().loss = 0.02;
+    for (const int pieces : {16, 17, 30}) {
+      const auto [result, out] = follow_whole(studio, pieces, 20s);
+      EXPECT_EQ(result.status, 0);
+      ASSERT_EQ(out.size(), pieces << 20);
+      for (int piece = 0; piece < pieces; ++piece) EXPECT_EQ(out[piece << 20], piece);
+    }
+  });
+}
+
+TEST(Logs, AReaderOfTheWholeWhoStallsHoldsNobodyUpAndIsToldOfTheLoss) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    EXPECT_EQ(follow_whole(studio, 30, 2min).first.status, 125);
+    EXPECT_EQ(must(studio.jobs().list(1)).at(0).state(), proto::SUCCEEDED);
   });
 }
 

@@ -61,6 +61,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
 
   void close_input() override { set(input_closed_, true); }
   bool awaits_input() const override { return reading_; }
+  void hold_output(bool held) override { set(held_, held); }
   void set_paused(bool paused) override { set(paused_, paused); }
   void signal(int number) override {
     end(make_ending(Ending::SIGNALLED, "it died of a signal", kSignalStatus + number));
@@ -70,7 +71,10 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
  private:
   const proto::Plan& plan() const override { return plan_; }
   Client& client() override { return *client_; }
-  void print(std::string_view text, Stream stream) override { sink_(stream, text); }
+  void print(std::string_view text, Stream stream) override {
+    changed_.wait_for([this] { return !held_; });
+    sink_(stream, text);
+  }
   void lose_a_file(Error error) override { saved_ = fail(std::move(error)); }
 
   std::string read_input() override {
@@ -119,6 +123,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   bool input_closed_ = false;
   bool reading_ = false;
   bool paused_ = false;
+  bool held_ = false;
   Result<void> saved_;
   std::optional<Ending> ending_;
   Signal changed_{loop_};

@@ -4,12 +4,13 @@ import contextlib
 import os
 import signal
 import subprocess
+import tempfile
 import time
 import unittest
 from pathlib import Path
 from typing import Any
 
-from cluster import Cluster, ClusterTest, children, eventually
+from cluster import BUILD, Cluster, ClusterTest, children, eventually
 
 import wick
 
@@ -47,6 +48,45 @@ class Running(ClusterTest):
             self.assertEqual(self.cluster.run("run", "--", "cat", input=data).stdout, data)
         twice = self.cluster.run("run", "--frames", "1-2", "--", "wc", "-c", input=bytes(500_000))
         self.assertEqual(twice.stdout, b"500000\n" * 2)
+
+    def test_output_of_any_size_passes_through(self) -> None:
+        lines = 6_000_000
+        self.assertTrue(self.cluster.run("run", "--", "seq", lines).stdout
+                        == subprocess.check_output(["seq", str(lines)]))
+
+    def test_every_frame_of_a_chunk_can_be_checked_and_its_logs_picked(self) -> None:
+        self.cluster.run("mkdir", "/chunks")
+        job = self.cluster.text("submit", "--frames", "1-6", "--chunk", 3, "--output",
+                                "/wick/chunks/f{frame_each:02}", "--", "sh", "-c",
+                                "for f in $(seq {frame} {frame_end} | grep -v 5); do "
+                                "echo $f | tee /wick/chunks/f0$f; done")
+        self.assertIn("f05", self.cluster.error("wait", job, status=125))
+        self.assertEqual(self.cluster.text("logs", job, "5"), "4\n6")
+        with wick.connect(self.cluster.dir) as w:
+            self.assertEqual([(task.first_frame, task.state) for task in w.job(job).tasks()],
+                             [(1, "succeeded"), (4, "failed")])
+            self.assertEqual(w.job(job).logs(frames="1"), b"1\n2\n3\n")
+
+    def test_an_administrator_sees_whose_jobs_they_are_and_kills_several(self) -> None:
+        login = {"WICK_LOGIN": self.cluster.text("user", "add", "ann")}
+        for _ in range(2):
+            self.cluster.run("submit", "--paused", "--", "true", env=login)
+        jobs = self.cluster.json("jobs", "--all", "--unfinished")["jobs"]
+        self.assertEqual([job["user"] for job in jobs], ["ann", "ann"])
+        self.cluster.run("kill", *(job["id"] for job in jobs))
+        self.assertRegex(self.cluster.text("jobs", "--all", "--limit", 1), "killed .* ann ")
+
+    def test_a_mounts_absolute_paths_work_in_a_job_started_there(self) -> None:
+        self.cluster.run("mkdir", "-p", "/absolute/inside")
+        for place in (None, BUILD):
+            mount = Path(self.enterContext(tempfile.TemporaryDirectory(dir=place))).resolve()
+            self.cluster.run("mount", mount)
+            self.addCleanup(self.cluster.run, "unmount", mount)
+            folder = mount / "absolute/inside"
+            script = f"echo {mount} > {folder}/made; ! touch /made 2>/dev/null && test ! -e /tmp/root"
+            subprocess.run(["wick", "run", "--", "sh", "-c", script], cwd=folder, env=self.cluster.env,
+                           stdin=subprocess.DEVNULL, check=True)
+            self.assertEqual((folder / "made").read_text(), f"{mount}\n")
 
     def test_a_dialogue_is_live_and_ctrl_c_reaches_the_command(self) -> None:
         script = 'trap "echo caught; exit 5" INT; read word; echo "$word"; while :; do sleep 0.05; done'

@@ -127,6 +127,8 @@ class SandboxTest(ClusterTest):
         self.assertEqual(self.cluster.run("run", "--", "cat", input=data).stdout, data)
         self.assertEqual(self.cluster.run("run", "--", "head", "-c", 5, input=data).stdout, data[:5])
         flood = self.cluster.run("run", "--", "head", "-c", 200 << 20, "/dev/zero").stdout
+        self.assertGreater(flood.count(0), 16 << 20)
+        flood = self.cluster.run("logs", self.cluster.json("jobs", "--limit", 1)["jobs"][0]["id"]).stdout
         self.assertEqual(flood.lstrip(b"\0"), b"\nwick: the log is cut here, at its limit of 16 MiB\n")
 
     def ending(self, script, *options):
@@ -227,7 +229,7 @@ class DelegatedCgroups(ClusterTest):
         self.cluster.run("fault", "kill", "p0")
         unit = f"wick-test-{uuid.uuid4().hex}.service"
         subprocess.run(["systemd-run", "--quiet", "--collect", f"--unit={unit}", f"-pDelegate={delegate}",
-                        "-pOOMPolicy=continue", "-EWICK_NODE=p0", WICK, "node", "run", "--dir",
+                        "-pOOMPolicy=continue", WICK, "node", "run", "p0", "--dir",
                         self.cluster.dir], check=True)
         self.addCleanup(subprocess.run, ["systemctl", "stop", unit], check=True)
         self.cluster.run("run", "--retries", 1, "--", "true")

@@ -39,12 +39,17 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.time_limit = std::chrono::milliseconds(std::min(descriptor.time_limit_ms(), kLongestTimeLimitMs));
   order.input = descriptor.input();
   order.input_open = descriptor.input_open();
+  order.whole_output = descriptor.whole_output();
   for (const std::string& path : descriptor.outputs())
     order.outputs.push_back(from_root(descriptor.directory(), path));
 
   *order.plan.mutable_arguments() = descriptor.arguments();
   add_environment(descriptor, node, order.plan);
   order.plan.set_directory(from_root(descriptor.directory(), ""));
+  if (!descriptor.alias().empty()) {
+    order.plan.set_alias(from_root(descriptor.alias(), ""));
+    order.plan.set_alias_of(from_root(descriptor.alias_of(), ""));
+  }
   order.plan.set_cores(descriptor.cores());
   order.plan.set_memory(descriptor.memory());
   return order;

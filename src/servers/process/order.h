@@ -15,6 +15,7 @@ struct Order {
   Duration time_limit = {};  // Zero for none.
   std::string input = {};
   bool input_open = false;
+  bool whole_output = false;
   std::vector<std::string> outputs = {};                      // From the root.
   std::vector<std::shared_ptr<SegmentMemory>> segments = {};  // Kept for as long as it runs.
 };

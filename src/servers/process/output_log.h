@@ -1,4 +1,5 @@
-// What a process has written to one stream: exact up to `kLogLimit`, and then visibly cut.
+// What a process has written to one stream: exact up to `kLogLimit`, and then visibly cut. For a reader who
+// wants the whole, what lies beyond is kept until they have taken it.
 #pragma once
 
 #include <fmt/core.h>
@@ -8,34 +9,61 @@
 
 #include "protocol/process.pb.h"
 #include "protocol/process_objects.h"
+#include "wick/error.h"
 
 namespace wick::process {
 
 class OutputLog {
  public:
+  explicit OutputLog(bool whole) : whole_(whole) {}
+
   void append(std::string_view bytes) {
-    if (text_.size() > kLogLimit) return;
-    const size_t room = kLogLimit - text_.size();
+    const size_t room = kLogLimit - std::min<uint64_t>(written_, kLogLimit);
+    written_ += bytes.size();
     text_ += bytes.substr(0, room);
-    if (bytes.size() > room)
+    if (bytes.size() <= room) return;
+    if (text_.size() == kLogLimit)
       text_ += fmt::format("\nwick: the log is cut here, at its limit of {} MiB\n", kLogLimit >> 20);
+    if (whole_) untaken_ += bytes.substr(room);
   }
 
   const std::string& text() const { return text_; }
-  std::string_view from(uint64_t offset, size_t most) const {
-    return std::string_view(text_).substr(std::min(offset, text_.size()), most);
+  uint64_t size(bool whole) const { return whole ? written_ : text_.size(); }
+  size_t untaken() const { return untaken_.size(); }
+
+  Result<std::string_view> from(uint64_t offset, size_t most, bool whole) const {
+    if (!whole || offset < kLogLimit) {
+      const size_t end = whole ? std::min(kLogLimit, text_.size()) : text_.size();
+      return std::string_view(text_).substr(0, end).substr(std::min(offset, end), most);
+    }
+    if (offset < taken()) return fail(Code::not_found, "the output was not read in time, and is gone");
+    return std::string_view(untaken_).substr(std::min(offset, written_) - taken(), most);
+  }
+
+  void take_until(uint64_t offset) {
+    if (offset > taken()) untaken_.erase(0, offset - taken());
+  }
+  void give_up_reader() {
+    whole_ = false;
+    untaken_ = {};
   }
 
   // Its size, and as much of its end as goes in a message.
   proto::Log summary() const {
     proto::Log log;
     log.set_size(text_.size());
+    log.set_written(written_);
     log.set_text(text_.substr(text_.size() - std::min(text_.size(), kInlineLog)));
     return log;
   }
 
  private:
+  uint64_t taken() const { return written_ - untaken_.size(); }
+
+  bool whole_;
+  uint64_t written_ = 0;
   std::string text_;
+  std::string untaken_;
 };
 
 }  // namespace wick::process

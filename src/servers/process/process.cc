@@ -11,6 +11,8 @@ namespace {
 using proto::Ending;
 
 constexpr size_t kMostOutputAtOnce = 1 << 20;
+constexpr size_t kMostUntakenOutput = 2 * kMostOutputAtOnce;
+constexpr Duration kPatienceWithReader = 1min;
 constexpr size_t kOutputsCheckedAtOnce = 16;
 constexpr Duration kPatienceWithOutputs = 10min;
 constexpr Duration kPatienceWithInput = 12 * kInputPulse;
@@ -46,18 +48,41 @@ bool Process::wait(Instant deadline) {
   return ended_.wait_for([this] { return ending_.has_value(); }, deadline);
 }
 
-proto::Output Process::read_output(const proto::OutputRequest& request, Instant deadline) {
-  const auto has_more = [this](uint64_t out_offset, uint64_t err_offset) {
-    return out_offset < out_.text().size() || err_offset < err_.text().size();
+Result<proto::Output> Process::read_output(const proto::OutputRequest& request, Instant deadline) {
+  const bool whole = request.whole();
+  if (whole) {
+    out_.take_until(request.out_offset());
+    err_.take_until(request.err_offset());
+    pace_output(true);
+  }
+  const auto has_more = [&](uint64_t out_offset, uint64_t err_offset) {
+    return out_offset < out_.size(whole) || err_offset < err_.size(whole);
   };
   output_grew_.wait_for([&] { return ending_ || has_more(request.out_offset(), request.err_offset()); },
                         deadline);
   proto::Output output;
-  *output.mutable_out() = out_.from(request.out_offset(), kMostOutputAtOnce);
-  *output.mutable_err() = err_.from(request.err_offset(), kMostOutputAtOnce);
+  *output.mutable_out() = WICK_TRY(out_.from(request.out_offset(), kMostOutputAtOnce, whole));
+  *output.mutable_err() = WICK_TRY(err_.from(request.err_offset(), kMostOutputAtOnce, whole));
   output.set_ended(ending_ && !has_more(request.out_offset() + output.out().size(),
                                         request.err_offset() + output.err().size()));
   return output;
+}
+
+void Process::pace_output(bool taken) {
+  const size_t untaken = out_.untaken() + err_.untaken();
+  if (sandbox_) sandbox_->hold_output(untaken > kMostUntakenOutput);
+  if (untaken == 0) {
+    reader_watch_.stop();
+    output_taken_.notify_all();
+  } else if (taken || !reader_watch_.running()) {
+    reader_watch_.start(loop_.now() + kPatienceWithReader);
+  }
+}
+
+void Process::give_up_reader() {
+  out_.give_up_reader();
+  err_.give_up_reader();
+  pace_output(true);
 }
 
 Result<void> Process::write_input(uint64_t offset, std::string_view data, bool last) {
@@ -86,6 +111,7 @@ void Process::kill(Ending::Cause cause, std::string reason) {
   if (ending_ || killed_) return;
   killed_ = make_ending(cause, std::move(reason), kKilledStatus);
   sandbox_->kill();
+  give_up_reader();
 }
 
 void Process::live() {
@@ -97,6 +123,7 @@ void Process::live() {
   for (const std::shared_ptr<SegmentMemory>& segment : order_.segments) segment->trim();
   if (!killed_ && (ending.cause() == Ending::EXITED || ending.cause() == Ending::SIGNALLED))
     judge_files(ending);
+  output_taken_.wait_for([this] { return out_.untaken() + err_.untaken() == 0; });
   if (killed_) ending.MergeFrom(*killed_);
   ending.set_settled_us(age_in_microseconds());
   end(std::move(ending));
@@ -123,6 +150,7 @@ Ending Process::run() {
   if (order_.input_open) input_watch.start(born_ + kPatienceWithInput);
   Ending ending = sandbox_->run(order_.plan, [this](Stream stream, std::string_view bytes) {
     (stream == Stream::out ? out_ : err_).append(bytes);
+    pace_output(false);
     output_grew_.notify_all();
   });
   ending.set_started_us(started);
@@ -146,7 +174,12 @@ Result<void> Process::check_outputs() const {
     const auto missing = [&](std::string_view why) {
       return fail(Code::not_found, fmt::format("its output {} {}", quoted_name(order_.outputs[i]), why));
     };
-    const Result<Entry> entry = look_up_patiently(order_.outputs[i]);
+    const std::string& path = order_.outputs[i];
+    Result<Entry> entry = look_up_patiently(path);
+    // It may be written as the command's own arguments are.
+    if (!entry && entry.error().code == Code::not_found && path.starts_with("/wick/")) {
+      entry = look_up_patiently(path.substr(path.find('/', 1)));
+    }
     if (!entry && entry.error().code == Code::not_found) return missing("was not written");
     if (!entry) return missing("could not be checked: " + entry.error().message);
     if (entry->kind != EntryKind::file) return missing("is not a file");

@@ -28,7 +28,7 @@ class Process {
 
   const OutputLog& log(Stream stream) const { return stream == Stream::out ? out_ : err_; }
   // Blocks until there is something new, or the end, or the deadline.
-  proto::Output read_output(const proto::OutputRequest& request, Instant deadline);
+  Result<proto::Output> read_output(const proto::OutputRequest& request, Instant deadline);
   // Blocks while the process is not reading.
   Result<void> write_input(uint64_t offset, std::string_view data, bool last);
 
@@ -39,8 +39,10 @@ class Process {
 
  private:
   void live();
+  void give_up_reader();
   void end(proto::Ending ending);
   proto::Ending run();
+  void pace_output(bool taken);
   void judge_files(proto::Ending& ending);
   Result<void> check_outputs() const;
   Result<Entry> look_up_patiently(const std::string& path) const;
@@ -50,8 +52,8 @@ class Process {
   Order order_;
   Client client_;
   Instant born_ = loop_.now();
-  OutputLog out_;
-  OutputLog err_;
+  OutputLog out_{order_.whole_output};
+  OutputLog err_{order_.whole_output};
   Instant input_heard_ = born_;
   uint64_t input_taken_ = 0;
   bool input_ended_ = false;
@@ -60,6 +62,8 @@ class Process {
   std::optional<proto::Ending> ending_;
   Signal started_{loop_};
   Signal output_grew_{loop_};
+  Signal output_taken_{loop_};
+  Timer reader_watch_{loop_, [this] { give_up_reader(); }};
   Signal ended_{loop_};
   Semaphore input_turn_{loop_, 1};
   std::shared_ptr<Sandbox> sandbox_;

@@ -38,6 +38,8 @@ class Sandbox {
   virtual void close_input() = 0;
   // Whether one of its processes is blocked in a read of its input.
   virtual bool awaits_input() const = 0;
+  // While it is held no output is passed on, so a command that goes on writing waits.
+  virtual void hold_output(bool held) = 0;
   virtual void signal(int number) = 0;
   virtual void set_paused(bool paused) = 0;
   // Makes `run` and `settle` return soon. Nothing more is published.

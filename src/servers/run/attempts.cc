@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "client/fences.h"
+#include "client/passes.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "servers/run/keys.h"
-#include "client/passes.h"
 
 namespace wick::run {
 namespace {
@@ -33,8 +33,9 @@ bool stands_alone(const Ending& ending) {
 }
 
 void apply_frames(proto::Descriptor& process, Chunk chunk) {
-  for (auto* texts : {process.mutable_arguments(), process.mutable_outputs()}) {
-    for (std::string& text : *texts) text = with_frames(text, chunk);
+  for (std::string& argument : *process.mutable_arguments()) argument = with_frames(argument, chunk);
+  for (const std::string& pattern : std::exchange(*process.mutable_outputs(), {})) {
+    for (std::string& path : outputs_of(pattern, chunk)) process.add_outputs(std::move(path));
   }
   process.add_environment(fmt::format("WICK_FRAME={}", chunk.first));
   process.add_environment(fmt::format("WICK_FRAME_END={}", chunk.last));
@@ -170,9 +171,11 @@ Result<bool> Attempts::commit_and_prepare(Attempt& attempt) {
   Threads preparing(loop_);
   preparing.spawn([&] {
     // An order holds its owner's capabilities, so the pass comes first. A busy leader has the verdict cached.
-    if (!check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass, kAnswerTime)) return;
+    if (!check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass, kAnswerTime))
+      return;
     const Result<proto::Launch> launch = describe(attempt);
-    answered = launch && proto::ProcessStub(context_.kernel()).prepare(server, *launch, {loop_.now() + kAnswerTime});
+    answered =
+        launch && proto::ProcessStub(context_.kernel()).prepare(server, *launch, {loop_.now() + kAnswerTime});
   });
   WICK_TRY(journal_.flush());
   attempt.record.mutable_attempt()->set_committed(loop_.wall_time());

@@ -20,6 +20,8 @@ proto::Ending within_bounds(proto::Ending ending) {
   return ending;
 }
 
+bool is_saved(const proto::Log& log) { return !log.file().empty() || log.text().size() == log.size(); }
+
 class PoolService : public proto::PoolService {
  public:
   PoolService(ServerContext& context, Reign& reign)
@@ -55,6 +57,10 @@ class PoolService : public proto::PoolService {
     if (attempt && farm->membership.is_from(*attempt, finished.boot())) {
       proto::Ending ending = within_bounds(finished.ending());
       WICK_TRY(keep_logs(context_.kernel(), farm->journal, attempt->job->id(), attempt->epoch(), ending));
+      if (ending.cause() == proto::Ending::EXITED && !(is_saved(ending.out()) && is_saved(ending.err()))) {
+        ending.set_cause(proto::Ending::NOT_SAVED);
+        ending.set_reason("what it printed could not be saved; see `wick status` for full or silent servers");
+      }
       if (farm->journal.closed()) return not_leading();
       farm->attempts.end(attempt, std::move(ending));
       farm->attempts.wait_until_recorded(*attempt);

@@ -43,6 +43,16 @@ Result<void> check_limits(const proto::Submission& submission) {
   if (submission.after_size() > kMaxParents) {
     return fail(Code::too_large, fmt::format("a job can depend on at most {} others", kMaxParents));
   }
+  uint64_t outputs = 0;
+  uint64_t output_bytes = 0;
+  for (const std::string& pattern : submission.process().outputs()) {
+    const uint64_t paths = pattern.contains("{frame_each") ? submission.chunk() : 1;
+    outputs += paths;
+    output_bytes += paths * pattern.size();
+  }
+  if (outputs > kMaxOutputs || output_bytes > kMaxSubmissionSize) {
+    return fail(Code::too_large, "a task can have at most 1000 declared outputs; use smaller chunks");
+  }
   if (submission.retries() > kMaxRetries) {
     return fail(Code::invalid, fmt::format("a task can be retried at most {} times", kMaxRetries));
   }

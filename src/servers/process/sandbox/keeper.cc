@@ -17,6 +17,7 @@
 
 #include "platform/linux/read_file.h"
 #include "preload/index_layout.h"
+#include "servers/process/sandbox/alias.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
@@ -108,6 +109,11 @@ class Keeper {
     const Descriptor gate(eventfd(0, EFD_CLOEXEC));
     WICK_TRY(must(gate.get(), "make an eventfd"));
     WICK_TRY(fork_command({input[0].get(), out[1].get(), err[1].get()}, gate.get()));
+    // Every spare's descriptors wait in a socket, and all of one user's count against the sender's limit.
+    if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
+      files.rlim_cur = files.rlim_max;
+      setrlimit(RLIMIT_NOFILE, &files);
+    }
     // Made after the fork, so that the node's descriptor is the only one: its death must end the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
     const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_RDONLY | O_DIRECTORY));
@@ -185,6 +191,7 @@ class Keeper {
                     preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
+    if (!plan.alias().empty()) WICK_TRY(show_alias(plan));
     if (!cgroup.empty()) {
       WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));
     } else if (plan.memory() != 0) {

@@ -26,7 +26,14 @@ constexpr Duration kLongestBuild = 30s;
 class OutputPipe {
  public:
   OutputPipe(LinuxLoop& loop, int pipe, Stream stream, const OutputSink& sink)
-      : pipe_(pipe), stream_(stream), sink_(sink), watch_(loop.watch(pipe, [this] { pass_some(); })) {}
+      : loop_(loop), pipe_(pipe), stream_(stream), sink_(sink) {
+    hold(false);
+  }
+
+  void hold(bool held) {
+    if (held) watch_.reset();
+    if (!held && !watch_) watch_ = loop_.watch(pipe_, [this] { pass_some(); });
+  }
 
   bool pass_some() {
     std::array<char, 64 << 10> buffer;
@@ -37,6 +44,7 @@ class OutputPipe {
   }
 
  private:
+  LinuxLoop& loop_;
   int pipe_;
   Stream stream_;
   const OutputSink& sink_;
@@ -95,6 +103,8 @@ class LinuxSandbox final : public Sandbox {
     }
     OutputPipe out(loop_, descriptors_[kOut].get(), Stream::out, sink);
     OutputPipe err(loop_, descriptors_[kErr].get(), Stream::err, sink);
+    pipes_ = {&out, &err};
+    const Finally let_go([this] { pipes_.clear(); });
     Ending ending = wait_for_exit(plan);
     hurry_.stop();
     while (out.pass_some() || err.pass_some()) continue;
@@ -125,6 +135,11 @@ class LinuxSandbox final : public Sandbox {
 
   bool awaits_input() const override {
     return descriptors_[kInput] && has_blocked_reader(descriptors_[kProc].get(), descriptors_[kInput].get());
+  }
+
+  void hold_output(bool held) override {
+    if (std::exchange(held_, held) == held) return;
+    for (OutputPipe* pipe : pipes_) pipe->hold(held);
   }
 
   void signal(int number) override {
@@ -224,6 +239,8 @@ class LinuxSandbox final : public Sandbox {
   JobMount mount_;
   Result<void> prepared_;
   bool waited_for_build_ = false;
+  std::vector<OutputPipe*> pipes_;
+  bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;
   bool killed_ = false;

@@ -43,6 +43,23 @@ Result<void> map_identity(int proc, const std::string& process, Identity outside
   return write_file(proc, process + "/gid_map", fmt::format("{} {} 1", inside.gid, outside.gid));
 }
 
+Result<void> make_folder(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return system_error("cannot make " + path.string(), error.value());
+  return {};
+}
+
+Result<void> make_mount_point(const std::string& path, bool folder) {
+  return folder ? make_folder(path) : write_file(AT_FDCWD, path, "");
+}
+
+Result<void> change_root(const std::string& path) {
+  WICK_TRY(must(chdir(path.c_str()), "enter the jobs' root"));
+  WICK_TRY(must(syscall(SYS_pivot_root, ".", "."), "change the root"));
+  return must(umount2(".", MNT_DETACH), "let go of the old root");
+}
+
 Result<void> mount_memory(const std::string& path, const std::string& options) {
   return must(mount("tmpfs", path.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, options.c_str()), "mount " + path);
 }

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -32,6 +33,10 @@ struct Identity {
 // `inside`.
 Result<void> map_identity(int proc, const std::string& process, Identity outside, Identity inside);
 
+Result<void> make_folder(const std::filesystem::path& path);
+Result<void> make_mount_point(const std::string& path, bool folder);
+// For every process of this mount namespace.
+Result<void> change_root(const std::string& path);
 Result<void> mount_memory(const std::string& path, const std::string& options);
 Result<void> mount_proc();
 Result<void> bind(const std::string& from, const std::string& to);

@@ -5,7 +5,6 @@
 #include <glob.h>
 #include <mntent.h>
 #include <sys/mount.h>
-#include <sys/syscall.h>
 
 #include "platform/linux/read_file.h"
 #include "preload/image.h"
@@ -33,13 +32,6 @@ constexpr std::pair<const char*, const char*> kLinks[] = {
     {"/dev/shm", "/tmp"}, {"/var/tmp", "/tmp"}, {"/etc/mtab", "/proc/self/mounts"}};
 // clang-format on
 
-Result<void> make_folder(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(path, error);
-  if (error) return system_error("cannot make " + path.string(), error.value());
-  return {};
-}
-
 Result<void> show(const std::string& path) {
   const fs::path staged = kStage + path;
   std::error_code error;
@@ -51,7 +43,7 @@ Result<void> show(const std::string& path) {
   if (real != path && real.string().starts_with("/usr/")) {
     return must(symlink(real.c_str(), staged.c_str()), "link " + path);
   }
-  WICK_TRY(fs::is_directory(real, error) ? make_folder(staged) : write_file(AT_FDCWD, staged, ""));
+  WICK_TRY(make_mount_point(staged, fs::is_directory(real, error)));
   return bind(path, staged);
 }
 
@@ -91,9 +83,7 @@ Result<void> write_own_files(const std::string& host_name) {
 
 Result<void> enter_stage() {
   WICK_TRY(bind("/proc", kStage + "/proc"));  // Linux mounts a new one only where one is already visible.
-  WICK_TRY(must(chdir(kStage.c_str()), "enter the jobs' root"));
-  WICK_TRY(must(syscall(SYS_pivot_root, ".", "."), "change the root"));
-  return must(umount2(".", MNT_DETACH), "let go of the machine's root");
+  return change_root(kStage);
 }
 
 // Someone's name space, mounted among the installed programs.
