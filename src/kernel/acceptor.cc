@@ -33,7 +33,10 @@ class PortListener final : public Listener {
 }  // namespace
 
 Acceptor::Acceptor(Host& host, const KernelLimits& limits)
-    : host_(host), limits_(limits), tidy_timer_(host.loop(), [this] { tidy(); }) {}
+    : host_(host),
+      limits_(limits),
+      tidy_timer_(host.loop(), [this] { tidy(); }),
+      greeter_(host, limits.strangers, std::bind_front(&Acceptor::open_channel, this)) {}
 
 Acceptor::~Acceptor() {
   for (const auto& [id, channel] : channels_) channel->say_goodbye();
@@ -59,9 +62,9 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     host_.send(from, known->second->welcome());
     return true;
   }
-  const auto entry = inboxes_.find(*port);
-  std::shared_ptr<Inbox> inbox = entry != inboxes_.end() ? entry->second.lock() : nullptr;
-  if (!inbox || inbox->key() == nullptr) {
+  if (greeter_.is_answering(id)) return true;
+  const std::shared_ptr<Inbox> inbox = open_inbox(*port);
+  if (!inbox) {
     host_.send_hint(from, PacketType::no_such_port, id);
     return false;
   }
@@ -69,15 +72,25 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     ++host_.counters().hellos_dropped;
     return false;
   }
-  auto welcome = answer_hello(host_.take_ephemeral(), datagram, *inbox->key(),
-                              {inbox->stamp(), limits_.channel_idle_life});
-  if (!welcome) return false;
-  host_.send(from, welcome->packet);
-  channels_[id] = std::make_unique<ServerChannel>(*this, std::move(inbox), id, from, std::move(*welcome));
-  newcomers_.push_back(id);
+  return greeter_.answer(
+      {from, id, std::string(datagram), *inbox->key(), {inbox->stamp(), limits_.channel_idle_life}});
+}
+
+std::shared_ptr<Inbox> Acceptor::open_inbox(const Port& port) const {
+  const auto entry = inboxes_.find(port);
+  std::shared_ptr<Inbox> inbox = entry != inboxes_.end() ? entry->second.lock() : nullptr;
+  return inbox && inbox->key() != nullptr ? inbox : nullptr;
+}
+
+void Acceptor::open_channel(const Greeter::Hello& hello, Welcome welcome) {
+  std::shared_ptr<Inbox> inbox = open_inbox(hello.key.port);
+  if (!inbox) return;  // It closed while the hello waited.
+  host_.send(hello.from, welcome.packet);
+  channels_[hello.channel] =
+      std::make_unique<ServerChannel>(*this, std::move(inbox), hello.channel, hello.from, std::move(welcome));
+  newcomers_.push_back(hello.channel);
   limit_strangers();
   if (!tidy_timer_.running()) tidy_timer_.start(host_.loop().now() + limits_.channel_idle_life / 10);
-  return true;
 }
 
 bool Acceptor::on_sealed(Address from, ChannelId id, std::span<uint8_t> datagram) {

@@ -10,6 +10,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "kernel/greeter.h"
 #include "kernel/hello_budget.h"
 #include "kernel/inbox.h"
 #include "kernel/server_channel.h"
@@ -47,6 +48,8 @@ class Acceptor {
   bool reserve_assembly(size_t size);
 
  private:
+  std::shared_ptr<Inbox> open_inbox(const Port& port) const;
+  void open_channel(const Greeter::Hello& hello, Welcome welcome);
   void limit_strangers();
   void tidy_soon();
   void tidy();
@@ -63,6 +66,7 @@ class Acceptor {
   HelloBudget hellos_;
   Instant last_tidied_;
   Timer tidy_timer_;
+  Greeter greeter_;
 };
 
 }  // namespace wick::kernel
