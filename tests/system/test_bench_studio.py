@@ -21,5 +21,6 @@ class BenchStudioTest(ClusterTest):
         self.assertEqual(self.cluster.text("ls", "/"), "")
 
     def test_bad_options_are_refused(self) -> None:
-        for option in (("--renders", 101), ("--jobs-per-minute", "1e12"), ("--duration", "0s")):
+        for option in (("--renders", 101), ("--jobs-per-minute", "1e12"), ("--duration", "0s"),
+                       ("--start-at", 5)):
             self.assertIn(str(option[0]), self.cluster.error("bench", "studio", *option, status=2))

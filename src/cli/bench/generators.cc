@@ -120,11 +120,18 @@ Result<Measurements> generate_load(const Senders& senders, const StudioOptions& 
   start_threads(launchers, senders.workstations, jobs);
   start_threads(callers, senders.all, calls);
   line.ready.wait();
-  const auto start = Clock::now() + 1s;  // The first sources are saved in this time.
+  const Duration lead = 1s;  // The first sources are saved in this time.
+  const Duration wait = options.start_at == 0
+                            ? lead
+                            : options.start_at * 1s - std::chrono::system_clock::now().time_since_epoch();
+  const bool late = wait < lead;
+  if (late) line.failed = true;
+  const auto start = Clock::now() + wait;
   line.announce.set_value(start);
 
   Measurements all = line.failed ? Measurements() : local.run_control(workload, options, start);
   for (auto& share : shares) add(all, WICK_TRY(share.get()));
+  if (late) return fail(Code::timeout, "the inputs were not ready by --start-at; give a later time");
   return all;
 }
 

@@ -1,6 +1,7 @@
 // `wick bench studio`: the main job, measured on a running cluster from the nodes in this machine's folder.
 #include <fmt/format.h>
 
+#include <ctime>
 #include <future>
 #include <iterator>
 #include <sstream>
@@ -39,6 +40,8 @@ void check_options(const Command& command, const StudioOptions& options) {
   require("--headers", options.headers, 400, 200'000);
   require("--images", options.images, 3, 2'000);
   require("--threads", options.threads, 0, 256);
+  const auto now = static_cast<double>(std::time(nullptr));
+  if (options.start_at != 0) require("--start-at", options.start_at, now, now + 86'400);
 }
 
 // A machine with no workstation launches from whatever it is.
@@ -135,6 +138,8 @@ Result<void> bench_studio_command(Command& command) {
   command.option("--images", options.images, "1 MB images that renders choose from (64)");
   command.option("--seed", options.seed, "fixes the data and the schedule (1)");
   command.option("--threads", options.threads, "threads that make the calls (one for each 8,000 a second)");
+  command.option("--start-at", options.start_at,
+                 "wait for this time (`date +%s`), to start with other machines");
   command.flag("--keep", keep, "leave the inputs and outputs in the name space");
   std::string through;
   std::string folder;

@@ -22,6 +22,7 @@ struct StudioOptions {
   uint32_t headers = 2000;
   uint32_t images = 64;
   uint64_t seed = 1;
+  int64_t start_at = 0;  // In seconds since 1970, or 0 for at once.
   uint32_t threads = 0;  // 0: as many as the rates need.
 };
 
