@@ -27,6 +27,7 @@ struct Options {
   // For Wick alone: the CPU time that a handler takes, and a deadline that calls are allowed to miss.
   int work_us = 0;
   int timeout_ms = 0;
+  bool reopen = false;  // Every call opens a new channel.
   uint64_t bulk_bytes = 0;
   size_t piece_bytes = 4 << 20;
 

@@ -47,6 +47,7 @@ int run(int count, char** arguments) {
   app.add_option("--waiting", options.waiting)->check(CLI::IsMember({"sleep", "spin", "adaptive"}));
   app.add_option("--work-us", options.work_us);
   app.add_option("--timeout-ms", options.timeout_ms);
+  app.add_option("--reopen", options.reopen);
   app.add_option("--bulk-bytes", options.bulk_bytes);
   app.add_option("--piece-bytes", options.piece_bytes);
   app.add_option("--devices", devices)->delimiter(',');

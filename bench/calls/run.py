@@ -50,8 +50,25 @@ def peak() -> Suite:
         f"{system}, {4 * connections} clients x {depth}": Trial(
             system, clients=4, options={"connections": connections, "depth": depth, "seconds": 1.5}
         )
-        for connections, depth in ((16, 1), (1, 64))
+        for connections, depth in ((16, 1), (1, 64), (1, 256))
         for system in RPC_SYSTEMS
+    }
+
+
+def hot_server() -> Suite:
+    options: dict[str, object] = {"connections": 40, "seconds": 1.5}
+    return {
+        f"wick, 240 clients, {cores} cores": Trial("wick", clients=6, four_cores=cores > 1, options=options)
+        for cores in (1, 4)
+    }
+
+
+def opening() -> Suite:
+    # Slow enough for the server's budget of hellos.
+    options: dict[str, object] = {"connections": 20, "rate": 500, "seconds": 2}
+    return {
+        f"wick, {name}": Trial("wick", options=options | {"reopen": reopen})
+        for name, reopen in (("open channel", 0), ("new channel", 1))
     }
 
 
@@ -92,6 +109,8 @@ SUITES: dict[str, Callable[[], Suite]] = {
     "one-call": one_call,
     "open-loop": open_loop,
     "peak": peak,
+    "hot-server": hot_server,
+    "opening": opening,
     "overload": overload,
     "bulk": bulk,
     "shared-link": shared_link,

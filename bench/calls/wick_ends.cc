@@ -47,8 +47,10 @@ void serve(const Options& options) {
 class Caller {
  public:
   Caller(Loop& loop, const Options& options) : loop_(loop), options_(options) {
+    KernelLimits limits;
+    if (options.reopen) limits.packets_per_key = 4;
     for (size_t i = 0; i < options.connections; ++i) {
-      kernels_.push_back(Kernel::open(loop, {}).value());
+      kernels_.push_back(Kernel::open(loop, {}, limits).value());
       kernels_.back()->hint(capability_.port, options.server_for(i));
       trans(i, kEcho, {}, loop.now());
     }

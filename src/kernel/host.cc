@@ -42,11 +42,16 @@ void Host::send_burst() {
 }
 
 void Host::flush_all() {
+  // Sending is half of a busy server's work, and only a busy one has this many packets ready at once.
+  constexpr size_t kRush = 10;
+  const bool rush = std::exchange(flushes_due_, 0) >= kRush;
+  if (rush) socket_->set_rush(true);
   while (!unflushed_.empty()) {
     Flushable& sender = unflushed_.front();
     unflushed_.pop_front();
     sender.flush();
   }
+  if (rush) socket_->set_rush(false);
 }
 
 }  // namespace wick::kernel

@@ -55,6 +55,7 @@ class Host {
     if (sender.is_linked()) return;
     if (unflushed_.empty()) flush_timer_.start_when_idle();
     unflushed_.push_back(sender);
+    ++flushes_due_;
   }
 
  private:
@@ -68,6 +69,7 @@ class Host {
   size_t burst_size_ = 0;
   Address burst_to_;
   List<Flushable> unflushed_;
+  size_t flushes_due_ = 0;
   Timer flush_timer_;
 };
 

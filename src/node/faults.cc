@@ -33,6 +33,7 @@ class FaultySocket final : public Socket {
   void favour(std::span<const Address> senders) override { socket_->favour(senders); }
 
   bool sending() const override { return socket_->sending(); }
+  void set_rush(bool rush) override { socket_->set_rush(rush); }
 
   void send(Address to, std::span<const uint8_t> datagram) override {
     if (is_spared(to)) return socket_->send(to, datagram);

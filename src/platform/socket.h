@@ -35,6 +35,8 @@ class Socket {
   virtual void send_many(Address to, std::span<const uint8_t> bytes, size_t size) = 0;
   // Whether some of those have yet to leave, so that what is sent next may overtake them.
   virtual bool sending() const { return false; }
+  // Brackets many calls of `send`, which other cores may then share. Those datagrams may leave in any order.
+  virtual void set_rush(bool /*rush*/) {}
 };
 
 }  // namespace wick

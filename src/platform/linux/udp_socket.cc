@@ -6,12 +6,27 @@
 
 #include <array>
 #include <cstring>
+#include <vector>
 
 #include "platform/linux/descriptor.h"
 #include "platform/linux/send_lanes.h"
 
 namespace wick {
 namespace {
+
+// Enough to be worth waking a core for.
+constexpr size_t kParcelDatagrams = 8;
+
+// Datagrams for different addresses, end to end.
+struct Parcel {
+  std::vector<std::pair<Address, size_t>> labels;
+  std::vector<uint8_t> bytes;
+
+  void clear() {
+    labels.clear();
+    bytes.clear();
+  }
+};
 
 class UdpSocket final : public Socket {
  public:
@@ -27,9 +42,18 @@ class UdpSocket final : public Socket {
   void favour(std::span<const Address> senders) override { intake_.favour(senders); }
 
   void send(Address to, std::span<const uint8_t> datagram) override {
-    const sockaddr_in target = to_linux(to);
-    sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&target),
-           sizeof target);
+    if (!rush_) return send_one(to, datagram);
+    parcel_.labels.emplace_back(to, datagram.size());
+    parcel_.bytes.insert(parcel_.bytes.end(), datagram.begin(), datagram.end());
+    if (parcel_.labels.size() < kParcelDatagrams) return;
+    lanes_.lend([this, parcel = parcel_] { send_parcel(parcel); });
+    parcel_.clear();
+  }
+
+  void set_rush(bool rush) override {
+    rush_ = rush && SendLanes::available();
+    send_parcel(parcel_);
+    parcel_.clear();
   }
 
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
@@ -39,10 +63,24 @@ class UdpSocket final : public Socket {
   bool sending() const override { return lanes_.busy(); }
 
  private:
+  void send_one(Address to, std::span<const uint8_t> datagram) {
+    const sockaddr_in target = to_linux(to);
+    sendto(socket_.get(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&target),
+           sizeof target);
+  }
+
+  void send_parcel(const Parcel& parcel) {
+    std::span rest(parcel.bytes);
+    for (const auto& [to, size] : parcel.labels) {
+      send_one(to, rest.first(size));
+      rest = rest.subspan(size);
+    }
+  }
+
   void send_now(Address to, std::span<const uint8_t> bytes, size_t size) {
     if (bytes.size() > size && send_segmented(to, bytes, size)) return;
     for (size_t at = 0; at < bytes.size(); at += size) {
-      send(to, bytes.subspan(at, std::min(size, bytes.size() - at)));
+      send_one(to, bytes.subspan(at, std::min(size, bytes.size() - at)));
     }
   }
 
@@ -61,6 +99,8 @@ class UdpSocket final : public Socket {
   Descriptor socket_;
   Address address_;
   UdpIntake intake_;
+  bool rush_ = false;
+  Parcel parcel_;
   SendLanes lanes_;
 };
 
