@@ -4,7 +4,7 @@
     run.py etcd        lookups and changes on 3 servers, alternating with etcd, clean and under loss
     run.py servers     3 servers against 12
     run.py failover    the longest wait when a leader is killed, paused or cut off
-    run.py large       a cluster loaded with --names names, against an empty one
+    run.py large       a cluster loaded with --names names, against an empty one; then a server is wiped
 
 The first needs the Debian packages etcd-server, etcd-client, golang-go and golang-etcd-server-dev.
 """
@@ -151,13 +151,31 @@ def failover(scratch: Path, options: argparse.Namespace, table: Table) -> None:
         set_loss(0)
 
 
+def refill(wick: Wick, table: Table) -> None:
+    """Wipes a server, and changes names as fast as the cluster can until that server is whole again."""
+    wick("fault", "kill", "s1")
+    shutil.rmtree(wick.folder / "nodes/s1/data")
+    began = time.monotonic()
+    wick("node", "start", "s1")
+    memory, voting = 0, False
+    while not voting or wick.status()["files_short_of_copies"] != 0:
+        table.add(f"changes while a server copies {'files' if voting else 'names'}", wick.bench("changes", 1024))
+        memory = max(memory, *wick.resident_bytes())
+        if not voting and not any(node["waiting_for"] for node in wick.status()["nodes"]):
+            voting = True
+            print(f"A wiped server votes in all its groups after {time.monotonic() - began:.0f} s", flush=True)
+    print(f"No file is short of copies after {time.monotonic() - began:.0f} s. "
+          f"At most {memory / 1e9:.2f} GB in one server's memory meanwhile")
+
+
 def large(scratch: Path, options: argparse.Namespace, table: Table) -> None:
     with wick_cluster(scratch, options.servers) as full, wick_cluster(scratch, options.servers) as empty:
         began = time.monotonic()
         for names in range(options.names // 10, options.names + 1, options.names // 10):
             if shutil.disk_usage(scratch).free < 15 << 30:
                 sys.exit("less than 15 GiB of disk is free")
-            full.bench("lookups", 1, "--names", names, "--duration", "0.1s", "--timeout", "5m")
+            full.bench("lookups", 1, "--names", names, "--files", options.files, "--duration", "0.1s",
+                       "--timeout", "5m")
             disk = int(run("du", "-sB1", full.folder).split()[0])
             print(f"{names:,} names after {time.monotonic() - began:.0f} s: {disk / 1e9:.2f} GB on disk, "
                   f"at most {max(full.resident_bytes()) / 1e9:.2f} GB in one server's memory", flush=True)
@@ -173,6 +191,7 @@ def large(scratch: Path, options: argparse.Namespace, table: Table) -> None:
         while not next(node["leads"] for node in full.status()["nodes"] if node["name"] == "s1"):
             time.sleep(0.1)
         print(f"A killed server leads a group again {time.monotonic() - began:.1f} s after its start")
+        refill(full, table)
 
 
 def main() -> None:
@@ -182,6 +201,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--loss", type=int, nargs="+", default=[0, 2], help="percent, for etcd and failover")
     parser.add_argument("--names", type=int, default=40_000_000)
+    parser.add_argument("--files", type=int, default=4_000_000, help="of those; the rest are symlinks")
     parser.add_argument("--servers", type=int, default=12, help="for `large`")
     options = parser.parse_args()
     enter_private_network()
