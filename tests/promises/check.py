@@ -31,8 +31,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=0, help="how long; by default each fault once")
     parser.add_argument("--hold", type=float, default=12, help="the longest that a fault lasts")
     parser.add_argument("--crews", type=int, default=1, help=f"how many sets of {len(KINDS)} clients")
-    parser.add_argument("--faults", nargs="+", choices=FAULTS,
-                        default=[name for name in FAULTS if name != "failing_disk"])
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--peak", type=int, default=0, help="seconds of the studio's peak, from half time")
     parser.add_argument("--spare", nargs="+", default=[], help="nodes never to kill, so that a leak can show")
     return parser.parse_args()

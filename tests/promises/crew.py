@@ -9,7 +9,7 @@ from pathlib import Path
 from record import Recorder
 from system import HERE, shell, wait_until
 
-KINDS = ["python", "python", "mount", "mount", "readers", "command", "files", "ledger",
+KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "files", "ledger",
          "mount-ledger", "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing",
          "sharing", "crowd", "tree", "tree"]
 SERVICES = ["red", "blue"]

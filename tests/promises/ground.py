@@ -90,12 +90,13 @@ class Ground:
                 and not any(self.nodes[server].get("waiting_for") for server in self.servers))
 
     def sample(self) -> None:
-        """Records what each node holds. One that is being restarted is left out."""
-        for name, node in list(self.nodes.items()):
+        """Records what each node and mount holds. One that is being restarted is left out."""
+        mounts = [("mount", int(pid)) for pid in shell("pgrep", "--full", "^wick .* mount ").split()]
+        for name, pid in [*((name, node["pid"]) for name, node in self.nodes.items()), *mounts]:
             try:
-                pages = int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
+                pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
                 disk = shutil.disk_usage(self.disks[name].folder).used if name in self.disks else 0
-                self.log.note("sample", node=name, pid=node["pid"], memory=pages * os.sysconf("SC_PAGESIZE"),
-                              descriptors=len(os.listdir(f"/proc/{node['pid']}/fd")), disk=disk)
+                self.log.note("sample", node=name, pid=pid, memory=pages * os.sysconf("SC_PAGESIZE"),
+                              descriptors=len(os.listdir(f"/proc/{pid}/fd")), disk=disk)
             except OSError:
                 pass

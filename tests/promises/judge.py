@@ -3,6 +3,7 @@
 Each rule takes all the events, and yields a line for each breach.
 """
 
+import gc
 import itertools
 import sys
 from collections import Counter, defaultdict
@@ -14,6 +15,7 @@ from judge_names import names
 from record import REACH_SECONDS, TIMEOUT, Event
 
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
+ROOM_SECONDS = 10  # For a server to notice that its disk has room again. RocksDB looks every 5 s.
 ANY_CALL = {"ok", "unknown", "timeout", "unavailable", "no_space", "unreadable:timeout",
             "unreadable:unavailable"}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
@@ -165,10 +167,16 @@ def sharing(events: list[Event]) -> Iterator[str]:
 
 
 def unnoticed(events: list[Event]) -> Iterator[str]:
-    """The manual says that no call fails for these."""
-    harmless = [fault for fault in only(events, "fault") if fault["fault"] in ("restart", "clock_jump")]
-    for call in only(events, "get", "put", "rename", "remove", "create", "read", "enter"):
-        if call["outcome"] != "ok" and call["outcome"] in ANY_CALL:
+    """No call fails for a planned restart or a clock's jump, nor for want of room that there is."""
+    faults = only(events, "fault")
+    harmless = [fault for fault in faults if fault["fault"] in ("restart", "clock_jump")]
+    full = [(fault["start"], fault["undone"] + ROOM_SECONDS) for fault in faults
+            if fault["fault"] == "full_disk"]
+    for call in only(events, "get", "put", "rename", "remove", "create", "read", "enter") if faults else []:
+        if call["outcome"] == "no_space":
+            if not any(start < call["end"] and call["start"] < end for start, end in full):
+                yield f"a call found no space though no disk was full: {call}"
+        elif call["outcome"] != "ok" and call["outcome"] in ANY_CALL:
             yield from (f"a call failed during {fault['fault']}: {call}" for fault in harmless
                         if fault["start"] < call["start"] and call["end"] < fault["end"])
 
@@ -208,6 +216,7 @@ def summary(events: list[Event]) -> Iterator[str]:
 
 def main(folders: list[Path]) -> int:
     """Judges by each machine's clock in turn, since only that machine's calls keep their exact times."""
+    gc.disable()  # It would walk millions of events again and again.
     breaches: list[tuple[str, str]] = []
     for here in folders:
         events = merged(here, [other for other in folders if other != here])

@@ -1,5 +1,6 @@
-"""Shows whether nodes level off: `levels.py FOLDER NODE...` prints medians for each sixth of a run."""
+"""Shows what levels off: `levels.py FOLDER s0 'p*' mount` prints means for each sixth of a run."""
 
+import fnmatch
 import statistics
 import sys
 from pathlib import Path
@@ -9,16 +10,17 @@ from record import load
 PARTS = 6
 
 
-def main(folder: Path, nodes: list[str]) -> None:
-    events = load(folder, "faults")
-    for node in nodes:
-        samples = [event for event in events if event.get("node") == node]
-        size = len(samples) // PARTS
-        print(f"{node}, started {len({sample['pid'] for sample in samples})} times")
+def main(folder: Path, patterns: list[str]) -> None:
+    events = [event for event in load(folder, "faults") if event["op"] == "sample"]
+    began, length = events[0]["end"], events[-1]["end"] - events[0]["end"]
+    for pattern in patterns:
+        samples = [event for event in events if fnmatch.fnmatch(event["node"], pattern)]
+        print(f"{pattern}: {len({sample['pid'] for sample in samples})} processes in all")
+        parts = [[sample for sample in samples if part <= (sample["end"] - began) / length * PARTS < part + 1]
+                 for part in range(PARTS)]
         for what, unit in (("memory", 1 << 20), ("descriptors", 1), ("disk", 1 << 20)):
-            medians = [statistics.median(sample[what] for sample in samples[part * size:][:size]) / unit
-                       for part in range(PARTS)]
-            print(f"{what:>14}", *(f"{median:6.0f}" for median in medians), "MiB" if unit > 1 else "")
+            means = [statistics.fmean(sample[what] for sample in part) / unit for part in parts]
+            print(f"{what:>14}", *(f"{mean:7.1f}" for mean in means), "MiB" if unit > 1 else "")
 
 
 if __name__ == "__main__":

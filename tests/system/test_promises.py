@@ -93,6 +93,7 @@ class Promises(unittest.TestCase):
         moment = (restart["start"] + restart["end"]) / 2
         self.caught(judge.unnoticed, "during restart",
                     {"op": "put", "start": moment, "end": moment, "outcome": "unknown"})
+        self.caught(judge.unnoticed, "no space", {"op": "put", "start": 0, "end": 1, "outcome": "no_space"})
 
     def test_the_judge_catches_an_accepted_forgery(self) -> None:
         self.caught(judge.capabilities, "accepted", {"op": "forbidden", "outcome": "ok"})
@@ -119,6 +120,28 @@ class Promises(unittest.TestCase):
         self.caught(judge.sharing, "lacks {'lost'}", {**append, "line": "lost"})
         self.caught(judge.sharing, "two exclusive", self.good("claim")[0])
         self.caught(judge.sharing, "a frame", {**self.good("crowd", status=0)[0], "frames": 7})
+
+
+@unittest.skipUnless(os.geteuid() == 0, "it makes namespaces")
+@unittest.skipIf(SANITIZED, "as above")
+class SeveralRecorders(unittest.TestCase):
+    SCRIPT = """
+        ip link set lo up; wick up --workstations 2; cd $WICK_DIR
+        record="$0 $1/deployed.py --hosts 127.0.0.2 127.0.0.3 --host"
+        $record 127.0.0.2 --node w0 a & first=$!
+        unshare --time --fork --monotonic 5000 $record 127.0.0.3 --node w1 b & second=$!
+        until [ -s b/record/crowd* ]; do sleep 0.2; done 2> /dev/null
+        wick fault kill s0; sleep 2; wick node start s0; sleep 2
+        touch a/stop b/stop; wait $first; wait $second"""
+
+    def test_records_from_two_clocks_hold_only_once_they_are_merged(self) -> None:
+        place = Cluster()
+        self.addCleanup(shutil.rmtree, place.root)
+        subprocess.run(["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec",
+                        self.SCRIPT, sys.executable, CHECK], env=place.env, check=True, timeout=300)
+        folders = [place.dir / "a", place.dir / "b"]
+        self.assertEqual(judge.main(folders), 0)
+        self.assertTrue(any(judge.names([event for folder in folders for event in load(folder)])))
 
 
 class Clocks(unittest.TestCase):
