@@ -8,7 +8,9 @@ the manual alone, and breaks the cluster only by means that the product knows no
 | Question | Chosen | Why |
 | --- | --- | --- |
 | How are names judged? | Every value is unique, so spans of time settle the order without a search | It takes seconds on a million calls. It is not exact for absence, so the histories also went through Porcupine |
-| When may the next disk go? | As soon as `wick status` says what the manual tells an operator to wait for | A fixed rest would have hidden two of the three bugs below |
+| When may the next disk go? | As soon as `wick status` says what the manual tells an operator to wait for | A fixed rest would have hidden the first two bugs below |
+| How is power cut on one machine? | Each server's ext4 is shut down without a flush, and mounted again | First each server was a machine emulated by QEMU. On a busy host those could not keep a leader for long enough to begin, and nested KVM hung at boot |
+| How are several machines' records ordered? | They time each other's monotonic clocks, and each call is stretched to its bounds | Times of day are among the things that the check breaks |
 | How are packets delayed? | Copied off the loopback device and sent again | The kernel had neither netem nor nftables' `queue`; both were tried first |
 
 ## What it found
@@ -43,3 +45,29 @@ Run again after those fixes, it found one more. With every packet delayed by up 
 timeout of 8 s returned after 11 s, because each round trip had a timeout of its own. Short calls now share one. The
 first test for that passed without the fix, since its first step alone took too long; the second fails five times
 in five without it.
+
+## Power cuts, and jobs as a way in
+
+The planted bugs `skip-a-sync` and `skip-a-file-sync` were each caught by the first power cut of a run: the one
+as lost names and reused object numbers, the other as files with no good copy. Unchanged code passed.
+
+| Bug | How it showed | Fix |
+| --- | --- | --- |
+| A job whose output could not be saved still exited with 0, and `wick run` passed on only the last 8 KiB | While disks were full, a job's `cat` gave bytes that nobody had written | The task ends as `not_saved` |
+| With one server's disk failing, a save could end with that server's `io` error | 1 save in 1,896, in the first run with `failing_disk` | A writer is told `unavailable`, and tries others |
+
+The rule that a planned restart or a clock's jump fails no call was wrong at first. It blamed them for `no_space`
+answers that came up to 4 s after the full disk before them had been emptied. Space now has a rule of its own,
+which allows 10 s for that, and no such answer at any other time.
+
+## Reading against the documentation
+
+| Read against | Found |
+| --- | --- |
+| `fs/fuse` of Linux 6.1, which Debian 12 has | Its direct writes leave cached pages alone, so a program that read a draft got zeros for what had been added. The tests ran on a newer Linux and passed. It showed at once on 6.1 in QEMU |
+| RocksDB 7.8's headers | After one failed sync a store refuses writes until it is resumed or reopened. One injected `EIO` left a server stuck, and `wick status` called it healthy |
+| fsync(2) | The folders above a server's data were never synced. The log and the volumes were right, also in syncing what a killed server left before relying on it |
+| libsodium's manual | It allows about 350 GB under one AES-GCM key, and a channel could carry 1.5 TB |
+| The Noise specification, revision 34 | The `dissononce` library opened a channel to a real server. Replayed, reflected and altered packets, and keys of low order, got no answer. The specification advises against using a static key outside Noise, as the proof of a port does; we found no way to use the one against the other |
+| The sandbox, from inside, under root and under a plain user | A job's closed TCP connections stayed in the reused network namespace, so the next job could not listen on that port. The keeper's memory and descriptors, and writes to the shared index, were all refused |
+| The check field; UDP's errors | Nothing |

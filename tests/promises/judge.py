@@ -35,7 +35,8 @@ def calls(events: list[Event]) -> Iterator[str]:
         if runs[call["id"]] not in {"ok": [1], "unknown": [0, 1]}.get(call["outcome"], [0]):
             yield f"a call ran {runs[call['id']]} times: {call}"
     for call in only(events, "call", "forbidden", "put", "rename", "remove", "destroy"):
-        many_calls = call["who"].startswith(("mount", "command", "pool"))
+        door = call["who"].partition(".")[0]
+        many_calls = door in ("mount", "pool") or (door, call["op"]) == ("command", "put")  # From a pipe.
         if call["end"] - call["start"] > TIMEOUT + LATE_SECONDS and not many_calls:
             yield f"a call outlived its timeout: {call}"
     for event in events:
