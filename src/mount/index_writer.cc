@@ -104,6 +104,7 @@ std::unique_ptr<IndexWriter::Directory> IndexWriter::make_directory(const Capabi
   const GroupId group = group_of(capability.object) % kGroups;
   at<DirectoryRecord>(offset).group = group;
   at<DirectoryRecord>(offset).parent = parent;
+  at<DirectoryRecord>(offset).inode = inode;
   groups_ |= 1U << group;
   by_inode->target.store(offset, std::memory_order_release);
   auto directory = std::make_unique<Directory>(Directory{capability, offset, by_inode});

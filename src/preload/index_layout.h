@@ -44,6 +44,7 @@ struct DirectoryRecord {
   std::atomic<uint32_t> complete;  // A name with no record does not exist.
   uint32_t group;
   Offset parent;
+  uint64_t inode;
 };
 
 enum class Kind : uint8_t { unknown, absent, file, directory };

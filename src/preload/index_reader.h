@@ -21,6 +21,7 @@ class IndexReader {
   struct Found {
     Kind kind = Kind::unknown;
     const NameRecord* record = nullptr;  // Of a file.
+    uint64_t inode = 0;                  // Of a directory.
   };
 
   explicit IndexReader(const char* index)
@@ -37,7 +38,7 @@ class IndexReader {
       const DirectoryRecord& record = at<DirectoryRecord>(directory);
       rely_on(record.group);
       path.remove_prefix(std::min(path.find_first_not_of('/'), path.size()));
-      if (path.empty()) return {Kind::directory};
+      if (path.empty()) return {Kind::directory, nullptr, record.inode};
       const std::string_view name = first_name(path);
       path.remove_prefix(name.size());
       if (name == ".") continue;

@@ -9,6 +9,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -110,6 +111,14 @@ class Question {
   bool is(Kind kind) const { return found_.kind == kind && reader_->holds_at(boot_time()); }
   bool wants_copy() const { return reader_ && mapping()->takes_copies; }
 
+  // A compiler asks only whether each folder of its search path is one, and whether two are the same.
+  bool describe_folder(struct stat& out) const {
+    if (!wants_copy() || !is(Kind::directory)) return false;
+    out = {.st_dev = makedev(mapping()->device_major, mapping()->device_minor), .st_ino = found_.inode};
+    out.st_mode = S_IFDIR | S_IRUSR | S_IXUSR;
+    return true;
+  }
+
   // -1 if FUSE must open it.
   int open_copy(int flags) {
     const char* bytes = found_.kind == Kind::file ? reader_->bytes_of(*found_.record) : nullptr;
@@ -173,8 +182,11 @@ int open_path(int directory, const char* path, int flags, va_list rest) {
 }
 
 int stat_path(int directory, const char* path, void* out, int flags) {
-  if ((flags & ~AT_SYMLINK_NOFOLLOW) == 0 && Question(directory, path).is(Kind::absent))
-    return no_such_file();
+  if ((flags & ~AT_SYMLINK_NOFOLLOW) == 0) {
+    const Question question(directory, path);
+    if (question.is(Kind::absent)) return no_such_file();
+    if (question.describe_folder(*static_cast<struct stat*>(out))) return 0;
+  }
   return (*next_fstatat)(directory, path, static_cast<struct stat*>(out), flags);
 }
 
