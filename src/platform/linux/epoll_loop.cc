@@ -10,6 +10,7 @@
 #include "platform/linux/offload_pool.h"
 #include "platform/linux/poller.h"
 #include "platform/linux/spin_policy.h"
+#include "platform/linux/time_slice.h"
 #include "platform/linux/udp_socket.h"
 #include "platform/scheduler.h"
 #include "wick/linux_loop.h"
@@ -37,7 +38,8 @@ class EpollLoop final : public LinuxLoop {
   void offload(Task work) override { pool_.run(std::move(work)); }
 
   void run(Task main) override {
-    prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 microseconds is several round trips.
+    prctl(PR_SET_TIMERSLACK, 1);    // The default of 50 microseconds is several round trips.
+    ask_for_slice(kShortestSlice);  // Or a packet waits milliseconds for a job that has the core.
     Threads thread(*this);
     thread.spawn(std::move(main));
     for (scheduler().turn(now()); thread.size() > 0; scheduler().turn(now())) await_work();

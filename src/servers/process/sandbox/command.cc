@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "platform/linux/string_list.h"
+#include "platform/linux/time_slice.h"
 #include "servers/process/sandbox/notes.h"
 
 namespace wick::process {
@@ -47,6 +48,7 @@ Result<void> get_ready(const Template& shared, const CommandDescriptors& descrip
   for (int standard = 0; standard < 3; ++standard) dup2(descriptors.streams[standard], standard);
   WICK_TRY(must(close_range(3, ~0U, CLOSE_RANGE_CLOEXEC), "close descriptors"));
   setsid();
+  ask_for_slice(kUsualSlice);
   return drop_privileges(shared);
 }
 
