@@ -6,8 +6,11 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include <thread>
+
 #include "platform/linux/offloaded.h"
 #include "platform/linux/store_memory.h"
+#include "platform/linux/store_writes.h"
 #include "platform/linux/table_reads.h"
 #include "wick/threads.h"
 
@@ -40,7 +43,6 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
 
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(tables));
-  options.env = env_with_table_reads();
   options.create_if_missing = true;
   options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = kWriteBufferBytes;
@@ -165,8 +167,17 @@ class RocksSnapshot final : public StoreReader {
 
 class RocksStore final : public Store {
  public:
-  RocksStore(Loop& loop, rocksdb::DB* db, std::shared_ptr<StoreMemory> memory)
-      : loop_(loop), db_(db), memory_(std::move(memory)), write_order_(loop, 1) {}
+  RocksStore(Loop& loop, rocksdb::DB* db, std::shared_ptr<StoreMemory> memory,
+             std::shared_ptr<StoreWrites> writes, std::unique_ptr<rocksdb::Env> env)
+      : loop_(loop),
+        writes_(std::move(writes)),
+        env_(std::move(env)),
+        db_(db),
+        memory_(std::move(memory)),
+        write_order_(loop, 1) {
+    writes_->set_running(true);
+  }
+  ~RocksStore() override { writes_->set_running(false); }
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     return get_at(loop_, *db_, nullptr, key);
@@ -184,11 +195,23 @@ class RocksStore final : public Store {
       if (!status.IsIncomplete()) return check(status);
       ++loop_.counter("store_write_stalls_total");
     }
-    return offloaded(loop_, [&] { return check(write_to(*db_, changes, /*may_wait=*/true)); });
+    return offloaded(loop_, [&]() -> Result<void> {
+      if (const rocksdb::Status status = write_to(*db_, changes, /*may_wait=*/false); !status.IsIncomplete())
+        return check(status);
+      WICK_TRY(await_none(rocksdb::DB::Properties::kIsWriteStopped));
+      return check(write_to(*db_, changes, /*may_wait=*/true));
+    });
   }
 
   Result<void> flush() override {
-    return offloaded(loop_, [this] { return check(db_->Flush({})); });
+    return offloaded(loop_, [this]() -> Result<void> {
+      rocksdb::FlushOptions at_once;
+      at_once.wait = false;
+      at_once.allow_write_stall = true;
+      WICK_TRY(await_none(rocksdb::DB::Properties::kNumImmutableMemTable));
+      WICK_TRY(check(db_->Flush(at_once)));
+      return await_none(rocksdb::DB::Properties::kNumImmutableMemTable);
+    });
   }
 
   Result<void> verify() override {
@@ -200,7 +223,22 @@ class RocksStore final : public Store {
   std::unique_ptr<StoreReader> snapshot() override { return std::make_unique<RocksSnapshot>(loop_, *db_); }
 
  private:
+  // In place of RocksDB's own waits, which would hide a full disk from the caller, who may be able to make
+  // room.
+  Result<void> await_none(const std::string& property) {
+    for (uint64_t count = 0; db_->GetIntProperty(property, &count) && count > 0;
+         std::this_thread::sleep_for(1ms)) {
+      if (writes_->disk_is_full()) return fail(Code::no_space, "the store waits for room on its disk");
+      // Fails if a compaction has met damage, which ends all flushing.
+      if (const rocksdb::Status status = write_to(*db_, {}, /*may_wait=*/false); !status.IsIncomplete())
+        WICK_TRY(check(status));
+    }
+    return {};
+  }
+
   Loop& loop_;
+  std::shared_ptr<StoreWrites> writes_;
+  std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
   std::shared_ptr<StoreMemory> memory_;
   Semaphore write_order_;
@@ -219,6 +257,7 @@ bool has_tables_but_no_root(const std::filesystem::path& folder) {
 RocksStores::RocksStores(Loop& loop)
     : loop_(loop),
       memory_(std::make_shared<StoreMemory>()),
+      fullness_(std::make_shared<DiskFullness>()),
       options_(std::make_unique<rocksdb::Options>(make_options(memory_))) {}
 
 RocksStores::~RocksStores() = default;
@@ -227,13 +266,18 @@ Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& fo
   if (has_tables_but_no_root(folder))
     return fail(Code::corrupt, folder.string() + " has lost its CURRENT file");
   rocksdb::DB* db = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(*options_, folder, &db);
+  const auto writes = std::make_shared<StoreWrites>(file_system_with_table_reads(), fullness_);
+  std::unique_ptr<rocksdb::Env> env = rocksdb::NewCompositeEnv(writes);
+  rocksdb::Options options = *options_;
+  options.env = env.get();
+  options.listeners.push_back(writes);
+  const rocksdb::Status status = rocksdb::DB::Open(options, folder, &db);
   // The options are fixed, so it is the stored files that it cannot make sense of.
   if (status.IsInvalidArgument() || status.IsNotSupported())
     return fail(Code::corrupt, "the store failed: " + status.ToString());
   WICK_TRY(check(status));
   memory_->fit_cache_to(*db);
-  return std::make_unique<RocksStore>(loop_, db, memory_);
+  return std::make_unique<RocksStore>(loop_, db, memory_, writes, std::move(env));
 }
 
 }  // namespace wick

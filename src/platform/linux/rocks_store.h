@@ -13,6 +13,7 @@ struct Options;
 
 namespace wick {
 
+class DiskFullness;
 class StoreMemory;
 
 // The stores of one disk, which share one bound on their memory.
@@ -27,6 +28,7 @@ class RocksStores {
  private:
   Loop& loop_;
   std::shared_ptr<StoreMemory> memory_;
+  std::shared_ptr<DiskFullness> fullness_;
   std::unique_ptr<const rocksdb::Options> options_;
 };
 

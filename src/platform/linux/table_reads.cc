@@ -1,7 +1,6 @@
 #include "platform/linux/table_reads.h"
 
 #include <fcntl.h>
-#include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 #include <sys/uio.h>
 
@@ -75,11 +74,7 @@ class Tables final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-rocksdb::Env* env_with_table_reads() {
-  // Never destroyed, as RocksDB's own is not: its threads may outlive `main`.
-  static rocksdb::Env* const env = rocksdb::NewCompositeEnv(std::make_shared<Tables>()).release();
-  return env;
-}
+std::shared_ptr<rocksdb::FileSystem> file_system_with_table_reads() { return std::make_shared<Tables>(); }
 
 bool without_waiting_for_disk(const std::function<void()>& read) {
   waiting = Waiting::forbidden;

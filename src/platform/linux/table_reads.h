@@ -3,15 +3,16 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 namespace rocksdb {
-class Env;
+class FileSystem;
 }
 
 namespace wick {
 
 // Stores must be opened with this for `without_waiting_for_disk` to work.
-rocksdb::Env* env_with_table_reads();
+std::shared_ptr<rocksdb::FileSystem> file_system_with_table_reads();
 
 // Runs `read` so that whatever it would have to fetch from the disk fails instead. False if that happened,
 // and then what it gave means nothing.
