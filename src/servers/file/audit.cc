@@ -68,7 +68,7 @@ Result<proto::CopiesPage> Audit::page_of(GroupId group, const proto::CopiesReque
   while (true) {
     auto page = WICK_TRY(ledger_.list_copies(context_.keys.server_pass(), request, via(group)));
     if (page.run() == holdings_.run()) return page;
-    proto::Run run;
+    proto::NewRun run;
     run.set_server(context_.self);
     run.set_run(holdings_.run());
     run.set_after(page.run());

@@ -140,7 +140,7 @@ Result<proto::Nothing> Ledger::collect(Call& /*call*/, const proto::Collection& 
   return proto::Nothing();
 }
 
-Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::Run& request) {
+Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::NewRun& request) {
   proto::CatalogueCommand command;
   *command.mutable_start_run() = request;
   return commit_to_catalogue(group_, command);

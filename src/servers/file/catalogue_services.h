@@ -48,7 +48,7 @@ class Ledger : public proto::LedgerService {
   Result<proto::FileDescription> claim(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> pay(Call& call, const proto::Debts& request) override;
   Result<proto::Nothing> collect(Call& call, const proto::Collection& request) override;
-  Result<proto::Nothing> start_run(Call& call, const proto::Run& request) override;
+  Result<proto::Nothing> start_run(Call& call, const proto::NewRun& request) override;
   Result<proto::Nothing> drop_reference(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;
   Result<proto::CopiesPage> list_copies(Call& call, const proto::CopiesRequest& request) override;

@@ -385,7 +385,7 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       for (const auto& settled : command.settle().files()) settle(transaction, settled);
       return "";
     case Command::kStartRun:
-      if (const proto::Run& run = command.start_run(); run.after() == run_of(transaction, run.server()))
+      if (const proto::NewRun& run = command.start_run(); run.after() == run_of(transaction, run.server()))
         transaction.put(run_key(run.server()), big_endian(run.run()));
       return "";
     case Command::kRestartGrace:
