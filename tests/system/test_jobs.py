@@ -1,6 +1,7 @@
 """Jobs with real processes, through the command and the Python client."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import BUILD, Cluster, ClusterTest, children, eventually
+from dashboard import Dashboard
 
 import wick
 
@@ -268,6 +270,39 @@ class Failing(ClusterTest):
         self.assertEqual(len(names(cluster, "/work")), 3)
         history = cluster.json("trace", retried)["attempts"]
         self.assertEqual([each["ending"] for each in history], ["lost", "exited"])
+
+    def test_a_woken_attempts_own_writes_reach_the_fence_and_are_refused(self) -> None:
+        cluster = self.new_cluster().up(servers=7, processors=1)
+        cluster.run("status", "--wait")
+        # With these servers paused, the run service cannot tell the processor to kill the attempt.
+        members = {group["name"]: set(group["members"]) for group in cluster.json("status")["groups"]}
+        paused = next(three for three in map(set, itertools.combinations(members["run"], 3))
+                      if not three <= members["locate"])
+        for number in range(12):
+            cluster.run("mkdir", f"/{number}")
+            root = cluster.text("cap", "show", f"/{number}")
+            if not paused <= members[f"names-{int(root.split(':')[1][:4], 16) - 2}"]:
+                break
+        cluster.run("put", "-", f"{root}/frame", input=b"good")
+        job = cluster.text("submit", "--root", root, "--", "sh", "-c",
+                           "sleep 600; echo late > frame; mv frame moved; mkdir made; sleep 600")
+        p0 = cluster.nodes()["p0"]["pid"]
+        [first] = eventually(lambda: sleepers(p0))
+        cluster.run("fault", "pause", "p0")
+        cluster.run("wait", job, status=123)
+        cluster.run("fault", "pause", *paused)
+        cluster.run("fault", "resume", "p0")
+        os.kill(first, signal.SIGKILL)
+        eventually(lambda: set(sleepers(p0)) - {first}, 90)
+        cluster.run("fault", "resume", *paused)
+
+        web = Dashboard(cluster)
+        self.addCleanup(web.close)
+        eventually(lambda: any(count >= 3 for name, count in web.metrics().items()
+                               if name.startswith("wick_directory_changes_fenced_total")))
+        self.assertEqual(names(cluster, root), ["frame"])
+        self.assertEqual(cluster.text("cat", f"{root}/frame"), "good")
+        eventually(lambda: not sleepers(p0))
 
     def test_a_queued_job_outlasts_down_and_up(self) -> None:
         cluster = self.start(processors=1, slots=1)
