@@ -45,10 +45,16 @@ first job, which took 1.3 s longer while two servers dealt with 700 new channels
 ## Memory limits without cgroups
 
 A node may find cgroups v1, v2 or none, and may write only to a cgroup that was delegated to it, which a user who
-types `wick up` rarely has. So the limit had to work without them in any case, and it is the only mechanism: the
+types `wick up` rarely has. So the limit had to work without them in any case, and it was built first: the
 sandbox's first process measures every 20 ms. Adding up resident sizes would count a forked program's shared pages
 once for each process, so a sum over the limit is confirmed from `smaps_rollup` before the kill. The price is that
-a job can overshoot for 20 ms. Cgroups were not built or measured.
+a job can overshoot for 20 ms.
+
+A node that is given a cgroup now uses it. "Given" cannot mean writable, since root may write them all and a user may
+write those of their own terminal. It means systemd's delegation mark, and no other process inside. Only jobs that
+reserve something are moved, so the others pay nothing. `DelegatedCgroups` in `tests/system/test_sandbox.py` needs systemd, and
+was run in a virtual machine with Debian 12's Linux and systemd 252, as was the package's unit under its own user,
+through a crash and a restart. The weights' effect was not measured.
 
 ## What the tests found
 
