@@ -10,8 +10,11 @@
 namespace wick::replica {
 namespace {
 
-// Small enough that storing one does not hold up the loop.
-constexpr size_t kPartBytes = 128 << 10;
+// Between busy servers each part waits a turn of both loops, so parts grow for as long as they come quickly.
+// The largest holds up a loop for a few milliseconds.
+constexpr size_t kLeastPartBytes = 128 << 10;
+constexpr size_t kMostPartBytes = 1 << 20;
+constexpr Duration kQuickPart = 100ms;
 constexpr size_t kMostOpen = 4 * kGroups;
 constexpr Duration kIdleTime = kSnapshotPartTime;
 
@@ -20,6 +23,7 @@ SnapshotPart read_part(SharedStore& store, const std::string& prefix, const Snap
                        StoreReader& snapshot) {
   SnapshotPart part;
   SnapshotCursor& next = *part.mutable_next() = cursor;
+  const size_t wanted = std::clamp<size_t>(cursor.bytes(), kLeastPartBytes, kMostPartBytes);
   size_t bytes = 0;
   const auto add = [&](std::string_view key, std::string_view value) {
     key.remove_prefix(prefix.size());
@@ -30,10 +34,10 @@ SnapshotPart read_part(SharedStore& store, const std::string& prefix, const Snap
       next.set_digest(XXH3_64bits_withSeed(field.data(), field.size(), next.digest()));
     }
     bytes += key.size() + value.size();
-    return bytes < kPartBytes;
+    return bytes < wanted;
   };
   store.scan_from(snapshot, prefix + cursor.from(), prefix_end(prefix), add);
-  part.set_last(bytes < kPartBytes);
+  part.set_last(bytes < wanted);
   if (!part.last()) next.set_from(*part.keys().rbegin() + '\0');
   return part;
 }
@@ -42,6 +46,7 @@ Result<void> verify(Loop& loop, SharedStore& store, const std::string& prefix,
                     const SnapshotCursor& expected) {
   const std::unique_ptr<StoreReader> stored = store.snapshot();
   SnapshotPart part;
+  part.mutable_next()->set_bytes(kMostPartBytes);
   while (!(part = read_part(store, prefix, part.next(), *stored)).last()) loop.yield();
   if (part.next().count() == expected.count() && part.next().digest() == expected.digest()) return {};
   return fail(Code::corrupt, "the copy differs from its source");
@@ -93,7 +98,11 @@ Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers,
   part.mutable_next()->set_group(group);
   part.mutable_next()->set_snapshot(loop.random_below(UINT64_MAX));
   while (!part.last()) {
+    const Instant asked = loop.now();
     part = WICK_TRY(peers.read_snapshot(source, part.next()));
+    const size_t size = std::max<size_t>(part.next().bytes(), kLeastPartBytes);
+    part.mutable_next()->set_bytes(
+        std::min(loop.now() < asked + kQuickPart ? 2 * size : size / 2, kMostPartBytes));
     if (part.applied().format() != kStoreFormat || part.keys_size() != part.values_size()) {
       return fail(Code::invalid, "the source has no state that this release can read");
     }

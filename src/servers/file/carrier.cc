@@ -111,8 +111,8 @@ void Carrier::deliver_soon(const proto::UploadProof& carried) {
   const auto delivery = deliveries_[carried.blob()] = std::make_shared<Delivery>(loop_.now());
   // A lone file goes at once, since it may be read next. A stream of them goes in bursts that share syncs, or
   // each delivery would compete with the next commit.
-  const Instant when = std::max(loop_.now(), next_burst_);
-  if (when == loop_.now()) next_burst_ = when + kBurstEvery;
+  const Instant when = std::max(delivery->started, next_burst_);
+  if (when == delivery->started) next_burst_ = when + kBurstEvery;
   threads_.spawn([this, carried, delivery, when] {
     loop_.sleep_until(when);
     const Places places{carried.receipts(0).server(), carried.receipts(1).server()};
