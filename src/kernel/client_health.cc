@@ -112,7 +112,7 @@ void ClientChannel::probe(Instant now) {
 Duration ClientChannel::probe_gap(Instant now) const {
   // Requests that are being repeated are probes already.
   const Duration least = unanswered_.empty() ? kShortestProbeGap : kSuspectAfter / 3;
-  const Duration backed_off = greeting_ ? silence_ * 2 : silence_ / 2;
+  const Duration backed_off = greeting_ ? silence_ * 2 : silence_;
   return std::min(std::max({least, backed_off, retry_time(now)}), kLongestProbeGap);
 }
 

@@ -9,6 +9,17 @@ namespace wick::kernel {
 Host::Host(Loop& loop, std::unique_ptr<Socket> socket)
     : counters_(loop), socket_(std::move(socket)), flush_timer_(loop, [this] { flush_all(); }) {}
 
+Instant Host::arrival(Address from, Instant now) {
+  constexpr Duration kLeastLag = 2ms;
+  constexpr Duration kLagMemory = 20ms;
+  const Duration waited = socket_->waited();
+  if ((waited >= kLeastLag || now < lag_ends_) && !favours(from)) {
+    lag_ = waited;
+    lag_ends_ = waited >= kLeastLag ? now + kLagMemory : now;
+  }
+  return now - waited;
+}
+
 void Host::send(Address to, std::string_view datagram) {
   ++counters_.packets_sent;
   counters_.bytes_sent += std::ssize(datagram);

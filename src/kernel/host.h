@@ -41,6 +41,11 @@ class Host {
   void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
   bool favours(Address peer) const { return std::ranges::find(favoured_, peer) != favoured_.end(); }
 
+  // When the packet being read reached this machine.
+  Instant arrival(Address from, Instant now);
+  // How long the next packet from `peer` will probably wait to be read.
+  Duration lag(Address peer, Instant now) const { return now < lag_ends_ && !favours(peer) ? lag_ : 0ns; }
+
   void send(Address to, std::string_view datagram);
   void send_hint(Address to, PacketType type, ChannelId channel);
 
@@ -64,6 +69,8 @@ class Host {
   Counters counters_;
   std::unique_ptr<Socket> socket_;
   std::vector<Address> favoured_;
+  Duration lag_{};
+  Instant lag_ends_;
   Ephemerals ephemerals_{counters_.loop};
   std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kMaxDatagram);
   size_t burst_size_ = 0;

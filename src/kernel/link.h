@@ -60,7 +60,10 @@ class Link : public Flushable {
   Host& host() const { return host_; }
   Instant now() const { return host_.loop().now(); }
   Duration queue_on_path(Instant now) const { return round_trip_.queue(now); }
-  Duration retry_time(Instant now) const { return round_trip_.retry_time(now); }
+  // An answer that waits in this end's own socket is not lost, and asking again would lengthen that queue.
+  Duration retry_time(Instant now) const {
+    return std::max(round_trip_.retry_time(now), 2 * host_.lag(peer_, now));
+  }
   uint64_t packets_exchanged() const { return next_packet_ + arrived_.newest(); }
 
  private:

@@ -34,7 +34,7 @@ bool ServerChannel::worn_out() const { return packets_exchanged() > acceptor_.li
 
 // Of the packet being read.
 Instant ServerChannel::arrival() {
-  if (!arrival_) arrival_ = last_heard() - host().socket().waited();
+  if (!arrival_) arrival_ = host().arrival(peer(), last_heard());
   return *arrival_;
 }
 
@@ -53,6 +53,8 @@ void ServerChannel::on_frame(const Frame& frame) {
     case FrameType::cancel:
       return on_cancel(frame.ticket);
     case FrameType::ping: {
+      if (arrival() < last_pong_) return;  // That one's answer is this one's too.
+      last_pong_ = last_heard();
       Writer out = add_frame(1 + sizeof(uint64_t));
       write_type(out, FrameType::pong).number(inbox_->stamp());
       return;

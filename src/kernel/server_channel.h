@@ -74,6 +74,7 @@ class ServerChannel final : public Link {
   std::shared_ptr<Inbox> inbox_;
   std::vector<Slot> slots_;
   std::optional<Instant> arrival_;
+  Instant last_pong_;
   int64_t kept_bytes_ = 0;
   bool closed_by_client_ = false;
   std::string welcome_;
