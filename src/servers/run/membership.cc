@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "client/passes.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
-#include "client/passes.h"
 
 namespace wick::run {
 namespace {
@@ -18,6 +18,9 @@ constexpr Duration kGivenUpAfter = 8s;
 constexpr Duration kLastChance = 3s;
 constexpr Duration kIsolatedAfter = 4s;
 constexpr Duration kMostExcused = 30s;
+// In one tick, of processors that are not overdue. A new leader has handshakes enough, and pulses bring the
+// rest.
+constexpr int kMostEarlyProbes = 32;
 constexpr size_t kMaxProcessors = 20'000;
 constexpr int kEarlierPorts = 8;
 
@@ -41,6 +44,7 @@ void Membership::start() {
     for (const Group& group = context_.replicas.group(kRunGroup);; context_.loop().sleep_for(kTick)) {
       if (!group.leading()) continue;
       isolation_ += kTick;
+      early_probes_ = 0;
       for (auto& [id, processor] : pool_.all()) tick(processor);
       attempts_.dispatch();  // A retry may have run out of patience.
       std::ignore = journal_.flush();
@@ -67,9 +71,10 @@ void Membership::tick(Processor& processor) {
       pool_.save(processor);
     }
   }
-  if (!processor.answering && probing_.insert(processor.id()).second) {
-    threads_.spawn([this, &processor] { probe(processor); });
-  }
+  if (processor.answering || probing_.contains(processor.id())) return;
+  if (processor.silence <= kOverdue && ++early_probes_ > kMostEarlyProbes) return;
+  probing_.insert(processor.id());
+  threads_.spawn([this, &processor] { probe(processor); });
 }
 
 // Asking is quicker than waiting for the next pulse, above all for a new leader.

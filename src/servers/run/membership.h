@@ -39,6 +39,7 @@ class Membership {
   Pool& pool_;
   Attempts& attempts_;
   Duration isolation_ = {};
+  int early_probes_ = 0;
   std::set<uint64_t> probing_;
   Threads threads_;
 };
