@@ -48,6 +48,7 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "command": lambda: load_names.names(log, Command(node)),
         "pool": lambda: load_names.names(log, Job(node)),
         "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
+        "batches": lambda: load_names.batches(log, Python(node)),
         "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),
         "ledger": lambda: load_ledger.ledger(log, Python(node), other_node),
         "mount-ledger": lambda: load_ledger.ledger(log, Mount(node, folder / log.who), other_node),

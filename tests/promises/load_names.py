@@ -5,10 +5,11 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from doors import Door, Python
-from record import Event, Recorder, Steps, digest
+from record import Event, Failed, Recorder, Steps, digest
 
 FOLDERS = ["/a", "/b", "/c/deep/er"]
 NAMES = [f"{folder}/{name}" for folder in FOLDERS for name in ("x", "y")]
+BATCH = 100
 
 
 def fresh(source: str = "") -> bytes:
@@ -69,6 +70,21 @@ def readers(log: Recorder, door: Door) -> Steps:
         while True:
             list(threads.map(lambda name: get(log, door, name), random.choices(NAMES, k=4)))
             yield 1
+
+
+def batches(log: Recorder, door: Python) -> Steps:
+    """A directory whose names all change together counts as one name. This also keeps the logs turning."""
+    door.mkdir(folder := f"/shared/{log.who}")
+    while True:
+        data = random.randbytes(1000)
+        with log.call("put", name=folder, value=digest(data)):
+            door.change(folder, {str(number): data for number in range(BATCH)})
+        with log.call("get", name=folder) as event:
+            if not (entries := door.do(lambda: list(door.w.list(folder)))):
+                raise Failed("not_found", "the directory is empty")
+            found = {digest(door.read(entry.capability)) for entry in random.sample(entries, 3)}
+            event["value"] = found.pop() if len(found) == 1 and len(entries) == BATCH else "part of a batch"
+        yield 5
 
 
 def crossed_moves(log: Recorder, door: Python) -> Steps:
