@@ -34,7 +34,7 @@ void leave_caller(const Descriptor& ready) {
 [[noreturn]] void leave_once_forsaken(Command& command, const Client& client, Mount& mount, dev_t device) {
   constexpr Duration kQuietTime = 3s;
   while (is_mounted_here(device) || mount.in_use()) command.loop().sleep_for(kQuietTime);
-  const Result<void> settled = mount.settle();
+  const Result<void> settled = mount.settle(true);
   client.session.leave();
   std::_Exit(command.finish(settled));
 }
@@ -56,7 +56,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
                               .proc_descriptor = proc.get(),
                               .uid = getuid(),
                               .gid = getgid(),
-                              .user_zero_is_root = true};
+                              .for_job = false};
     const std::unique_ptr<Mount> mount = WICK_TRY(Mount::serve(command.loop(), client, how));
     // Until Linux has asked for the root's attributes, it takes the root to be user 0's, with mode 0.
     struct stat root = {};
@@ -69,7 +69,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     });
     if (root.st_dev != 0) threads.spawn([&] { leave_once_forsaken(command, client, *mount, root.st_dev); });
     mount->wait_until_unmounted();
-    return mount->settle();
+    return mount->settle(true);
   };
   const Descriptor signals = catch_signals({SIGINT, SIGTERM, SIGHUP});
   return command.with_client([&](Client& client) { return serve(client, signals); }, wanted.session);

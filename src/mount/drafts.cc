@@ -3,13 +3,22 @@
 #include <fmt/format.h>
 
 namespace wick::mount {
+namespace {
+
+constexpr size_t kMostInDoubt = 4096;
+
+}  // namespace
 
 void Writing::release_reservation() {
   if (const auto held = std::move(reservation)) std::ignore = held->release();
 }
 
-Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache)
-    : client_(client), processes_(processes), kernel_cache_(kernel_cache), released_(client.session.loop()) {}
+Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache, bool for_job)
+    : client_(client),
+      processes_(processes),
+      kernel_cache_(kernel_cache),
+      released_(client.session.loop()),
+      for_job_(for_job) {}
 
 Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (!inode.writing) {
@@ -88,10 +97,14 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
 Result<void> Drafts::release(Inode& inode) {
   const auto turn = take_turn(client_.session.loop(), inode);
   Writing& writing = *inode.writing;
-  if (writing.handles > 1) writing.writers.forget_former_mappers();
-  Result<void> outcome = writing.handles == 1 ? publish(inode) : Result<void>();
+  Writers& writers = writing.writers;
+  writing.handles > 1 ? writers.forget_former_mappers() : writers.check_mappers();
+  const bool in_doubt = for_job_ && writing.dirty && writers.mapper_vanished() && !writers.unfinished() &&
+                        in_doubt_.size() < kMostInDoubt;
+  if (in_doubt) in_doubt_.emplace(inode.id, inode.shared_from_this());
+  Result<void> outcome = writing.handles == 1 && !in_doubt ? publish(inode) : Result<void>();
   if (--writing.handles > 0) return outcome;
-  writing.writers.clear();
+  writers.clear();
   // Those who still have it open read the draft, unless a saved file holds the same bytes.
   if (!writing.dirty && !writing.merged && !writing.failure) inode.writing = nullptr;
   open_.erase(inode.id);
@@ -104,14 +117,21 @@ void Drafts::connection_ended() {
   released_.notify_all();
 }
 
-Result<void> Drafts::settle() {
+Result<void> Drafts::settle(bool command_succeeded) {
   // Linux releases a dead process's files a moment later, but not if the connection ends first.
   released_.wait_for([&] { return open_.empty() || !connected_; }, client_.deadline());
-  for (const auto open = open_; const auto& [id, inode] : open) {
+  auto unsettled = std::exchange(in_doubt_, {});
+  unsettled.insert(open_.begin(), open_.end());
+  for (const auto& [id, inode] : unsettled) {
     const auto turn = take_turn(client_.session.loop(), *inode);
     if (!inode->unpublished()) continue;
-    if (inode->writing->writers.can_write(inode->entry.size == 0))
+    Writers& writers = inode->writing->writers;
+    writers.check_mappers();
+    if (writers.can_write(inode->entry.size == 0)) {
       discard(*inode, {Code::io, "it was still being written"});
+    } else if (writers.mapper_vanished() && !command_succeeded) {
+      discard(*inode, {Code::io, "its writer may have been killed"});
+    }
     std::ignore = publish(*inode);
   }
   if (first_failure_) return fail(*first_failure_);

@@ -73,7 +73,9 @@ class FuseMount final : public Mount {
     return tree.index.file_for_job();
   }
 
-  Result<void> settle() override { return dispatcher_->tree.drafts.settle(); }
+  Result<void> settle(bool command_succeeded) override {
+    return dispatcher_->tree.drafts.settle(command_succeeded);
+  }
   void abandon() override { dispatcher_->tree.drafts.abandon(); }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }
   void wait_until_unmounted() override {

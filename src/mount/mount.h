@@ -24,7 +24,7 @@ struct MountOptions {
   // For a job whose sandbox has the preloaded library. It must outlive the mount.
   SharedIndexes* indexes = nullptr;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
-  bool user_zero_is_root = false;
+  bool for_job = true;
 };
 
 class Mount {
@@ -39,7 +39,7 @@ class Mount {
   virtual std::string prepare_for(std::string_view directory, std::span<const std::string> arguments) = 0;
   // For when a job's processes have all gone: blocks until every draft has been published or dropped. An
   // error if any file written through this mount could not be saved, whatever its writer made of that.
-  virtual Result<void> settle() = 0;
+  virtual Result<void> settle(bool command_succeeded) = 0;
   // Publishes nothing from now on. For a job that is being killed.
   virtual void abandon() = 0;
   // Whether a file is open, or a request has come since this was last asked.

@@ -12,7 +12,7 @@ namespace wick::mount {
 int refusal_by_mode(Tree& tree, const Request& request, Inode& inode, int access) {
   const auto allowed = [&] {
     const uint32_t mode = inode.entry.mode;
-    if (request.user() == 0 && tree.user_zero_is_root) {
+    if (request.user() == 0 && !tree.for_job) {
       return (access & X_OK) == 0 || inode.directory || (mode & 0111) != 0;
     }
     // Other users get in only where Linux has been told to check them.

@@ -20,12 +20,11 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options,
     : loop(loop),
       processes(loop, options.proc_descriptor),
       inodes(user.login.root, options.uid, options.gid),
-      kernel_cache(loop, inodes, processes, std::move(session),
-                   options.uid != 0 || !options.user_zero_is_root),
+      kernel_cache(loop, inodes, processes, std::move(session), options.uid != 0 || options.for_job),
       client{user.session, user.login, user.timeout, &kernel_cache},
-      drafts(client, processes, kernel_cache),
+      drafts(client, processes, kernel_cache, options.for_job),
       index(client, options.indexes == nullptr ? nullptr : options.indexes->for_root(user.login.root)),
-      user_zero_is_root(options.user_zero_is_root) {}
+      for_job(options.for_job) {}
 
 std::array<TimeoutField, 2> Tree::describe(const Request& request, const InodeRef& parent,
                                            const std::string& name, const Found& found, fuse_entry_out& out) {

@@ -57,7 +57,7 @@ struct Tree {
   Reserver reserver{client};
   Drafts drafts;
   IndexFeeder index;
-  bool user_zero_is_root = false;
+  bool for_job;
   SuspendNotice suspend_notice;
   Instant impatient_until = {};
   std::map<pid_t, Instant> retrying;  // Threads, each with the time by which its repeat is due.

@@ -71,10 +71,11 @@ Descriptor open_process(const ProcFolder& proc, pid_t process) {
       static_cast<int>(syscall(SYS_pidfd_open, ioctl(space.get(), kProcessFromNamespace, inner), 0)));
 }
 
-bool reaped_after_signal(const Descriptor& process) {
+std::optional<int> status_of_reaped(const Descriptor& process) {
   ProcessInfo info;
-  return ioctl(process.get(), kProcessInfo, &info) == 0 && (info.mask & ProcessInfo::kExit) != 0 &&
-         WIFSIGNALED(info.exit_status);
+  if (ioctl(process.get(), kProcessInfo, &info) != 0 || (info.mask & ProcessInfo::kExit) == 0)
+    return std::nullopt;
+  return info.exit_status;
 }
 
 // Programs end their helpers with these, and a pipeline ends its earlier commands with SIGPIPE.
@@ -208,10 +209,14 @@ void Writers::forget_former_mappers() {
   for (const pid_t process : former) mappers_.erase(process);
 }
 
-// In this order, since one can be reaped between the two.
 void Writers::check_mappers() {
   for (const auto& [process, handle] : mappers_) {
-    killed_ = killed_ || processes_.death_of(process) || reaped_after_signal(handle);
+    // In this order, since it can be reaped meanwhile.
+    const bool dying = processes_.death_of(process).has_value();
+    const bool gone = processes_.folder()->read(process, "status").empty();
+    const std::optional<int> status = status_of_reaped(handle);
+    killed_ = killed_ || dying || (status && WIFSIGNALED(*status));
+    mapper_vanished_ = mapper_vanished_ || (gone && !status);
   }
 }
 

@@ -33,6 +33,8 @@ class Writers {
   void forget_former_mappers();
 
   bool killed() const { return killed_; }
+  // One has ended and been reaped, and Linux, before 6.15, does not say how.
+  bool mapper_vanished() const { return mapper_vanished_; }
   // Also if an heir has died, and nobody has carried on writing since.
   bool unfinished() const { return killed_ || awaits_more_; }
 
@@ -50,6 +52,7 @@ class Writers {
   bool mappable_ = false;
   bool mapping_written_ = false;
   bool killed_ = false;
+  bool mapper_vanished_ = false;
   bool awaits_more_ = false;
 };
 

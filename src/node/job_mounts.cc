@@ -12,12 +12,13 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder) {
     std::shared_ptr<Mount> served = WICK_TRY(Mount::serve(
         loop, client, {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, indexes.get()}));
     Mount* mount = served.get();
-    return process::JobMount{
-        std::move(served), [mount] { return mount->settle(); }, [mount] { mount->abandon(); },
-        [mount](const proto::Plan& plan) {
-          return mount->prepare_for(plan.directory(),
-                                    std::vector(plan.arguments().begin(), plan.arguments().end()));
-        }};
+    return process::JobMount{std::move(served), [mount](bool succeeded) { return mount->settle(succeeded); },
+                             [mount] { mount->abandon(); },
+                             [mount](const proto::Plan& plan) {
+                               return mount->prepare_for(
+                                   plan.directory(),
+                                   std::vector(plan.arguments().begin(), plan.arguments().end()));
+                             }};
   };
 }
 

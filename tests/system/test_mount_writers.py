@@ -1,7 +1,9 @@
 """Writers that die, cannot save, or write more than fits in memory. No part of a file passes as whole."""
 
+import contextlib
 import os
 import re
+import signal
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually
@@ -41,6 +43,15 @@ def peak_memory(pid: int) -> int:
     found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     assert found
     return int(found[1]) << 10
+
+
+def processes_with(argument: str) -> list[int]:
+    found = []
+    for words in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if argument.encode() in words.read_bytes().split(b"\0"):
+                found.append(int(words.parent.name))
+    return found
 
 
 class WritersTest(MountTest):
@@ -87,10 +98,14 @@ class WritersTest(MountTest):
         self.check_spoils("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait")
 
     def test_a_killed_writer_that_had_only_a_mapping_leaves_the_old_version(self) -> None:
-        self.check_spoils(MAPPER.format("fill(4096); die()"))
-        self.check_spoils(MAPPER.format("os.wait() if os.fork() else (fill(4096), die())"))
-        if LINUX >= (6, 15):
-            self.check_spoils(MAPPER.format("die()"))
+        (self.a / "frame").write_text("old")
+        for end in ("fill(4096); die()", "die()"):
+            self.assertNotEqual(self.job("exec " + MAPPER.format(end), status=None).returncode, 0)
+            self.assertEqual((self.b / "frame").read_text(), "old")
+        # Earlier kernels tell of such a death only until the process has been reaped.
+        for end in ("fill(4096); die()", "die()", "os.wait() if os.fork() else (fill(4096), die())"):
+            if LINUX >= (6, 16):
+                self.check_spoils(MAPPER.format(end))
         self.job(MAPPER.format("fill(8192)"))
         self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
 
@@ -121,6 +136,22 @@ class WritersTest(MountTest):
         eventually((self.b / "started").exists)
         (self.a / "shot").rmdir()
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
+
+    def test_a_close_while_storage_is_down_fails_the_job_and_keeps_the_old_version(self) -> None:
+        (self.a / "frame").write_text("old")
+        careless = """exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
+                      touch started; sleep 600 3>&- & wait"""
+        mark = os.urandom(8).hex()
+        job = self.cluster.text("submit", "--cwd", self.name, "--", "bash", "-c", careless, mark)
+        eventually((self.b / "started").exists)
+        eventually(lambda: len(processes_with(mark)) == 1)
+        self.cluster.run("fault", "kill", "s0", "s1", "s2")
+        os.kill(processes_with(mark)[0], signal.SIGUSR1)
+        eventually(lambda: not processes_with(mark), 90)
+        for server in ("s0", "s1", "s2"):
+            self.cluster.run("node", "start", server)
+        self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
+        self.assertEqual((self.b / "frame").read_text(), "old")
 
     def test_memory_stays_bounded_while_a_job_writes_and_reads_a_large_file(self) -> None:
         mebibytes = 2048 if CORES >= 8 and not SANITIZED else 512

@@ -106,6 +106,7 @@ class LinuxSandbox final : public Sandbox {
     pipes_ = {&out, &err};
     const Finally let_go([this] { pipes_.clear(); });
     Ending ending = wait_for_exit(plan);
+    succeeded_ = ending.cause() == Ending::EXITED && ending.status() == 0;
     hurry_.stop();
     while (out.pass_some() || err.pass_some()) continue;
     return ending;
@@ -114,7 +115,7 @@ class LinuxSandbox final : public Sandbox {
   Result<void> settle() override {
     settled_ = true;
     const JobMount mount = mount_;  // Outlives the timer of a kill that comes meanwhile.
-    return mount.connection ? mount.settle() : Result<void>();
+    return mount.connection ? mount.settle(succeeded_) : Result<void>();
   }
 
   size_t write_input(std::string_view data) override {
@@ -245,6 +246,7 @@ class LinuxSandbox final : public Sandbox {
   bool signalled_ = false;
   bool killed_ = false;
   bool emptied_ = false;
+  bool succeeded_ = false;
   bool settled_ = false;
   Signal built_;
   Timer hurry_;

@@ -14,7 +14,7 @@ namespace wick::process {
 // What the mount layer does for one job: see `Mount` and `MountOptions`, which this layer may not include.
 struct JobMount {
   std::shared_ptr<void> connection;  // Dropping it ends the connection.
-  std::function<Result<void>()> settle;
+  std::function<Result<void>(bool command_succeeded)> settle;
   std::function<void()> abandon;
   // Gives the shared index's name in the launcher's folder of segments.
   std::function<std::string(const proto::Plan&)> prepare;
