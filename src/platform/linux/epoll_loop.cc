@@ -30,7 +30,7 @@ class EpollLoop final : public LinuxLoop {
   }
 
   Result<std::unique_ptr<Socket>> bind(Address address) override {
-    auto socket = WICK_TRY(bind_udp_socket(*this, address, last_active_));
+    auto socket = WICK_TRY(bind_udp_socket(*this, address, hot_));
     return wrapper_ ? wrapper_(std::move(socket)) : std::move(socket);
   }
 
@@ -68,32 +68,32 @@ class EpollLoop final : public LinuxLoop {
     const Instant next = scheduler().next_turn();
     const Instant start = next == Instant::min() ? next : now();
     if (next <= start) {
-      poller_.poll(0ns);
+      poller_.poll();
+      if (hot_.unwatched()) hot_.poll();
     } else if (waiting_ == Waiting::spin) {
       spin_until(next);
     } else if (waiting_ == Waiting::adaptive && spin_policy_.should_spin()) {
       const Instant limit = start + SpinPolicy::kSpinTime;
       const bool found_work = spin_until(std::min(next, limit)) || next <= limit;
       spin_policy_.on_spin(found_work);
-      if (!found_work) sleep(next, limit);
+      if (!found_work) sleep(next);
     } else {
-      sleep(next, start);
+      sleep(next);
       spin_policy_.on_sleep(now() - start);
     }
   }
 
-  // The socket that spoke last is the likeliest to speak next, and asking it directly saves a system call.
   bool spin_until(Instant limit) {
     constexpr unsigned kTriesPerFullPoll = 8;
     for (;;) {
-      const bool direct = last_active_ != nullptr && ++tries_ % kTriesPerFullPoll != 0;
-      if (direct ? last_active_->poll() : poller_.poll(0ns)) return true;
+      if (++tries_ % kTriesPerFullPoll == 0 ? poller_.poll() : hot_.poll()) return true;
       if (now() >= limit) return false;
     }
   }
 
-  void sleep(Instant until, Instant from) {
-    poller_.poll(until == kNever ? std::nullopt : std::optional(until - from));
+  void sleep(Instant until) {
+    hot_.cool();
+    poller_.sleep(until);
   }
 
   bool wait(int descriptor, uint32_t events, Instant deadline) {
@@ -116,7 +116,7 @@ class EpollLoop final : public LinuxLoop {
 
   Waiting waiting_;
   SpinPolicy spin_policy_;
-  Pollable* last_active_ = nullptr;
+  HotSocket hot_;
   unsigned tries_ = 0;
   Poller poller_;
   // Edge-triggered, so that it need never be read.

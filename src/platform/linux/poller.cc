@@ -1,6 +1,6 @@
 #include "platform/linux/poller.h"
 
-#include <poll.h>
+#include <sys/timerfd.h>
 
 namespace wick {
 
@@ -18,8 +18,10 @@ Poller::Listener::~Listener() {
   if (listeners.empty()) poller_.listeners_.erase(descriptor_);
 }
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  if (!epoll_) panic(system_error("cannot make an event loop").error().message);
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), alarm_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
+  if (!epoll_ || !alarm_) panic(system_error("cannot make an event loop").error().message);
+  // Edge-triggered, so that it need never be read.
+  alarm_listener_.emplace(*this, alarm_.get(), EPOLLIN | EPOLLET, [this] { alarm_at_ = kNever; });
 }
 
 bool Poller::update(int descriptor, int operation) {
@@ -28,8 +30,21 @@ bool Poller::update(int descriptor, int operation) {
   return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
 }
 
-bool Poller::poll(std::optional<Duration> timeout) {
-  const int count = wait(timeout);
+// A timeout of epoll's own would be cancelled as the loop wakes, and on a virtual machine that delays the
+// work by many microseconds. An alarm stays set, and will do again if it is only a little early.
+void Poller::sleep(Instant until) {
+  constexpr Duration kLittleEarly = 1ms;
+  if (until < alarm_at_ || until - alarm_at_ > kLittleEarly) {
+    alarm_at_ = until;
+    const Duration time = until == kNever ? 0ns : until.time_since_epoch();
+    const itimerspec setting{.it_value = {time / 1s, (time % 1s).count()}};
+    timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  }
+  wait(-1);
+}
+
+bool Poller::wait(int milliseconds) {
+  const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), milliseconds);
   for (int i = 0; i < count; ++i) {
     // Looked up afresh each time, as callbacks change the table. One that is skipped is reported again.
     for (size_t next = 0;; ++next) {
@@ -40,23 +55,6 @@ bool Poller::poll(std::optional<Duration> timeout) {
     }
   }
   return count > 0;
-}
-
-int Poller::wait(std::optional<Duration> timeout) {
-  const auto wait_milliseconds = [this](int time) {
-    return epoll_wait(epoll_.get(), events_.data(), events_.size(), time);
-  };
-  if (!timeout) return wait_milliseconds(-1);
-  if (*timeout <= 0ns) return wait_milliseconds(0);
-
-  const timespec time{*timeout / 1s, (*timeout % 1s).count()};
-  if (has_precise_wait_) {
-    const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &time, nullptr);
-    if (count >= 0 || errno == EINTR) return count;
-    has_precise_wait_ = false;  // Linux before 5.11.
-  }
-  pollfd self{.fd = epoll_.get(), .events = POLLIN};
-  return ppoll(&self, 1, &time, nullptr) > 0 ? wait_milliseconds(0) : 0;
 }
 
 }  // namespace wick

@@ -36,18 +36,21 @@ class Poller {
 
   Poller();
 
-  // Sleeps until something is ready, but at most for `timeout` if given, and calls its listeners. False if
-  // nothing was.
-  bool poll(std::optional<Duration> timeout);
+  // Calls the listeners of whatever is ready. False if nothing is.
+  bool poll() { return wait(0); }
+  // The same, but first sleeps until something is ready, or at most until then. It may end early.
+  void sleep(Instant until);
 
  private:
-  int wait(std::optional<Duration> timeout);
+  bool wait(int milliseconds);
   bool update(int descriptor, int operation);
 
   Descriptor epoll_;
   std::unordered_map<int, std::vector<Listener*>> listeners_;
   std::array<epoll_event, 64> events_{};
-  bool has_precise_wait_ = true;
+  Descriptor alarm_;
+  Instant alarm_at_ = kNever;
+  std::optional<Listener> alarm_listener_;
 };
 
 }  // namespace wick

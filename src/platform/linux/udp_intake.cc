@@ -44,11 +44,11 @@ Descriptor make_udp_socket() {
 
 class UdpIntake::Lane final : public Pollable {
  public:
-  Lane(UdpIntake& intake, int socket)
-      : intake_(intake), socket_(socket), watch_(intake.loop_.watch(socket, [this] { poll(); })) {}
+  Lane(UdpIntake& intake, int socket) : intake_(intake), socket_(socket) { set_watched(true); }
+  ~Lane() { intake_.hot_.on_destroyed(*this); }
 
-  ~Lane() {
-    if (intake_.last_active_ == this) intake_.last_active_ = nullptr;
+  void set_watched(bool watched) override {
+    watch_ = watched ? intake_.loop_.watch(socket_, [this] { poll(); }) : nullptr;
   }
 
   bool poll() override {
@@ -56,7 +56,7 @@ class UdpIntake::Lane final : public Pollable {
     int count = receive(was_empty_ ? 1 : kBatch);
     was_empty_ = count <= 0;
     if (was_empty_) return false;
-    intake_.last_active_ = this;
+    intake_.hot_.on_received(*this);
     for (int batch = 1; intake_.deliver(count) && count == kBatch && batch < kMostBatchesInTurn; ++batch) {
       count = receive(kBatch);
     }
@@ -72,11 +72,11 @@ class UdpIntake::Lane final : public Pollable {
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };
 
-UdpIntake::UdpIntake(LinuxLoop& loop, int socket, Address address, Pollable*& last_active)
+UdpIntake::UdpIntake(LinuxLoop& loop, int socket, Address address, HotSocket& hot)
     : loop_(loop),
       socket_(socket),
       address_(address),
-      last_active_(last_active),
+      hot_(hot),
       common_(std::make_unique<Lane>(*this, socket)) {
   for (size_t i = 0; i < kBatch; ++i) {
     vectors_[i] = {landings_[i].data(), kLandingSize};

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "platform/linux/descriptor.h"
+#include "platform/linux/hot_socket.h"
 #include "platform/socket.h"
 #include "wick/linux_loop.h"
 
@@ -28,19 +29,9 @@ inline Address from_linux(const sockaddr_in& address) {
 // Not yet bound, with large buffers.
 Descriptor make_udp_socket();
 
-class Pollable {
- public:
-  // Delivers what has arrived, if anything has.
-  virtual bool poll() = 0;
-
- protected:
-  ~Pollable() = default;
-};
-
 class UdpIntake {
  public:
-  // A lane puts itself in `last_active` whenever it receives, and takes itself out when it is destroyed.
-  UdpIntake(LinuxLoop& loop, int socket, Address address, Pollable*& last_active);
+  UdpIntake(LinuxLoop& loop, int socket, Address address, HotSocket& hot);
   ~UdpIntake();
 
   // As in `Socket`.
@@ -66,7 +57,7 @@ class UdpIntake {
   LinuxLoop& loop_;
   int socket_;
   Address address_;
-  Pollable*& last_active_;
+  HotSocket& hot_;
   Socket::Receiver receiver_;
   bool* destroyed_ = nullptr;
   bool stamping_ = false;

@@ -30,10 +30,10 @@ struct Parcel {
 
 class UdpSocket final : public Socket {
  public:
-  UdpSocket(LinuxLoop& loop, Descriptor socket, Address address, Pollable*& last_active)
+  UdpSocket(LinuxLoop& loop, Descriptor socket, Address address, HotSocket& hot)
       : socket_(std::move(socket)),
         address_(address),
-        intake_(loop, socket_.get(), address, last_active),
+        intake_(loop, socket_.get(), address, hot),
         lanes_(loop, std::bind_front(&UdpSocket::send_now, this)) {}
 
   Address address() const override { return address_; }
@@ -106,7 +106,7 @@ class UdpSocket final : public Socket {
 
 }  // namespace
 
-Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, Pollable*& last_active) {
+Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, HotSocket& hot) {
   Descriptor socket = make_udp_socket();
   if (!socket) return system_error("cannot make a socket");
 
@@ -119,7 +119,7 @@ Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address
     return system_error("cannot listen on " + address.text(), number);
   }
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&bound), &size);
-  return std::make_unique<UdpSocket>(loop, std::move(socket), from_linux(bound), last_active);
+  return std::make_unique<UdpSocket>(loop, std::move(socket), from_linux(bound), hot);
 }
 
 }  // namespace wick

@@ -10,6 +10,6 @@
 namespace wick {
 
 // `exists` if the address is taken.
-Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, Pollable*& last_active);
+Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, HotSocket& hot);
 
 }  // namespace wick
