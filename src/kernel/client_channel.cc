@@ -117,6 +117,7 @@ void ClientChannel::on_frame(const Frame& frame) {
     case FrameType::chunk:
     case FrameType::last_chunk:
       if (frame.data.size() == frame.total) return on_reply(*attempt, frame.data, nullptr);
+      if (attempt->is_linked()) throttle_.on_working();
       stop_asking(*attempt);
       if (!attempt->assembly_) attempt->assembly_ = std::make_unique<Assembly>(frame.total);
       if (attempt->assembly_->add(frame)) {
