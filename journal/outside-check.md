@@ -65,7 +65,7 @@ which allows 10 s for that, and no such answer at any other time.
 | Read against | Found |
 | --- | --- |
 | `fs/fuse` of Linux 6.1, which Debian 12 has | Its direct writes leave cached pages alone, so a program that read a draft got zeros for what had been added. The tests ran on a newer Linux and passed. It showed at once on 6.1 in QEMU |
-| RocksDB 7.8's headers | After one failed sync a store refuses writes until it is resumed or reopened. One injected `EIO` left a server stuck, and `wick status` called it healthy |
+| RocksDB 7.8's headers | After one failed sync a store refuses writes until it is resumed or reopened. One injected `EIO` left a server stuck, and `wick status` called it healthy. It now stops, and says why |
 | fsync(2) | The folders above a server's data were never synced. The log and the volumes were right, also in syncing what a killed server left before relying on it |
 | libsodium's manual | It allows about 350 GB under one AES-GCM key, and a channel could carry 1.5 TB |
 | The Noise specification, revision 34 | The `dissononce` library opened a channel to a real server. Replayed, reflected and altered packets, and keys of low order, got no answer. The specification advises against using a static key outside Noise, as the proof of a port does; we found no way to use the one against the other |

@@ -79,7 +79,7 @@ class Mount:
     def __init__(self, node: str, folder: Path) -> None:
         self.folder = folder
         folder.mkdir()
-        Command(node).run("mount", str(folder))
+        Command(node).run("mount", "--cache", "16M", str(folder))
 
     def do(self, call: Callable[..., Any], *paths: str) -> Any:
         try:

@@ -1,5 +1,7 @@
 """Faults from outside the product. Each is a block: the fault holds inside it, and is undone at its end."""
 
+import errno
+import os
 import random
 import shutil
 import signal
@@ -184,10 +186,15 @@ def slow_disk(ground: Ground) -> Iterator[object]:
 
 @fault
 def failing_disk(ground: Ground) -> Iterator[object]:
-    """Writes and syncs give EIO, and then work again. The server must come back unaided."""
-    ground.skew(name := random.choice(ground.servers), disk_milliseconds=-1)
+    """Writes and syncs give EIO, and then work again. The manual lets the server stop, if it says why."""
+    ground.skew(name := random.choice(ground.mortal(ground.servers)), disk_milliseconds=-1)
     yield name
     ground.log.note("spoiled_writes", count=ground.skew(name))
+    time.sleep(0.5)
+    ground.status()
+    last_words = (ground.dir / "nodes" / name / "log").read_text(errors="replace").splitlines()[-3:]
+    if not ground.nodes[name]["up"] and any(os.strerror(errno.EIO) in line for line in last_words):
+        ground.start([name])
 
 
 @fault
