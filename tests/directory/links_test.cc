@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/name_space.h"
+#include "servers/directory/records.pb.h"
 #include "support/seeds.h"
 
 namespace wick::test {
@@ -93,7 +94,31 @@ TEST(Links, AFileStaysWhileTheGroupThatOwesItAReferenceIsDown) {
       {.servers = 12, .settings = {.retention = 1s}});
 }
 
-// Tried at every moment of the file's last seconds, with the link's leader frozen just after its claim.
+// The command is made by hand, as by a leader that was held up between its claim and its commit.
+TEST(Links, OneThatWasPlannedBeforeItsFileWasReclaimedIsRefused) {
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        const auto [file, elsewhere] = make_source(cluster, names);
+        const std::string leader = cluster.leader(group_holding(elsewhere));
+        Replicas& replicas = cluster.server(leader)->context().replicas;
+        stored::DirectoryCommand command;
+        stored::Step& step = *command.mutable_perform()->add_steps();
+        step.set_object(elsewhere.object);
+        step.set_name("late");
+        step.mutable_put()->set_claimed_at(replicas.status(group_holding(elsewhere)).applied);
+        step.mutable_put()->mutable_entry()->set_object(file.object);
+        must(names.unlink(names.at("/home/f")));
+        cluster.loop().sleep_for(2min);
+        EXPECT_CODE(names.info(file), Code::not_found);
+        cluster.on(leader, [&](Client&) {
+          Group& group = replicas.group(group_holding(elsewhere));
+          EXPECT_CODE(group.commit(MachineId::directory, command.SerializeAsString(), {}), Code::busy);
+        });
+      },
+      kShortRetention);
+}
+
+// Tried at every moment of a file's last seconds, and with the payment of the debt held up.
 TEST_P(Links, OneThatRacesTheReclaimingOfItsFileFailsOrKeepsIt) {
   with_names(
       [](SimCluster& cluster, NameSpace& names) {
