@@ -1,5 +1,7 @@
 #include "replica/member.h"
 
+#include <ranges>
+
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -18,7 +20,7 @@ constexpr Duration kStallTime = 600ms;
 constexpr Duration kSlowMemory = 3s;
 // A member with this much still to apply would keep callers waiting if it led.
 constexpr uint64_t kFarBehind = 4096;
-// While a member is behind but answering, the groups that one server leads share this many more kept logs.
+// A server's groups that have a member catching up share this many more kept logs.
 constexpr uint64_t kCatchUpFactor = 12;
 constexpr Duration kPatienceWithLaggard = 3s;
 // Hints stop once two heartbeats or one announcement have gone missing.
@@ -106,23 +108,23 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
   const Duration waiting = std::max(syncing, apply_stalled_for_);
   disk_stalled_ = waiting > kStallTime;
   if (waiting > kSlowTime) slow_until_ = now + kSlowMemory;
-  raft_.set_health({disk_stalled_ || behind > kFarBehind || host_.stopping, disk_full, now < slow_until_});
+  raft_.set_health({disk_stalled_ || behind > kFarBehind || host_.stopping, disk_full, now < slow_until_, copying_});
   if (disk_stalled_ && raft_.role() != Raft::Role::leader) release_callers();
   raft_.tick(now);
-  raft_.trim(applied(), log_allowance_ = log_allowance(now));
+  log_allowance_ = host_.limits.kept_log_bytes;
+  if (awaits_laggard(now)) log_allowance_ += kCatchUpFactor * log_allowance_ / std::max<size_t>(host_.laggards, 1);
+  raft_.trim(applied(), log_allowance_);
   advance();
 }
 
 // A member that is copying a snapshot needs all that is logged meanwhile, or it must start again.
-uint64_t Member::log_allowance(Instant now) const {
-  const uint64_t kept = host_.limits.kept_log_bytes;
+bool Member::awaits_laggard(Instant now) const {
   const Log& log = raft_.log();
-  for (const auto& [server, follower] : raft_.followers()) {
-    const bool behind = log.bytes_after(std::max(follower.match, log.base().index)) > kept / 2;
-    if (behind && now < follower.answered + kPatienceWithLaggard)
-      return kept + kCatchUpFactor * kept / std::max<size_t>(host_.leaderships, 1);
-  }
-  return kept;
+  return std::ranges::any_of(raft_.followers() | std::views::values, [&](const Raft::Follower& follower) {
+    const uint64_t lacking = log.bytes_after(std::max(follower.match, log.base().index));
+    return lacking > host_.limits.kept_log_bytes / 2 && now < follower.answered + kPatienceWithLaggard &&
+           (!follower.needs_snapshot || follower.health.copying);
+  });
 }
 
 void Member::post_messages(Instant now) {
@@ -237,7 +239,8 @@ void Member::fetch_snapshots() {
     const Semaphore::Held turn = takes_turns ? host_.copies.acquire() : Semaphore::Held();
     const ServerId source = raft_.snapshot_source();
     if (source == 0) continue;
-    needs_sweep_ = true;
+    needs_sweep_ = copying_ = true;
+    const Finally ended([this] { copying_ = false; });
     if (const Result<void> installed = install_snapshot(source); !installed) {
       spdlog::debug("no snapshot of {}: {}", group_name(id_), installed.error().message);
       ++host_.loop.counter("replica_snapshots_failed_total");

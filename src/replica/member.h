@@ -32,7 +32,7 @@ struct Host {
   std::vector<ServerId> gone = {};
   bool may_change_members = false;
   bool stopping = false;
-  size_t leaderships = 0;  // At the last tick.
+  size_t laggards = 0;  // Groups for which `awaits_laggard` held at the last tick.
 };
 
 class Member final : public Group {
@@ -72,6 +72,7 @@ class Member final : public Group {
   void abdicate();
 
   uint64_t applied() const { return state_.applied().index(); }
+  bool awaits_laggard(Instant now) const;
   GroupStatus status() const;
 
  private:
@@ -81,7 +82,6 @@ class Member final : public Group {
 
   // member.cc
   bool serving() const { return raft_.role() == Raft::Role::leader && raft_.term() == serving_term_; }
-  uint64_t log_allowance(Instant now) const;
   void apply_entries();
   void apply_batch();
   void start_serving();
@@ -131,6 +131,7 @@ class Member final : public Group {
   bool disk_stalled_ = false;
   Instant slow_until_ = kLongAgo;
   uint64_t log_allowance_ = host_.limits.kept_log_bytes;
+  bool copying_ = false;
   bool needs_sweep_ = true;
   uint64_t stamp_ = 0;
 

@@ -11,7 +11,7 @@
 namespace wick::replica {
 namespace {
 
-constexpr size_t kCopiesAtOnce = 4;
+constexpr size_t kCopiesAtOnce = 2;
 // A tick that comes later than this means that the server was not running.
 constexpr Duration kLateness = 20ms;
 
@@ -180,8 +180,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       const Duration syncing = writer_->tick(running);
       peers_.tick(running);
       snapshots_.close_idle();
-      host_.leaderships =
-          std::ranges::count_if(members_, [](const auto& member) { return member->leading(); });
+      host_.laggards = std::ranges::count_if(members_, [&](const auto& member) { return member->awaits_laggard(now); });
       for (const auto& member : members_) member->tick(now, running, syncing, reserve_.running_out());
     }
     for (const auto& member : members_) {

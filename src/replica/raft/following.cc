@@ -100,6 +100,7 @@ void Raft::send_ack(Ack::Kind kind, uint64_t index) {
   ack.set_stalled(health_.stalled);
   ack.set_full(health_.full);
   ack.set_slow(health_.slow);
+  ack.set_copying(health_.copying);
 }
 
 }  // namespace wick::replica

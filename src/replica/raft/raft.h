@@ -41,6 +41,7 @@ struct Health {
   bool stalled = false;
   bool full = false;
   bool slow = false;
+  bool copying = false;  // A snapshot, as against waiting for its turn to.
 };
 
 struct Outgoing {
