@@ -6,7 +6,6 @@
 #include <array>
 
 #include "protocol/locate.wick.h"
-#include "protocol/outage.h"
 #include "wick/threads.h"
 
 namespace wick {
@@ -23,7 +22,6 @@ constexpr Duration kWatchRetry = 200ms;
 constexpr Duration kDoubtInterval = 500ms;
 // A silent server is given up after this long, plus the wait that it was asked for.
 constexpr Duration kQueryPatience = 2s;
-constexpr Duration kUnguidedTime = 10s;
 
 class MapLocator final : public Locator {
  public:
@@ -128,9 +126,7 @@ class MapLocator final : public Locator {
     doubted_.notify_all();
   }
 
-  bool follows_leader(const Port& port) const override {
-    return loop_.now() >= unguided_until_ && group_at(port);
-  }
+  bool follows_leader(const Port& port) const override { return group_at(port).has_value(); }
 
   Result<Address> find_leader(const Port& port, Address doubted) override {
     proto::LeaderQuery query;
@@ -138,13 +134,10 @@ class MapLocator final : public Locator {
     query.set_doubted(doubted.packed());
     *query.mutable_known() = summary_of(*map_);
     ++queries_;
-    const auto news =
-        proto::FinderStub(kernel_).find_leader({cluster_.port}, query, {loop_.now() + kQueryPatience});
-    // A server of an earlier release does not know the question, so the kernel must search by itself.
-    if (!news && !is_outage(news.error())) unguided_until_ = loop_.now() + kUnguidedTime;
-    if (!news) return fail(news.error());
-    if (news->has_map()) learn(news->map());
-    return Address::unpack(news->address());
+    const auto news = WICK_TRY(
+        proto::FinderStub(kernel_).find_leader({cluster_.port}, query, {loop_.now() + kQueryPatience}));
+    if (news.has_map()) learn(news.map());
+    return Address::unpack(news.address());
   }
 
  private:
@@ -297,7 +290,6 @@ class MapLocator final : public Locator {
   std::vector<Port> group_ports_;
   std::function<void(const proto::ClusterMap&)> watcher_;
   Instant last_query_sent_ = Instant::min();
-  Instant unguided_until_ = Instant::min();
   bool watching_ = false;
   std::array<ServerId, 2> watched_{};
   Semaphore one_query_;

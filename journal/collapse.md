@@ -1,0 +1,63 @@
+# The collapse after a failover
+
+## The problem
+
+`bench/studio/run.py faults` collapsed in two runs of four, both on a machine that was short of processor time: up to
+133 jobs failed, and the cluster did not catch up while the load lasted. It had
+[happened on separate machines](separate-machines.md) too.
+
+On 10 cores it came at the first try. One leader was paused for 3 s, and 18 s of load took two minutes. We sampled each
+server's socket every second. Within two seconds of the pause all twelve had a queue, within four all were full at 16 MB,
+and the logs showed 115 changes of leader. The servers spent 41% of their time in `sendto`, and handlers hardly appeared.
+The busiest function outside Linux was X25519.
+
+## The mechanism
+
+1. A client that heard nothing from a leader for 150 ms opened a channel to the next server, and then the next. It did
+   so for each of the 14 groups, since a channel is to a port. With 2,000 sessions that is up to 336,000 key exchanges.
+2. It then probed every silent one five times a second. So an outage offered many times the usual load.
+3. That made more servers late by 150 ms, which sent more clients searching.
+4. The replicas' own messages waited in the same sockets. Once the queue was longer than a lease, no group had a leader,
+   and every client searched for every group.
+
+The simulator could not show this, because packets cost nothing there. `Machine::charge_for_work` now gives them a
+price. With 250 clients and half-busy servers, one pause took the packets from 36,000 a second to 250,000, and no call
+was answered for the remaining nine seconds, six of them after the pause had ended. `tests/cluster/overload_test.cc`
+keeps that case.
+
+## What was tried
+
+| In that simulation | After the pause |
+| --- | --- |
+| As it was | No call answered |
+| Clients ask one server who leads, and do not search | Still growing worse after 5 s: resends alone filled the sockets |
+| [A window for each channel, and a queue of their own for the replicas](overload.md), but clients search (`collapse-search.patch`) | Every call still timing out 3 s later |
+| Both (chosen) | Only the successor's calls were late, and it caught up when the pause ended |
+
+With both, a leader that is only busy causes no handshake at all, and a real failover one for each client: 275 for 250
+clients, against 604 with the search.
+
+We first meant to ration the search instead. Any ration that finds a leader within a second still lets every session
+open several channels a second while servers are slow. Pushing each change of leader through the map's watch was passed
+over too: it wakes every session for every group, and short commands keep no watch.
+
+## Then the successor fell behind alone
+
+The real run no longer collapsed, but its longest call was 1.8 to 5.7 s on a busy machine, always at the new leader of
+the job queue. We blamed its 1,700 key exchanges, and moved crowds of them off the loop. The longest call was then still
+2.0 to 2.7 s.
+
+Counting its packets by length showed the rest. It had greeted all 700 processors at once. Their answers waited in its
+own socket, so it asked again: 2,341 welcomes in a quarter of a second, and then 7,000 pongs a second. Now:
+
+- a server adds its own socket's delay to its retry timers;
+- a ping that was already waiting when the last one was answered gets no answer, and pings back off twice as fast;
+- a new leader probes 32 processors at a time, and their pulses bring the rest.
+
+These went in together. On the same 10 cores no job failed and the longest call was 1.2 s. On five, about half of what the
+load needs, calls queued for up to 24 s, but nothing failed and only the silenced leaders changed.
+
+## The 3 s calls
+
+Every run, good or bad, had shown calls of over 3 s. They were the benchmark's own, sent from the address of the server
+that it had cut off. It now names the nodes whose calls took longest.
