@@ -116,12 +116,12 @@ class Caller {
 };
 
 void send_bulk(Caller& caller, const Options& options) {
-  const Pieces pieces(options.piece_bytes);
+  const auto pieces = std::make_shared<const Pieces>(options.piece_bytes);
   std::vector<Bytes> views;
-  views.reserve(pieces.bytes.size());
-  for (const std::string& piece : pieces.bytes) views.emplace_back(nullptr, piece);
+  views.reserve(pieces->bytes.size());
+  for (const std::string& piece : pieces->bytes) views.emplace_back(pieces, piece);
   Run run(options, true);
-  caller.bulk(run, views, pieces.digests);
+  caller.bulk(run, views, pieces->digests);
   run.report();
 }
 

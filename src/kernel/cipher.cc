@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <array>
+#include <mutex>
 
 #include "kernel/packet.h"
 
@@ -62,11 +63,11 @@ class VectorCipher final : public Cipher {
   }
   ~VectorCipher() override { sodium_memzero(&key_, sizeof key_); }
 
-  void seal(uint64_t counter, Associated associated, Text text) override {
+  void seal(uint64_t counter, Associated associated, Text text) const override {
     run(routines_.seal, counter, associated, text, tag_of(text));
   }
 
-  bool open(uint64_t counter, Associated associated, Text text) override {
+  bool open(uint64_t counter, Associated associated, Text text) const override {
     std::array<uint8_t, kTagSize> expected{};
     run(routines_.open, counter, associated, text, expected.data());
     return crypto_verify_16(expected.data(), tag_of(text)) == 0;
@@ -74,7 +75,7 @@ class VectorCipher final : public Cipher {
 
  private:
   void run(decltype(Routines::seal) routine, uint64_t counter, Associated associated, Text text,
-           uint8_t* tag) {
+           uint8_t* tag) const {
     alignas(64) gcm_context_data context;
     routine(&key_, &context, text.data(), text.data(), text.size(), Nonce(counter).data(), associated.data(),
             associated.size(), tag, kTagSize);
@@ -92,12 +93,12 @@ class SodiumCipher final : public Cipher {
   explicit SodiumCipher(const Secret& key) { crypto_aead_aes256gcm_beforenm(&key_, key.data()); }
   ~SodiumCipher() override { sodium_memzero(&key_, sizeof key_); }
 
-  void seal(uint64_t counter, Associated associated, Text text) override {
+  void seal(uint64_t counter, Associated associated, Text text) const override {
     crypto_aead_aes256gcm_encrypt_afternm(text.data(), nullptr, text.data(), text.size(), associated.data(),
                                           associated.size(), nullptr, Nonce(counter).data(), &key_);
   }
 
-  bool open(uint64_t counter, Associated associated, Text text) override {
+  bool open(uint64_t counter, Associated associated, Text text) const override {
     return crypto_aead_aes256gcm_decrypt_afternm(text.data(), nullptr, nullptr, text.data(),
                                                  text.size() + kTagSize, associated.data(), associated.size(),
                                                  Nonce(counter).data(), &key_) == 0;
@@ -113,15 +114,16 @@ class OpensslCipher final : public Cipher {
     WICK_CHECK(EVP_CipherInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key.data(), nullptr, 1) == 1);
   }
 
-  void seal(uint64_t counter, Associated associated, Text text) override {
+  void seal(uint64_t counter, Associated associated, Text text) const override {
     WICK_CHECK(run(true, counter, associated, text));
   }
-  bool open(uint64_t counter, Associated associated, Text text) override {
+  bool open(uint64_t counter, Associated associated, Text text) const override {
     return run(false, counter, associated, text);
   }
 
  private:
-  bool run(bool sealing, uint64_t counter, Associated associated, Text text) {
+  bool run(bool sealing, uint64_t counter, Associated associated, Text text) const {
+    const std::scoped_lock lock(mutex_);
     EVP_CIPHER_CTX* context = context_.get();
     int written = 0;
     return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, Nonce(counter).data(), sealing ? 1 : 0) ==
@@ -133,6 +135,7 @@ class OpensslCipher final : public Cipher {
            (!sealing || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kTagSize, tag_of(text)) == 1);
   }
 
+  mutable std::mutex mutex_;
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),
                                                                            EVP_CIPHER_CTX_free};
 };

@@ -19,10 +19,10 @@ class Cipher {
   static std::unique_ptr<Cipher> create(const Secret& key, Library best = Library::ipsec_mb);
   virtual ~Cipher() = default;
 
-  // Both work in place on `text`, which the tag follows.
-  virtual void seal(uint64_t counter, std::span<const uint8_t> associated, std::span<uint8_t> text) = 0;
+  // Both work in place on `text`, which the tag follows. Several system threads may call them at once.
+  virtual void seal(uint64_t counter, std::span<const uint8_t> associated, std::span<uint8_t> text) const = 0;
   [[nodiscard]] virtual bool open(uint64_t counter, std::span<const uint8_t> associated,
-                                  std::span<uint8_t> text) = 0;
+                                  std::span<uint8_t> text) const = 0;
 };
 
 }  // namespace wick::kernel

@@ -52,6 +52,13 @@ void Host::send_burst() {
   socket_->send_many(burst_to_, as_octets(burst), kMaxDatagram);
 }
 
+void Host::send_chunks(Address to, ChunkBurst burst) {
+  const size_t size = burst.size();
+  counters_.packets_sent += static_cast<int64_t>(burst.packets());
+  counters_.bytes_sent += static_cast<int64_t>(size);
+  socket_->send_written(to, size, [burst = std::move(burst)](uint8_t* out) { burst.write(out); });
+}
+
 void Host::flush_all() {
   // Sending is half of a busy server's work, and only a busy one has this many packets ready at once.
   constexpr size_t kRush = 10;

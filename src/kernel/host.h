@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "kernel/chunk_burst.h"
 #include "kernel/counters.h"
 #include "kernel/handshake.h"
 #include "kernel/packet.h"
@@ -54,6 +55,7 @@ class Host {
   char* next_packet(Address to);
   void add_to_burst(size_t size);
   void send_burst();
+  void send_chunks(Address to, ChunkBurst burst);
 
   // Flushes once the ready threads have run, so that calls made together share a datagram.
   void flush_soon(Flushable& sender) {

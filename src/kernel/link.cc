@@ -146,16 +146,24 @@ void Link::send_gathered(bool more_follow) {
   if (gathered_size_ == 0) return;
   const Instant time = now();
   const size_t copies = more_follow ? 1 : copies_of_gathered(time);
-  Writer out = begin_packet();
+  char* packet = host_.next_packet(peer_);
+  const uint64_t number = write_header(packet, time);
+  Writer out(packet + kFramesOffset);
   const size_t spare = kMaxFrames - gathered_size_;
   out.bytes({gathered_.data(), std::exchange(gathered_size_, 0)});
   // Only full packets can be followed in a burst, and a burst costs little more than one packet.
   if (more_follow && spare <= kMostPadding) out.zeros(spare);
-  end_packet(out.position(), time, copies);
+  const std::span bytes(reinterpret_cast<uint8_t*>(packet), out.position() - packet);
+  sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
+  const size_t size = bytes.size() + kTagSize;
+  host_.add_to_burst(size);
+  for (size_t copy = 1; copy < copies; ++copy) {
+    packet = static_cast<char*>(std::memmove(host_.next_packet(peer_), packet, size));
+    host_.add_to_burst(size);
+  }
 }
 
-void Link::end_packet(const char* end, Instant now, size_t copies) {
-  char* packet = host_.next_packet(peer_);
+uint64_t Link::write_header(char* packet, Instant now) {
   uint32_t echo = kNoEcho;
   if (clock_to_echo_ && now - last_heard_ < kLongestEcho) {
     echo = std::max(*clock_to_echo_ + microseconds(now - last_heard_), kNoEcho + 1);
@@ -163,14 +171,7 @@ void Link::end_packet(const char* end, Instant now, size_t copies) {
   clock_to_echo_.reset();
   const uint64_t number = next_packet_++;
   write_prefix(packet, sends_, id_).number(number).number(microseconds(now.time_since_epoch())).number(echo);
-  const std::span bytes(reinterpret_cast<uint8_t*>(packet), end - packet);
-  sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
-  const size_t size = bytes.size() + kTagSize;
-  host_.add_to_burst(size);
-  while (--copies > 0) {
-    packet = static_cast<char*>(std::memmove(host_.next_packet(peer_), packet, size));
-    host_.add_to_burst(size);
-  }
+  return number;
 }
 
 Outflow& Link::outflow() {

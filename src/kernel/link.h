@@ -69,9 +69,8 @@ class Link : public Flushable {
  private:
   friend class Outflow;
 
-  // Where to write a packet's frames; and sealing and sending it once they are there, up to `end`.
-  Writer begin_packet() { return Writer(host_.next_packet(peer_) + kFramesOffset); }
-  void end_packet(const char* end, Instant now, size_t copies);
+  // Returns the number that it has given the packet.
+  uint64_t write_header(char* packet, Instant now);
   void earn_spare_copies(Instant now);
   bool take_spare_copy();
   size_t copies_of_gathered(Instant now);
@@ -99,7 +98,7 @@ class Link : public Flushable {
   std::vector<char> gathered_;
   std::unique_ptr<Outflow> outflow_;
   ReplayWindow arrived_;
-  std::unique_ptr<Cipher> sealer_;
+  std::shared_ptr<const Cipher> sealer_;
   std::unique_ptr<Cipher> opener_;
 };
 

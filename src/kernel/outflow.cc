@@ -87,7 +87,7 @@ std::optional<Outflow::Chunk> Outflow::take_next() {
   return chunk ? chunk : take_fresh(waiting_[1 - turn_]);
 }
 
-void Outflow::write_chunk(Writer& out, FrameType type, Chunk chunk) {
+std::string_view Outflow::write_chunk(Writer& out, FrameType type, Chunk chunk) {
   const Transfer& transfer = *find(chunk.ticket);
   const size_t offset = chunk.index * kChunkSize;
   const size_t size = std::min(kChunkSize, transfer.size() - offset);
@@ -95,45 +95,49 @@ void Outflow::write_chunk(Writer& out, FrameType type, Chunk chunk) {
   const size_t head_offset = std::min(offset, transfer.head.size());
   const std::string_view from_head = std::string_view(transfer.head).substr(head_offset, size);
   out.number(static_cast<uint16_t>(size)).bytes(from_head);
-  out.bytes(transfer.bulk.view().substr(offset - head_offset, size - from_head.size()));
+  return transfer.bulk.view().substr(offset - head_offset, size - from_head.size());
 }
 
 void Outflow::send_with_small_frames(Chunk chunk) {
   const size_t size = std::min(kChunkSize, find(chunk.ticket)->size() - chunk.index * kChunkSize);
   Writer out = link_.add_frame(kChunkHeaderSize + size);
-  write_chunk(out, FrameType::last_chunk, chunk);
+  const std::string_view bulk = write_chunk(out, FrameType::last_chunk, chunk);
+  out.bytes(bulk);
   in_flight_.push_back({chunk, link_.next_packet_, link_.now()});
   if (!loss_timer_.running()) watch_for_loss();
+}
+
+void Outflow::add_to_burst(ChunkBurst& burst, FrameType type, Chunk chunk, size_t copies, Instant now) {
+  std::array<char, kMaxDatagram> lead;
+  const uint64_t number = link_.write_header(lead.data(), now);
+  Writer out(&lead[kFramesOffset]);
+  const std::string_view bulk = write_chunk(out, type, chunk);
+  burst.hold(find(chunk.ticket)->bulk);
+  burst.add(number, {lead.data(), out.position()}, bulk, copies);
+  in_flight_.push_back({chunk, number, now});
+  link_.earn_spare_copies(now);
 }
 
 size_t Outflow::send_burst(size_t most) {
   // Small frames overtake the burst; they have also been promised the next packet number.
   link_.flush();
   const Instant now = link_.now();
+  ChunkBurst burst(link_.sealer_);
   size_t chunks = 0;
-  for (size_t packets = 0;;) {
+  for (bool last = false; !last; ++chunks) {
     const std::optional<Chunk> chunk = take_next();
     if (!chunk) break;
     const uint32_t length = find(chunk->ticket)->chunks();
-    const bool is_short = chunk->index + 1 == length;
-    // A short packet ends a burst, which costs a long message more than padding does.
-    const bool last = packets + (fresh_ == 0 ? 2 : 1) >= most || (lost_.empty() && fresh_ == 0) ||
-                      (is_short && length < kLongRun);
+    const bool ends_message = chunk->index + 1 == length;
+    // To go on after a message's last chunk, that must be padded, which a short message cannot afford.
+    last = burst.packets() + (fresh_ == 0 ? 2 : 1) >= most || (lost_.empty() && fresh_ == 0) ||
+           (ends_message && length < kLongRun);
     // No later packet would show the loss of these in time, so it would hold up the whole message.
-    const bool exposed = fresh_ == 0 || (last && fresh_ < kTailChunks && packets >= kLongRun);
+    const bool exposed = fresh_ == 0 || (last && fresh_ < kTailChunks && chunks >= kLongRun);
     const size_t copies = exposed && !rate_.flooded() && link_.take_spare_copy() ? 2 : 1;
-    packets += copies;
-    Writer out = link_.begin_packet();
-    const char* full = out.position() + kMaxFrames;
-    write_chunk(out, last || is_short ? FrameType::last_chunk : FrameType::chunk, *chunk);
-    if (!last || copies > 1) out.zeros(full - out.position());
-    in_flight_.push_back({*chunk, link_.next_packet_, now});
-    link_.end_packet(out.position(), now, copies);
-    link_.earn_spare_copies(now);
-    ++chunks;
-    if (last) break;
+    add_to_burst(burst, last || ends_message ? FrameType::last_chunk : FrameType::chunk, *chunk, copies, now);
   }
-  link_.host().send_burst();
+  if (chunks > 0) link_.host().send_chunks(link_.peer(), std::move(burst));
   if (link_.host().socket().sending()) {
     for (Flight& flight : in_flight_ | std::views::reverse | std::views::take(chunks))
       flight.rivals_from = link_.next_packet_;

@@ -14,6 +14,7 @@
 #include <optional>
 #include <string>
 
+#include "kernel/chunk_burst.h"
 #include "kernel/envelope.h"
 #include "kernel/packet.h"
 #include "kernel/rate_control.h"
@@ -62,8 +63,10 @@ class Outflow {
   Transfer* find(Ticket ticket);
   std::optional<Chunk> take_next();
   std::optional<Chunk> take_fresh(std::deque<Ticket>& queue);
-  void write_chunk(Writer& out, FrameType type, Chunk chunk);
+  // Leaves out the part that lies in the bulk, and returns it.
+  std::string_view write_chunk(Writer& out, FrameType type, Chunk chunk);
   void send_with_small_frames(Chunk chunk);
+  void add_to_burst(ChunkBurst& burst, FrameType type, Chunk chunk, size_t copies, Instant now);
   size_t send_burst(size_t most);
   void pump();
   void judge_flights(const Ack& ack);

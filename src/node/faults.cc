@@ -32,6 +32,11 @@ class FaultySocket final : public Socket {
   Duration waited() override { return socket_->waited(); }
   void favour(std::span<const Address> senders) override { socket_->favour(senders); }
 
+  void send_written(Address to, size_t size, BurstWriter write) override {
+    if (is_spared(to)) return socket_->send_written(to, size, std::move(write));
+    write_and_send(to, size, write);
+  }
+
   bool sending() const override { return socket_->sending(); }
   void set_rush(bool rush) override { socket_->set_rush(rush); }
 

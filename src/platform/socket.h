@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "wick/address.h"
@@ -33,10 +34,21 @@ class Socket {
   virtual void send(Address to, std::span<const uint8_t> datagram) = 0;
   // Sends `bytes` as datagrams of `size` bytes each, the last one perhaps shorter. At most 44 at a time.
   virtual void send_many(Address to, std::span<const uint8_t> bytes, size_t size) = 0;
+  // The same with full datagrams, whose `size` bytes `write` provides: perhaps later, on another system
+  // thread.
+  using BurstWriter = std::move_only_function<void(uint8_t* out) const>;
+  virtual void send_written(Address to, size_t size, BurstWriter write) { write_and_send(to, size, write); }
   // Whether some of those have yet to leave, so that what is sent next may overtake them.
   virtual bool sending() const { return false; }
   // Brackets many calls of `send`, which other cores may then share. Those datagrams may leave in any order.
   virtual void set_rush(bool /*rush*/) {}
+
+ protected:
+  void write_and_send(Address to, size_t size, const BurstWriter& write) {
+    const auto bytes = std::make_unique_for_overwrite<uint8_t[]>(size);
+    write(bytes.get());
+    send_many(to, {bytes.get(), size}, kMaxDatagram);
+  }
 };
 
 }  // namespace wick

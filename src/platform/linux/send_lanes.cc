@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <vector>
-
 #include "platform/linux/clock.h"
 #include "platform/linux/helper_thread.h"
 
@@ -19,6 +17,14 @@ constexpr size_t kMostWaiting = 3;
 // A lane that has not come by then is waiting for a core, and the loop has one.
 constexpr Duration kLaneOverdue = 150us;
 
+// Sending that takes this long has lost its core to other work. When that keeps happening, lanes only get in
+// the way.
+constexpr Duration kStall = 1ms;
+constexpr int kTooManyStalls = 3;
+constexpr Duration kStallMemory = 15ms;
+constexpr Duration kShortestRest = 20ms;
+constexpr Duration kLongestRest = 1s;
+
 size_t most_lanes() {
   static const size_t most = [] {
     cpu_set_t cores;
@@ -28,14 +34,9 @@ size_t most_lanes() {
   return most;
 }
 
-int64_t packets_in(std::span<const uint8_t> bytes, size_t size) {
-  return static_cast<int64_t>((bytes.size() + size - 1) / size);
-}
-
 }  // namespace
 
-SendLanes::SendLanes(Loop& loop, Sender sender)
-    : loop_(loop), sender_(std::move(sender)), stand_in_timer_(loop, [this] { stand_in(); }) {}
+SendLanes::SendLanes(Loop& loop) : loop_(loop), stand_in_timer_(loop, [this] { stand_in(); }) {}
 
 SendLanes::~SendLanes() {
   std::unique_lock lock(mutex_);
@@ -45,17 +46,36 @@ SendLanes::~SendLanes() {
   ended_.wait(lock, [this] { return lanes_ == 0; });
 }
 
-void SendLanes::send(Address to, std::span<const uint8_t> bytes, size_t size) {
-  if (packets_in(bytes, size) * Duration(nanoseconds_per_packet_) < kWorthALane || !available()) {
-    return send_timed(to, bytes, size);
-  }
-  lend([this, to, size, copy = std::vector(bytes.begin(), bytes.end())] { send_timed(to, copy, size); });
+void SendLanes::send(size_t packets, Task sending) {
+  // The fixed cost of the system call would make short bursts look dear.
+  constexpr int64_t kEnoughToJudge = 16;
+  const auto count = static_cast<int64_t>(packets);
+  Task timed = [this, count, sending = std::move(sending)]() mutable {
+    const Duration start = read_clock(CLOCK_MONOTONIC);
+    sending();
+    if (count >= kEnoughToJudge)
+      nanoseconds_per_packet_ = (read_clock(CLOCK_MONOTONIC) - start).count() / count;
+  };
+  if (count * Duration(nanoseconds_per_packet_) < kWorthALane) return timed();
+  lend(std::move(timed));
 }
 
 bool SendLanes::available() { return most_lanes() > 0; }
 
+bool SendLanes::resting() {
+  const Instant now = loop_.now();
+  if (stalls_ == 0 || now < rest_until_ || now - counting_since_ > kStallMemory) {
+    stalls_ = 0;
+    counting_since_ = now;
+  } else if (stalls_ >= kTooManyStalls) {
+    rest_ = now - rest_until_ < 2 * kStallMemory + rest_ ? std::min(2 * rest_, kLongestRest) : kShortestRest;
+    rest_until_ = now + rest_;
+  }
+  return now < rest_until_;
+}
+
 void SendLanes::lend(Task sending) {
-  if (!available()) return sending();
+  if (!available() || resting()) return sending();
   ++unsent_;
   std::unique_lock lock(mutex_);
   waiting_.push_back(std::move(sending));
@@ -76,21 +96,13 @@ void SendLanes::call_lane() {
   }
 }
 
-void SendLanes::send_timed(Address to, std::span<const uint8_t> bytes, size_t size) {
-  const Duration start = read_clock(CLOCK_MONOTONIC);
-  sender_(to, bytes, size);
-  // The fixed cost of the system call would make short bursts look dear.
-  constexpr int64_t kEnoughToJudge = 16;
-  if (const int64_t packets = packets_in(bytes, size); packets >= kEnoughToJudge) {
-    nanoseconds_per_packet_ = (read_clock(CLOCK_MONOTONIC) - start).count() / packets;
-  }
-}
-
 void SendLanes::send_oldest(std::unique_lock<std::mutex>& lock) {
   Task sending = std::move(waiting_.front());
   waiting_.pop_front();
   lock.unlock();
+  const Duration start = read_clock(CLOCK_MONOTONIC);
   sending();
+  if (read_clock(CLOCK_MONOTONIC) - start > kStall) ++stalls_;
   --unsent_;
   lock.lock();
 }

@@ -7,9 +7,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <functional>
 #include <mutex>
-#include <span>
 
 #include "wick/loop.h"
 
@@ -17,30 +15,30 @@ namespace wick {
 
 class SendLanes {
  public:
-  // Called from several system threads at once.
-  using Sender = std::function<void(Address to, std::span<const uint8_t> bytes, size_t size)>;
-
-  SendLanes(Loop& loop, Sender sender);
+  explicit SendLanes(Loop& loop);
   ~SendLanes();
 
-  // As `Socket::send_many`. Cheap bursts are sent before it returns.
-  void send(Address to, std::span<const uint8_t> bytes, size_t size);
-  // Leaves any other sending to a lane, or does it now if this process has only one core.
+  // A burst that is cheap to send has gone before this returns.
+  void send(size_t packets, Task sending);
+  // Leaves any other sending to a lane, or does it now if there is no core to spare.
   void lend(Task sending);
   static bool available();
   bool busy() const { return unsent_ > 0; }
 
  private:
-  void send_timed(Address to, std::span<const uint8_t> bytes, size_t size);
   void send_oldest(std::unique_lock<std::mutex>& lock);
+  bool resting();
   void call_lane();
   void serve();
   void stand_in();
 
   Loop& loop_;
-  Sender sender_;
   std::atomic<int64_t> nanoseconds_per_packet_ = 0;
   std::atomic<size_t> unsent_ = 0;
+  std::atomic<int> stalls_ = 0;
+  Instant counting_since_;
+  Duration rest_{};
+  Instant rest_until_;
   Timer stand_in_timer_;
 
   std::mutex mutex_;

@@ -34,7 +34,7 @@ class UdpSocket final : public Socket {
       : socket_(std::move(socket)),
         address_(address),
         intake_(loop, socket_.get(), address, hot),
-        lanes_(loop, std::bind_front(&UdpSocket::send_now, this)) {}
+        lanes_(loop) {}
 
   Address address() const override { return address_; }
   void set_receiver(Receiver receiver) override { intake_.set_receiver(std::move(receiver)); }
@@ -57,7 +57,15 @@ class UdpSocket final : public Socket {
   }
 
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
-    lanes_.send(to, bytes, size);
+    if (bytes.size() > size && send_segmented(to, bytes, size)) return;
+    for (size_t at = 0; at < bytes.size(); at += size) {
+      send_one(to, bytes.subspan(at, std::min(size, bytes.size() - at)));
+    }
+  }
+
+  void send_written(Address to, size_t size, BurstWriter write) override {
+    lanes_.send(size / kMaxDatagram,
+                [this, to, size, write = std::move(write)] { write_and_send(to, size, write); });
   }
 
   bool sending() const override { return lanes_.busy(); }
@@ -74,13 +82,6 @@ class UdpSocket final : public Socket {
     for (const auto& [to, size] : parcel.labels) {
       send_one(to, rest.first(size));
       rest = rest.subspan(size);
-    }
-  }
-
-  void send_now(Address to, std::span<const uint8_t> bytes, size_t size) {
-    if (bytes.size() > size && send_segmented(to, bytes, size)) return;
-    for (size_t at = 0; at < bytes.size(); at += size) {
-      send_one(to, bytes.subspan(at, std::min(size, bytes.size() - at)));
     }
   }
 
