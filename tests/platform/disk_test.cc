@@ -57,6 +57,30 @@ TEST(LinuxStore, ItsCacheFollowsWhatIsStoredAndNotWhatWasWritten) {
   });
 }
 
+// Tables that do not overlap end up side by side in one level.
+TEST(LinuxStore, AScanGoesOnFromACachedTableIntoAColdOne) {
+  constexpr int kTables = 12;
+  constexpr int kKeysInEach = 100;
+  const ScratchFolder folder;
+  const auto loop = LinuxLoop::create();
+  loop->run([&] {
+    for (const bool reopened : {false, true}) {
+      const auto disk = open_linux_disk(*loop, folder.path()).value();
+      const auto store = disk->open_store("store").value();
+      for (int key = 0; key < kTables * kKeysInEach && !reopened; ++key) {
+        const StoreChange change{key_of(key), "value"};
+        ASSERT_TRUE(store->write({&change, 1}));
+        ASSERT_TRUE((key + 1) % kKeysInEach != 0 || store->flush());
+      }
+      loop->sleep_for(200ms);
+      ASSERT_TRUE(store->get(key_of(0)));
+      // The newest tables may not have been moved down yet, and a cold one there would be noticed.
+      for (int table = 4; table < kTables; ++table) ASSERT_TRUE(store->get(key_of(table * kKeysInEach)));
+      EXPECT_EQ(count_keys(*store).value(), kTables * kKeysInEach);
+    }
+  });
+}
+
 TEST_P(DiskTest, AFileKeepsWhatWasWritten) {
   run_with_disk([](Loop&, Disk& disk) {
     auto file = disk.open_file("a/b/log").value();

@@ -152,6 +152,9 @@ class RocksSnapshot final : public StoreReader {
     options.snapshot = snapshot_;
     options.read_tier = tier;
     options.iterate_upper_bound = &bound;
+    // There are none. While it looks for them, RocksDB 7.8 drops the rest of a level, with no error, if a
+    // table's first block is not in the cache or cannot be read.
+    options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> at(db_.NewIterator(options));
     for (at->Seek(next); at->Valid(); at->Next()) {
       next.assign(at->key().ToStringView()).push_back('\0');
