@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -42,18 +43,18 @@ class Calls(unittest.TestCase):
         if subprocess.run([*self.inside, "nft", rules]).returncode != 0:
             self.skipTest("this machine's nftables lacks a rule that the test needs")
 
-    def witness(self, output: str, *words: object) -> "subprocess.Popen[bytes]":
+    def start(self, output: str, *words: object) -> "subprocess.Popen[bytes]":
         with open(self.folder / output, "wb") as file:
-            process = subprocess.Popen([*self.inside, BUILD / "witness", *map(str, words)], stdout=file)
+            process = subprocess.Popen([*self.inside, *map(str, words)], stdout=file)
         self.enterContext(process)
         self.addCleanup(process.kill)
         return process
 
-    def serve(self, work_us: int = 0) -> "subprocess.Popen[bytes]":
-        return self.witness("server", "serve", ADDRESS, self.folder / "executions", work_us)
+    def serve(self, work_us: int = 0, role: str = "serve") -> "subprocess.Popen[bytes]":
+        return self.start("server", BUILD / "witness", role, ADDRESS, self.folder / "executions", work_us)
 
-    def call(self, name: str, seconds: int, rate: int = 0) -> None:
-        self.clients[name] = self.witness(name, "call", ADDRESS, name, seconds, rate)
+    def call(self, name: str, seconds: int, rate: int = 0, address: str = ADDRESS) -> None:
+        self.clients[name] = self.start(name, BUILD / "witness", "call", address, name, seconds, rate)
 
     def outcomes(self) -> Counter[str]:
         """Waits for the clients, and checks every outcome against the log of executions."""
@@ -96,6 +97,32 @@ class Calls(unittest.TestCase):
         self.assertGreater(outcomes["ok"], 100)
         self.assertGreater(outcomes["outcome_unknown"], 0)
         self.assertGreater(outcomes["unavailable"], 0)
+
+    def test_nor_when_packets_are_reordered_and_replayed_to_a_restarted_server(self) -> None:
+        self.start("relay", sys.executable, Path(__file__).with_name("replayer.py"), 7001, 7000)
+        server = self.serve()
+        self.call("a", 6, address="127.0.0.1:7001")
+        for _ in range(2):
+            time.sleep(1.5)
+            server.kill()
+            server.wait()
+            server = self.serve()
+        self.clients["a"].wait(60)
+        time.sleep(3)  # Every packet is replayed within this time.
+        self.assertGreater(self.outcomes()["ok"], 100)
+
+    def test_nor_when_channels_are_evicted_or_outlive_a_paused_client(self) -> None:
+        self.nft(BAD_NETWORK)
+        self.serve(role="serve-forgetfully")
+        for name in "abcd":
+            self.call(name, 6)
+        time.sleep(1)
+        self.clients["a"].send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        self.clients["a"].send_signal(signal.SIGCONT)
+        outcomes = self.outcomes()
+        self.assertGreater(outcomes["ok"], 100)
+        self.assertGreater(outcomes["outcome_unknown"], 0)
 
     def test_an_overloaded_server_refuses_cleanly_and_recovers(self) -> None:
         self.serve(work_us=1000)

@@ -2,6 +2,7 @@
 // apply faults from outside.
 //
 //   witness serve ADDRESS LOG [MICROSECONDS]    echoes; each call keeps the core busy for that long
+//   witness serve-forgetfully ADDRESS LOG       the same, with room for two channels, each kept for a second
 //   witness call ADDRESS NAME SECONDS [RATE]    eight threads, or an open loop; prints `CALL OUTCOME` lines
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -19,9 +20,10 @@ namespace {
 
 const PortKey kKey = PortKey::from_secret({0, 1});
 
-void serve(Loop& loop, Address address, const std::string& log_path, Duration work) {
+void serve(Loop& loop, Address address, const std::string& log_path, Duration work,
+           const KernelLimits& limits) {
   const Descriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
-  const auto kernel = Kernel::open(loop, address).value();
+  const auto kernel = Kernel::open(loop, address, limits).value();
   const auto listener = kernel->listen(kKey);
   Threads threads(loop);
   for (int i = 0; i < 16; ++i) {
@@ -76,7 +78,9 @@ int main(int count, char** arguments) {
   const Address address = Address::parse(words[2]).value();
   const auto loop = LinuxLoop::create();
   loop->run([&] {
-    if (words[1] == "serve") serve(*loop, address, words[3], std::stoi(words[4]) * 1us);
+    if (words[1] == "serve") serve(*loop, address, words[3], std::stoi(words[4]) * 1us, {});
+    if (words[1] == "serve-forgetfully")
+      serve(*loop, address, words[3], 0us, {.channels = 2, .channel_idle_life = 1s});
     if (words[1] == "call") call(*loop, address, words[3], std::stoi(words[4]) * 1s, std::stoull(words[5]));
   });
 }
