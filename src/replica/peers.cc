@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kMostCalls = 8;
 constexpr size_t kMostQueuedBytes = 40 << 20;
+constexpr size_t kMostBytesInReply = 128 << 10;
 constexpr int kMostQueuedMessages = 4096;
 // Servers that share no group still hear from each other this often.
 constexpr int kTicksBetweenAnnouncements = 4;
@@ -138,7 +139,14 @@ Result<void> Peers::receive(const Envelope& envelope, Address from) {
   return {};
 }
 
-Envelope Peers::reply_to(ServerId server) { return take(links_.at(server)); }
+// The caller's deadline does not allow for a long reply, so much goes by a call of this server's own.
+Envelope Peers::reply_to(ServerId server) {
+  Link& link = links_.at(server);
+  if (link.queued_bytes <= kMostBytesInReply) return take(link);
+  Envelope empty;
+  empty.set_from(self_);
+  return empty;
+}
 
 // Giving up starts the whole copy again, so a source that is only slow gets much longer than a silent one.
 Result<SnapshotPart> Peers::read_snapshot(ServerId server, const SnapshotCursor& cursor) {

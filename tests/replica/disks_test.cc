@@ -71,6 +71,20 @@ TEST(Disks, AnEmptyOneCatchesUpThoughMoreIsLoggedDuringItsCopyThanIsUsuallyKept)
   });
 }
 
+TEST(Disks, AMemberThatIsBehindIsSentTheLogAboutOnceOverASlowLink) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    const ServerId victim = rig.leader(kGroup) % 3 + 1;
+    rig.kill(victim);
+    add_many(rig, client, 2000, 4000);
+    rig.world().network().link_bytes_per_second = 2'000'000;
+    rig.world().network().link_queue_bytes = 50'000;
+    rig.start(victim);
+    EXPECT_TRUE(rig.await([&] { return votes(rig, victim); }, 12s)) << rig.describe();
+    EXPECT_EQ(rig.total("snapshots_installed"), 0);
+  });
+}
+
 TEST(Disks, ADamagedLogIsSetAside) {
   expect_recovery([](sim::Machine& machine) { machine.flip_disk_bits("replica/log", 200); }, "damaged_logs");
 }

@@ -165,7 +165,7 @@ void Raft::tick(Instant now) {
     observe_("quorum_lost");
     return follow(term_, now);
   }
-  for (auto& [server, follower] : followers_) send_append(server, follower, false, now);
+  for (auto& [server, follower] : followers_) send_heartbeat(server, follower, now);
 }
 
 void Raft::was_paused(Duration time, Instant now) {

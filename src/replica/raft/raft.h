@@ -64,7 +64,8 @@ class Raft {
     Health health = {};
     bool needs_snapshot = false;
     Instant confirmed = kLongAgo;  // When the latest append that it has answered was sent.
-    Instant answered = kLongAgo;   // The same, even if it had not recovered.
+    Instant entries_sent = kLongAgo;
+    Instant answered = kLongAgo;  // The same, even if it had not recovered.
   };
 
   // Told the name of each rare event, for counters.
@@ -154,7 +155,8 @@ class Raft {
   // replication.cc
   void track_members();
   void fill(Append& append, uint64_t after, bool with_entries) const;
-  void send_append(ServerId to, Follower& follower, bool with_entries, Instant now);
+  void send_append(ServerId to, Follower& follower, uint64_t after, bool with_entries, Instant now);
+  void send_heartbeat(ServerId to, Follower& follower, Instant now);
   void send_new_entries(Instant now);
   void on_ack(ServerId from, const Ack& ack);
   void count_acks();

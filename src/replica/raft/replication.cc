@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kAppendBytes = 256 << 10;
 constexpr uint64_t kWindowBytes = 2 << 20;
+constexpr Duration kTimePerByte = 1us;
 
 }  // namespace
 
@@ -69,14 +70,27 @@ void Raft::fill(Append& append, uint64_t after, bool with_entries) const {
   }
 }
 
-void Raft::send_append(ServerId to, Follower& follower, bool with_entries, Instant now) {
-  follower.next = std::max(follower.next, log_.base().index + 1);
+void Raft::send_append(ServerId to, Follower& follower, uint64_t after, bool with_entries, Instant now) {
   Append& append = *send(to).mutable_append();
-  fill(append, follower.next - 1, with_entries);
+  fill(append, after, with_entries);
   append.set_sent(now.time_since_epoch().count());
   append.set_round(follower.round);
   append.set_held_by_all(held_by_all_);
-  follower.next += append.entries_size();
+  if (!with_entries) return;
+  follower.next = after + append.entries_size() + 1;
+  follower.entries_sent = now;
+}
+
+// A heartbeat overtakes long messages. If it asked after entries that are still on their way, they would be
+// sent again every time, and on a slow link none would ever arrive.
+void Raft::send_heartbeat(ServerId to, Follower& follower, Instant now) {
+  follower.next = std::max(follower.next, log_.base().index + 1);
+  const uint64_t settled =
+      std::clamp(std::max(follower.match, follower.round_start), log_.base().index, follower.next - 1);
+  const auto in_flight =
+      static_cast<int64_t>(log_.bytes_after(settled) - log_.bytes_after(follower.next - 1));
+  const bool overdue = now >= follower.entries_sent + in_flight * kTimePerByte;
+  send_append(to, follower, overdue ? follower.next - 1 : settled, false, now);
 }
 
 void Raft::send_new_entries(Instant now) {
@@ -88,7 +102,7 @@ void Raft::send_new_entries(Instant now) {
           log_.bytes_after(settled) - log_.bytes_after(follower.next - 1) >= kWindowBytes) {
         break;
       }
-      send_append(server, follower, true, now);
+      send_append(server, follower, follower.next - 1, true, now);
     }
   }
 }
@@ -109,7 +123,7 @@ void Raft::on_ack(ServerId from, const Ack& ack) {
     if (index >= log_.base().index) follower.needs_snapshot = false;
   } else if (ack.round() == follower.round) {
     observe_("appends_resent");
-    follower.needs_snapshot = ack.kind() == Ack::NEEDS_SNAPSHOT;
+    follower.needs_snapshot = ack.kind() == Ack::NEEDS_SNAPSHOT || index < log_.base().index;
     follower.match = std::min(follower.match, index);
     follower.round_start = std::max(index, log_.base().index);
     follower.next = follower.round_start + 1;
