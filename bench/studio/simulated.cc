@@ -110,7 +110,8 @@ class Studio {
   void launch(Client& client) {
     const Instant began = client.session.loop().now();
     const std::string output = fmt::format("/out/{}", ++jobs_);
-    WICK_CHECK(must(Jobs(client).wait(must(Jobs(client).submit({{"compile", output}})))).status == 0);
+    WICK_CHECK(must(Jobs(client).wait(must(Jobs(client).submit({{"compile", output}}, {.foreground = true}))))
+                   .status == 0);
     const File file = must(Names(client).lookup(must(Names(client).target(output)))).file();
     must(Files(client).read(file, 0, file.size));
     overheads_.push_back(client.session.loop().now() - began - kJobTime);

@@ -45,9 +45,10 @@ struct JobOptions {
   uint32_t retries = 0;
   std::string name = {};
   bool paused = false;
-  // A missing directory is refused, unless the job is paused or has dependencies: it may yet be made. A
-  // caller that is about to wait can save the lookup, and learn of it from the result.
-  bool check_cwd = true;
+  // For a caller that stands in for the command, as `wick run` does. It learns of a missing directory from
+  // the result, and of a success as soon as that is certain, which may be before the run service has stored
+  // it.
+  bool foreground = false;
 };
 
 struct JobResult {
@@ -71,7 +72,8 @@ class Jobs {
  public:
   explicit Jobs(const Client& client) : client_(client) {}
 
-  // Returns once the job is durably queued.
+  // Returns once the job is durably queued. A missing directory is refused, unless the job is paused or has
+  // dependencies.
   Result<Capability> submit(const Command& command, const JobOptions& options = {});
 
   // Blocks until the job has ended, and gives the result of its first task that did not succeed, with the

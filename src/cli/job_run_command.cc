@@ -139,7 +139,7 @@ Result<void> run_command(Command& command) {
   JobRequest request(command, true);
   command.rest("COMMAND", request.process.arguments, "the program and its arguments");
   command.parse();
-  request.options.check_cwd = false;
+  request.options.foreground = true;
   command.fail_with(kExitJobError);
   const Descriptor signals = catch_signals(signals_to_pass_on());
   return command.with_client([&](Client& client) -> Result<void> {

@@ -74,6 +74,7 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
   submission.set_retries(options.retries);
   submission.set_name(options.name);
   submission.set_paused(options.paused);
+  submission.set_foreground(options.foreground);
   for (const bool frame_by_frame : {false, true}) {
     for (const Capability& parent : frame_by_frame ? options.after_frames : options.after) {
       proto::Dependency& dependency = *submission.add_after();
@@ -82,7 +83,7 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
     }
   }
   const Via via = WICK_TRY(via_run_group(client_));
-  if (options.check_cwd && !options.paused && submission.after().empty())
+  if (!options.foreground && !options.paused && submission.after().empty())
     WICK_TRY(check_directory(client_, command));
   return Capability::from_wire(
       WICK_TRY(run_service(client_).submit(client_.login.run_pass, submission, via)).capability());

@@ -283,6 +283,30 @@ TEST(Faults, AProcessorThatMissedEveryServersMoveIsShownTheWayBack) {
   });
 }
 
+TEST(Faults, OnlyAForegroundJobWithoutRetriesHearsOfItsSuccessBeforeTheCommit) {
+  under_loss(3, {.processors = 1}, [](Studio& studio) {
+    const std::vector<std::string> servers = studio.cluster.names(Role::server);
+    for (const JobOptions& options :
+         {JobOptions{.foreground = true}, JobOptions{.retries = 1, .foreground = true}, JobOptions{}}) {
+      Instant exited;
+      const Body stall = [&](Execution& run) {
+        run.process.work_for(1s);
+        for (const std::string& server : servers) studio.cluster.machine(server).stall_disk(200ms);
+        exited = studio.now();
+        return 0;
+      };
+      const Capability job = studio.submit(stall, options);
+      EXPECT_EQ(studio.status_of(job), 0);
+      EXPECT_EQ(studio.now() < exited + 200ms, options.foreground && options.retries == 0);
+
+      for (const std::string& server : servers) studio.cluster.machine(server).lose_power();
+      for (const std::string& server : servers) studio.cluster.start(server);
+      EXPECT_EQ(studio.status_of(job), 0);
+      EXPECT_EQ(studio.executions(job), 1);
+    }
+  });
+}
+
 // Says yes to every order.
 class Nodder : public Service {
  public:

@@ -35,7 +35,7 @@ Result<JobSample> run_job(const Client& client, const Stage& stage, const Planne
   Jobs jobs(client);
   // As `wick run` does it.
   const Capability capability =
-      WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}, {.check_cwd = false}));
+      WICK_TRY(jobs.submit({.arguments = job.arguments, .cwd = stage.path}, {.foreground = true}));
   const Instant submitted = loop.now();
   Result<JobResult> ended = jobs.wait(capability, client.deadline());
   if (!ended) std::ignore = jobs.kill(capability);  // Or it might write into the stage as that is cleared.

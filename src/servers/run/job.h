@@ -66,6 +66,7 @@ class Job {
   stored::Job record;
   bool record_changed = false;
   bool forgotten = false;
+  bool foreground = false;
   uint64_t version = 0;  // Changes with anything that a client can see.
 
   std::shared_ptr<const proto::Descriptor> descriptor;  // Null while it is only in the store.

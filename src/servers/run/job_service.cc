@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "client/passes.h"
 #include "client/permits.h"
 #include "protocol/process_objects.h"
 #include "servers/run/keys.h"
-#include "client/passes.h"
 #include "servers/run/submission.h"
 #include "servers/run/views.h"
 
@@ -19,6 +19,11 @@ template <typename Reply>
 Result<Reply> once_committed(Farm& farm, Reply reply) {
   WICK_TRY(farm.journal.sync());
   return reply;
+}
+
+// No later leader would run it again, so its success is a fact whether or not the record of it commits.
+bool has_succeeded_for_good(const Job& job) {
+  return job.foreground && job.size() == 1 && job.record.retries() == 0 && job.count(proto::SUCCEEDED) == 1;
 }
 
 Result<Processor*> named(Farm& farm, const std::string& name) {
@@ -173,6 +178,8 @@ Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& re
       [&] { return job->finished() || revoked() || (request.seen() != 0 && request.seen() != job->version); },
       context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
   if (revoked()) return fail(Code::bad_capability, "the job's capability has been revoked");
+  if (has_succeeded_for_good(*job) && context_.replicas.group(kRunGroup).leading())
+    return job_news(*farm, *job);
   return once_committed(*farm, WICK_TRY(job_news(*farm, *job)));
 }
 

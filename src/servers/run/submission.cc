@@ -141,6 +141,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
   record.set_similarity(similarity(record.account(), process));
 
   std::shared_ptr<Job> job = farm.jobs.add(std::move(record), std::move(process), std::move(parents));
+  job->foreground = submission.foreground();
   farm.attempts.dispatch();
   // Behind a long queue, descriptors wait on disk.
   if (job->epochs.empty() && farm.jobs.unfinished().size() > 1000) job->descriptor.reset();
