@@ -35,10 +35,45 @@ the table, and is the price of not refusing in a stall.
 Releasing held calls eight at a time, so that they would share packets, was tried and dropped: groups were refused
 whole, and in the simulator the refusals passed the test's limit.
 
+## A window in place of the gap
+
+All of those designs steered by refusals. A refusal costs a packet each way, so a server with a cheap handler lost a
+quarter of its time to them, and a queue in the socket drew none at all. Resends made it worse: a copy of a queued call
+was answered `working`, which refunded the client's retry budget and turned the reply into a chunk with an
+acknowledgement.
+
+Now every reply tells how long its call waited, socket included, and a channel that hears of 20 ms limits its calls in
+flight. With one call from each of 700 clients the queue is 15 ms for 10 µs handlers and 45 ms for 50 µs, and in the
+steady state nothing is refused. With 1 ms handlers it would be 700 ms, so refusals remain there, where they are cheap.
+
+On a quiet machine, offered three times the peak just measured, one round each:
+
+| Design | 10 µs | 50 µs | 1 ms | Packets for each call served |
+| --- | --- | --- | --- | --- |
+| The gap (commit `8eb15f4`) | 80% | 75% | 84% | 2.6, 4.3, 29.5 |
+| The window (chosen) | 116% | 96% | 92% | 1.4, 2.3, 12.4 |
+
+It passes 100% because calls that were held share packets, which those of the peak do not.
+
+- At first the server still kept a backlog to 25 ms of work. That is less than one call from each client, so with 50 µs
+  handlers it refused 8,000 calls a second for good and served 7,700 to 12,100. At 75 ms it served 14,100.
+- New calls were first held after 20 ms of silence. A paused server still got 16 packets from each client in 140 ms, so
+  they are now held after three rounds of resends.
+- A deadline in each request was considered and not built. It would have changed the wire format, and with the window
+  few requests reach a server to expire there.
+- The socket's queue could have been drained into queues by class in user space. That still pays for every packet
+  that it drops, just when the server has no time. A connected socket for each peer leaves the sorting to Linux.
+
 ## One hot server
 
-At 300,000 calls a second in the studio, the server with the most popular files is at 100% of a core, nearly two
-thirds of it in Linux's network stack. Its backlog is in the socket, where it cannot refuse anything. Channels now
-hold calls back while their round trips show a queue, so that they share packets. Together with packing the retries
-that are past the budget, that took the rate from 188,000 to 207,000 a second and job overhead's p99 from 1.9 to
-0.3 s, one run each. An earlier collapse to 55,000 was the load generator's own.
+At 300,000 calls a second in the studio, the server with the most popular files filled its core, 44% of it in `sendto`.
+Holding calls back so that they share packets had taken the studio only from 188,000 to 207,000 a second, because each
+channel carries few calls. Now, when a turn of the loop has ten packets ready, helper threads send them in parcels of
+eight. One server then answered 205,000 calls a second from 240 clients, against 81,000 on one core. Several loops for
+one server were not tried: its groups share a log and a store.
+
+## Hellos
+
+The first budget hashed senders into 1,024 accounts. In the first test of a flood, one of 700 honest clients shared the
+stranger's account and was shut out. Accounts are now exact, and exist only while in debt, so the total budget bounds
+their number.
