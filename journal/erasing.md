@@ -29,5 +29,12 @@ unmounted for one start would come back to find its copies unwanted, and erase t
   sees, and then waits a receipt's life before it raises the horizon.
 - In one a reader was told `bad_capability` by a server that had opened its port but not yet added the storage service.
 
+**A receipt for a disk that has gone.** A holder could be wiped after its receipt, restart, pass its first audit, and
+only then be listed by a slow commit. The create returned with one copy, and `status` counted none short until the next
+audit. Raising the horizon at each start would refuse such receipts with no new state, but stamps start from the wall
+clock, so a clock set back would let them through. A receipt now names a random *run*, which a server tells every group
+before it lists its blobs. Refusing would have made every restart fail the saves in progress, so the leader gets a new
+receipt instead, from that server or another.
+
 **Planted bugs.** The tests caught a skipped sync, an ignored horizon in the catalogue and an unchecked tag. They missed
 an audit that ignores the horizon, and compaction that does not flush the index first, so a test and a check were added.

@@ -7,8 +7,8 @@ catalogue for the file's description, since it may not trust the caller's.
 So each of the 12 name groups runs both state machines, and a file is born in the group of the directory that
 first names it. The record and the name are one log entry.
 
-The separate design was not built, but its cost can be seen, because linking a file from *another* group takes
-the same two commits: 30,000 a second, against 89,000 for a change within one group, on three servers.
+The separate design was not built, but its cost can be seen, because linking a file from *another* group at
+first took the same two commits ([no longer](links.md)): 30,000 a second, against 89,000 for a change within one group, on three servers.
 
 The price is one exception to "servers reach each other only by transaction": `servers/common/catalogue.h`, through
 which a directory's command makes a record. And the number of groups is fixed, so more than 12 servers add room

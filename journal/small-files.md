@@ -27,4 +27,8 @@ do, so a node uses it only while it has at most four saves in progress.
 
 **What it broke.** `stat` named holders that did not have the bytes yet; it now waits for them. And a holder that was
 wiped between its receipt and the settling commit passed its first audit, and was then listed for a blob that it lacked.
-A server's first audit now has the files that are still carried uploaded again.
+[Receipts now name the holder's run](erasing.md).
+
+**The bursts that never were.** A later trace of one writer showed a delivery beside every commit. The code began a burst if
+`max(now(), next_burst) == now()`, which holds in the simulator and never on a real clock, so outside it every file had
+gone at once. Mending that made no difference that a busy machine could show.

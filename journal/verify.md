@@ -28,11 +28,16 @@ Twelve real trials of up to a minute passed. One of five minutes found two more 
   moves at about 2 MB/s then (12 MB/s with the loss alone), and file repair shares it. Each part of a snapshot had
   3 s, and a late one started the whole copy again, which is the likely cause. A source that still answers now gets
   20 s. On the kept data, with no clients, the server then voted after 27 s, while repair went on; before, it was
-  still waiting when we stopped looking at 24 s. No test covers this.
+  still waiting when we stopped looking at 24 s. [Two more causes](catching-up.md) came to light later.
 - **A rule that was too strict.** A mount showed a name as absent 2 ms after another machine had seen it, while
   that mount's own rename had not yet returned. Linux holds the directory's lock then, so its entry cannot be
   dropped. The promise starts at the acknowledgement, so the checker now allows exactly this. The simulator's
   model of a mount drops its entry first, and so could never show it.
+
+With batches added to the workload, the fourth seed showed **half a batch**. A change to a name was shown once the
+caches had dropped *that name*, so a reader could see one name of a batch new, and a cache that was cut off could then
+show another old. A rename within one group had the same fault, which no trial had met because every family's
+directories lay in different groups. Now no name of a change is shown until all have been dropped.
 
 ## Wrong guesses
 
