@@ -15,6 +15,6 @@ rest of that level and reports success. That happens only on the path that looks
 the fix is the read option that ignores them.
 
 **Why nothing had caught it.** It needs two tables side by side in one level, which ordinarily takes hundreds of
-megabytes, and the simulator has a store of its own. The earlier runs at 40 million names made only lookups. A snapshot's
+megabytes, and the simulator has a store of its own. The earlier runs at 40 million names never compared a listing with what was stored. A snapshot's
 count and digest are no defence, since the source computes them from the same scan. The test now makes twelve tiny
 tables by flushing, reopens the store and warms only some.
