@@ -21,8 +21,8 @@ The busiest function outside Linux was X25519.
    and every client searched for every group.
 
 The simulator could not show this, because packets cost nothing there. `Machine::charge_for_work` now gives them a
-price. With 250 clients and half-busy servers, one pause took the packets from 36,000 a second to 250,000, and no call
-was answered for the remaining nine seconds, six of them after the pause had ended. `tests/cluster/overload_test.cc`
+price. With 250 clients and half-busy servers, one pause took the packets from 36,000 a second to 250,000, and next to no call
+was answered for the remaining nine seconds, seven of them after the pause had ended. `tests/cluster/overload_test.cc`
 keeps that case.
 
 ## What was tried
@@ -44,7 +44,7 @@ over too: it wakes every session for every group, and short commands keep no wat
 ## Then the successor fell behind alone
 
 The real run no longer collapsed, but its longest call was 1.8 to 5.7 s on a busy machine, always at the new leader of
-the job queue. We blamed its 1,700 key exchanges, and moved crowds of them off the loop. The longest call was then still
+the job queue. We blamed its key exchanges, about 1,700, and moved crowds of them off the loop. The longest call was then still
 2.0 to 2.7 s.
 
 Counting its packets by length showed the rest. It had greeted all 700 processors at once. Their answers waited in its

@@ -98,6 +98,17 @@ def under_faults(seconds: int) -> None:
           f"at {longest['at'] / 1000:.1f} s")
 
 
+def round_trips(seconds: int) -> None:
+    """A job's sequential round trips are how much its overhead grows with the round trip."""
+    figures = []
+    for one_way in ("1ms", "6ms"):
+        run(WICK, "fault", "net", "--delay", one_way)
+        figures.append(studio(seconds, calls=0))
+    near, far = ({**each, **each["steps"]} for each in figures)
+    for name in ("compile_overhead", "render_overhead", "submit", "read"):
+        print(f"  {name} in round trips: p50 {(far[name]['p50'] - near[name]['p50']) / 10:.1f}")
+
+
 def scene(_: int) -> None:
     with tempfile.NamedTemporaryFile() as local:
         local.write(os.urandom(100_000_000))
@@ -159,6 +170,7 @@ SCENARIOS: dict[str, Callable[[int], object]] = {
     "five-times-jobs": lambda seconds: studio(seconds, jobs=5 * JOBS),
     "five-times-calls": lambda seconds: studio(seconds, calls=5 * CALLS),
     "names": with_names,
+    "round-trips": round_trips,
     "scene": scene,
     "idle": idle,
 }
@@ -171,7 +183,7 @@ def main() -> None:
     options = parser.parse_args()
     enter_private_network()
     for name in options.scenario:
-        with cluster(loss=0 if name in ("lossless", "idle") else 2) as took:
+        with cluster(loss=0 if name in ("lossless", "round-trips", "idle") else 2) as took:
             print(f"{name} (up in {took:.1f} s)", flush=True)
             SCENARIOS[name](options.seconds)
 

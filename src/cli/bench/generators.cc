@@ -57,7 +57,7 @@ Result<Measurements> run_share(std::span<const ClientSettings> nodes, Duration t
         clients.push_back({*sessions.back(), nodes[node].login, timeout});
         share.names.push_back(nodes[node].node);
       }
-      return parallel_for(*loop, clients.size(), 4,
+      return parallel_for(*loop, clients.size(), 16,
                           [&](size_t index) { return open_channels(clients[index]); });
     };
     if (const Result<void> connected = connect(); !connected) {
