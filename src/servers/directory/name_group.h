@@ -78,6 +78,7 @@ class NameGroup {
                     Result<Reply> (proto::DirectoryPeersStub::*operation)(const Capability&, const Request&,
                                                                           const Via&) const,
                     const Request& request) {
+    if (group >= kGroups) return fail(Code::invalid, "the object is in no group of this cluster");
     const Via via{.deadline = loop().now() + kPeerTimeout, .to = keys().group_key(group).port};
     return busy_if_silent(
         (proto::DirectoryPeersStub(context_.kernel()).*operation)(keys().server_pass(), request, via));
