@@ -50,6 +50,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Node> node;
   if (config.role == Role::server) {
+    return_freed_memory_in_background();
     disk = WICK_TRY(open_data(loop, folder, config.name));
     node = WICK_TRY(ServerNode::start(loop, *disk, config));
   } else if (config.role == Role::processor) {

@@ -5,7 +5,19 @@
 #include <filesystem>
 #include <fstream>
 
+// Null in a program that does not use jemalloc.
+extern "C" [[gnu::weak, gnu::visibility("default")]] int mallctl(const char* name, void* old,
+                                                                 size_t* old_size, void* value, size_t size);
+
 namespace wick {
+
+void return_freed_memory_in_background() {
+  if (mallctl == nullptr) return;
+  size_t threads = 1;
+  bool enabled = true;
+  mallctl("max_background_threads", nullptr, nullptr, &threads, sizeof threads);
+  mallctl("background_thread", nullptr, nullptr, &enabled, sizeof enabled);
+}
 
 void keep_usage_gauges(Loop& loop) {
   for (;; loop.sleep_for(10s)) {
