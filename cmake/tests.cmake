@@ -48,12 +48,7 @@ endif()
 add_executable(witness tests/kernel/witness/main.cc)
 target_link_libraries(witness wick_kernel)
 
-wick_test(fuzz wick_node)
-target_compile_definitions(fuzz_test PRIVATE WICK_CORPUS="${CMAKE_SOURCE_DIR}/tests/fuzz/corpus")
-file(GLOB fuzz_targets CONFIGURE_DEPENDS tests/fuzz/*targets.cc tests/fuzz/libfuzzer/*.cc)
-add_executable(fuzzer EXCLUDE_FROM_ALL ${fuzz_targets})
-target_include_directories(fuzzer PRIVATE tests)
-target_link_libraries(fuzzer wick_node -fsanitize=fuzzer)
+include(cmake/fuzz.cmake)
 
 # Each tests/system/test_NAME.py drives real processes, and is the test system.NAME.
 file(GLOB system_tests CONFIGURE_DEPENDS tests/system/test_*.py)

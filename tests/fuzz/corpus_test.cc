@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "fuzz/targets.h"
 #include "platform/encoding.h"
@@ -9,13 +10,20 @@
 namespace wick::fuzz {
 namespace {
 
-TEST(Corpus, EveryInputPassesItsTarget) {
-  for (const auto& [name, check] : targets()) {
-    std::ifstream corpus(WICK_CORPUS "/" + name + ".hex");
-    size_t inputs = 0;
-    for (std::string line; std::getline(corpus, line); ++inputs) check(from_hex(line).value());
-    EXPECT_GT(inputs, 0) << name;
-  }
+using Corpus = testing::TestWithParam<std::string>;
+
+std::vector<std::string> names() {
+  const auto keys = std::views::keys(targets());
+  return {keys.begin(), keys.end()};
+}
+INSTANTIATE_TEST_SUITE_P(, Corpus, testing::ValuesIn(names()), [](const auto& each) { return each.param; });
+
+TEST_P(Corpus, EveryInputPassesItsTarget) {
+  const Function check = targets().at(GetParam());
+  std::ifstream corpus(WICK_CORPUS "/" + GetParam() + ".hex");
+  size_t inputs = 0;
+  for (std::string line; std::getline(corpus, line); ++inputs) check(from_hex(line).value());
+  EXPECT_GT(inputs, 0);
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ from pathlib import Path
 CORPUS = Path(__file__).resolve().parent / "corpus"
 SOURCE = CORPUS.parents[2]
 BUILD = SOURCE / "build-fuzz"
+# That check keeps a second stack for every fiber, and never gives one back.
+ASAN_OPTIONS = "detect_stack_use_after_return=0"
 
 
 def fuzz(target: str, seconds: int) -> bool:
@@ -19,11 +21,12 @@ def fuzz(target: str, seconds: int) -> bool:
     with tempfile.TemporaryDirectory() as found, tempfile.TemporaryDirectory() as kept:
         for number, line in enumerate(corpus.read_text().split()):
             Path(found, str(number)).write_bytes(bytes.fromhex(line))
-        common = [str(BUILD / "fuzzer"), "-max_len=256", "-timeout=20", f"-artifact_prefix={BUILD}/{target}-"]
-        for step in ([f"-max_total_time={seconds}", found], ["-merge=1", "-use_counters=0", kept, found]):
+        common = [str(BUILD / "fuzzer"), "-max_len=256", "-timeout=60", f"-artifact_prefix={BUILD}/{target}-"]
+        search = [f"-max_total_time={seconds}", "-len_control=10", found]
+        for step in (search, ["-set_cover_merge=1", "-use_counters=0", kept, found]):
             result = subprocess.run(
                 common + step,
-                env=os.environ | {"WICK_FUZZ_TARGET": target},
+                env=os.environ | {"WICK_FUZZ_TARGET": target, "ASAN_OPTIONS": ASAN_OPTIONS},
                 capture_output=True,
                 errors="replace",
             )

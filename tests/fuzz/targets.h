@@ -20,6 +20,16 @@ void check_envelopes(std::string_view input);
 void check_capabilities(std::string_view input);
 void check_paths(std::string_view input);
 void check_values(std::string_view input);
+void check_commands(std::string_view input);
+void check_names_shown(std::string_view input);
+
+void check_settings(std::string_view input);
+void check_tickets(std::string_view input);
+void check_archives(std::string_view input);
+void check_histories(std::string_view input);
+
+void check_requests(std::string_view input);
+void check_index(std::string_view input);
 
 void check_log(std::string_view input);
 void check_volume(std::string_view input);

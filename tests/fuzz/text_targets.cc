@@ -1,9 +1,12 @@
 // Parsers of what people type and of small fixed records. What one accepts must print back to the same value.
 #include <algorithm>
+#include <sstream>
 
+#include "cli/output.h"
 #include "client/files/content.h"
 #include "client/frames.h"
 #include "fuzz/targets.h"
+#include "mount/command_line.h"
 #include "node/seeds.h"
 #include "node/text.h"
 #include "platform/encoding.h"
@@ -42,6 +45,22 @@ void check_values(std::string_view input) {
     const auto out_of_order = [](Chunk first, Chunk second) { return first.last >= second.first; };
     WICK_CHECK(std::ranges::adjacent_find(*chunks, out_of_order) == chunks->end());
   }
+}
+
+void check_commands(std::string_view input) {
+  std::vector<std::string> words;
+  std::istringstream in{std::string(input)};
+  for (std::string word; std::getline(in, word, ' ');) words.push_back(word);
+  for (const std::string& path : mount::guess_from("/a", words).paths) WICK_CHECK(path.starts_with('/'));
+  for (const mount::Include& include : mount::includes_of(input)) WICK_CHECK(input.contains(include.path));
+}
+
+void check_names_shown(std::string_view input) {
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7f; };
+  const std::string shown = cli::printable(input);
+  WICK_CHECK(std::ranges::none_of(shown, is_control) &&
+             std::ranges::none_of(cli::json_text(input), is_control));
+  WICK_CHECK(cli::Json::parse(cli::json_text(shown)) == shown);
 }
 
 }  // namespace wick::fuzz

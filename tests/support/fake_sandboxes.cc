@@ -1,5 +1,7 @@
 #include "support/fake_sandboxes.h"
 
+#include <sys/mman.h>
+
 #include <utility>
 
 #include "servers/process/endings.h"
@@ -131,19 +133,28 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
 
 class FakeSegment final : public SegmentMemory {
  public:
-  explicit FakeSegment(uint64_t size) : bytes_(size, '\0') {}
+  explicit FakeSegment(uint64_t size)
+      : size_(size + 1),
+        bytes_(static_cast<char*>(mmap(nullptr, size_, PROT_READ | PROT_WRITE,
+                                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {}
+  ~FakeSegment() override { munmap(bytes_, size_); }
 
-  Result<Bytes> read(uint64_t offset, size_t size) override { return Bytes(bytes_.substr(offset, size)); }
+  Result<Bytes> read(uint64_t offset, size_t size) override {
+    WICK_CHECK(offset < size_);
+    return Bytes(std::string(bytes_ + offset, std::min(size, size_ - 1 - offset)));
+  }
 
   void trim() override {}
 
   Result<void> write(uint64_t offset, std::string_view data) override {
-    bytes_.replace(offset, data.size(), data);
+    WICK_CHECK(offset < size_ && data.size() < size_ - offset);
+    std::ranges::copy(data, bytes_ + offset);
     return {};
   }
 
  private:
-  std::string bytes_;
+  size_t size_;  // One more than asked, as no mapping is empty.
+  char* bytes_;
 };
 
 class FakeSandboxes final : public Sandboxes {
