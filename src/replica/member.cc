@@ -1,10 +1,10 @@
 #include "replica/member.h"
 
-#include <ranges>
-
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <ranges>
 
 #include "replica/snapshots.h"
 
@@ -82,11 +82,16 @@ void Member::stop() {
 
 void Member::advance() {
   if (serving_term_ != 0 && !serving()) stop_serving();
-  if (raft_.commit() > applied() || raft_.log().blank() != state_.blank()) applicable_.notify_all();
+  // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
+  if (raft_.role() == Raft::Role::leader) wake_applier();
   if (raft_.snapshot_source() != 0) snapshot_work_.notify_all();
   changed_.notify_all();
   has_news_ = true;
   host_.pump.start_when_idle();
+}
+
+void Member::wake_applier() {
+  if (raft_.commit() > applied() || raft_.log().blank() != state_.blank()) applicable_.notify_all();
 }
 
 void Member::step(ServerId from, const RaftMessage& message, Instant now) {
@@ -108,11 +113,13 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
   const Duration waiting = std::max(syncing, apply_stalled_for_);
   disk_stalled_ = waiting > kStallTime;
   if (waiting > kSlowTime) slow_until_ = now + kSlowMemory;
-  raft_.set_health({disk_stalled_ || behind > kFarBehind || host_.stopping, disk_full, now < slow_until_, copying_});
+  raft_.set_health(
+      {disk_stalled_ || behind > kFarBehind || host_.stopping, disk_full, now < slow_until_, copying_});
   if (disk_stalled_ && raft_.role() != Raft::Role::leader) release_callers();
   raft_.tick(now);
   log_allowance_ = host_.limits.kept_log_bytes;
-  if (awaits_laggard(now)) log_allowance_ += kCatchUpFactor * log_allowance_ / std::max<size_t>(host_.laggards, 1);
+  if (awaits_laggard(now))
+    log_allowance_ += kCatchUpFactor * log_allowance_ / std::max<size_t>(host_.laggards, 1);
   raft_.trim(applied(), log_allowance_);
   advance();
 }

@@ -60,6 +60,7 @@ class Member final : public Group {
   Raft& raft() { return raft_; }
   // Must follow whatever is done to `raft`.
   void advance();
+  void wake_applier();
   void step(ServerId from, const RaftMessage& message, Instant now);
   // `syncing` is how long the log's present write has taken.
   void tick(Instant now, Duration running, Duration syncing, bool disk_full);

@@ -165,6 +165,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     }
     peers_.flush();
     writer_->wake();
+    for (const auto& member : members_) member->wake_applier();
     if (due < clock_due_ || !clock_.running()) clock_.start(clock_due_ = std::max(due, now));
   }
 
@@ -180,7 +181,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       const Duration syncing = writer_->tick(running);
       peers_.tick(running);
       snapshots_.close_idle();
-      host_.laggards = std::ranges::count_if(members_, [&](const auto& member) { return member->awaits_laggard(now); });
+      host_.laggards =
+          std::ranges::count_if(members_, [&](const auto& member) { return member->awaits_laggard(now); });
       for (const auto& member : members_) member->tick(now, running, syncing, reserve_.running_out());
     }
     for (const auto& member : members_) {
