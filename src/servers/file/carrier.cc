@@ -9,7 +9,8 @@ namespace wick::files {
 namespace {
 
 constexpr size_t kMaxCarried = 512;
-constexpr Duration kBurstEvery = 20ms;
+constexpr size_t kLoneFiles = 4;  // Unsettled in one group.
+constexpr Duration kBurstEvery = 40ms;
 constexpr Duration kSettleEvery = 100ms;
 constexpr Duration kIdleCheckEvery = 10s;
 constexpr Duration kDeliveryTime = 5s;
@@ -111,8 +112,9 @@ void Carrier::deliver_soon(const proto::UploadProof& carried) {
   const auto delivery = deliveries_[carried.blob()] = std::make_shared<Delivery>(loop_.now());
   // A lone file goes at once, since it may be read next. A stream of them goes in bursts that share syncs, or
   // each delivery would compete with the next commit.
-  const Instant when = std::max(delivery->started, next_burst_);
-  if (when == delivery->started) next_burst_ = when + kBurstEvery;
+  const Instant now = delivery->started;
+  const Instant when =
+      deliveries_.size() <= kLoneFiles ? now : now + kBurstEvery - now.time_since_epoch() % kBurstEvery;
   threads_.spawn([this, carried, delivery, when] {
     loop_.sleep_until(when);
     const Places places{carried.receipts(0).server(), carried.receipts(1).server()};

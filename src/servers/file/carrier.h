@@ -42,7 +42,6 @@ class Carrier {
   std::map<std::string, std::shared_ptr<Delivery>> deliveries_;  // By blob.
   size_t waiting_ = 0;   // Files in the group's store, when it was last read.
   uint64_t oldest_ = 0;  // No earlier file is carried. Scans start there, to pass over no erased keys.
-  Instant next_burst_{};
   Signal admitted_;
   Threads threads_;
 };
