@@ -29,12 +29,14 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   return idlest->second;
 }
 
+// Newcomers go last, so that the work keeps to the few processors that have read most of its inputs.
 void Scheduler::remember(uint64_t similarity, uint64_t processor) {
   std::vector<uint64_t>& processors = warm_[similarity];
   if (processors.empty()) warm_order_.push_back(similarity);
-  std::erase(processors, processor);
-  processors.insert(processors.begin(), processor);
-  if (processors.size() > kWarmProcessors) processors.pop_back();
+  if (std::ranges::count(processors, processor) == 0) {
+    if (processors.size() == kWarmProcessors) processors.pop_back();
+    processors.push_back(processor);
+  }
   if (warm_order_.size() > kWarmKinds) {
     warm_.erase(warm_order_.front());
     warm_order_.pop_front();
