@@ -6,18 +6,11 @@
 
 #include "cli/job_options.h"
 #include "cli/output.h"
-#include "protocol/cluster.h"
 #include "wick/processes.h"
+#include "wick/service.h"
 
 namespace wick::cli {
 namespace {
-
-Result<void> print_started(const Command& command, const Capability& capability) {
-  if (!command.json()) return print_line(capability.text());
-  Json json = {{"capability", capability.text()}};
-  if (is_job(capability)) json["id"] = sequence_of(capability.object);
-  return print_json(json);
-}
 
 Result<void> print_changed(const Command& command, uint32_t tasks, std::string_view what) {
   if (command.json()) return print_json({{"tasks", tasks}});
@@ -69,19 +62,6 @@ Result<void> submit_command(Command& command) {
   });
 }
 
-Result<void> spawn_command(Command& command) {
-  std::string processor;
-  command.option("--on", processor, "the processor; required");
-  JobRequest request(command, false);
-  command.rest("COMMAND", request.process.arguments, "the program and its arguments");
-  command.parse();
-  if (processor.empty()) command.wrong_usage("say which processor with --on");
-  return command.with_client([&](Client& client) -> Result<void> {
-    WICK_TRY(request.resolve(client));
-    return print_started(command, WICK_TRY(Processes(client).spawn(processor, request.process)));
-  });
-}
-
 Result<void> wait_command(Command& command) {
   command.fail_with(kExitJobError);
   return with_job(command, [&](Client& client, const Capability& job) -> Result<void> {
@@ -128,6 +108,17 @@ Result<void> pause_command(Command& command) {
 Result<void> resume_command(Command& command) {
   return with_jobs(command, [](Client& client, const Capability& job) {
     return is_job(job) ? Jobs(client).resume(job) : Processes(client).resume(job);
+  });
+}
+
+Result<void> destroy_command(Command& command) {
+  return with_jobs(command, [](Client& client, const Capability& target) -> Result<void> {
+    Kernel& kernel = client.session.kernel();
+    const std::string kind = WICK_TRY(object::info(kernel, target, client.deadline())).kind();
+    if (kind != "job" && kind != "process" && kind != "segment") {
+      return fail(Code::invalid, "that is no job, process or segment; remove files with `wick rm`");
+    }
+    return object::destroy(kernel, target, client.deadline());
   });
 }
 

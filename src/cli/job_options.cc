@@ -115,6 +115,13 @@ Instant wait_deadline(Command& command) {
   return command.given_timeout() ? command.loop().now() + command.timeout() : kNever;
 }
 
+Result<void> print_started(const Command& command, const Capability& capability) {
+  if (!command.json()) return print_line(capability.text());
+  Json json = {{"capability", capability.text()}};
+  if (is_job(capability)) json["id"] = sequence_of(capability.object);
+  return print_json(json);
+}
+
 Result<void> report(Command& command, const JobResult& result, bool with_output) {
   command.exit_with(result.status);
   if (!command.json()) {

@@ -42,6 +42,8 @@ Result<void> with_job(Command& command, const std::function<Result<void>(Client&
 // The same for one job or more. All are found before anything is done to any.
 Result<void> with_jobs(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body);
 
+Result<void> print_started(const Command& command, const Capability& capability);
+
 bool is_job(const Capability& capability);
 
 // When a wait ends: never, unless --timeout was given.

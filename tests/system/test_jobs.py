@@ -213,6 +213,22 @@ class Running(ClusterTest):
             self.assertEqual((result.status, result.stdout), (0, b"new"))
             self.assertEqual(w.read(segment), b"new" + data[3:])
 
+    def test_the_command_makes_hands_over_and_destroys_segments(self) -> None:
+        run, text = self.cluster.run, self.cluster.text
+        segment = text("segment", "create", "p0", "20M")
+        data = os.urandom(17 << 20)
+        run("segment", "write", "--offset", 1, segment, input=data)
+        process = text("spawn", "--on", "p0", "--segment", f"s={segment}", "--",
+                       "sh", "-c", "printf x 1<>/segments/s")
+        run("wait", process)
+        self.assertTrue(run("segment", "read", segment).stdout == (b"x" + data).ljust(20 << 20, b"\0"))
+        self.cluster.error("segment", "write", "--offset", 20 << 20, segment, input=b"x")
+        job = text("submit", "--", "sleep", "600")
+        run("destroy", process, segment, job)
+        self.cluster.error("segment", "read", segment)
+        self.cluster.error("logs", job)
+        self.assertIn("wick rm", self.cluster.error("destroy", "/"))
+
     def test_what_a_process_adds_to_a_segment_counts_as_its_memory_and_is_cut_off(self) -> None:
         with wick.connect(self.cluster.dir) as w:
             segments = {"s": w.create_segment(5, node="p0")}
