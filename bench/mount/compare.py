@@ -16,6 +16,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import SYSTEMS, WICK, FileSystem, Wick, enter_private_network, run, set_loss  # noqa: E402
@@ -40,6 +41,20 @@ def milliseconds(*words: str | Path) -> float:
     start = time.perf_counter()
     run(*words)
     return 1000 * (time.perf_counter() - start)
+
+
+class Times(NamedTuple):
+    """In milliseconds."""
+
+    whole: float
+    waits: float  # All but the compiler's own instructions, whose speed varies most on a virtual machine.
+
+
+def timed_compile(launcher: list[str | Path], *words: str | Path) -> Times:
+    start = time.perf_counter()
+    user_time = run(*launcher, "bash", "-c", 'TIMEFORMAT=%U; { time "$@"; } 2>&1', "bash", *words)
+    whole = 1000 * (time.perf_counter() - start)
+    return Times(whole, whole - 1000 * float(user_time))
 
 
 class Bench:
@@ -92,15 +107,15 @@ class Bench:
             for (folder, kind), call in itertools.product(self.kinds(system), ("stat", "missing", "open")):
                 yield f"warm {call}, µs{kind}", 1e6 * float(run(self.calls, call, root / folder / "a/b/c"))
 
-    def checked_compile(self, inputs: Path) -> float:
-        took = self.compile_with(inputs, "-c", "words.o")
+    def checked_compile(self, inputs: Path) -> Times:
+        took = timed_compile([], *self.compiler(inputs, "-c"), "-o", self.scratch / "words.o")
         assert filecmp.cmp(self.scratch / "words.o", self.scratch / "right.o", shallow=False)
         return took
 
-    def compile_in_job(self, wick: Wick, folder: str) -> float:
+    def compile_in_job(self, wick: Wick, folder: str) -> Times:
         """From the launch, until the output has been saved and named."""
-        took = milliseconds(WICK, "--dir", wick.folder / "cluster", "run", "--",
-                            *self.compiler(Path("/wick", folder), "-c"), "-o", "/wick/words.o")
+        took = timed_compile([WICK, "--dir", wick.folder / "cluster", "run", "--"],
+                             *self.compiler(Path("/wick", folder), "-c"), "-o", "/wick/words.o")
         wick.command("get", "/words.o", self.scratch / "fetched.o")
         assert filecmp.cmp(self.scratch / "fetched.o", self.scratch / "right.o", shallow=False)
         wick.command("rm", "/words.o")
@@ -111,12 +126,12 @@ class Bench:
         for folder, kind in self.kinds(system):
             with system.mount() as root:
                 for state in ("cold", "warm"):
-                    yield f"{state} compile, ms{kind}", self.checked_compile(root / folder)
+                    yield f"{state} compile, ms{kind}", self.checked_compile(root / folder).whole
             if isinstance(system, Wick):
                 system.command("node", "stop", "p0")
                 system.command("node", "start", "p0")
                 system.command("run", "--", "true")
-                yield f"cold job, ms{kind}", self.compile_in_job(system, folder)
+                yield f"cold job, ms{kind}", self.compile_in_job(system, folder).whole
 
     def warm(self, system: FileSystem) -> Figures:
         """Each compile beside the local ones just before and after it, since a few percent are at stake."""
@@ -125,14 +140,16 @@ class Bench:
         with system.mount() as root:
             compiles = {}
             for folder, kind in self.kinds(system):
-                compiles[f"warm mount, %{kind}"] = functools.partial(self.checked_compile, root / folder)
-                compiles[f"warm job, %{kind}"] = functools.partial(self.compile_in_job, system, folder)
+                compiles[f"mount{kind}"] = functools.partial(self.checked_compile, root / folder)
+                compiles[f"job{kind}"] = functools.partial(self.compile_in_job, system, folder)
             for compile in compiles.values():
                 compile()
             before = self.checked_compile(self.scratch / "inputs")
-            for label, compile in list(compiles.items()) * 3:
+            for label, compile in list(compiles.items()) * 5:
                 took, after = compile(), self.checked_compile(self.scratch / "inputs")
-                yield label, 100 * (2 * took / (before + after) - 1)
+                local = Times(*map(statistics.mean, zip(before, after)))
+                yield f"{label}, %", 100 * (took.whole / local.whole - 1)
+                yield f"{label}, waits, %", 100 * (took.waits - local.waits) / local.whole
                 before = after
 
     def delay(self, system: FileSystem) -> Figures:

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "client/files/hash_tree.h"
 #include "client/permits.h"
 #include "mount/permissions.h"
 
@@ -163,12 +164,19 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size) {
   const std::shared_ptr<Writing> writing = inode->writing;
   Draft* draft = draft_of(*inode);
-  const Result<Bytes> bytes = tree.read([&](const Client& client) {
-    return draft != nullptr ? draft->read(offset, size)
-                            : Files(client).read(inode->entry.file(), offset, size);
+  const File file = inode->entry.file();
+  const auto parts = tree.read([&](const Client& client) -> Result<std::vector<Bytes>> {
+    if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
+    // A chunk at a time, which saves copying them together.
+    std::vector<Bytes> chunks;
+    for (uint64_t at = offset; at < std::min(offset + size, file.size); at += chunks.back().size()) {
+      const uint64_t length = std::min(offset + size - at, files::kChunkSize - at % files::kChunkSize);
+      chunks.push_back(WICK_TRY(Files(client).read(file, at, length)));
+    }
+    return chunks;
   });
-  if (!bytes && bytes.error().code == Code::not_found) return request.refuse(ESTALE);
-  request.answer(WICK_TRY(bytes).view());
+  if (!parts && parts.error().code == Code::not_found) return request.refuse(ESTALE);
+  request.answer_in_parts(WICK_TRY(parts));
   return {};
 }
 

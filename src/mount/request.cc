@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <utility>
+#include <vector>
 
 namespace wick::mount {
 namespace {
@@ -57,6 +58,14 @@ bool Request::answer(std::string_view bytes, std::span<const TimeoutField> timeo
   if (unanswered_ == nullptr) return false;
   const ReplyGuard guard(timeouts, loop_.now());
   return fuse_reply_buf(std::exchange(unanswered_, nullptr), bytes.data(), bytes.size()) == 0;
+}
+
+void Request::answer_in_parts(std::span<const Bytes> parts) {
+  if (unanswered_ == nullptr) return;
+  std::vector<iovec> pieces;
+  pieces.reserve(parts.size());
+  for (const Bytes& part : parts) pieces.push_back({const_cast<char*>(part.view().data()), part.size()});
+  fuse_reply_iov(std::exchange(unanswered_, nullptr), pieces.data(), static_cast<int>(pieces.size()));
 }
 
 Result<void> Request::refuse(int error_number) {

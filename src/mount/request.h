@@ -12,6 +12,7 @@
 #include "mount/fuse.h"
 #include "mount/processes.h"
 #include "mount/reply_guard.h"
+#include "wick/bytes.h"
 #include "wick/error.h"
 #include "wick/loop.h"
 
@@ -28,6 +29,7 @@ class Request {
   uid_t user() const { return user_; }
 
   bool answer(std::string_view bytes = {}, std::span<const TimeoutField> timeouts = {});
+  void answer_in_parts(std::span<const Bytes> parts);
   template <typename Reply>
   bool answer_with(const Reply& reply, std::span<const TimeoutField> timeouts = {}) {
     return answer({reinterpret_cast<const char*>(&reply), sizeof reply}, timeouts);

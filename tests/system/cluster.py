@@ -53,6 +53,18 @@ def children(pid: int) -> list[int]:
         return []
 
 
+def pids_of(command: str) -> list[int]:
+    wanted = command.replace(" ", "\0").encode() + b"\0"
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            if (process / "cmdline").read_bytes() == wanted:
+                found.append(int(process.name))
+        except OSError:
+            pass
+    return found
+
+
 class Cluster:
     """A cluster's folder, beside a scratch folder for the test's own files. Nothing runs until `up`."""
 

@@ -1,12 +1,11 @@
 """Writers that die, cannot save, or write more than fits in memory. No part of a file passes as whole."""
 
-import contextlib
 import os
 import re
 import signal
 from pathlib import Path
 
-from cluster import CORES, SANITIZED, eventually
+from cluster import CORES, SANITIZED, eventually, pids_of
 from mounts import MountTest, shell
 
 LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -43,15 +42,6 @@ def peak_memory(pid: int) -> int:
     found = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     assert found
     return int(found[1]) << 10
-
-
-def processes_with(argument: str) -> list[int]:
-    found = []
-    for words in Path("/proc").glob("[0-9]*/cmdline"):
-        with contextlib.suppress(OSError):
-            if argument.encode() in words.read_bytes().split(b"\0"):
-                found.append(int(words.parent.name))
-    return found
 
 
 class WritersTest(MountTest):
@@ -139,15 +129,15 @@ class WritersTest(MountTest):
 
     def test_a_close_while_storage_is_down_fails_the_job_and_keeps_the_old_version(self) -> None:
         (self.a / "frame").write_text("old")
-        careless = """exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
-                      touch started; sleep 600 3>&- & wait"""
-        mark = os.urandom(8).hex()
-        job = self.cluster.text("submit", "--cwd", self.name, "--", "bash", "-c", careless, mark)
+        (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
+                                            touch started; sleep 600 3>&- & wait""")
+        command = f"bash careless {os.urandom(8).hex()}"
+        job = self.cluster.text("submit", "--cwd", self.name, "--", *command.split())
         eventually((self.b / "started").exists)
-        eventually(lambda: len(processes_with(mark)) == 1)
+        eventually(lambda: len(pids_of(command)) == 1)
         self.cluster.run("fault", "kill", "s0", "s1", "s2")
-        os.kill(processes_with(mark)[0], signal.SIGUSR1)
-        eventually(lambda: not processes_with(mark), 90)
+        os.kill(pids_of(command)[0], signal.SIGUSR1)
+        eventually(lambda: not pids_of(command), 90)
         for server in ("s0", "s1", "s2"):
             self.cluster.run("node", "start", server)
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)

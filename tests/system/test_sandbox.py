@@ -11,24 +11,12 @@ import unittest
 import uuid
 from pathlib import Path
 
-from cluster import CORES, WICK, Cluster, ClusterTest, children, eventually
+from cluster import CORES, WICK, Cluster, ClusterTest, children, eventually, pids_of
 
 
 def unique_sleep():
     """A command line that no other process of the machine has."""
     return f"sleep 600.{uuid.uuid4().int % 10**12}"
-
-
-def pids_of(command):
-    wanted = command.replace(" ", "\0").encode() + b"\0"
-    found = []
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            if (process / "cmdline").read_bytes() == wanted:
-                found.append(int(process.name))
-        except OSError:
-            pass
-    return found
 
 
 class SandboxTest(ClusterTest):
