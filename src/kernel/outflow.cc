@@ -167,7 +167,7 @@ void Outflow::pump() {
 void Outflow::on_ack(const Ack& ack) {
   review_verdicts(ack);
   judge_flights(ack);
-  rate_.on_ack(ack.newest, link_.next_packet_);
+  rate_.on_ack(ack.newest, link_.next_packet_, link_.last_heard());
   unanswered_probes_ = 0;
   watch_for_loss();
   if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();

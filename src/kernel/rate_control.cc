@@ -10,6 +10,8 @@ constexpr Duration kQueueAllowance = 1500us;
 // Delay that comes and goes from one packet to the next is no queue.
 constexpr int kJitters = 3;
 constexpr int kJitterMemory = 32;
+constexpr double kRateMemory = 0.95;
+constexpr double kSureGrowth = 4.0 / 3;
 constexpr double kOwnChunks = 2;
 // Below one chunk, the pause between chunks is longer than a round trip.
 constexpr double kSmallestWindow = 0.25;
@@ -108,7 +110,7 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
   draining_ = now < drained_at_;
 }
 
-void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet) {
+void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now) {
   newest_acked_ = std::max(newest_acked_, newest_acked);
   if (std::exchange(opening_, false))
     window_ = std::clamp(2 * opening_size_, kLeastAfterOpening, kOpeningWindow);
@@ -125,7 +127,13 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet) {
   const double aim = window_ * gain + (overflowing() ? 0 : std::min(kOwnChunks, window_));
   // Halfway down, because the delay shows a change only a round later.
   if (aim < window_) window_ = std::max((window_ + aim) / 2, kSmallestWindow);
-  if (aim > window_ && window_was_full_) window_ = std::min(aim, kLargestWindow);
+  // A queue that a pause has emptied is no reason to leap past what the path has lately delivered.
+  const Duration took = std::max<Duration>(now - std::exchange(round_began_, now), least);
+  best_rate_ = std::max(kRateMemory * best_rate_, (delivered_ + lost_) / ratio(took, 1ms));
+  const double useful =
+      starting_ ? kLargestWindow
+                : std::max(kSureGrowth * window_, best_rate_ * ratio(shortest_ + allowed, 1ms)) + kOwnChunks;
+  if (aim > window_ && window_was_full_) window_ = std::min({aim, useful, kLargestWindow});
 
   round_ends_at_ = next_packet;
   delivered_ = lost_ = 0;

@@ -37,7 +37,7 @@ class RateControl {
   void on_delivered(uint64_t packet);
   void on_lost(uint64_t packet);
   // Ends the round if the packet that began it has been answered.
-  void on_ack(uint64_t newest_acked, uint64_t next_packet);
+  void on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now);
   // Not even a probe has been answered.
   void on_silence();
   // Nothing has been in flight for a while, so what was learnt may be out of date.
@@ -66,6 +66,8 @@ class RateControl {
   Duration least_in_round_ = Duration::max();
   std::array<Duration, 3> latest_{};
   Duration jitter_{};
+  double best_rate_ = 0;  // In chunks a millisecond.
+  Instant round_began_;
   uint64_t round_ends_at_ = 0;
   uint32_t delivered_ = 0;
   uint32_t lost_ = 0;

@@ -95,6 +95,7 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
 
 // The holder to send the next chunk to, and the one that it should pass it on to; or two nulls.
 std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race) {
+  if (!relay_choice_.relay()) return {};
   if (race.candidates.size() < kCopies || client_.session.loop().now() < relay_paused_until_) return {};
   // The two that the race will start with.
   const Candidate& first = race.candidates.front();
@@ -117,6 +118,7 @@ Result<void> Staging::put(const Chunk& chunk) {
   const std::pair<Copy*, Copy*> relay = choose_relay(race);
   bool head_answered = false;
   Signal answered(loop);
+  const Finally count([&] { relay_choice_.on_chunk_stored(loop.now()); });
   return holders_.race(race, [&](const Candidate& holder) -> Result<void> {
     Copy& copy = copy_at(holder);
     const Finally tell_tail([&] {

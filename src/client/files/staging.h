@@ -1,7 +1,8 @@
 // One upload: chunks on servers, under a secret, on their way to becoming a file.
 //
 // Each chunk goes to whichever two servers take it first, so a server's death costs no more than a moment.
-// While the same two keep up, each gets every other chunk and passes it on, so the writer sends it once.
+// While the same two keep up, each gets every other chunk and passes it on, so the writer sends it once,
+// unless sending it twice proves faster.
 // Sealing then completes two whole copies, reading back from the others whatever those two lack.
 #pragma once
 
@@ -11,6 +12,7 @@
 
 #include "client/files/content.h"
 #include "client/files/holders.h"
+#include "client/files/relay_choice.h"
 #include "protocol/file.wick.h"
 
 namespace wick::files {
@@ -65,6 +67,7 @@ class Staging {
   std::vector<Copy> copies_;  // Fixed at the first use.
   bool sealed_ = false;
   uint64_t puts_ = 0;
+  RelayChoice relay_choice_;
   uint64_t relays_ = 0;
   Instant relay_paused_until_{};
   Threads keeper_;

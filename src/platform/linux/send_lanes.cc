@@ -1,7 +1,5 @@
 #include "platform/linux/send_lanes.h"
 
-#include <sched.h>
-
 #include "platform/linux/clock.h"
 #include "platform/linux/helper_thread.h"
 
@@ -17,26 +15,10 @@ constexpr size_t kMostWaiting = 3;
 // A lane that has not come by then is waiting for a core, and the loop has one.
 constexpr Duration kLaneOverdue = 150us;
 
-// Sending that takes this long has lost its core to other work. When that keeps happening, lanes only get in
-// the way.
-constexpr Duration kStall = 1ms;
-constexpr int kTooManyStalls = 3;
-constexpr Duration kStallMemory = 15ms;
-constexpr Duration kShortestRest = 20ms;
-constexpr Duration kLongestRest = 1s;
-
-size_t most_lanes() {
-  static const size_t most = [] {
-    cpu_set_t cores;
-    if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMostLanes;
-    return std::min<size_t>(kMostLanes, CPU_COUNT(&cores) - 1);
-  }();
-  return most;
-}
-
 }  // namespace
 
-SendLanes::SendLanes(Loop& loop) : loop_(loop), stand_in_timer_(loop, [this] { stand_in(); }) {}
+SendLanes::SendLanes(Loop& loop, SpareCores& cores)
+    : loop_(loop), cores_(cores), stand_in_timer_(loop, [this] { stand_in(); }) {}
 
 SendLanes::~SendLanes() {
   std::unique_lock lock(mutex_);
@@ -60,22 +42,8 @@ void SendLanes::send(size_t packets, Task sending) {
   lend(std::move(timed));
 }
 
-bool SendLanes::available() { return most_lanes() > 0; }
-
-bool SendLanes::resting() {
-  const Instant now = loop_.now();
-  if (stalls_ == 0 || now < rest_until_ || now - counting_since_ > kStallMemory) {
-    stalls_ = 0;
-    counting_since_ = now;
-  } else if (stalls_ >= kTooManyStalls) {
-    rest_ = now - rest_until_ < 2 * kStallMemory + rest_ ? std::min(2 * rest_, kLongestRest) : kShortestRest;
-    rest_until_ = now + rest_;
-  }
-  return now < rest_until_;
-}
-
 void SendLanes::lend(Task sending) {
-  if (!available() || resting()) return sending();
+  if (!cores_.available(loop_.now())) return sending();
   ++unsent_;
   std::unique_lock lock(mutex_);
   waiting_.push_back(std::move(sending));
@@ -91,7 +59,8 @@ void SendLanes::call_lane() {
     --idle_lanes_;
     ++calls_;
     called_.notify_one();
-  } else if (lanes_ < most_lanes() && start_helper_thread([this] { serve(); })) {
+  } else if (lanes_ < std::min(kMostLanes, SpareCores::allowed()) &&
+             start_helper_thread([this] { serve(); })) {
     ++lanes_;
   }
 }
@@ -100,9 +69,7 @@ void SendLanes::send_oldest(std::unique_lock<std::mutex>& lock) {
   Task sending = std::move(waiting_.front());
   waiting_.pop_front();
   lock.unlock();
-  const Duration start = read_clock(CLOCK_MONOTONIC);
-  sending();
-  if (read_clock(CLOCK_MONOTONIC) - start > kStall) ++stalls_;
+  cores_.time(sending);
   --unsent_;
   lock.lock();
 }

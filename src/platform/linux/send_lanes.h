@@ -9,36 +9,32 @@
 #include <deque>
 #include <mutex>
 
+#include "platform/linux/spare_cores.h"
 #include "wick/loop.h"
 
 namespace wick {
 
 class SendLanes {
  public:
-  explicit SendLanes(Loop& loop);
+  SendLanes(Loop& loop, SpareCores& cores);
   ~SendLanes();
 
   // A burst that is cheap to send has gone before this returns.
   void send(size_t packets, Task sending);
   // Leaves any other sending to a lane, or does it now if there is no core to spare.
   void lend(Task sending);
-  static bool available();
   bool busy() const { return unsent_ > 0; }
 
  private:
   void send_oldest(std::unique_lock<std::mutex>& lock);
-  bool resting();
   void call_lane();
   void serve();
   void stand_in();
 
   Loop& loop_;
+  SpareCores& cores_;
   std::atomic<int64_t> nanoseconds_per_packet_ = 0;
   std::atomic<size_t> unsent_ = 0;
-  std::atomic<int> stalls_ = 0;
-  Instant counting_since_;
-  Duration rest_{};
-  Instant rest_until_;
   Timer stand_in_timer_;
 
   std::mutex mutex_;

@@ -3,14 +3,17 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "platform/linux/clock.h"
+#include "platform/linux/read_ahead.h"
 
 namespace wick {
 namespace {
 
 constexpr int kMostBatchesInTurn = 16;
+// A loop that is behind for this many whole turns of full packets, within this time, is given help.
+constexpr int kTurnsBehind = 12;
+constexpr Duration kBehindMemory = 30ms;
 constexpr int kBufferBytes = 8 << 20;
 
 bool set_option(int socket, int level, int option, int value) {
@@ -22,13 +25,6 @@ void enlarge_buffer(int socket, int privileged_option, int option) {
   if (!set_option(socket, SOL_SOCKET, privileged_option, kBufferBytes)) {
     set_option(socket, SOL_SOCKET, option, kBufferBytes);
   }
-}
-
-template <typename Value>
-Value value_of(const cmsghdr* note) {
-  Value value{};
-  std::memcpy(&value, CMSG_DATA(note), sizeof value);
-  return value;
 }
 
 }  // namespace
@@ -48,42 +44,74 @@ class UdpIntake::Lane final : public Pollable {
   ~Lane() { intake_.hot_.on_destroyed(*this); }
 
   void set_watched(bool watched) override {
-    watch_ = watched ? intake_.loop_.watch(socket_, [this] { poll(); }) : nullptr;
+    watch_ =
+        watched ? intake_.loop_.watch(ahead_ ? ahead_->doorbell() : socket_, [this] { poll(); }) : nullptr;
   }
 
   bool poll() override {
     // A datagram that ends a spin is seldom one of several, and looking for a second would delay it.
-    int count = receive(was_empty_ ? 1 : kBatch);
-    was_empty_ = count <= 0;
-    if (was_empty_) return false;
+    std::span<const Arrival> batch = receive(was_empty_ ? 1 : Arrivals::kBatch);
+    was_empty_ = batch.empty();
+    if (was_empty_) {
+      if (ahead_ && ahead_->ended()) set_ahead(nullptr);
+      return false;
+    }
     intake_.hot_.on_received(*this);
-    for (int batch = 1; intake_.deliver(count) && count == kBatch && batch < kMostBatchesInTurn; ++batch) {
-      count = receive(kBatch);
+    for (int batches = 1;
+         intake_.deliver(batch) && !batch.empty() && (ahead_ || batch.size() == Arrivals::kBatch);
+         ++batches) {
+      if (batches == kMostBatchesInTurn) {
+        on_behind(batch.back());
+        break;
+      }
+      batch = receive(Arrivals::kBatch);
     }
     return true;
   }
 
  private:
-  int receive(unsigned most) { return recvmmsg(socket_, intake_.headers_.data(), most, 0, nullptr); }
+  std::span<const Arrival> receive(int most) {
+    return ahead_ ? ahead_->take() : intake_.arrivals_.receive(socket_, most);
+  }
+
+  void on_behind(const Arrival& latest) {
+    if (latest.bytes.size() != kMaxDatagram) return;
+    const Instant now = intake_.loop_.now();
+    if (now - behind_since_ > kBehindMemory) {
+      behind_since_ = now;
+      turns_behind_ = 0;
+    }
+    if (!intake_.cores_.available(now)) {
+      if (ahead_) ahead_->stop();
+    } else if (!ahead_ && ++turns_behind_ >= kTurnsBehind) {
+      turns_behind_ = 0;
+      ++intake_.loop_.counter("socket_read_aheads_total");
+      set_ahead(ReadAhead::start(socket_, intake_.cores_));
+    }
+  }
+
+  void set_ahead(std::unique_ptr<ReadAhead> ahead) {
+    const bool watched = std::exchange(watch_, nullptr) != nullptr;
+    ahead_ = std::move(ahead);
+    set_watched(watched);
+  }
 
   UdpIntake& intake_;
   int socket_;
   bool was_empty_ = false;
+  int turns_behind_ = 0;
+  Instant behind_since_;
+  std::unique_ptr<ReadAhead> ahead_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };
 
-UdpIntake::UdpIntake(LinuxLoop& loop, int socket, Address address, HotSocket& hot)
+UdpIntake::UdpIntake(LinuxLoop& loop, int socket, Address address, HotSocket& hot, SpareCores& cores)
     : loop_(loop),
       socket_(socket),
       address_(address),
       hot_(hot),
-      common_(std::make_unique<Lane>(*this, socket)) {
-  for (size_t i = 0; i < kBatch; ++i) {
-    vectors_[i] = {landings_[i].data(), kLandingSize};
-    headers_[i].msg_hdr = {
-        &senders_[i], sizeof senders_[i], &vectors_[i], 1, &notes_[i], sizeof notes_[i], 0};
-  }
-}
+      cores_(cores),
+      common_(std::make_unique<Lane>(*this, socket)) {}
 
 UdpIntake::~UdpIntake() {
   if (destroyed_ != nullptr) *destroyed_ = true;
@@ -126,34 +154,22 @@ Descriptor UdpIntake::connect_to(Address sender) {
 }
 
 // False if the receiver has destroyed the socket.
-bool UdpIntake::deliver(int count) {
+bool UdpIntake::deliver(std::span<const Arrival> arrivals) {
   bool destroyed = false;
   destroyed_ = &destroyed;
-  for (int i = 0; i < count; ++i) {
-    const size_t size = read_notes(headers_[i]);
-    std::span rest(landings_[i].data(), headers_[i].msg_len);
+  for (const Arrival& arrival : arrivals) {
+    const size_t size = arrival.datagram_size;
+    std::span rest = arrival.bytes;
+    arrived_ = arrival.time;
     while (receiver_ && size <= kMaxDatagram && !rest.empty()) {
       const std::span datagram = rest.first(std::min(size, rest.size()));
       rest = rest.subspan(datagram.size());
-      receiver_(from_linux(senders_[i]), datagram);
+      receiver_(arrival.from, datagram);
       if (destroyed) return false;
     }
   }
   destroyed_ = nullptr;
   return true;
-}
-
-// Returns the size of the datagrams.
-size_t UdpIntake::read_notes(mmsghdr& received) {
-  size_t size = received.msg_len;
-  arrived_ = {};
-  msghdr& header = received.msg_hdr;
-  for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
-    if (note->cmsg_level == SOL_UDP) size = value_of<int>(note);
-    if (note->cmsg_level == SOL_SOCKET) arrived_ = duration_of(value_of<timespec>(note));
-  }
-  header.msg_controllen = sizeof(Notes);
-  return size;
 }
 
 }  // namespace wick

@@ -33,8 +33,8 @@ class UdpSocket final : public Socket {
   UdpSocket(LinuxLoop& loop, Descriptor socket, Address address, HotSocket& hot)
       : socket_(std::move(socket)),
         address_(address),
-        intake_(loop, socket_.get(), address, hot),
-        lanes_(loop) {}
+        intake_(loop, socket_.get(), address, hot, cores_),
+        lanes_(loop, cores_) {}
 
   Address address() const override { return address_; }
   void set_receiver(Receiver receiver) override { intake_.set_receiver(std::move(receiver)); }
@@ -51,7 +51,7 @@ class UdpSocket final : public Socket {
   }
 
   void set_rush(bool rush) override {
-    rush_ = rush && SendLanes::available();
+    rush_ = rush && SpareCores::allowed() > 0;
     send_parcel(parcel_);
     parcel_.clear();
   }
@@ -99,6 +99,7 @@ class UdpSocket final : public Socket {
 
   Descriptor socket_;
   Address address_;
+  SpareCores cores_;
   UdpIntake intake_;
   bool rush_ = false;
   Parcel parcel_;
