@@ -92,7 +92,7 @@ def bulk() -> Suite:
         }
         for system in ("wick", "tcp"):
             name = f"{system} x {streams}, {loss}% loss" + (", 1 ms" if delay else "")
-            suite[name] = Trial(system, link, servers=streams, clients=streams, four_cores=True, options=options)
+            suite[name] = Trial(system, link, servers=streams, clients=streams, four_cores=streams == 1, options=options)
     return suite
 
 
