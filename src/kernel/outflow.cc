@@ -12,7 +12,8 @@ constexpr size_t kShortMessage = 64 << 10;
 // Beside this many packets, one more is cheap.
 constexpr uint32_t kLongRun = 16;
 constexpr size_t kTailChunks = 384;
-constexpr Duration kReorderingMemory = 1s;
+// In retry times. Short, since a path that does reorder soon shows it again, and waiting slows every repair.
+constexpr int kReorderingMemory = 4;
 // Timers are no more exact than this, so a pause that short is not worth taking.
 constexpr Duration kPaceSlack = 200us;
 constexpr Duration kIdleTime = 200ms;
@@ -173,10 +174,14 @@ void Outflow::on_ack(const Ack& ack) {
   if (!transfers_.empty() && !pump_timer_.running()) pump_timer_.start_when_idle();
 }
 
+void Outflow::note_reordering() {
+  reordering_until_ = link_.last_heard() + kReorderingMemory * link_.retry_time(link_.last_heard());
+}
+
 void Outflow::review_verdicts(const Ack& ack) {
   std::erase_if(given_up_, [&](uint64_t packet) {
     if (!ack.covers(packet)) return ack.has_passed(packet);
-    reordering_until_ = link_.last_heard() + kReorderingMemory;
+    note_reordering();
     return true;
   });
 }
@@ -189,7 +194,7 @@ void Outflow::judge_flights(const Ack& ack) {
     Flight flight = in_flight_.front();
     in_flight_.pop_front();
     if (ack.covers(flight.packet)) {
-      if (flight.overtaken) reordering_until_ = now + kReorderingMemory;
+      if (flight.overtaken) note_reordering();
       rate_.on_delivered(flight.packet);
       deliver(flight.chunk);
       continue;

@@ -71,6 +71,7 @@ class Outflow {
   void pump();
   void judge_flights(const Ack& ack);
   void review_verdicts(const Ack& ack);
+  void note_reordering();
   void deliver(Chunk chunk);
   void watch_for_loss();
   void probe();
