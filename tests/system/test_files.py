@@ -107,6 +107,7 @@ class Faults(ClusterTest):
     shape = None
 
     def test_a_large_put_survives_the_death_of_either_holder_in_bounded_memory(self) -> None:
+        mebibytes = int(os.environ.get("WICK_LARGE_MIB", 250))
         cluster = self.new_cluster().up()
         for turn in range(2):
             def stored() -> dict[str, int]:
@@ -117,11 +118,11 @@ class Faults(ClusterTest):
             digest = hashlib.sha256()
             with cluster.start("put", "-", "/large", stdin=subprocess.PIPE) as put:
                 assert put.stdin is not None
-                for number in range(250):
+                for number in range(mebibytes):
                     block = os.urandom(MIB)
                     digest.update(block)
                     put.stdin.write(block)
-                    if number == 150:
+                    if number == mebibytes * 3 // 5:
                         victim = sorted(before, key=lambda name: before[name] - stored()[name])[turn]
                         cluster.run("fault", "kill", victim)
                 status = Path(f"/proc/{put.pid}/status").read_text()
