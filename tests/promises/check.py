@@ -33,6 +33,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--crews", type=int, default=1, help=f"how many sets of {len(KINDS)} clients")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--peak", type=int, default=0, help="seconds of the studio's peak, from half time")
+    parser.add_argument("--names", type=int, default=0, help="names to make first, so that stores are large")
     parser.add_argument("--spare", nargs="+", default=[], help="nodes never to kill, so that a leak can show")
     return parser.parse_args()
 
@@ -60,6 +61,10 @@ def break_things(ground: Ground, options: argparse.Namespace, deadline: float) -
 
 
 def run(ground: Ground, options: argparse.Namespace) -> None:
+    if options.names:
+        ground.wick("bench", "names", "--tree", "/many", "--names", options.names,
+                    "--files", options.names // 10, "--work", "lookups", "--duration", "1s")
+        ground.log.note("census", said=ground.wick("fsck", "/many"))
     ground.crew.prepare_cluster()
     ground.crew.start(options.crews)
     threading.Thread(target=keep_sampling, args=[ground], daemon=True).start()
@@ -72,6 +77,8 @@ def run(ground: Ground, options: argparse.Namespace) -> None:
         peak.join()
     ground.crew.stop()
     ground.crew.inspect_cluster()
+    if options.names:
+        ground.log.note("census", said=ground.wick("fsck", "/many"))
     ground.wick("down")
 
 

@@ -188,6 +188,8 @@ def survival(events: list[Event]) -> Iterator[str]:
     yield from (f"a node fell: {event}" for event in only(events, "fell"))
     yield from (f"a client failed: {event}" for event in only(events, "exit") if event["status"] != 0)
     yield from (f"fsck failed: {event}" for event in only(events, "fsck") if event["status"] != 0)
+    if len(counts := {event["said"] for event in only(events, "census")}) > 1:
+        yield f"a tree that nobody touched has changed: {counts}"
     last = {event["who"]: event for event in only(events, "get", "read", "guard", "job_left", "call")}
     yield from (f"a client's last call failed: {event}" for event in last.values()
                 if event["outcome"] not in ("ok", "not_found"))
