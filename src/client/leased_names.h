@@ -64,8 +64,9 @@ class LeasedNames final : public NameCache, public LeasedCache {
   };
 
   // Has `read` look at the cached directory, if its lease is running. Never blocks.
+  // An answer need only be as new as its question, which was `asked` then.
   template <typename Value, typename Read>
-  std::optional<Leased<Value>> peek(const Capability& directory, Read read);
+  std::optional<Leased<Value>> peek(const Capability& directory, Read read, Instant asked);
   // The same, after renewing a lease that has run out, or after another thread's fetch of the directory.
   template <typename Value, typename Read>
   Result<std::optional<Leased<Value>>> recover(const Client& client, const Capability& directory, Read read);

@@ -119,7 +119,7 @@ Instant Leases::use(GroupId group) {
 
 Result<void> Leases::catch_up(GroupId group, Instant deadline) {
   Lease& lease = leases_[group];
-  while (lease.life != 0 && lease.ends <= loop_.now()) {
+  for (const Instant began = loop_.now(); lease.life != 0 && lease.ends <= began;) {
     start_renewal(group);
     if (!lease.renewed.wait(deadline)) {
       return fail(Code::timeout, "the servers of " + group_name(group) + " did not answer in time");

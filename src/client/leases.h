@@ -67,7 +67,8 @@ class Leases {
   Instant ends(GroupId group) const { return leases_[group].ends; }
   // The same, and has the lease renewed in the background if it ends soon.
   Instant use(GroupId group);
-  // For a lease that has run out: blocks until it has been renewed, or the group's caches have been emptied.
+  // Blocks until the lease reaches past the time of this call, or the group's caches have been emptied. If
+  // the leader is slow, that lease may have run out again already.
   Result<void> catch_up(GroupId group, Instant deadline);
 
   // Empties the caches and becomes a new holder: for when a change made under the old id may yet happen.

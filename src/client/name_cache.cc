@@ -41,13 +41,13 @@ LeasedNames::LeasedNames(Session& session)
 }
 
 template <typename Value, typename Read>
-std::optional<Leased<Value>> LeasedNames::peek(const Capability& directory, Read read) {
+std::optional<Leased<Value>> LeasedNames::peek(const Capability& directory, Read read, Instant asked) {
   const CachedDirectory* cached = directories_.find(directory);
   if (cached == nullptr) return std::nullopt;
   std::optional<Value> value = read(*cached);
   if (!value) return std::nullopt;
   const Instant ends = leases_.use(group_of(directory.object));
-  if (ends <= session_.loop().now()) return std::nullopt;
+  if (ends <= asked) return std::nullopt;
   ++hits_;
   return Leased<Value>{std::move(*value), ends};
 }
@@ -55,7 +55,8 @@ std::optional<Leased<Value>> LeasedNames::peek(const Capability& directory, Read
 template <typename Value, typename Read>
 Result<std::optional<Leased<Value>>> LeasedNames::recover(const Client& client, const Capability& directory,
                                                           Read read) {
-  if (auto hit = peek<Value>(directory, read)) return hit;
+  const Instant asked = session_.loop().now();
+  if (auto hit = peek<Value>(directory, read, asked)) return hit;
   const Instant deadline = client.deadline();
   const CachedDirectory* cached = directories_.find(directory);
   if (cached == nullptr) {
@@ -67,7 +68,7 @@ Result<std::optional<Leased<Value>>> LeasedNames::recover(const Client& client, 
   } else if (read(*cached)) {
     WICK_TRY(leases_.catch_up(group_of(directory.object), deadline));
   }
-  return peek<Value>(directory, read);
+  return peek<Value>(directory, read, asked);
 }
 
 Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capability& directory,
@@ -77,7 +78,8 @@ Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capabilit
   // The directory itself has gone.
   if (!fetched && fetched.error().code == Code::not_found) return Leased<Answer>{};
   if (!fetched) return fail(std::move(fetched).error());
-  return peek<Answer>(directory, read_name(name)).value_or(Leased<Answer>{std::move(fetched->entry), {}});
+  return peek<Answer>(directory, read_name(name), session_.loop().now())
+      .value_or(Leased<Answer>{std::move(fetched->entry), {}});
 }
 
 Result<Leased<int64_t>> LeasedNames::directory_time(const Client& client, const Capability& directory) {
@@ -89,7 +91,7 @@ Result<Leased<int64_t>> LeasedNames::directory_time(const Client& client, const 
 }
 
 std::optional<Leased<int64_t>> LeasedNames::known_directory_time(const Capability& directory) {
-  return peek<int64_t>(directory, read_time);
+  return peek<int64_t>(directory, read_time, session_.loop().now());
 }
 
 Result<Leased<std::vector<Entry>>> LeasedNames::list_page(const Client& client, const Capability& directory,
@@ -106,10 +108,11 @@ Result<Leased<std::vector<Entry>>> LeasedNames::list_page(const Client& client, 
   };
   if (auto hit = WICK_TRY(recover<Page>(client, directory, read_page))) return std::move(*hit);
   if (after.empty()) {
+    const Instant asked = session_.loop().now();
     proto::FetchRequest request = request_for(directory, {});
     request.set_whole_limit(UINT32_MAX);
     WICK_TRY(fetch(client, directory, std::move(request)));
-    if (auto hit = peek<Page>(directory, read_page)) return std::move(*hit);
+    if (auto hit = peek<Page>(directory, read_page, asked)) return std::move(*hit);
   }
   return Leased<Page>{WICK_TRY(name_calls::fetch_page(client, directory, after)).entries, {}};
 }
@@ -161,20 +164,24 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
   const Leases::Ticket ticket = leases_.ask(group, *request.mutable_lease());
   auto reply =
       WICK_TRY(proto::DirectoryCacheStub(session_.kernel()).fetch(directory, request, {client.deadline()}));
-  if (reply.directories().empty()) return fail(Code::corrupt, "the reply is malformed");
   // The least lately: handshakes, losses and large replies only ever add to it.
   const Duration took = session_.loop().now() - ticket.sent;
   round_trip_ = round_trip_ == 0s ? std::min<Duration>(took / 2, 10ms) : std::min(took, round_trip_ * 9 / 8);
 
-  Fetched fetched{.modified = reply.directories(0).modified()};
-  for (const proto::NameEntry& entry : reply.directories(0).entries()) {
+  std::vector<proto::FetchedDirectory> directories(reply.directories_size());
+  bool parsed = !directories.empty();
+  for (int index = 0; auto& each : directories) parsed &= each.ParseFromString(reply.directories(index++));
+  if (!parsed) return fail(Code::corrupt, "the reply is malformed");
+
+  Fetched fetched{.modified = directories.front().modified()};
+  for (const proto::NameEntry& entry : directories.front().entries()) {
     if (entry.name() == request.name())
       fetched.entry = WICK_TRY(name_calls::entry_from(proto::NameEntry(entry)));
   }
   if (!leases_.accept(ticket, reply.grant())) return fetched;
-  for (proto::FetchedDirectory& each : *reply.mutable_directories()) {
+  for (proto::FetchedDirectory& each : directories) {
     const Capability capability =
-        each.capability().empty() ? directory : WICK_TRY(Capability::from_wire(each.capability()));
+        &each == &directories.front() ? directory : WICK_TRY(Capability::from_wire(each.capability()));
     if (leases_.still_current(group, reply.grant(), capability.object)) {
       WICK_TRY(keep(capability, each, request.name(), *record));
     }

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "client/cached_directories.h"
 #include "client/name_cache.h"
 
 namespace wick::mount {
@@ -25,7 +26,7 @@ class Foresight {
     for (const std::string& path : guesses.sources) threads.spawn([&] { queue(find(root_, path)); });
     for (size_t index = 0; index < header_folders_.size(); ++index) {
       threads.spawn(
-          [&, index] { header_folders_[index] = enter(find(root_, guesses.header_folders[index])); });
+          [&, index] { header_folders_[index] = fetch_whole(find(root_, guesses.header_folders[index])); });
     }
     Threads others(tree_.loop);
     for (const std::string& path : guesses.paths) others.spawn([&] { start_fetching(find(root_, path)); });
@@ -67,11 +68,20 @@ class Foresight {
   }
 
   // Asking for a directory's time fetches it.
-  InodeRef enter(const Located& found) {
-    InodeRef directory = directory_at(found);
-    if (directory)
+  void enter(const Located& found) {
+    if (const InodeRef directory = directory_at(found))
       std::ignore =
           tree_.client.session.name_cache().directory_time(tree_.client, directory->entry.capability);
+  }
+
+  // Nearly every header is looked for in it, so that pays however large it is.
+  InodeRef fetch_whole(const Located& found) {
+    InodeRef directory = directory_at(found);
+    if (!directory) return nullptr;
+    NameCache& names = tree_.client.session.name_cache();
+    const CachedDirectory* cached = names.cached(directory->entry.capability);
+    if (cached == nullptr || !cached->whole())
+      std::ignore = names.list_page(tree_.client, directory->entry.capability, {});
     return directory;
   }
 

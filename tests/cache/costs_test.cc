@@ -32,6 +32,50 @@ TEST(NameCache, OneCallAnswersEveryNameAndEveryAbsence) {
   });
 }
 
+TEST(NameCache, ALookupEndsEvenIfEveryAnswerComesAfterItsLease) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    const Capability directory = make_directory(cluster, 1);
+    bool slow = false;
+    Threads stalls(cluster.loop());
+    stalls.spawn([&] {
+      while (true) {
+        cluster.loop().sleep_for(50us);  // Half a round trip.
+        if (!slow) continue;
+        cluster.machine("w0").pause();
+        cluster.loop().sleep_for(500ms);
+        cluster.machine("w0").resume();
+      }
+    });
+    cluster.on("w0", [&](Client& client) {
+      MountModel mount(client);
+      const uint64_t version = must(mount.version(directory, "0"));
+      slow = true;
+      client.session.loop().sleep_for(1s);
+      EXPECT_EQ(must(mount.version(directory, "0")), version);
+      EXPECT_EQ(must(mount.version(directory, "absent")), 0U);
+      slow = false;
+    });
+    EXPECT_EQ(fetches(cluster), 1);
+  });
+}
+
+TEST(NameCache, EachNodeGetsTheDirectoryAsItIsNowAndWithItsOwnRights) {
+  SimCluster cluster(1, {.workstations = 3});
+  cluster.run([&] {
+    const Capability directory = make_directory(cluster, 1);
+    const auto entry_on = [&](const std::string& node, const Capability& through) {
+      std::optional<Entry> entry;
+      cluster.on(node, [&](Client& client) { entry = must(MountModel(client).entry(through, "sub")); });
+      return entry;
+    };
+    EXPECT_FALSE(entry_on("w0", directory));
+    must(Names(cluster.client()).mkdir({directory, {"sub"}}));
+    EXPECT_EQ(entry_on("w1", directory).value_or(Entry()).capability.rights, kAllRights);
+    EXPECT_EQ(entry_on("w2", *directory.restricted(kRead)).value_or(Entry()).capability.rights, kRead);
+  });
+}
+
 TEST(NameCache, ANodesOwnChangesCostItNoFetchesOrNotices) {
   SimCluster cluster(1);
   cluster.run([&] {

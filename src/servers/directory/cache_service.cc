@@ -24,20 +24,36 @@ bool CacheService::fits_whole(uint64_t object, const stored::Directory& director
   return directory.entries() < limit && directory.held().empty() && !names_.group().leases().too_hot(object);
 }
 
-Result<void> CacheService::read_whole(View& view, const Capability& capability,
-                                      const stored::Directory& directory, proto::FetchedDirectory& out,
-                                      std::vector<Capability>& subdirectories) {
-  out.set_whole(true);
-  out.mutable_entries()->Reserve(static_cast<int>(directory.entries()));
+Result<Listing> CacheService::list(View& view, const Capability& capability,
+                                   const stored::Directory& directory) {
+  Listing listing{.record = directory.SerializeAsString()};
+  proto::FetchedDirectory one;
   WICK_TRY(scan_entries(view, capability.object, directory, {}, [&](auto name, const stored::Entry& entry) {
-    export_entry(names_.keys(), directory, capability.rights, name, entry, *out.add_entries());
+    one.Clear();
+    export_entry(names_.keys(), directory, capability.rights, name, entry, *one.add_entries());
+    one.AppendToString(&listing.entries);
     if (kind_of(entry) == EntryKind::directory && entry.home() && group_of(entry.object()) == names_.id()) {
-      subdirectories.push_back(
+      listing.subdirectories.push_back(
           capability_of(names_.keys(), entry, capability.rights & shown_rights(directory, entry)));
     }
     return true;
   }));
-  return {};
+  return listing;
+}
+
+// Serialised messages merge when they are joined.
+Result<std::string> CacheService::read_whole(View& view, const Capability& capability,
+                                             const stored::Directory& directory,
+                                             std::vector<Capability>& subdirectories) {
+  view.observe({capability.object});
+  const Listing* listing = listings_.find(capability, directory.SerializeAsString());
+  if (listing == nullptr) listing = &listings_.keep(capability, WICK_TRY(list(view, capability, directory)));
+  std::ranges::copy(listing->subdirectories, std::back_inserter(subdirectories));
+  proto::FetchedDirectory head;
+  head.set_capability(capability.wire());
+  head.set_modified(directory.modified());
+  head.set_whole(true);
+  return head.SerializeAsString() + listing->entries;
 }
 
 Result<proto::FetchReply> CacheService::read(View& view, const Capability& capability,
@@ -45,12 +61,12 @@ Result<proto::FetchReply> CacheService::read(View& view, const Capability& capab
   const stored::Directory directory = WICK_TRY(open_directory(view, names_.keys(), names_.id(), capability));
   WICK_TRY(require_rights(capability, kRead));
   proto::FetchReply reply;
-  proto::FetchedDirectory& asked = *reply.add_directories();
+  proto::FetchedDirectory asked;
   asked.set_modified(directory.modified());
   std::vector<Topic> covered;
   std::vector<Capability> subdirectories;
   if (fits_whole(capability.object, directory, std::min(request.whole_limit(), kMostEntries))) {
-    WICK_TRY(read_whole(view, capability, directory, asked, subdirectories));
+    reply.add_directories(WICK_TRY(read_whole(view, capability, directory, subdirectories)));
     covered.push_back({capability.object});
   } else if (!request.name().empty()) {
     WICK_TRY(check_name(request.name()));
@@ -61,6 +77,7 @@ Result<proto::FetchReply> CacheService::read(View& view, const Capability& capab
   } else {
     view.observe({capability.object});
   }
+  if (reply.directories().empty()) reply.add_directories(asked.SerializeAsString());
 
   // Breadth first, since a job's next lookup is most likely near the top.
   uint64_t budget = std::min(request.subtree_limit(), kMostEntries);
@@ -70,10 +87,7 @@ Result<proto::FetchReply> CacheService::read(View& view, const Capability& capab
     const auto record = open_directory(view, names_.keys(), names_.id(), child);
     if (!record || !child.allows(kRead) || !fits_whole(child.object, *record, budget)) continue;
     budget -= record->entries();
-    proto::FetchedDirectory& extra = *reply.add_directories();
-    extra.set_capability(child.wire());
-    extra.set_modified(record->modified());
-    WICK_TRY(read_whole(view, child, *record, extra, subdirectories));
+    reply.add_directories(WICK_TRY(read_whole(view, child, *record, subdirectories)));
     covered.push_back({child.object});
   }
 

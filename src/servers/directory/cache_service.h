@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/directory_cache.wick.h"
+#include "servers/directory/listings.h"
 #include "servers/directory/name_group.h"
 
 namespace wick::directory {
@@ -21,11 +22,13 @@ class CacheService final : public proto::DirectoryCacheService {
   Result<proto::FetchReply> read(View& view, const Capability& capability,
                                  const proto::FetchRequest& request);
   bool fits_whole(uint64_t object, const stored::Directory& directory, uint64_t limit) const;
-  Result<void> read_whole(View& view, const Capability& capability, const stored::Directory& directory,
-                          proto::FetchedDirectory& out, std::vector<Capability>& subdirectories);
+  Result<Listing> list(View& view, const Capability& capability, const stored::Directory& directory);
+  Result<std::string> read_whole(View& view, const Capability& capability, const stored::Directory& directory,
+                                 std::vector<Capability>& subdirectories);
 
   NameGroup& names_;
   int64_t& fetches_;
+  Listings listings_;
 };
 
 }  // namespace wick::directory
