@@ -17,6 +17,10 @@ is 700 a second.
 | A million single jobs waiting | 1.4 GB in the leader's process | |
 | The leader killed with those waiting | 4.3 s until a new job had run | Promise: 5 s |
 
+At five times the studio's peak, on 1,012 nodes at 2% loss, a job waited 0.0 ms in the queue (0.1 at the 99th percentile), and its
+commit took 1.7 and 2.2 ms in two runs, against 1.3 at the peak. So splitting could win under a millisecond of 30, and only
+if that rise is the group's and not the shared machine's.
+
 Several groups were not built, so there is no figure for them. The first limit to be met is the last row: a new leader
 reads every unfinished job, so the stated limit of two million would take about twice as long. A million tasks in ten
 frame jobs are ten records, and are submitted in 0.05 s.
@@ -28,5 +32,5 @@ writes. The cost is that memory runs ahead of the log. Commands are numbered wit
 gap, and any failed commit throws the memory away. There is no undo code.
 
 **The probe.** A processor that has just died looks alive for up to 3 s. An attempt sent to it has an unknown outcome,
-and by default is never retried, so every crash would cost jobs that never started. `Probe` goes out beside the
+and by default is never retried, so every crash would cost jobs that never started. `Prepare` goes out beside the
 commit, and `Start` only after its answer, which adds no round trip. Without an answer the attempt is withdrawn.
