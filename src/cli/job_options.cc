@@ -101,6 +101,7 @@ Result<void> with_jobs(Command& command,
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
     std::vector<Capability> jobs;
+    jobs.reserve(words.size());
     for (const std::string& word : words) jobs.push_back(WICK_TRY(find_job(client, word)));
     return parallel_for(command.loop(), jobs.size(), 64,
                         [&](size_t index) { return body(client, jobs[index]); });

@@ -67,5 +67,25 @@ TEST(Scale, AJobCostsUnderFiveRoundTrips) {
   Studio::test(1, {.processors = 2}, body, {.delay = kRoundTrip / 2});
 }
 
+TEST(Scale, AForegroundJobCostsThreeRoundTripsThoughJobsAreRare) {
+  constexpr Duration kLongTrip = 20ms;
+  const auto body = [&](Studio& studio) {
+    // Passes are the locate group's, and checking one costs nothing where it has the same leader.
+    ASSERT_NE(studio.cluster.leader(kRunGroup), studio.cluster.leader(kLocateGroup));
+    std::vector<double> trips;
+    for (int job = 0; job < 30; ++job) {
+      studio.sleep(studio.random(5s));
+      const Instant start = studio.now();
+      const Capability made = studio.submit(lasting(0s), {.foreground = true});
+      EXPECT_EQ(studio.status_of(made), 0);
+      trips.push_back((studio.now() - start) / (1.0 * kLongTrip));
+    }
+    std::ranges::sort(trips);
+    testing::Test::RecordProperty("round_trips", std::to_string(trips[trips.size() / 2]));
+    EXPECT_LT(trips[trips.size() / 2], 3.5);
+  };
+  Studio::test(1, {.servers = 5, .processors = 2}, body, {.delay = kLongTrip / 2});
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "servers/run/keys.h"
 #include "client/passes.h"
+#include "servers/run/keys.h"
 #include "servers/run/sweeper.h"
 
 namespace wick::run {

@@ -18,7 +18,7 @@ enum class Table : char {
   descriptor = 'd',  // job -> Descriptor
   tasks = 't',       // job, page -> TaskPage
   attempt = 'a',     // job, task, number -> Attempt
-  logs = 'l',  // job, epoch -> an Attempt with only its logs' files
+  logs = 'l',        // job, epoch -> an Attempt with only its logs' files
   placement = 'r',   // epoch -> Placement
   processor = 'p',   // id -> Processor
   listing = 'u',     // account or kEveryone, the complement of the job -> nothing

@@ -32,7 +32,7 @@ std::optional<std::filesystem::path> delegated_cgroup(const std::filesystem::pat
   const std::string line = read_file(AT_FDCWD, own);
   constexpr std::string_view kStart = "0::/";
   if (!line.starts_with(kStart)) return std::nullopt;
-  const std::filesystem::path cgroup = mount / line.substr(kStart.size(), line.find('\n') - kStart.size());
+  std::filesystem::path cgroup = mount / line.substr(kStart.size(), line.find('\n') - kStart.size());
 
   std::string controllers = ' ' + read_file(AT_FDCWD, cgroup / "cgroup.controllers");
   std::ranges::replace(controllers, '\n', ' ');
