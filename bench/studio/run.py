@@ -30,13 +30,13 @@ def nodes() -> list[dict[str, Any]]:
 
 
 @contextlib.contextmanager
-def cluster(loss: int) -> Iterator[float]:
+def cluster(loss: int, servers: int = SERVERS) -> Iterator[float]:
     """Gives the seconds that it took to come up."""
     with tempfile.TemporaryDirectory(prefix="wick-studio-") as folder:
         os.environ["WICK_DIR"] = folder
         set_loss(0)
         began = time.monotonic()
-        run(WICK, "up", "--servers", str(SERVERS), "--processors", str(PROCESSORS), "--workstations",
+        run(WICK, "up", "--servers", str(servers), "--processors", str(PROCESSORS), "--workstations",
             str(WORKSTATIONS), "--slots", "1", "--timeout", "2m")
         took = time.monotonic() - began
         time.sleep(3)  # Processors build their first sandboxes.
@@ -47,10 +47,14 @@ def cluster(loss: int) -> Iterator[float]:
             run(WICK, "down")
 
 
-def studio(seconds: int, jobs: int = JOBS, calls: int = CALLS) -> dict[str, Any]:
+def measure(seconds: int, jobs: int, calls: int, *options: str) -> dict[str, Any]:
     command = [str(WICK), "bench", "studio", "--json", f"--duration={seconds}s", f"--jobs-per-minute={jobs}",
-               f"--calls-per-second={calls}", f"--seed={time.time_ns() % 1_000_000}"]
-    figures: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+               f"--calls-per-second={calls}", f"--seed={time.time_ns() % 1_000_000}", *options]
+    return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout))
+
+
+def studio(seconds: int, jobs: int = JOBS, calls: int = CALLS) -> dict[str, Any]:
+    figures = measure(seconds, jobs, calls)
     for name in ("jobs_per_minute", "calls_per_second"):
         print(f"  {name}: {figures[name]['achieved']:.0f} of {figures[name]['offered']:.0f}, "
               f"{figures[name]['failed']} failed")
@@ -107,6 +111,28 @@ def round_trips(seconds: int) -> None:
     near, far = ({**each, **each["steps"]} for each in figures)
     for name in ("compile_overhead", "render_overhead", "submit", "read"):
         print(f"  {name} in round trips: p50 {(far[name]['p50'] - near[name]['p50']) / 10:.1f}")
+
+
+def distant(seconds: int) -> None:
+    run(WICK, "fault", "net", "--delay", "1ms")
+    studio(seconds)
+
+
+def greatest_rate(seconds: int) -> None:
+    """Gives each server one core, and raises the calls until some fail, 5% are left or the p99 is 100 ms."""
+    cores = os.sched_getaffinity(0)
+    servers = [node["pid"] for node in nodes() if node["role"] == "server"]
+    for pid, core in zip(servers, sorted(cores)):
+        run("taskset", "--all-tasks", "--cpu-list", "--pid", core, pid)
+    os.sched_setaffinity(0, sorted(cores)[len(servers):])
+    offered, kept_up = 15_000 * len(servers), True
+    while kept_up:
+        figures = measure(seconds, 0, offered, "--headers=400", "--images=3")
+        rate, p99 = figures["calls_per_second"], figures["call_latency"]["p99"]
+        print(f"  {rate['achieved']:.0f} of {offered} calls a second, {rate['failed']} failed, p99 {p99:.1f} ms")
+        kept_up = rate["failed"] == 0 and rate["achieved"] >= 0.95 * offered and p99 <= 100
+        offered += 10_000 * len(servers)
+    os.sched_setaffinity(0, cores)
 
 
 def scene(_: int) -> None:
@@ -169,7 +195,10 @@ SCENARIOS: dict[str, Callable[[int], object]] = {
     "faults": under_faults,
     "five-times-jobs": lambda seconds: studio(seconds, jobs=5 * JOBS),
     "five-times-calls": lambda seconds: studio(seconds, calls=5 * CALLS),
+    "five-times-both": lambda seconds: studio(seconds, jobs=5 * JOBS, calls=5 * CALLS),
     "names": with_names,
+    "distant": distant,
+    "greatest-rate": greatest_rate,
     "round-trips": round_trips,
     "scene": scene,
     "idle": idle,
@@ -180,10 +209,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", nargs="+", choices=SCENARIOS)
     parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--servers", type=int, default=SERVERS)
     options = parser.parse_args()
     enter_private_network()
     for name in options.scenario:
-        with cluster(loss=0 if name in ("lossless", "round-trips", "idle") else 2) as took:
+        with cluster(0 if name in ("lossless", "round-trips", "idle") else 2, options.servers) as took:
             print(f"{name} (up in {took:.1f} s)", flush=True)
             SCENARIOS[name](options.seconds)
 
