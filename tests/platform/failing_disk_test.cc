@@ -9,10 +9,10 @@
 
 namespace {
 
-// How many more succeed. From then on all fail.
+// How many more writes succeed. From then on all fail.
 constexpr int kAll = INT32_MAX;
 std::atomic<int> good_writes = kAll;
-std::atomic<int> good_syncs = kAll;
+std::atomic<bool> syncs_fail = false;
 
 }  // namespace
 
@@ -30,7 +30,7 @@ extern "C" [[gnu::visibility("default")]] ssize_t write(int descriptor, const vo
 }
 
 extern "C" [[gnu::visibility("default")]] int fdatasync(int descriptor) {
-  if (good_syncs == kAll || good_syncs-- > 0) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  if (!syncs_fail) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
 }
@@ -109,7 +109,7 @@ TEST(FailingDisk, AFailedSyncEndsTheProcessAndWhatWasFlushedIsKept) {
   const auto fail_a_sync = [&](Loop&, Store& store) {
     std::filesystem::remove(folder.path());
     ASSERT_TRUE(save(store, 0));
-    good_syncs = 0;
+    syncs_fail = true;
     std::ignore = save(store, 1);
   };
   EXPECT_EXIT(with_store(std::getenv("WICK_TEST_FOLDER"), fail_a_sync), testing::ExitedWithCode(EXIT_FAILURE),

@@ -36,7 +36,8 @@ class Released(ClusterTest):
             self.assertEqual(w.read(made["bare"]), b"bare")
             self.assertRaises(wick.Error, w.read, made["revoked"])
             self.assertIn(top[1:], cluster.text("user", "list"))
-            self.assertEqual(str(wick.Service(w, cluster.dir / f"{top[1:]}.key").capability(1)), made["service"])
+            service = wick.Service(w, cluster.dir / f"{top[1:]}.key")
+            self.assertEqual(str(service.capability(1)), made["service"])
 
     def check_jobs_and_history(self, w: wick.Connection, top: str, made: Any) -> None:
         ended = w.job(made["ended"]).wait(60)

@@ -27,8 +27,7 @@ class Timeouts(ClusterTest):
     def test_it_covers_all_the_round_trips_of_a_short_operation(self) -> None:
         """Each step fits the timeout easily, as the slow walks at the end show, but all together do not."""
         cluster = self.filled_cluster()
-        deep = "/a/b/c/" + "/".join("x" * 40)
-        cluster.run("mkdir", "-p", deep)
+        cluster.run("mkdir", "-p", "/a/b/c/" + "/".join("x" * 40))
         cluster.run("ln", cluster.text("submit", "true"), "/job")
         cluster.run("fault", "net", "--delay", "50ms")
         cluster.error("mkdir", "-p", "/d/" + "/".join("y" * 40), "--timeout", 3, status=None)
@@ -53,7 +52,8 @@ class Timeouts(ClusterTest):
         w = wick.connect(cluster.dir, timeout=timeout)
         files = {size: w.save(f"/{size}", data[:size]).capability for size in (1, LONG)}
         w = wick.connect(cluster.dir, timeout=timeout)
-        job, process, segment = w.submit(["sleep", "60"]), w.spawn("p0", ["sleep", "60"]), w.create_segment(LONG)
+        job, process = w.submit(["sleep", "60"]), w.spawn("p0", ["sleep", "60"])
+        segment = w.create_segment(LONG)
         cluster.run("fault", "pause", "s0", "s1", "s2", "p0")
         self.addCleanup(cluster.run, "fault", "resume", "s0", "s1", "s2", "p0")
 

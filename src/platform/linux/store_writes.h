@@ -45,7 +45,10 @@ class StoreWrites final : public rocksdb::FileSystemWrapper, public rocksdb::Eve
                                const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override;
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
   // Closing a store that is recovering can hang.
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/, bool* recover) override { *recover = false; }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* recover) override {
+    *recover = false;
+  }
 
  private:
   class File;
