@@ -159,11 +159,12 @@ def refill(wick: Wick, table: Table) -> None:
     wick("node", "start", "s1")
     memory, voting = 0, False
     while not voting or wick.status()["files_short_of_copies"] != 0:
-        table.add(f"changes while a server copies {'files' if voting else 'names'}", wick.bench("changes", 1024))
+        copied = "files" if voting else "names"
+        table.add(f"changes while a server copies {copied}", wick.bench("changes", 1024))
         memory = max(memory, *wick.resident_bytes())
         if not voting and not any(node["waiting_for"] for node in wick.status()["nodes"]):
             voting = True
-            print(f"A wiped server votes in all its groups after {time.monotonic() - began:.0f} s", flush=True)
+            print(f"A wiped server votes in every group after {time.monotonic() - began:.0f} s", flush=True)
     print(f"No file is short of copies after {time.monotonic() - began:.0f} s. "
           f"At most {memory / 1e9:.2f} GB in one server's memory meanwhile")
 

@@ -77,7 +77,7 @@ class ServersChange(ClusterTest):
 
     def await_leaders(self, servers: set[str]) -> None:
         def even() -> bool:
-            leaders = [group["leader"] for group in self.status()["groups"] if group["name"].startswith("names")]
+            leaders = [group["leader"] for group in self.status()["groups"] if "names" in group["name"]]
             return all(leaders.count(server) == len(leaders) // len(servers) for server in servers)
 
         eventually(even, 120, "an even spread of leaders")

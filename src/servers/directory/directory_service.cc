@@ -1,8 +1,8 @@
 #include "servers/directory/directory_service.h"
 
 #include "client/permits.h"
-#include "servers/directory/audit.h"
 #include "replica/lease_table.h"
+#include "servers/directory/audit.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
