@@ -37,8 +37,8 @@ whole, and in the simulator the refusals passed the test's limit.
 
 ## A window in place of the gap
 
-All of those designs steered by refusals. A refusal costs a packet each way, so a server with a cheap handler lost a
-quarter of its time to them, and a queue in the socket drew none at all. Resends made it worse: a copy of a queued call
+All of those designs steered by refusals. A refusal costs a packet each way, which is nearly what a cheap call costs,
+and a queue in the socket drew none at all. Resends made it worse: a copy of a queued call
 was answered `working`, which refunded the client's retry budget and turned the reply into a chunk with an
 acknowledgement.
 
@@ -66,7 +66,7 @@ It passes 100% because calls that were held share packets, which those of the pe
 
 ## One hot server
 
-At 300,000 calls a second in the studio, the server with the most popular files filled its core, 44% of it in `sendto`.
+At 300,000 calls a second in the studio, the server with the most popular files filled its core, and spent 44% of its time in `sendto`.
 Holding calls back so that they share packets had taken the studio only from 188,000 to 207,000 a second, because each
 channel carries few calls. Now, when a turn of the loop has ten packets ready, helper threads send them in parcels of
 eight. One server then answered 205,000 calls a second from 240 clients, against 81,000 on one core. Several loops for
