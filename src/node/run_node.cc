@@ -50,7 +50,6 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Node> node;
   if (config.role == Role::server) {
-    return_freed_memory_in_background();
     disk = WICK_TRY(open_data(loop, folder, config.name));
     node = WICK_TRY(ServerNode::start(loop, *disk, config));
   } else if (config.role == Role::processor) {
@@ -63,7 +62,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
   if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
-  if (config.role == Role::server) background.spawn([&] { keep_usage_gauges(loop); });
+  if (config.role == Role::server) background.spawn([&] { tend_usage(loop); });
   serve_until_stopped(loop, *node, signals);
 }
 

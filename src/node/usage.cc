@@ -10,21 +10,23 @@ extern "C" [[gnu::weak, gnu::visibility("default")]] int mallctl(const char* nam
                                                                  size_t* old_size, void* value, size_t size);
 
 namespace wick {
+namespace {
 
-void return_freed_memory_in_background() {
-  if (mallctl == nullptr) return;
-  size_t threads = 1;
-  bool enabled = true;
-  mallctl("max_background_threads", nullptr, nullptr, &threads, sizeof threads);
-  mallctl("background_thread", nullptr, nullptr, &enabled, sizeof enabled);
+// jemalloc does this for a thread only while it allocates, so each idle one would keep its largest burst. Its
+// own background thread is no cure: that sleeps by the wall clock, and a jump can stop it for good.
+void release_old_free_pages() {
+  if (mallctl != nullptr) mallctl("arena.4096.decay", nullptr, nullptr, nullptr, 0);  // 4096 means all.
 }
 
-void keep_usage_gauges(Loop& loop) {
+}  // namespace
+
+void tend_usage(Loop& loop) {
   for (;; loop.sleep_for(10s)) {
     int64_t mapped = 0;
     int64_t resident = 0;
     int64_t descriptors = 0;
     loop.offload([&] {
+      release_old_free_pages();
       std::ifstream("/proc/self/statm") >> mapped >> resident;
       std::error_code error;
       for (std::filesystem::directory_iterator at("/proc/self/fd", error); at != decltype(at)();

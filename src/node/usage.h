@@ -5,11 +5,7 @@
 
 namespace wick {
 
-// Left alone, jemalloc gives a thread's freed pages back to Linux only while that thread is allocating, so
-// each of a server's many idle threads keeps those of its largest burst.
-void return_freed_memory_in_background();
-
-// Never returns.
-void keep_usage_gauges(Loop& loop);
+// Gives freed memory back to Linux, and sets the gauges. Never returns.
+void tend_usage(Loop& loop);
 
 }  // namespace wick
