@@ -94,7 +94,13 @@ Finding check_server(Kernel& kernel, const proto::ServerRecord& server, Duration
   Loop& loop = kernel.loop();
   const Capability monitor = monitor_at(kernel, WICK_TRY(Port::from_wire(server.port())), address);
   const proto::MonitorStub stub(kernel);
-  const auto status = WICK_TRY(stub.status(monitor, {}, {loop.now() + patience}));
+  const Instant settled_by = loop.now() + patience;
+  auto status = WICK_TRY(stub.status(monitor, {}, {settled_by}));
+  // A leadership that is changing hands is no fault.
+  while (!status.waiting_for().empty() && loop.now() < settled_by) {
+    loop.sleep_for(50ms);
+    status = WICK_TRY(stub.status(monitor, {}, {loop.now() + patience}));
+  }
   const Instant asked = loop.now();
   if (!stub.status(monitor, {},
                    {.deadline = asked + patience, .bulk = Bytes(std::string(kLargeRequest, '\0'))})) {
