@@ -64,8 +64,8 @@ def hot_server() -> Suite:
 
 
 def opening() -> Suite:
-    # Slow enough for the server's budget of hellos.
-    options: dict[str, object] = {"connections": 20, "rate": 500, "seconds": 2}
+    # Slow enough for the server to answer each hello on its loop.
+    options: dict[str, object] = {"connections": 20, "rate": 200, "seconds": 2}
     return {
         f"wick, {name}": Trial("wick", options=options | {"reopen": reopen})
         for name, reopen in (("open channel", 0), ("new channel", 1))
