@@ -8,6 +8,7 @@ namespace wick {
 namespace {
 
 constexpr size_t kMaxNoticesForEachHolder = 2048;
+constexpr size_t kMaxWarnings = 64;
 
 // Each change that another node would have to hear of adds a unit of heat, and a unit takes this long to go.
 constexpr Duration kHeatUnit = 2s;
@@ -44,25 +45,67 @@ void LeaseTable::object_changed(uint64_t index, uint64_t object) {
   notify(index, {object}, holders);
 }
 
+std::vector<LeaseHolder*> LeaseTable::others_covering(const std::string& key, uint64_t changer) const {
+  const auto found = covered_.find(key);
+  std::vector<LeaseHolder*> holders = found == covered_.end() ? std::vector<LeaseHolder*>() : found->second;
+  std::erase_if(holders, [&](const LeaseHolder* holder) { return holder->id == changer; });
+  return holders;
+}
+
+// Only those who hold the whole directory: a job's output is a new name, which few have asked for.
+std::shared_ptr<void> LeaseTable::forewarn(const Topic& topic, uint64_t changer) {
+  if (warnings_.size() >= kMaxWarnings || too_hot(topic.object)) return nullptr;
+  Warning warning{topic, {}};
+  for (LeaseHolder* holder : others_covering(big_endian(topic.object), changer)) {
+    if (holder->expires <= loop_.now() || holder->notices.size() >= kMaxNoticesForEachHolder) continue;
+    holder->notices.push_back({topic, nullptr, holder->expires});
+    holder->has_news.notify_all();
+    ++notices_sent_;
+    warning.told.push_back({holders_.at(holder->id), holder->last_notice(), holder->covers});
+  }
+  if (warning.told.empty()) return nullptr;
+  const auto kept = warnings_.insert(warnings_.end(), std::move(warning));
+  return {this, [this, kept](void*) { warnings_.erase(kept); }};
+}
+
+// Leaves in `holders` those that still need a notice. The first change to the name uses up all its warnings,
+// since that change's own sender caches the result.
+void LeaseTable::rely_on_warnings(uint64_t index, const Topic& topic, std::vector<LeaseHolder*>& holders) {
+  for (Warning& warning : warnings_) {
+    if (warning.topic.object != topic.object || warning.topic.name != topic.name) continue;
+    for (const auto& [holder, number, covers] : std::exchange(warning.told, {})) {
+      if (holder->covers != covers || std::erase(holders, holder.get()) == 0) continue;
+      ++loop_.counter("lease_notices_ahead_total");
+      if (number <= holder->dropped || holder->expires <= loop_.now()) continue;
+      LeaseHolder::Notice& notice = holder->notices[number - holder->dropped - 1];
+      notice.change = change_at(index);
+      notice.lease_end = holder->expires;
+      notice.change->waiting_for.insert(holder->expires);
+    }
+  }
+}
+
+const std::shared_ptr<UnsettledChange>& LeaseTable::change_at(uint64_t index) {
+  if (unsettled_.empty() || unsettled_.back()->index != index)
+    unsettled_.push_back(std::make_shared<UnsettledChange>(loop_, index));
+  return unsettled_.back();
+}
+
 void LeaseTable::name_changed(uint64_t index, const Topic& topic, uint64_t changer) {
-  const auto others_covering = [&](const std::string& key) {
-    const auto found = covered_.find(key);
-    std::vector<LeaseHolder*> holders = found == covered_.end() ? std::vector<LeaseHolder*>() : found->second;
-    // A changer drops the names that it changes, but may not know whose time it has set.
-    if (topic.name == kDirectoryTime) return holders;
-    std::erase_if(holders, [&](const LeaseHolder* holder) { return holder->id == changer; });
-    return holders;
-  };
+  // A changer drops the names that it changes, but may not know whose time it has set.
+  const uint64_t informed = topic.name == kDirectoryTime ? 0 : changer;
   const std::string whole = big_endian(topic.object);
   const std::string one = whole + topic.name;
-  const std::vector<LeaseHolder*> of_whole = others_covering(whole);
-  const std::vector<LeaseHolder*> of_name = others_covering(one);
+  const std::vector<LeaseHolder*> of_whole = others_covering(whole, informed);
+  const std::vector<LeaseHolder*> of_name = others_covering(one, informed);
   add_heat(topic.object, changer, !of_whole.empty() || !of_name.empty());
 
   for (LeaseHolder* holder : of_name) uncover(*holder, one);
   notify(index, topic, of_name);
+  std::vector<LeaseHolder*> unwarned = of_whole;
+  rely_on_warnings(index, topic, unwarned);
   if (of_whole.empty()) return;
-  if (!too_hot(topic.object)) return notify(index, topic, of_whole);
+  if (!too_hot(topic.object)) return notify(index, topic, unwarned);
   ++loop_.counter("lease_hot_directories_total");
   for (LeaseHolder* holder : of_whole) uncover(*holder, whole);
   notify(index, {topic.object}, of_whole);
@@ -92,9 +135,7 @@ bool LeaseTable::too_hot(uint64_t directory) const {
 void LeaseTable::notify(uint64_t index, const Topic& topic, const std::vector<LeaseHolder*>& holders) {
   if (holders.empty()) return;
   const Instant now = loop_.now();
-  if (unsettled_.empty() || unsettled_.back()->index != index)
-    unsettled_.push_back(std::make_shared<UnsettledChange>(loop_, index));
-  const std::shared_ptr<UnsettledChange>& change = unsettled_.back();
+  const std::shared_ptr<UnsettledChange>& change = change_at(index);
   // The notice for a name in a hot directory is for all its names.
   if (topic.name.empty()) change->topics.push_back(topic);
   for (LeaseHolder* holder : holders) {

@@ -88,6 +88,7 @@ struct LeaseHolder {
   uint64_t dropped = 0;        // The last notice that it has acknowledged.
   std::deque<Notice> notices;  // Those after that.
   ObjectFilter objects;
+  uint64_t covers = 0;  // Rises whenever it is given anything to cache.
   std::unordered_set<std::string> covered_names;
   Signal has_news;
 };

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <span>
@@ -38,6 +39,11 @@ class LeaseTable {
   // see the entry. Never blocks. `changer` is not told of topics that have a name.
   void changed(uint64_t index, std::span<const Topic> topics, uint64_t changer);
 
+  // For a name that is about to be committed. Its holders are told now, so that they drop it during the
+  // commit, and `changed` tells again only those that have fetched something since. Keep the result until
+  // then.
+  std::shared_ptr<void> forewarn(const Topic& topic, uint64_t changer);
+
   // Blocks until no cache can hold a version of these topics older than the one at `index`. False if
   // leadership ends first. The group calls it before it returns from `read` and `commit`.
   bool settle(uint64_t index, std::span<const Topic> topics);
@@ -48,7 +54,10 @@ class LeaseTable {
   // it is for; do not block between them. Null if no lease was asked for, or if there are too many holders.
   LeaseHolder* grant(const proto::LeaseRequest& request, proto::Grant& out);
   // Permission for the object.
-  static void cover_object(LeaseHolder& holder, uint64_t object) { holder.objects.add(object); }
+  static void cover_object(LeaseHolder& holder, uint64_t object) {
+    holder.objects.add(object);
+    ++holder.covers;
+  }
   // One name, until it next changes; with no name, all of the directory's names.
   void cover_names(LeaseHolder& holder, const Topic& topic);
   // Whether the directory changes so often that leasing it whole would cost more calls than it saves.
@@ -70,12 +79,25 @@ class LeaseTable {
     Instant cool_at = Instant::min();
   };
 
+  struct Warning {
+    struct Told {
+      std::shared_ptr<LeaseHolder> holder;
+      uint64_t notice;
+      uint64_t covers;
+    };
+    Topic topic;
+    std::vector<Told> told;
+  };
+
   std::shared_ptr<LeaseHolder> find(const proto::LeaseRequest& request) const;
   void make_room();
   void forget(LeaseHolder& holder);
   void uncover(LeaseHolder& holder, const std::string& key);
   void name_changed(uint64_t index, const Topic& topic, uint64_t changer);
   void object_changed(uint64_t index, uint64_t object);
+  std::vector<LeaseHolder*> others_covering(const std::string& key, uint64_t changer) const;
+  void rely_on_warnings(uint64_t index, const Topic& topic, std::vector<LeaseHolder*>& holders);
+  const std::shared_ptr<UnsettledChange>& change_at(uint64_t index);
   void add_heat(uint64_t directory, uint64_t changer, bool notifies);
   void notify(uint64_t index, const Topic& topic, const std::vector<LeaseHolder*>& holders);
   void prune();
@@ -95,6 +117,7 @@ class LeaseTable {
   std::map<uint64_t, std::shared_ptr<LeaseHolder>> holders_;
   std::unordered_map<std::string, std::vector<LeaseHolder*>> covered_;
   std::deque<std::shared_ptr<UnsettledChange>> unsettled_;
+  std::list<Warning> warnings_;
   std::vector<Heat> heat_;  // By hash of the directory; a collision only forgets some heat.
   Signal reign_ended_;
 };

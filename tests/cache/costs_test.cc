@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cache/mount_model.h"
+#include "client/channels.h"
 #include "support/sim_cluster.h"
 #include "wick/service.h"
 
@@ -90,6 +91,45 @@ TEST(NameCache, ANodesOwnChangesCostItNoFetchesOrNotices) {
     });
     EXPECT_EQ(fetches(cluster), 1);
     EXPECT_EQ(cluster.world().total("lease_notices_total"), 0);
+  });
+}
+
+TEST(NameCache, AHolderDropsANameDuringItsCommit) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    const Capability directory = make_directory(cluster, 1);
+    cluster.world().network().delay = 10ms;
+    cluster.loop().sleep_for(1s);
+    cluster.on("w0", [&](Client& client) {
+      MountModel mount(client);
+      Names names(cluster.client());
+      must(names.symlink({directory, {"0"}}, "y"));
+      must(mount.version(directory, "0"));
+      const Instant began = cluster.loop().now();
+      const Entry made = must(names.symlink({directory, {"new"}}, "y"));
+      EXPECT_LT(cluster.loop().now() - began, 50ms) << "one round trip for the call and one for the commit";
+      EXPECT_EQ(must(mount.version(directory, "new")), made.version);
+    });
+  });
+}
+
+TEST(Caches, ANewFilesFirstReadIsOneRoundTrip) {
+  SimCluster cluster(1, {.servers = 12});
+  cluster.run([&] {
+    const Capability directory = make_directory(cluster, 0);
+    cluster.world().network().delay = 10ms;
+    keep_channels_open(cluster.client().session);
+    cluster.loop().sleep_for(5s);
+    for (int round = 0; round < 8; ++round) {
+      Files files(cluster.client());
+      const std::unique_ptr<Draft> draft = files.draft();
+      must(draft->write(0, fmt::format("frame {}", round)));
+      const Entry saved = must(Names(cluster.client()).save({directory, {"frame"}}, must(draft->upload())));
+      cluster.loop().sleep_for(100ms);
+      const Instant began = cluster.loop().now();
+      EXPECT_EQ(must(files.read(saved.file(), 0, saved.size)).view(), fmt::format("frame {}", round));
+      EXPECT_LT(cluster.loop().now() - began, 30ms);
+    }
   });
 }
 

@@ -97,7 +97,8 @@ TEST_P(Freshness, NoLookupGoesBackInTime) {
     for (int fault = 0; fault < 20; ++fault) cause_a_fault();
     done_ = true;
     EXPECT_TRUE(users.join(cluster_.loop().now() + 10s));
-    for (const char* rare : {"name_cache_hits_total", "lease_notices_total", "lease_hot_directories_total"}) {
+    for (const char* rare : {"name_cache_hits_total", "lease_notices_total", "lease_hot_directories_total",
+                             "lease_notices_ahead_total"}) {
       EXPECT_GT(cluster_.world().total(rare), 0) << rare;
     }
     EXPECT_GT(changes_, 100U);

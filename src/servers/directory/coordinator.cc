@@ -1,5 +1,6 @@
 #include "servers/directory/coordinator.h"
 
+#include "replica/lease_table.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -52,8 +53,11 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   DirectoryCommand command;
   DirectoryCommand::Perform& perform = *command.mutable_perform();
   const auto decide = [&] {
+    std::vector<std::shared_ptr<void>> warnings;
     for (stored::Step& step : plan.steps) {
       step.set_reserver(origin.reserver());
+      if (!is_part(step) && (step.has_put() || step.has_remove()))
+        warnings.push_back(names_.group().leases().forewarn({step.object(), step.name()}, origin.changer()));
       if (!is_part(step)) *perform.add_steps() = std::move(step);
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
