@@ -21,6 +21,8 @@ class Foresight {
   explicit Foresight(Tree& tree) : tree_(tree), root_(tree.inodes.at(FUSE_ROOT_ID)) {}
 
   void run(const Guesses& guesses) {
+    tree_.foreseeing = !guesses.sources.empty();
+    const Finally done([&] { tree_.foreseeing = false; });
     Threads threads(tree_.loop);
     header_folders_.resize(guesses.header_folders.size());
     for (const std::string& path : guesses.sources) threads.spawn([&] { queue(find(root_, path)); });
@@ -29,7 +31,11 @@ class Foresight {
           [&, index] { header_folders_[index] = fetch_whole(find(root_, guesses.header_folders[index])); });
     }
     Threads others(tree_.loop);
-    for (const std::string& path : guesses.paths) others.spawn([&] { start_fetching(find(root_, path)); });
+    for (const std::string& path : guesses.paths) {
+      others.spawn([&] {
+        for (const bool hasty : {true, false}) start_fetching(find(root_, path, hasty));
+      });
+    }
     threads.join();
     while (!queued_.empty()) follow_includes(std::exchange(queued_, {}));
     others.join();
@@ -47,7 +53,8 @@ class Foresight {
   }
 
   // A path that ends at a directory without naming it gives that directory, and an entry with no name.
-  Located find(const InodeRef& start, std::string_view path) {
+  // A `hasty` search takes what was last known without waiting for a lease: at worst it fetches old bytes.
+  Located find(const InodeRef& start, std::string_view path, bool hasty = false) {
     Located found{start, {.kind = EntryKind::directory}};
     for (const auto part : std::views::split(path, '/')) {
       const std::string name(part.begin(), part.end());
@@ -58,7 +65,13 @@ class Foresight {
         found = {directory->parent, {.kind = EntryKind::directory}};
         continue;
       }
-      auto answer = tree_.client.session.name_cache().lookup(tree_.client, directory->entry.capability, name);
+      NameCache& names = tree_.client.session.name_cache();
+      const CachedDirectory* cached = hasty ? names.cached(directory->entry.capability) : nullptr;
+      if (const auto* known = cached == nullptr ? nullptr : cached->find(name); known != nullptr && *known) {
+        found = {directory, **known};
+        continue;
+      }
+      auto answer = names.lookup(tree_.client, directory->entry.capability, name);
       if (!answer) return {};
       tree_.index.looked_up(*directory, name);
       if (!answer->value) return {};

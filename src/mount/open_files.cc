@@ -53,7 +53,7 @@ Result<void> check_readable(Tree& tree, Inode& inode) {
   }
   // On a thread of its own, so that this file is asked for first and does not wait in a batch.
   Threads siblings(tree.loop);
-  if (const InodeRef directory = inode.parent) {
+  if (const InodeRef directory = inode.parent; directory && !tree.foreseeing) {
     siblings.spawn([&tree, directory] {
       const Inode& parent = directory->parent ? *directory->parent : *directory;
       tree.client.session.name_cache().note_read(tree.client, directory->entry.capability,

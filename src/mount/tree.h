@@ -58,6 +58,7 @@ struct Tree {
   Drafts drafts;
   IndexFeeder index;
   bool for_job;
+  bool foreseeing = false;  // Then better guesses are being fetched than a file's neighbours.
   SuspendNotice suspend_notice;
   Instant impatient_until = {};
   std::map<pid_t, Instant> retrying;  // Threads, each with the time by which its repeat is due.
