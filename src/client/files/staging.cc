@@ -95,7 +95,8 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
 
 // The holder to send the next chunk to, and the one that it should pass it on to; or two nulls.
 std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race) {
-  if (!relay_choice_.relay()) return {};
+  // A short file would still be waiting for the second hop when it is closed.
+  if (!is_stream() || !relay_choice_.relay()) return {};
   if (race.candidates.size() < kCopies || client_.session.loop().now() < relay_paused_until_) return {};
   // The two that the race will start with.
   const Candidate& first = race.candidates.front();

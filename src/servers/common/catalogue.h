@@ -32,6 +32,9 @@ class Catalogue {
   // what the directory's command must carry to `create`. May block.
   virtual Result<std::string> admit(GroupId group, const Capability& file_pass, const Upload& upload) = 0;
 
+  // After the commit, for a file that may well be read next. Never blocks.
+  virtual void announce(const Capability& file, std::string_view content) = 0;
+
   // Within a command of that group; deterministic. The file starts with that one reference and all rights.
   virtual Result<File> create(Transaction& transaction, GroupId group, std::string_view admitted,
                               Reference reference) = 0;

@@ -193,7 +193,12 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
 }
 
 Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeRequest& request) {
-  return plan_and_commit<proto::Changed>(call, request, &Planner::change);
+  proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::change));
+  if (changed.entries_size() == 1 && request.edits(0).has_save()) {
+    if (const auto file = Capability::from_wire(changed.entries(0).capability()))
+      names_.catalogue().announce(*file, changed.entries(0).content());
+  }
+  return changed;
 }
 
 Result<proto::Changed> DirectoryService::rename(Call& call, const proto::RenameRequest& request) {

@@ -7,6 +7,7 @@
 #include "servers/file/audit.h"
 #include "servers/file/catalogue_services.h"
 #include "servers/file/compactor.h"
+#include "servers/file/herald.h"
 #include "servers/file/placer.h"
 #include "servers/file/storage_services.h"
 
@@ -124,6 +125,10 @@ class HostedFiles : public FileServer, private Catalogue {
         .SerializeAsString();
   }
 
+  void announce(const Capability& file, std::string_view content) override {
+    herald_.announce(file, content);
+  }
+
   Result<File> create(Transaction& transaction, GroupId group, std::string_view admitted,
                       Reference reference) override {
     const auto proof = parse_record<proto::UploadProof>(admitted);
@@ -186,6 +191,7 @@ class HostedFiles : public FileServer, private Catalogue {
   files::Audit audit_{context_, holdings_, mender_};
   files::Storage storage_{context_, holdings_, mender_};
   files::Copies copies_{context_, holdings_, mender_, survey_};
+  files::Herald herald_{context_.session};
   Threads threads_{loop_};
 };
 

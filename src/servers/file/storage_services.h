@@ -25,6 +25,7 @@ class Storage : public proto::StorageService {
   Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
   Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
   Result<proto::Nothing> probe(Call& call, const proto::Nothing& request) override;
+  Result<proto::Nothing> expect(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
   Result<void> relay(proto::StoreRequest request, const Bytes& bulk);
   Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
