@@ -53,7 +53,8 @@ void ClientChannel::release_soon() {
 // gives way.
 void ClientChannel::release(Instant now) {
   if (now < opens_at()) return release_soon();
-  while (has_held() && has_room()) {
+  size_t launched = 0;
+  while (has_held() && (has_room() || (launched % throttle_.sharing() != 0 && has_free_slot()))) {
     Attempt& next = held_.empty() ? hurried_.back() : held_.front();
     const bool gives_way = !held_.empty() && next.deadline_ < now + kTimeNeeded;
     next.unlink();
@@ -61,6 +62,7 @@ void ClientChannel::release(Instant now) {
       hurried_.push_back(next);
     } else {
       launch(next, now);
+      ++launched;
     }
   }
 }

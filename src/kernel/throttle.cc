@@ -16,11 +16,18 @@ constexpr Duration kMemory = 250ms;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
 constexpr unsigned kMostRefusals = 6;
+constexpr Duration kPacketCost = 30us;
+constexpr int64_t kMostSharing = 8;
 
 }  // namespace
 
+size_t Throttle::sharing() const {
+  return std::clamp<int64_t>(kPacketCost / std::max<Duration>(handled_, 1us), 1, kMostSharing);
+}
+
 void Throttle::on_served(Stay stay, Instant sent, size_t in_flight, Instant now) {
   if (refusals_ > 0) --refusals_;
+  handled_ = stay.handled;
   const Duration late = std::max(kLate, kHandlersPerWait * stay.handled);
   if (stay.queued < late) {
     if (stay.queued < kPrompt) behind_until_ = {};

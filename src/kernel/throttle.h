@@ -16,6 +16,9 @@ namespace wick::kernel {
 class Throttle {
  public:
   size_t window() const { return window_; }
+  // How many held calls go together, whatever the window: as many as cost the server no more than their
+  // packet. One at a time, they would leave it at its slowest just when it is behind.
+  size_t sharing() const;
   Instant paused_until() const { return paused_until_; }
 
   // What became of a call that was first sent at `sent`, one of `in_flight`.
@@ -31,6 +34,7 @@ class Throttle {
   void widen() { window_ += window_ != kUnlimited ? 1 : 0; }
 
   size_t window_ = kUnlimited;
+  Duration handled_ = Duration::max();
   unsigned refusals_ = 0;
   // Calls that were sent before the last cut say nothing of its effect.
   Instant cut_at_;

@@ -72,6 +72,7 @@ class Overload : public testing::Test {
 
   SimCluster cluster_{1, {.servers = 12, .workstations = kClients}};
   int slowness_ = 1;
+  std::vector<File> files_;
 
  private:
   void keep_calling(Client& client) {
@@ -80,7 +81,7 @@ class Overload : public testing::Test {
     while (loop.sleep_for(Duration(loop.random_below(2 * kCallGap.count()))), calling_) {
       calls.spawn([&] {
         const Instant began = loop.now();
-        const Capability& file = files_[loop.random_below(kFiles)].capability;
+        const Capability file = files_[loop.random_below(kFiles)].capability;
         if (!object::info(client.session.kernel(), file, began + kCallTimeout)) ++tally_.failed;
         ++tally_.calls;
         tally_.longest = std::max(tally_.longest, loop.now() - began);
@@ -103,7 +104,6 @@ class Overload : public testing::Test {
     });
   }
 
-  std::vector<File> files_;
   bool calling_ = true;
   Tally tally_;
 };
@@ -142,6 +142,19 @@ TEST_F(Overload, ServersThatAreAllSlowForAWhileCauseNoSearchAndCatchUp) {
     slowness_ = 8;
     cluster_.loop().sleep_for(1s);
     expect_caught_up();
+  });
+}
+
+// One packet for each call would be nearly twice what the server can take.
+TEST_F(Overload, AHotServerKeepsUpBecauseCallsSharePackets) {
+  under_load(1, [&] {
+    std::ranges::fill(files_, File(files_.front()));
+    cluster_.loop().sleep_for(1s);
+    slowness_ = 7;
+    cluster_.loop().sleep_for(2s);
+    const Tally tally = watch_for(1s);
+    EXPECT_GT(tally.calls, kClients * (1s / kCallGap) * 9 / 10);
+    EXPECT_LT(tally.longest, 1s);
   });
 }
 
