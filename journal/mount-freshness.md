@@ -23,6 +23,15 @@ while waiting for this node, and it keeps the connection open. So it is started 
 directory is in hand. A request that arrives in the next microseconds can still get there first; the node would then
 have to be killed before it answers.
 
+**Linux does not check a directory's search bit for a name that it has cached.** So a name's timeout also rests on the
+lease for its directory's mode, and a change to a directory's entry drops the names inside it. A `chmod` on the mount
+itself holds the lock that dropping needs, so one that takes the bit away waits for the lease instead.
+
+**Linux's timeouts stand still during a suspend.** Dropping every name on waking races with the programs that wake at
+the same moment. The only cure is to hold none when the machine stops, so a script that systemd runs first has the
+mounts give no more timeouts, and waits for the earlier ones. The test runs that script, and then stops the mount's
+process to see who answers; no test suspends a machine.
+
 ## Wrong guesses
 
 - *tar was slow because of its commits.* `strace -c` put 1.5 of 5.2 s in `utimensat`. Setting a directory's time was
@@ -30,7 +39,9 @@ have to be killed before it answers.
   waited out the lease. The time now has a notice of its own.
 - *`default_permissions` is free.* It makes Linux want a directory's attributes for every path through it. They
   include the time, which is not leased in a directory that is being written, so each path cost a call to the servers.
-  The mount checks modes itself. The price: a directory's search bit is not checked for names that Linux has cached.
+  The mount checks modes itself.
 - *Asking libfuse for parallel lookups turns them on.* Version 3.14 accepts the flag and leaves it out of its reply.
   A test found a process in state D behind another's lookup on a cut-off mount. The mount now adds the flag as the
   reply is written.
+- *A direct write drops the pages that it passes.* Recent kernels do that, and hid that Linux 6.1 does not: there, a
+  reader of a draft got zeros. The mount now drops them itself once a file has had a reader.

@@ -36,7 +36,19 @@ for. So the mount looks in `/proc` at a writer's flush.
   loop for good. It is read only once `status` shows that the process has no memory left. The search for other
   descriptors runs on a thread that can be left behind.
 - Counting every descriptor of every descendant would let a daemon started with `system` hold a file back for days. Only
-  descendants' standard output and error count.
+  descendants' standard output and error count, unless the file is still empty.
+
+## Whose death spoils a file
+
+At first only a process that had opened or written the file counted. So `{ echo header; render; } > frame` published the
+header if the render died with its output still in stdio's buffer. Counting every holder is wrong too: scripts kill
+helpers that share their output, and Python ends its pools with `SIGTERM`. A dying process's descriptors have gone by
+the time of its flush, so the mount goes by its signal, its flags and its parent's descriptors. The manual has the table.
+
+A process that has kept only a mapping sends no flush, and is usually reaped before the release is read. A pidfd taken
+at its last close keeps the exit status, from Linux 6.15. Looking for dying processes whenever mapped pages arrive was
+expected to cover older kernels, but it failed on 6.1, where the process does not wait for those writes. There a job's
+own exit status decides.
 
 ## A cold compile on a slow network
 
