@@ -21,7 +21,7 @@ constexpr Duration kSearchLimit = 1s;
 
 // Runs `search(proc)` where it may be left behind, and then gives an empty value.
 template <typename Search>
-auto search_aside(const Processes& processes, Search search) {
+auto search_aside(const Processes& processes, const Search& search) {
   using Value = std::invoke_result_t<Search, const ProcFolder&>;
   auto found = std::make_shared<Value>();
   const bool ended = run_detached(processes.loop(), processes.loop().now() + kSearchLimit,
