@@ -1,0 +1,61 @@
+// The question that a client asks when a group's leader is silent.
+
+#include "protocol/locate.wick.h"
+#include "support/sim_cluster.h"
+
+namespace wick::test {
+namespace {
+
+class Leaders : public testing::Test {
+ protected:
+  uint64_t address_of(const std::string& server) {
+    return cluster_.server(server)->context().kernel().address().packed();
+  }
+
+  static std::string other_than(const std::string& server) { return server == "s0" ? "s1" : "s0"; }
+
+  Result<proto::LeaderNews> ask(const std::string& server, uint32_t group, uint64_t doubted) {
+    proto::LeaderQuery query;
+    query.set_group(group);
+    query.set_doubted(doubted);
+    return proto::FinderStub(cluster_.client().session.kernel())
+        .find_leader({cluster_.server(server)->context().own_port.port()}, query,
+                     {cluster_.loop().now() + 2s});
+  }
+
+  SimCluster cluster_{1};
+};
+
+TEST_F(Leaders, ALeaderThatIsStillThereIsNamedOnlyAfterAWait) {
+  cluster_.run([&] {
+    const std::string leader = cluster_.leader(kRunGroup);
+    for (const uint64_t doubted : {uint64_t{1}, address_of(leader)}) {
+      const Instant asked = cluster_.loop().now();
+      EXPECT_EQ(must(ask(other_than(leader), kRunGroup, doubted)).address(), address_of(leader));
+      EXPECT_EQ(cluster_.loop().now() - asked > 100ms, doubted == address_of(leader));
+    }
+  });
+}
+
+TEST_F(Leaders, TheAnswerComesWithTheSuccessor) {
+  cluster_.run([&] {
+    const std::string old = cluster_.leader(kRunGroup);
+    const uint64_t doubted = address_of(old);
+    cluster_.kill(old);
+    const uint64_t named = must(ask(other_than(old), kRunGroup, doubted)).address();
+    EXPECT_EQ(named, address_of(cluster_.leader(kRunGroup)));
+  });
+}
+
+TEST_F(Leaders, AServerWithoutAMajorityNamesNobody) {
+  cluster_.run([&] {
+    cluster_.kill("s1");
+    cluster_.kill("s2");
+    cluster_.loop().sleep_for(2s);
+    EXPECT_FALSE(ask("s0", kRunGroup, 1));
+    EXPECT_EQ(ask("s0", kGroups, 1).error().code, Code::invalid);
+  });
+}
+
+}  // namespace
+}  // namespace wick::test
