@@ -63,6 +63,7 @@ Result<void> serve(cli::Command& command) {
 }  // namespace wick::web
 
 int main(int count, char** words) {
-  wick::cli::Command command("web", wick::cli::Timing::steps, "The server behind `wick web`", {words + 1, words + count});
+  wick::cli::Command command("web", wick::cli::Timing::steps, "The server behind `wick web`",
+                             {words + 1, words + count});
   return command.finish(wick::web::serve(command));
 }
