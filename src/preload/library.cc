@@ -225,8 +225,8 @@ char* resolve_path(const char* path, char* out) {
 
 // Each write to the mount is a round trip, and stdio's buffer is 8 KiB whatever `st_blksize` asks for.
 FILE* open_stream(const char* path, const char* mode) {
-  constexpr size_t kBufferSize = 64 << 10;
-  constexpr int kCallerOwnsBuffer = 1;  // Without this flag, the C library frees the buffer at `fclose`.
+  constexpr size_t kBufferSize = 256 << 10;  // A chunk, so that sending starts no later.
+  constexpr int kCallerOwnsBuffer = 1;       // Without this flag, the C library frees the buffer at `fclose`.
   FILE* stream = (*next_fopen)(path, mode);
   if (stream == nullptr || mode[0] != 'w' || std::strchr(mode, '+') != nullptr) return stream;
   const int saved = errno;
