@@ -19,3 +19,11 @@ did no prefetching at the time.
 
 Warmth never outweighs load. Packing tasks onto a warm processor while another idles was not measured: a render uses
 every core that it finds, and all of a processor's mounts share one loop.
+
+## Which warm one
+
+The first rule took the processor that had run such a job last
+([patch](placement-latest-first.patch)). After each burst the coldest newcomer thus became the first choice. In 8 s of
+the peak, 91 renders fell 32, 21, 19 and 19 on four processors, and each fetched the popular plates for itself. With the
+earliest first they fall about 61, 15 and 3. The rare job that overflows now meets a colder cache, so this helps the
+median and not the tail. The two were not timed against each other on a quiet machine.

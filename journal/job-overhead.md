@@ -1,0 +1,55 @@
+# Where a job's overhead goes
+
+Release 0.1.0 had a p50 of 25 ms and a p99 of 53 ms at the peak, against targets of 15 and 50. A profile showed nothing
+above 4%. So we logged every call, every FUSE request and every step of the sandbox, from all 1,012 nodes, into one
+shared file, and read single jobs from start to end. We did that on loopback, and again at a 10 ms round trip, where
+each wait for the network stands out.
+
+## On loopback
+
+| What the trace showed | Cause | Change | Effect |
+| --- | --- | --- | --- |
+| 2 to 3 ms from the order to the `exec` | Binding the index and entering the directory came after the commit | The command gets ready during [the commit](control-path.md), and waits at a gate | 1.5 to 0.3 ms |
+| A job's first lookup waited up to 5 ms | Sixteen prefetching threads shared one count of steps, so the loop was held until all had yielded | They yield by the clock | Not timed alone |
+| 16% of the sandboxes' time in one `kill` | `kill(-1)` walks every process of the machine, not only of its namespace | Skipped if no child is left | Sandboxes took 0.9 cores at five times the jobs, from 1.25 |
+| 9 lookups as the compiler starts | It checks each include folder | The index answers | 37 FUSE requests a compile to 28 |
+| 16 writes a frame | A 64 KiB stdio buffer | 256 KiB | Renders' p50 26.1, 30.1, 24.5 against 25.6, 30.2, 24.8, 28.1, 22.3, 21.0: within the noise |
+| Servers waited longer for a core than they ran, at load 140 | Linux lets a running task finish its slice | Loops ask for the shortest slice | Waiting fell from 48 and 65 s to 39 and 15 s. On a quiet machine, no difference could be seen |
+
+## At a 10 ms round trip
+
+| What the trace showed | Change | Round trips |
+| --- | --- | --- |
+| The workstation asked three or four groups in turn for the output's name | It remembers the crossings, and asks all at once | 3 or 4 to 1 |
+| The first read of a new file waited while its holder asked for a verdict | The leader tells the holders after the commit | 2 to 1 |
+| Naming the output waited for other caches after its commit | They are told during it | 3 to 2, unless one has just fetched something |
+| A frame's chunks were still being relayed when it was closed | The first eight go to both holders | About 1 fewer |
+| Prefetching waited for the leases to be renewed | It starts from the last known names | 1 fewer |
+| A compile's first open set off the fetching of every neighbouring folder, 7 MB | Not while its includes are on their way | None, but 97 calls to 55 at p95 |
+
+The last five together took a compile's p50 from 114 to 91 ms, in one run each.
+
+Telling holders early is safe only if those that fetch the directory again before the commit are told a second time.
+With that check taken out, 5 of 24 seeds of the freshness test fail.
+
+## A cascade at five times the jobs
+
+One run had a p50 of 3 s. A cold processor asks one leader for all eight include folders, which cost it about 2 ms. When
+that leader fell behind, jobs lasted longer, more processors were needed, and each was cold. Worse, once its answers took
+longer than a lease, a lookup renewed the lease for ever, since each new one had run out on arrival. A lookup now accepts
+any lease that reaches past its own start, and the leader reuses a listing until the directory changes.
+
+## Wrong guesses
+
+- **Slow FUSE reads.** On a new virtual machine a 128 KiB read took 0.6 ms instead of 0.03. The host was giving the guest
+  its memory page by page. Touching 32 GB first took one pair of runs from p50 33 and p99 98 to 27 and 59. The benchmark
+  does not do that, so a new machine's first run is its worst.
+- **Huge pages** for the nodes' heaps, for the same faults: p50 36.9 and 21.9 against 24.5 and 21.6. No gain.
+- **Waits of 3 to 4 ms** looked like the scheduler's slice. Most were the first retry of a lost handshake.
+
+## Considered, and not built
+
+- Returning from `close` before the commit would hide about 2 ms behind the program's exit. Everything else that the job
+  shows to the world, its output too, would then have to wait for that commit.
+- Pushing a frame to the waiting workstation as it is written would hide its read, about 5 ms. It would help only a
+  program that waits for a job and then reads its output itself, such as the benchmark.
