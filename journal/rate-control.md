@@ -36,3 +36,35 @@ At 2% loss one stream ran at 285 MB/s, with libsodium's AES-GCM at the top of bo
 bytes takes it 830 ns, and Intel's IPsec library 101 ns (35 against 196 for a small call). With that library, and
 `UDP_GRO` at the receiver, the stream ran at 593 MB/s. The library's usual entry point links 16 MB, so only its
 vector routines are used. Its key must be aligned to 64 bytes, which its header says only if `LINUX` is defined.
+
+That was on a CPU with AVX-512. On one without, a profile of a file server showed libsodium again, at a third of the
+loop. The same library's AVX2 routines take 520 ns where libsodium takes 966 (90 against 247 for a small call).
+
+## Jitter and reordering
+
+At 10% loss with 1.7 ms of jitter, bulk between real processes fell from 12 to 2 MB/s. The simulator's jitter keeps
+packets in order and did not show it. Its reordering did. MB/s on a link of 50, at 10% loss:
+
+| | 1.7 ms of jitter, in order | 5 ms, in order | 90% of packets up to 2.7 ms late |
+| --- | --- | --- | --- |
+| Lost once three later packets have arrived | 30 | 4.8 | 0.7 |
+| Lost only when overdue, while reordering is seen | 27 | 5.6 | 34 |
+| Also a queue allowance of three times the jitter (kept) | 44 | 33 | 38 |
+
+Overtaken chunks had counted as lost, and more than 20% loss is taken for congestion. With four times the jitter, the
+allowance grew on a steady path too, and small calls' median went from 2.3 to 3.3 ms.
+
+## Small calls beside bulk
+
+A simulated link of 400 MB/s with 5 ms of queue overflowed all the time: a fifth of the chunks were sent again, at 2%
+loss. Each pause between messages emptied the queue, and the window doubled twice before the delay showed it.
+
+| Growth | Chunks sent again | Small calls' p99, 1 ms round trip | MB/s with jitter |
+| --- | --- | --- | --- |
+| By the least round trip of the round | 21% | 6.0 ms | 261 |
+| By the latest three | 6% | 6.0 ms | 271 |
+| Also never past the best recent delivery rate | 2% | 3.0 ms | 103 |
+| The same, but always by a third (kept) | 2% | 4.0 ms | 300 |
+
+A lost small call waited for a timer that the queue had lengthened. Beside bulk on a lossy path it now goes two or three
+times at once, which is paid for by the chunks: one copy for sixteen.
