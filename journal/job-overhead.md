@@ -42,10 +42,12 @@ any lease that reaches past its own start, and the leader reuses a listing until
 ## Wrong guesses
 
 - **Slow FUSE reads.** On a new virtual machine a 128 KiB read took 0.6 ms instead of 0.03. The host was giving the guest
-  its memory page by page. Touching 32 GB first took one pair of runs from p50 33 and p99 98 to 27 and 59. The benchmark
+  its memory page by page. Touching 32 GB first took one pair of runs from p50 33 and p99 98 to 27 and 59, though
+  the second was also simply later. The benchmark
   does not do that, so a new machine's first run is its worst.
 - **Huge pages** for the nodes' heaps, for the same faults: p50 36.9 and 21.9 against 24.5 and 21.6. No gain.
-- **Waits of 3 to 4 ms** looked like the scheduler's slice. Most were the first retry of a lost handshake.
+- **Waits of 3 to 4 ms** looked like the scheduler's slice. But they match the first retry of a lost handshake just as
+  well, and the shorter slice did nothing on a quiet machine.
 
 ## Considered, and not built
 
