@@ -40,7 +40,7 @@ ssize_t read_message(int descriptor, void* buffer, size_t size, void* /*owner*/)
 
 class FuseMount final : public Mount {
  public:
-  FuseMount(LinuxLoop& loop, const MountOptions& options) : vigil_(loop, !options.for_job), ended_(loop) {}
+  explicit FuseMount(LinuxLoop& loop) : vigil_(loop), ended_(loop) {}
 
   Result<void> start(LinuxLoop& loop, const Client& client, const MountOptions& options) {
     char program[] = "wick";
@@ -128,7 +128,7 @@ class FuseMount final : public Mount {
 
 Result<std::unique_ptr<Mount>> Mount::serve(LinuxLoop& loop, const Client& client,
                                             const MountOptions& options) {
-  auto mount = std::make_unique<FuseMount>(loop, options);
+  auto mount = std::make_unique<FuseMount>(loop);
   WICK_TRY(mount->start(loop, client, options));
   return mount;
 }
