@@ -4,11 +4,15 @@
 #include <utility>
 #include <vector>
 
+#include "wick/threads.h"
+
 namespace wick::mount {
 namespace {
 
 // Linux reports only a request's first signal, so a later SIGKILL must be looked for.
 constexpr Duration kSignalCheckPeriod = 100ms;
+// Copying a large read into Linux's pages takes as long as receiving it.
+constexpr size_t kWorthAnotherCore = 128 << 10;
 
 int error_number(Code code) {
   switch (code) {
@@ -64,8 +68,19 @@ void Request::answer_in_parts(std::span<const Bytes> parts) {
   if (unanswered_ == nullptr) return;
   std::vector<iovec> pieces;
   pieces.reserve(parts.size());
-  for (const Bytes& part : parts) pieces.push_back({const_cast<char*>(part.view().data()), part.size()});
-  fuse_reply_iov(std::exchange(unanswered_, nullptr), pieces.data(), static_cast<int>(pieces.size()));
+  size_t size = 0;
+  for (const Bytes& part : parts) {
+    pieces.push_back({const_cast<char*>(part.view().data()), part.size()});
+    size += part.size();
+  }
+  fuse_req_t request = std::exchange(unanswered_, nullptr);
+  const Finally if_cancelled([&] {
+    if (request != nullptr) fuse_reply_err(request, ENOTCONN);
+  });
+  const auto reply = [&] {
+    fuse_reply_iov(std::exchange(request, nullptr), pieces.data(), static_cast<int>(pieces.size()));
+  };
+  size >= kWorthAnotherCore ? loop_.offload(reply) : reply();
 }
 
 Result<void> Request::refuse(int error_number) {

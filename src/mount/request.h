@@ -29,7 +29,7 @@ class Request {
   uid_t user() const { return user_; }
 
   bool answer(std::string_view bytes = {}, std::span<const TimeoutField> timeouts = {});
-  void answer_in_parts(std::span<const Bytes> parts);
+  void answer_in_parts(std::span<const Bytes> parts);  // May block.
   template <typename Reply>
   bool answer_with(const Reply& reply, std::span<const TimeoutField> timeouts = {}) {
     return answer({reinterpret_cast<const char*>(&reply), sizeof reply}, timeouts);
