@@ -69,8 +69,8 @@ It passes 100% because calls that were held share packets, which those of the pe
 At 300,000 calls a second in the studio, the server with the most popular files filled its core, and spent 44% of its time in `sendto`.
 Holding calls back so that they share packets had taken the studio only from 188,000 to 207,000 a second, because each
 channel carries few calls. Now, when a turn of the loop has ten packets ready, helper threads send them in parcels of
-eight. One server then answered 205,000 calls a second from 240 clients, against 81,000 on one core. Several loops for
-one server were not tried: its groups share a log and a store.
+eight. One server then answered 205,000 calls a second from 240 clients, against 81,000 on one core.
+[The other designs](hot-server.md) have an entry of their own.
 
 ## Hellos
 

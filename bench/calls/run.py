@@ -75,8 +75,8 @@ def opening() -> Suite:
 def overload() -> Suite:
     options = {"connections": 140, "seconds": 4, "timeout-ms": 200}
     return {
-        f"wick, {work_us} us of work": Trial("wick", clients=5, overload=3, options=options | {"work-us": work_us})
-        for work_us in (10, 50, 1000)
+        f"wick, {work} us of work": Trial("wick", clients=5, overload=3, options=options | {"work-us": work})
+        for work in (10, 50, 1000)
     }
 
 
@@ -92,7 +92,9 @@ def bulk() -> Suite:
         }
         for system in ("wick", "tcp"):
             name = f"{system} x {streams}, {loss}% loss" + (", 1 ms" if delay else "")
-            suite[name] = Trial(system, link, servers=streams, clients=streams, four_cores=streams == 1, options=options)
+            suite[name] = Trial(
+                system, link, servers=streams, clients=streams, four_cores=streams == 1, options=options
+            )
     return suite
 
 
