@@ -147,7 +147,7 @@ class Bench:
             before = self.checked_compile(self.scratch / "inputs")
             for label, compile in list(compiles.items()) * 5:
                 took, after = compile(), self.checked_compile(self.scratch / "inputs")
-                local = Times(*map(statistics.mean, zip(before, after)))
+                local = Times((before.whole + after.whole) / 2, (before.waits + after.waits) / 2)
                 yield f"{label}, %", 100 * (took.whole / local.whole - 1)
                 yield f"{label}, waits, %", 100 * (took.waits - local.waits) / local.whole
                 before = after
@@ -185,7 +185,8 @@ class Bench:
             copies[f"{folder}-sealed"] = ", sealed"
         for copy, kind in copies.items():
             with system.mount() as root:
-                yield f"read, MiB/s{kind}", size / float(run(self.calls, "read", root / copy / "f", str(size)))
+                seconds = float(run(self.calls, "read", root / copy / "f", str(size)))
+                yield f"read, MiB/s{kind}", size / seconds
         with system.mount() as root:
             shutil.rmtree(root / folder)
 
@@ -216,7 +217,8 @@ def main() -> None:
                 for label, figure in work(system):
                     figures[label, system.name].append(figure)
             for (label, system_name), runs in sorted(figures.items()):
-                print(f"{label:26}{system_name:10}{statistics.median(runs):8.1f} ({min(runs):.1f} to {max(runs):.1f})")
+                print(f"{label:26}{system_name:10}{statistics.median(runs):8.1f}",
+                      f"({min(runs):.1f} to {max(runs):.1f})")
             print(f"load {os.getloadavg()[0]:.0f}", flush=True)
 
 

@@ -120,7 +120,8 @@ class FreshnessTest(MountTest):
         hook = SOURCE / "packaging/wick-sleep"
         private = ["unshare", "--mount", *([] if os.getuid() == 0 else ["--map-root-user"])]
         words: list[Word] = [*private, "bash", "-euc", script, "bash", WICK, hook, f"point{self.name}/f"]
-        said = subprocess.check_output(words, cwd=self.cluster.scratch, env=self.cluster.env, text=True, timeout=60)
+        said = subprocess.check_output(words, cwd=self.cluster.scratch, env=self.cluster.env, text=True,
+                                       timeout=60)
         self.assertEqual(said.split(), ["linux", "mount", "linux"])
 
     def test_a_killed_holder_leaves_nothing_hanging(self) -> None:

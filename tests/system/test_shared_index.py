@@ -66,8 +66,10 @@ class SharedIndex(ClusterTest):
 
     def test_a_compiler_tells_its_folders_apart(self):
         self.warm("/folders")
-        said = self.sh("/folders", "ln -s b link; gcc -v -E -Ia -Ib -I./b -Ilink -Imain.c main.c 2>&1 >/dev/null")
-        self.assertEqual([line.split()[-1] for line in said.splitlines() if "duplicate" in line], ['"./b"', '"link"'])
+        said = self.sh("/folders",
+                       "ln -s b link; gcc -v -E -Ia -Ib -I./b -Ilink -Imain.c main.c 2>&1 >/dev/null")
+        self.assertEqual([line.split()[-1] for line in said.splitlines() if "duplicate" in line],
+                         ['"./b"', '"link"'])
         self.assertIn("main.c: not a directory", said)
 
     def test_a_job_sees_its_own_unsaved_files(self):
