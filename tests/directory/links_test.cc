@@ -123,9 +123,8 @@ TEST_P(Links, OneThatRacesTheReclaimingOfItsFileFailsOrKeepsIt) {
   with_names(
       [](SimCluster& cluster, NameSpace& names) {
         const Capability elsewhere = make_source(cluster, names).elsewhere;
-        std::vector<Capability> files;
-        for (int count = 0; count < 300; ++count)
-          files.push_back(must(names.write(names.at("/home/f"), "bytes")).capability);
+        std::vector<Capability> files(300);
+        for (Capability& file : files) file = must(names.write(names.at("/home/f"), "bytes")).capability;
         std::vector<Capability> linked;
         Threads linking(cluster.loop());
         for (const Capability& file : files) {

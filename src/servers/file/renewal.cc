@@ -43,13 +43,14 @@ Result<proto::Receipt> replacement(ServerContext& context, Group& group, const p
   const auto map = context.session.locator().known();
   const auto absent = [&](ServerId server) { return is_absent(context, *map, server); };
   std::vector<proto::ServerRecord> takers(map->servers().begin(), map->servers().end());
-  std::ranges::stable_partition(takers, [&](const auto& server) { return server.id() == content.places[0]; });
+  std::ranges::partition(takers, [&](const auto& server) { return server.id() == content.places[0]; });
   Result<proto::Receipt> taken = fail(Code::unavailable);
   for (const proto::ServerRecord& server : takers) {
     if (server.id() == content.places[1] || server.state() != proto::ServerRecord::ACTIVE ||
         absent(server.id()))
       continue;
-    if ((taken = current_receipt(context, group, server, record))) return taken;
+    taken = current_receipt(context, group, server, record);
+    if (taken) return taken;
   }
   if (taken.error().code == Code::no_space) return taken;
   if (taken.error().code != Code::corrupt || std::ranges::any_of(content.places, absent))
