@@ -7,7 +7,8 @@ are missing". Thirteen minutes and one restart later it logged the same, with th
 volumes said otherwise. The blobs that had been fetched were in the same range both times, and were one in twelve of the
 blobs in it: one group's share of one page of the audit. That group's listing had come back short, with no error, and
 the audit had erased what was not listed. The second time, the other holder of half of them had been wiped for a
-benchmark, so 103 files were lost.
+benchmark, so 103 files had no copy. They were readable again after the next restart, most likely because the erasures
+had not yet been flushed from the index.
 
 **The cause.** A scan first tries RocksDB's cache alone, and leaves the loop when the iterator says "incomplete". In
 version 7.8 the iterator does not say so if it is the first block of a level's next table that is missing. It drops the
