@@ -133,6 +133,7 @@ void ClientChannel::on_frame(const Frame& frame) {
 void ClientChannel::on_reply(Attempt& attempt, std::string_view bytes, const Bytes* owner) {
   Reply reply = decode_reply(bytes, owner);
   stamp_ = reply.stamp;
+  if (attempt.retries_ == 0) answered_packet_ = std::max(answered_packet_, attempt.packet_);
   if (reply.result) {
     state_.service_times.add(attempt.operation_, reply.stay.handled);
     queueing_ = reply.stay.queued;

@@ -61,6 +61,7 @@ class Attempt : public ListHook {
   Signal& ended_;
   Ticket ticket_;
   unsigned retries_ = 0;
+  uint64_t packet_ = 0;           // That the request last went in.
   Instant launched_at_ = kNever;  // Until then it is held, and has no ticket.
   Instant sent_at_;
   Instant retry_at_;
@@ -125,6 +126,8 @@ class ClientChannel final : public Link {
 
   // In client_health.cc: the timer, and the judgement of silence.
   void on_packet(bool answers) override;
+  void on_gap() override;
+  void on_ack(const Ack& ack) override;
   void expect_answer(Instant due);
   void wake_by(Instant when);
   void on_timer();
@@ -154,6 +157,7 @@ class ClientChannel final : public Link {
   Instant last_begun_;
   Instant hold_until_;
   Throttle throttle_;
+  uint64_t answered_packet_ = 0;  // The newest that held a request which has had its reply.
   unsigned unheard_rounds_ = 0;
   Instant next_resend_;
   Instant last_unbudgeted_;

@@ -91,6 +91,7 @@ void ClientChannel::transmit(Attempt& attempt, Instant now) {
   attempt.request_.write(out);
   const Duration first = retry_time(now);
   attempt.sent_at_ = now;
+  attempt.packet_ = gathering();
   // A server whose socket is backed up is short of time for packets, not for calls. So the next calls wait
   // and share one.
   const Duration queue = queue_on_path(now);
@@ -123,6 +124,21 @@ void ClientChannel::resend_overdue(Instant now) {
   }
   if (overdue && ++unheard_rounds_ >= kRoundsOfLoss && !host().favours(peer())) {
     next_resend_ = now + backed_off(retry_time(now), 2 * unheard_rounds_ - 2);
+  }
+}
+
+void ClientChannel::on_ack(const Ack& ack) {
+  for (Attempt& attempt : unanswered_) {
+    if (attempt.packet_ < ack.newest && !ack.has_passed(attempt.packet_) && !ack.covers(attempt.packet_))
+      retry(attempt, last_heard());
+  }
+}
+
+// Replies come mostly in order, so the lost packet held those that have been overtaken.
+void ClientChannel::on_gap() {
+  if (slots_.size() < kManyCalls) return;
+  for (Attempt& attempt : unanswered_) {
+    if (attempt.retries_ == 0 && attempt.packet_ <= answered_packet_) retry(attempt, last_heard());
   }
 }
 

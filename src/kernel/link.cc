@@ -35,6 +35,7 @@ bool Link::receive(std::span<uint8_t> datagram) {
   const auto number = get_big_endian<uint64_t>(&header[kPrefixSize]);
   if (!arrived_.is_new(number) || !opener_->open(number, header, text)) return false;
   Reader reader(as_text(text));
+  const bool after_gap = number > arrived_.newest() + 1;
   arrived_.add(number);
   last_heard_ = now();
   on_packet(read_timestamps(reader));
@@ -42,13 +43,20 @@ bool Link::receive(std::span<uint8_t> datagram) {
   for (Frame frame; !reader.rest().empty() && read_frame(reader, frame);) {
     if (frame.type == FrameType::ack) {
       if (outflow_) outflow_->on_ack(frame.ack);
+      on_ack(frame.ack);
       continue;
     }
     if (frame.type == FrameType::chunk || frame.type == FrameType::last_chunk) note_chunk(frame);
     on_frame(frame);
   }
   if (outflow_) outflow_->on_peer_heard();
+  if (after_gap) on_gap();
   return true;
+}
+
+void Link::acknowledge_soon() {
+  ack_due_ = true;
+  host_.flush_soon(*this);
 }
 
 bool Link::read_timestamps(Reader& reader) {
@@ -75,8 +83,7 @@ void Link::note_chunk(const Frame& chunk) {
     ack_due_ = true;
     flush();
   } else if (chunk.type == FrameType::last_chunk) {
-    ack_due_ = true;
-    host_.flush_soon(*this);
+    acknowledge_soon();
   }
 }
 

@@ -25,6 +25,9 @@
 
 namespace wick::kernel {
 
+// With this many calls at once on a channel, later packets show a loss sooner than a timer does.
+inline constexpr size_t kManyCalls = 16;
+
 class Link : public Flushable {
  public:
   ChannelId id() const { return id_; }
@@ -42,6 +45,12 @@ class Link : public Flushable {
   // `answers` says that the peer has heard from this end since its previous packet.
   virtual void on_packet(bool answers) = 0;
   virtual void on_frame(const Frame& frame) = 0;
+  // After the frames of a packet that came before an earlier one, which is most likely lost.
+  virtual void on_gap() {}
+  virtual void on_ack(const Ack& /*ack*/) {}
+  void acknowledge_soon();
+  // The packet that the latest frame will go in, unless chunks overtake it.
+  uint64_t gathering() const { return next_packet_; }
 
   // Room for a frame of exactly `size` bytes in the next packet.
   Writer add_frame(size_t size);

@@ -109,6 +109,11 @@ void ServerChannel::repeat_answer(Ticket ticket, Slot& slot) {
   }
 }
 
+// A client with few calls at once has found out by its timer already.
+void ServerChannel::on_gap() {
+  if (slots_.size() >= kManyCalls) acknowledge_soon();
+}
+
 void ServerChannel::admit(Ticket ticket, std::string_view bytes, const Bytes* owner) {
   slots_[ticket.slot].state = State::queued;
   slots_[ticket.slot].since = arrival();

@@ -54,6 +54,7 @@ class ServerChannel final : public Link {
 
   void on_packet(bool answers) override;
   void on_frame(const Frame& frame) override;
+  void on_gap() override;
   void on_outflow_resized(int64_t bytes) override { account(bytes); }
 
   void on_message(const Frame& frame);

@@ -1,0 +1,23 @@
+# Members that never caught up
+
+A wiped server among three, each with 40 million names, was refilled under changes as fast as the cluster would take
+them. Nothing of that size had been tried. Figures are in [the names' page](../docs/performance/names.md).
+
+| Step | What happened |
+| --- | --- |
+| A leader keeps 32 MiB of log | By arithmetic a group logs more than that during one copy, so the copy starts again for ever. A simulated test showed it |
+| 384 MiB more, split among the groups that the server leads | Stopped after 10 minutes, with four of twelve groups still missing and three copies wasted. Most of the allowance went to groups that were only waiting for their turn |
+| Split among the groups being copied, two at a time, in parts that grow to 1 MiB | Each group was copied once |
+
+Parts grow because each one waits for a turn of two busy loops, whatever its size. Slowing the writers until the copy
+ends would make success certain, but one slow disk could then slow the whole cluster, so it was not built.
+
+## A slow link
+
+The simulated test then began to fail, on a link of 2 MB/s, with parts arriving at a tenth of that. The first guess was
+the kernel's rate control, which had just changed. It was the log, twice over:
+
+- A heartbeat is small, so it overtakes entries. The follower reported a mismatch, and the leader sent its whole window
+  again, every 50 ms. A heartbeat now asks only about entries that have had time to arrive.
+- Entries could ride in the reply to the follower's own call, whose deadline allowed for no such size. More than 128 KiB
+  now go in a call of the leader's, with a deadline to match.
