@@ -16,6 +16,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMaxWriters = 64;
+constexpr size_t kMostDescriptorsOnLoop = 256;
 // Only a process that is in `execve` keeps a search waiting this long.
 constexpr Duration kSearchLimit = 1s;
 
@@ -144,8 +145,9 @@ bool Writers::last_close(pid_t thread, bool empty) {
     return false;
   }
   // A lone thread that is waiting here cannot enter `execve`, so it needs no search aside.
-  const bool alone = field(status, "Threads") == 1 && !is_in_execve(status) && !mappable_ &&
-                     all() == std::vector{process} && proc.descendants({process}).empty();
+  const bool alone = field(status, "Threads") == 1 && field(status, "FDSize") <= kMostDescriptorsOnLoop &&
+                     !is_in_execve(status) && !mappable_ && all() == std::vector{process} &&
+                     proc.descendants({process}).empty();
   if (alone) return !has_descriptor(proc, process, number_);
   // An heir knows nothing of the others that inherited the file.
   if (is_writer && !can_write(empty)) return true;
