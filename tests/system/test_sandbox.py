@@ -78,7 +78,8 @@ class SandboxTest(ClusterTest):
             self.assertIn("refused", allowed.text("run", "--", "sh", "-c", connect))
 
     def test_it_finds_no_connection_of_an_earlier_job(self):
-        script = ("import socket; server = socket.socket(); server.bind(('127.0.0.1', 5000)); server.listen();"
+        script = ("import socket; server = socket.socket(); server.bind(('127.0.0.1', 5000));"
+                  "server.listen();"
                   "client = socket.create_connection(('127.0.0.1', 5000)); server.accept()[0].close()")
         self.cluster.run("run", "--frames", "1-24", "--", "python3", "-c", script)
 
