@@ -129,7 +129,8 @@ def greatest_rate(seconds: int) -> None:
     while kept_up:
         figures = measure(seconds, 0, offered, "--headers=400", "--images=3")
         rate, p99 = figures["calls_per_second"], figures["call_latency"]["p99"]
-        print(f"  {rate['achieved']:.0f} of {offered} calls a second, {rate['failed']} failed, p99 {p99:.1f} ms")
+        print(f"  {rate['achieved']:.0f} of {offered} calls a second, {rate['failed']} failed, "
+              f"p99 {p99:.1f} ms")
         kept_up = rate["failed"] == 0 and rate["achieved"] >= 0.95 * offered and p99 <= 100
         offered += 10_000 * len(servers)
     os.sched_setaffinity(0, cores)
