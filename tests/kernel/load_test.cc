@@ -173,6 +173,29 @@ TEST(Load, NoLossOnAQuietChannelTakesLongToRepair) {
   rig.run();
 }
 
+TEST(Load, AmongManyCallsALostOneDoesNotWaitForItsTimer) {
+  Rig rig;
+  rig.world->network().loss = 0.02;
+  const Serving serving{[](Loop& loop, Listener&, const Request&) {
+    loop.sleep_for(6ms);
+    return Message{};
+  }};
+  rig.add_client({address_of(rig.add_server(serving))}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    std::vector<Duration> waits;
+    ASSERT_TRUE(parallel_for(loop, 10'000, 32, [&](size_t) -> Result<void> {
+      loop.sleep_for(1us * loop.random_below(1000));
+      const Instant start = loop.now();
+      WICK_TRY(client.call("call"));
+      waits.push_back(loop.now() - start);
+      return {};
+    }));
+    std::ranges::sort(waits);
+    EXPECT_LT(waits[waits.size() * 99 / 100], 9ms);
+  });
+  rig.run();
+}
+
 TEST(Load, APathThatGetsLongerIsNotTakenForAQueueForLong) {
   Rig rig;
   const Bytes bulk = pattern(200'000, 1);
