@@ -37,7 +37,10 @@ void Outflow::send(Ticket ticket, const Encoded& message) {
     entry->second.sent = 1;
     return send_with_small_frames({ticket, 0});
   }
-  if (lost_.empty() && fresh_ == 0 && link_.now() >= idle_at_) rate_.on_idle(link_.now());
+  if (lost_.empty() && fresh_ == 0) {
+    if (link_.now() >= idle_at_) rate_.on_idle();
+    if (in_flight_.empty()) rate_.on_busy(link_.now());
+  }
   fresh_ += entry->second.chunks();
   waiting_[message.size() <= kShortMessage ? 0 : 1].push_back(ticket);
   if (!pump_timer_.running()) pump_timer_.start_when_idle();
@@ -231,7 +234,8 @@ void Outflow::on_peer_heard() {
 void Outflow::watch_for_loss() {
   if (in_flight_.empty() || unanswered_probes_ >= kMostProbes) return loss_timer_.stop();
   const Instant now = link_.now();
-  const Duration first = link_.retry_time(now);
+  // The retry time of a quiet channel may be a guess, and too short for its path.
+  const Duration first = std::max(link_.retry_time(now), rate_.shortest() * 5 / 4);
   loss_timer_.start(now + doubled(first, unanswered_probes_, std::max(first, kLongestProbeGap)));
 }
 

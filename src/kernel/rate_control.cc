@@ -6,7 +6,7 @@
 namespace wick::kernel {
 namespace {
 
-constexpr Duration kQueueAllowance = 1500us;
+constexpr Duration kQueueAllowance = 1ms;
 // Delay that comes and goes from one packet to the next is no queue.
 constexpr int kJitters = 3;
 constexpr int kJitterMemory = 32;
@@ -21,8 +21,8 @@ constexpr double kOpeningWindow = 768;
 constexpr Duration kOpeningSpacing = 2500ns;
 // So that the first acknowledgement comes soon, even over a slow link.
 constexpr size_t kFirstBurst = 8;
-// Nothing on a local network is this far away, so it is a deep queue or a path with no room for an opening.
-constexpr Duration kFloodedRoundTrip = 15ms;
+// No path that has room for an opening is this long: it is a deep queue, or a distant network.
+constexpr Duration kFloodedRoundTrip = 30ms;
 constexpr double kWindowAfterFlood = 8;
 constexpr double kCautiousWindow = 16;
 constexpr double kLeastAfterOpening = 128;
@@ -84,7 +84,7 @@ void RateControl::on_round_trip(Duration sample, Instant now, uint32_t server_cl
   }
   shortest_ = std::min(shortest_, sample);
   next_shortest_ = std::min(next_shortest_, sample);
-  if (!flooded_ && newest_acked_ < opening_ends_at_ && sample > kFloodedRoundTrip) on_flooded();
+  if (!flooded_ && newest_acked_ < opening_ends_at_ && shortest_ > kFloodedRoundTrip) on_flooded();
   jitter_ += (std::chrono::abs(sample - latest_[0]) - jitter_) / kJitterMemory;
   latest_ = {sample, latest_[0], latest_[1]};
   drain_if_due(now, server_clock);
@@ -102,7 +102,7 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
   const uint32_t previous = std::exchange(last_server_clock_, server_clock).value_or(server_clock);
   const Duration since_boundary = static_cast<int64_t>(server_clock % period) * 1us;
   if (previous / period != server_clock / period && since_boundary < 2 * round_trip_ &&
-      now - opened_at_ > kTimeBeforeDrains) {
+      now - busy_since_ > std::max(kTimeBeforeDrains, 3 * round_trip_)) {
     ++drains_;
     drained_at_ = now - since_boundary + 2 * round_trip_;
     refilled_at_ = drained_at_ + round_trip_;
@@ -142,9 +142,20 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
 
 void RateControl::on_silence() { window_ = std::max(window_ / 2, kSmallestWindow); }
 
-void RateControl::on_idle(Instant now) {
+void RateControl::on_busy(Instant now) {
+  busy_since_ = now;
+  draining_ = false;
+  drained_at_ = {};
+  // An opening that was too short to fill the path is not used up.
+  if (starting_ && opening_size_ > 0 && window_ < kOpeningWindow) {
+    opening_ = true;
+    opening_size_ = 0;
+    window_ = kOpeningWindow;
+  }
+}
+
+void RateControl::on_idle() {
   opening_ = !std::exchange(flooded_, false);
-  opened_at_ = now;
   window_ = opening_ ? kOpeningWindow : std::clamp(window_, kCautiousWindow, kLeastAfterOpening);
   opening_size_ = 0;
   round_ends_at_ = delivered_ = lost_ = 0;

@@ -41,7 +41,10 @@ class RateControl {
   // Not even a probe has been answered.
   void on_silence();
   // Nothing has been in flight for a while, so what was learnt may be out of date.
-  void on_idle(Instant now);
+  void on_idle();
+  // There is something to send, and a moment ago there was nothing.
+  void on_busy(Instant now);
+  Duration shortest() const { return shortest_ == Duration::max() ? 0ns : shortest_; }
   // The path has no room to spare.
   bool flooded() const { return flooded_ || overflowing(); }
 
@@ -80,7 +83,7 @@ class RateControl {
   uint64_t forgiven_below_ = 0;
   uint64_t next_packet_ = 0;
   uint64_t newest_acked_ = 0;
-  Instant opened_at_;
+  Instant busy_since_;
   bool starting_ = true;  // The window doubles until the first sign of a queue.
 
   std::optional<uint32_t> last_server_clock_;

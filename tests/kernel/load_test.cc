@@ -149,6 +149,27 @@ TEST(Load, AMegabyteOnANewChannelTakesOneRoundTripAndOneOfRepairs) {
   EXPECT_LT(times[90], 3 * 2500us);
 }
 
+TEST(Load, OccasionalRepliesOverALongPathEachTakeOneRoundTrip) {
+  Rig rig;
+  rig.world->network().delay = 5ms;
+  const Bytes bulk = pattern(256 << 10, 1);
+  const Serving serving{[&](auto&&...) { return Message{"", bulk}; }};
+  rig.add_client({address_of(rig.add_server(serving))}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    std::vector<Duration> times;
+    for (int i = 0; i < 500; ++i) {
+      rig.world->network().jitter = i % 10 == 0 ? 5ms : 10us;
+      const Instant start = loop.now();
+      ASSERT_TRUE(client.call("read", Resend::harmless));
+      if (i % 10 != 0) times.push_back(loop.now() - start);
+      loop.sleep_for(Duration(loop.random_below(Duration(400ms).count())));
+    }
+    std::ranges::sort(times);
+    EXPECT_LT(times[times.size() * 99 / 100], 15ms);
+  });
+  rig.run();
+}
+
 TEST(Load, NoLossOnAQuietChannelTakesLongToRepair) {
   Rig rig;
   rig.world->network().loss = 0.02;
