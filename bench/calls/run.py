@@ -50,7 +50,7 @@ def peak() -> Suite:
         f"{system}, {4 * connections} clients x {depth}": Trial(
             system, clients=4, options={"connections": connections, "depth": depth, "seconds": 1.5}
         )
-        for connections, depth in ((16, 1), (1, 64), (1, 256))
+        for connections, depth in ((16, 1), (1, 64))
         for system in RPC_SYSTEMS
     }
 
