@@ -169,6 +169,7 @@ class SeaweedFs(FileSystem):
         with self.mount() as root:
             probe = ["cp", __file__, str(root / "probe")]
             wait_until(lambda: subprocess.run(probe, capture_output=True).returncode == 0)
+        time.sleep(20)  # A large write any sooner fails with EIO.
 
     def mount_command(self, point: Path) -> list[str | Path]:
         cache = self.folder / f"{point.name}.cache"
