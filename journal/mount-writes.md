@@ -56,3 +56,10 @@ With 2 ms of delay each way, a trace showed 26 waits, most of them the first fil
 or `gnu`. Each took two round trips, because the server that holds the bytes first checks the capability. Fetching the
 cheapest neighbouring directories along with the first file took the median from 41 round trips to 28 (seven runs each,
 from 26 to 62).
+
+## Large reads
+
+A cold read of 1 GiB took 0.9 s by `wick cat` and 1.6 s through the mount. The loop that received the file also copied
+it into Linux's pages, and joined the two chunks that a read can span. Replies now go in parts, and from another core:
+1.25 s against 1.40 s (medians of four, in turns, on a busy machine). Raising Linux's read-ahead from 128 KiB to 1 MiB
+added nothing to that, and only root may do it.
