@@ -19,6 +19,8 @@ A p99 near 3 ms is the other work, so the p99s of the smaller margin prove littl
 round. A fixed timer can never beat 1 ms, and cannot be safe: the bare UDP control, which has one and no budget,
 collapsed to 34 packets a call and a p50 of over a second when its cores were disturbed.
 
+On a quieter machine a margin of 120 µs again lost to 400: p99 1.04 ms against 0.57, with 2.10 packets a call against 2.06.
+
 ## What went wrong on the way
 
 - **Long polls drained the retry budget.** Each draws one retry, to be told `working`, and earns only a quarter
