@@ -35,3 +35,8 @@ that remains is one wasted megabyte for each sender, dropped before the shared l
 waiting for the timer, because the channel believed that its path reordered packets. It did, by Wick's own doing: the copy
 of a short last packet left in a system call of its own, and overtook its burst on another core. It is now padded and
 stays in the burst, and reordering is remembered for four retry times instead of a second.
+
+**Over a 10 ms round trip,** one reply of 256 KB in four still took several round trips, up to 95 ms in the simulator.
+Three things were changed at once. Drains, which are for long transfers, hit short ones on a channel in occasional use.
+Probes went after 3 ms, the retry time of a quiet channel, and the second halved the window. And any round trip over 15 ms
+counted as a flood; now the shortest must be over 30. The p99 is under 15 ms.

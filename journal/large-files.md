@@ -11,8 +11,10 @@ chunk and passes it on. MB/s for 1 GiB, alternating, on 12 cores of a shared vir
 | To both holders | 223, 188 | 539, 413 |
 | Relayed (kept) | 323, 266 | 609, 384 |
 
-That is 43% more under loss, and halves what a workstation's link carries. It still misses the target of twice the best
-rival. What is left is the cost of each packet on the one sending core; sending from several was not tried.
+That is 43% more under loss, and halves what a workstation's link carries. Once a writer could send from
+[several cores](bulk-cores.md) the result turned round: 263 MB/s relayed against 438 direct, and later 469 against 501,
+because relaying is work for the holders' loops. Which wins depends on the writer's link, so a long upload times both and
+keeps to the faster. `large-files-always-relayed.patch` is the fixed rule.
 
 **A render's 1 MB.** Two more guesses, tried at the same time on three clusters of 12 servers, with 167 renders each,
 twice. Medians, in milliseconds:
@@ -25,3 +27,4 @@ twice. Medians, in milliseconds:
 
 Neither helped. A trace of the read showed the root back after 1.8 ms, the first chunk after 4.1 and the last after 7.9,
 and then 1 ms of hashing and copying. So the time goes in moving the bytes over new channels, and not in slow start.
+That held only on loopback: see [the first megabyte](first-megabyte.md).
