@@ -1,9 +1,9 @@
 # Why a server's memory kept rising
 
 **The problem.** In 38 minutes of `tests/promises`, a server that was never restarted went from 52 to 147 MiB and was
-still rising, although what it stored did not. jemalloc's heap profile of the same load, every half minute:
+still rising, although what it stored did not. jemalloc's heap profile of the same load:
 
-| Holder, MiB | Start | 3 min | 7 min |
+| Holder, MiB | Start | Halfway | 8 min |
 | --- | --- | --- | --- |
 | RocksDB's block cache | 0.1 | 14 | 33 |
 | The cache of keys | 0.3 | 6 | 8 |
