@@ -179,11 +179,12 @@ class Bench:
         with system.mount() as root:
             (root / folder).mkdir()
             yield "write, MiB/s", size / float(run(self.calls, "write", root / folder / "f", str(size)))
-        copies = {folder: ""}
+        # Each by a new client.
+        copies = {", first": folder, "": folder}
         if isinstance(system, Wick):
             system.command("seal", f"/{folder}", f"/{folder}-sealed")
-            copies[f"{folder}-sealed"] = ", sealed"
-        for copy, kind in copies.items():
+            copies[", sealed"] = f"{folder}-sealed"
+        for kind, copy in copies.items():
             with system.mount() as root:
                 seconds = float(run(self.calls, "read", root / copy / "f", str(size)))
                 yield f"read, MiB/s{kind}", size / seconds
