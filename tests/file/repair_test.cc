@@ -85,6 +85,24 @@ TEST(Repair, ADamagedDiskIsNotCalledWholeUntilItIsMended) {
   });
 }
 
+TEST(Repair, AFileIsNotCalledCorruptWhileItsGoodCopyIsOutOfReach) {
+  SimCluster cluster(4, {.servers = 5});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, kChunk);
+    const std::vector<std::string> holders = holders_of(cluster, saved.file);
+    cluster.kill(holders[0]);
+    cluster.kill(holders[1]);
+    cluster.machine(holders[1]).wipe_disk();
+    cluster.start(holders[1]);
+    cluster.loop().sleep_for(5s);
+    const Result<Bytes> read = Fresh(cluster).files().read(saved.file, 0, kChunk);
+    EXPECT_TRUE(failed_with(read, Code::unavailable) || failed_with(read, Code::timeout))
+        << outcome_text(read);
+    cluster.start(holders[0]);
+    EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
+  });
+}
+
 TEST(Repair, EveryServerLosingPowerLosesNothing) {
   for (const uint64_t seed : seeds(3)) {
     SimCluster cluster(seed);

@@ -29,9 +29,11 @@ bool ends_race(Code code) {
 
 // Which of several candidates' errors tells the caller most.
 int weight(Code code) {
-  if (ends_race(code)) return 3;
-  if (code == Code::no_space || code == Code::corrupt) return 2;
-  return code == Code::io ? 0 : 1;
+  if (ends_race(code)) return 4;
+  if (code == Code::no_space) return 3;
+  // One bad copy says nothing of the copy on a server that did not answer.
+  if (code == Code::corrupt) return 1;
+  return code == Code::io ? 0 : 2;
 }
 
 }  // namespace
