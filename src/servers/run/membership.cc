@@ -10,6 +10,9 @@
 namespace wick::run {
 namespace {
 
+// Channels to processors are opened ahead, or 240 frames would first wait 30 ms for their key exchanges. No
+// faster than this, since a new leader has other work.
+constexpr Duration kOpeningGap = 1ms;
 constexpr Duration kTick = 250ms;
 constexpr Duration kOverdue = kPulseInterval + 1s;
 // With a change of leader and the fence on top, a loss is still reported within 15 s.
@@ -204,6 +207,10 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
   if (!std::exchange(processor->answering, true) || returned) {
     context_.kernel().hint(port, from);
     take_back(*processor);
+  }
+  if (const Instant now = context_.loop().now(); now >= next_opening_) {
+    next_opening_ = now + kOpeningGap;
+    context_.kernel().warm(port);
   }
   return processor;
 }

@@ -41,6 +41,7 @@ class Membership {
   Duration isolation_ = {};
   int early_probes_ = 0;
   std::set<uint64_t> probing_;
+  Instant next_opening_{};
   Threads threads_;
 };
 
