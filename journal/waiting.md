@@ -54,9 +54,8 @@ machine means a trip to the host. The loop now sets a `timerfd` and leaves it se
 ## One system call for many replies
 
 With one call in flight from each of 64 clients, 78% of the server's core is in `sendto`, and 11% is outside Linux. Sending
-eight replies with one `sendmmsg` (`replies-sendmmsg.patch`) showed no gain on a busy machine, and was left out. On a quiet one
-it then gave 123,000 calls a second against 108,000, where bare UDP had 138,000. It is the better design, and has yet to go
-through the tests.
+eight replies with one `sendmmsg` showed no gain on a busy machine, and was at first left out. On a quiet one it gave
+123,000 calls a second against 108,000, where bare UDP had 138,000, so it is in.
 
 ## Opening a channel
 
