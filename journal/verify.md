@@ -68,4 +68,5 @@ directories lay in different groups. Now no name of a change is shown until all 
 | Trust the cache of permissions | 1 | 4: a forged capability was accepted |
 | Serve without a lease | 24 | 5: an instance served after its successor |
 
-Any change to the code changes what a seed does.
+Any change to the code changes what a seed does. With batches and new servers in the trials all ten were caught again.
+Serving without a lease is the hardest: it passed 80 seeds on one build, and failed the 39th on the next.
