@@ -1,17 +1,4 @@
 // The catalogue's part of a name group's store, and every change to it. All of it is deterministic.
-//
-// Keys, numbers big-endian. Values are messages of records.proto, or empty.
-//   n                      the last sequence number used (8)
-//   o FILE                 FileRecord
-//   p SERVER BLOB FILE     the server should hold the blob, for that file
-//   q INDEX FILE           the file lost its last reference at that log index
-//   r FILE GROUP NUMBER    a reference
-//   s SERVER SERVER        PairTotal
-//   t SERVER               the server's horizon (8)
-//   u FILE                 the UploadProof, with the bytes, of a file that is still carried
-//   v SERVER               the server's run (8)
-//   w, x                   see debts.h
-//   y GROUP                the index in that group's log of the last debt that it has paid here (8)
 #pragma once
 
 #include "servers/common/catalogue.h"
