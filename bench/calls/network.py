@@ -9,8 +9,8 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-CLIENT_IP = "10.77.0.1"
-SERVER_IP = "10.77.0.2"
+CLIENT_IP = "192.0.2.1"
+SERVER_IP = "192.0.2.2"
 DEVICE = "link0"
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_HEADER = 0x1001

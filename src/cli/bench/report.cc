@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cli/bench/times.h"
+
 namespace wick::bench {
 namespace {
 
@@ -14,13 +16,11 @@ constexpr size_t kSlowestShown = 10;
 
 double milliseconds(Duration time) { return std::round(time / 1.0us) / 1000; }
 
-// By nearest rank, so that every figure is one that was measured.
-Json spread(std::vector<Duration> times) {
-  std::ranges::sort(times);
+Json spread(const std::vector<Duration>& times) {
+  const cli::SortedTimes sorted({&times, 1});
   Json figures = {{"count", times.size()}};
-  for (const auto& [name, share] : {std::pair{"p50", 0.5}, {"p90", 0.9}, {"p99", 0.99}, {"max", 1.0}}) {
-    const auto rank = static_cast<size_t>(std::ceil(share * static_cast<double>(times.size())));
-    figures[name] = times.empty() ? Json() : Json(milliseconds(times[rank - 1]));
+  for (const auto& [name, percent] : {std::pair{"p50", 50U}, {"p90", 90U}, {"p99", 99U}, {"max", 100U}}) {
+    figures[name] = times.empty() ? Json() : Json(std::round(sorted.percentile_ms(percent) * 1000) / 1000);
   }
   return figures;
 }
@@ -31,7 +31,7 @@ Json job_spread(const std::vector<JobSample>& jobs, Time time, Wanted wanted) {
   for (const JobSample& job : jobs) {
     if (wanted(job)) times.push_back(std::invoke(time, job));
   }
-  return spread(std::move(times));
+  return spread(times);
 }
 
 // Work that ended after the run did stretches the time that it is counted over.
@@ -86,7 +86,7 @@ std::string rate_line(std::string_view label, const Json& figures) {
 
 }  // namespace
 
-Json report(const StudioOptions& options, const Workload& workload, Measurements measured) {
+Json report(const StudioOptions& options, const Workload& workload, const Measurements& measured) {
   const auto& jobs = measured.jobs;
   const auto any = [](const JobSample&) { return true; };
   const auto render = [&](const JobSample& job) { return workload.jobs[job.number].render; };
@@ -102,8 +102,8 @@ Json report(const StudioOptions& options, const Workload& workload, Measurements
       {"overhead", job_spread(jobs, &JobSample::overhead, any)},
       {"compile_overhead", job_spread(jobs, &JobSample::overhead, std::not_fn(render))},
       {"render_overhead", job_spread(jobs, &JobSample::overhead, render)},
-      {"control", spread(std::move(measured.control))},
-      {"call_latency", spread(std::move(measured.calls))},
+      {"control", spread(measured.control)},
+      {"call_latency", spread(measured.calls)},
       {"local_time", job_spread(jobs, local_time, any)},
       {"steps",
        {{"late", job_spread(jobs, &JobSample::late, any)},
@@ -111,7 +111,7 @@ Json report(const StudioOptions& options, const Workload& workload, Measurements
         {"wait", job_spread(jobs, &JobSample::wait, any)},
         {"read", job_spread(jobs, &JobSample::read, any)}}},
       {"slowest", slowest(jobs, workload)},
-      {"slowest_callers", slowest_callers(std::move(measured.longest_calls))},
+      {"slowest_callers", slowest_callers(measured.longest_calls)},
   };
 }
 

@@ -10,7 +10,7 @@
 namespace wick::bench {
 
 // Times are in milliseconds.
-cli::Json report(const StudioOptions& options, const Workload& workload, Measurements measured);
+cli::Json report(const StudioOptions& options, const Workload& workload, const Measurements& measured);
 std::string report_text(const cli::Json& figures);
 
 }  // namespace wick::bench

@@ -73,12 +73,12 @@ Result<void> verdict(const Measurements& measured) {
 }
 
 Result<void> show(Command& command, const StudioOptions& options, const Workload& workload,
-                  Measurements measured, const Json& setting) {
+                  const Measurements& measured, const Json& setting) {
   if (const Result<void> all_right = verdict(measured); !all_right) {
     print_error(all_right.error().message);
     command.exit_with(kExitError);
   }
-  Json figures = report(options, workload, std::move(measured));
+  Json figures = report(options, workload, measured);
   figures.update(setting);
   return command.json() ? print_json(figures) : print_line(report_text(figures));
 }
@@ -95,7 +95,7 @@ Result<void> measure(Command& command, const Client& client, const StudioOptions
 
   Measurements measured = WICK_TRY(
       offloaded(command.loop(), [&] { return generate_load(senders, options, workload, stage, local); }));
-  return show(command, options, workload, std::move(measured),
+  return show(command, options, workload, measured,
               {{"nodes", senders.all.size()}, {"directory", stage.path}});
 }
 
@@ -119,7 +119,7 @@ Result<void> measure_rival(Command& command, StudioOptions options, const std::s
   const Measurements controls = control.get();
   measured.control = controls.control;
   measured.failed_control = controls.failed_control;
-  return show(command, options, workload, std::move(measured), {{"through", through}});
+  return show(command, options, workload, measured, {{"through", through}});
 }
 
 }  // namespace

@@ -19,10 +19,8 @@ class SortedTimes {
   }
 
   size_t count() const { return all_.size(); }
-  // There must be at least one. 100 gives the longest.
-  double percentile_ms(size_t percent) const {
-    return all_[std::min(count() * percent / 100, count() - 1)] / 1.0ms;
-  }
+  // By nearest rank, so that every figure is one that was measured. There must be at least one.
+  double percentile_ms(size_t percent) const { return all_[(count() * percent + 99) / 100 - 1] / 1.0ms; }
 
  private:
   Times all_;
