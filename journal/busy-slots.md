@@ -27,4 +27,6 @@ Neither cure helps, so neither was kept.
 **On one machine** the 700 sandboxes compete with the servers for cores. At first each cost 10 ms of processor time,
 against 2 ms in a small pool. `perf` showed part of the reason: mounting FUSE sends a uevent to every network
 namespace that the machine's own user namespace owns, and each processor had some. They are now owned by a child user
-namespace. The present figures are in [the manual](../docs/performance/jobs.md).
+namespace. On a quiet machine release 0.1.0 was only 83% busy, with commits of 87 ms, where the present code in the same run was 99.5%; which
+change made the difference was not looked into. Staggering the first round, so that tasks do not end together, gave 99.7%.
+The present figures are in [the manual](../docs/performance/jobs.md).

@@ -22,10 +22,26 @@ and 1.7 ms with the commit, and 0.2 and 0.3 without. Whole overheads were 20.8 a
 the peak the machine's noise hid the gain altogether (30 against 39). The price is that if the leader and the processor are lost in that
 millisecond, a second `wait` says "outcome unknown" where the first said "success". Neither is false, but a script that waits
 and then submits a dependent job would see it cancelled. So only `wick run` is told early: it hands its job to nobody, and
-the files are all that its caller wants. [control-path-always-early.patch](control-path-always-early.patch) tells everyone.
+the files are all that its caller wants. [control-path-always-early.patch](control-path-always-early.patch) tells everyone; it applies to f2318db.
 
 **A lookup that was added.** `submit` now refuses a missing directory, which costs a lookup first. `wick run` skips it,
 since it hears the same from the result.
+
+**The whole command.** On a busy machine `wick run -- true` took a ninth of `srun true`, and the target of an eighth seemed met.
+On a quiet one Slurm gains much and Wick little, and the ratio is 6 to 7. Two cuts were tried
+([control-path-short-command.patch](control-path-short-command.patch), on 149a956): leaving without closing anything, and skipping the map's
+handshake and query, as a copy of the map on the workstation would.
+
+| p50 in ms, three rounds | | | |
+| --- | --- | --- | --- |
+| `srun true` | 52.9 | 59.4 | 61.1 |
+| `wick run -- true` | 8.9 | 9.9 | 10.0 |
+| Leaving at once | 8.7 | 9.7 | 9.7 |
+| And with no map | 8.6 | 9.5 | 8.8 |
+
+Together they win about half a millisecond of the 2.5 that are needed, and the first leaves servers holding dead channels, so neither was
+kept. What remains is starting, faulting in and ending a large program. A small one that hands the job to a resident
+process might do it, and was not built.
 
 **Not built.** The processor could answer the waiter itself and save half a round trip, but the waiter would first need a channel
 to it, which costs a whole one.
