@@ -24,6 +24,8 @@ check's clock jumps it was due to wake in two days. With it on, no other thread 
 the same work itself every 10 s.
 
 **Afterwards,** under a heavier load than the first, the medians of each three minutes were 90, 152, 168, 161, 158,
-211, 235, 245 and 198 MiB. The block cache, following the tables, made nearly all of that swing.
+211, 235, 245 and 198 MiB. The block cache, following the tables, made nearly all of that swing. In a later run the
+only table that piled up was that of files waiting to be reclaimed: a new leader waits 35 s before it reclaims, and the
+faults changed a group's leader every 22 s. It shrank in calmer spells, and was left so.
 
 The long runs also found [stores that never recovered from a full disk](full-disks.md).
