@@ -1,7 +1,18 @@
 # What showed only on separate machines
 
-The trial in [the figures](../docs/performance/machines.md) followed tests on loopback and in namespaces, all of
-which passed.
+Release 0.1.0 was tried on 23 virtual machines with 2 cores each, installed from the Debian package. Their network had an
+MTU of 1,500 and a round trip of about 2 ms, and its tunnels took twice as much of a server's processor as Wick did. The
+trial followed tests on loopback and in namespaces, all of which passed.
+
+## What it measured
+
+With five servers, a workstation saved files and ran jobs for 80 s. Meanwhile one server lost power, two were cut off, all
+five lost power together, three were restarted and one was destroyed. None of 3,811 saves, 501 compiles and 17 renders
+failed or was wrong, and `wick fsck` found nothing.
+
+With 12 servers, 1,000 nodes on 11 more machines and 2% loss, two runs at the studio's peak kept up and nothing failed. Job
+overhead was 123 and 122 ms at p50, and 462 and 353 ms at p99. Each job shared two cores with 100 nodes and a generator of
+calls. It was not profiled.
 
 ## Joining
 
@@ -28,3 +39,12 @@ recovered whenever the load ended.
 A later build, which includes `284a9c2` ("Refuse only a lasting backlog, and serve held calls in order"), passed
 the last load twice, the first time with no datagram dropped at any server, and served 220,000 calls a second. Every
 node was restarted for that upgrade too, and no rate tried was beyond it, so this does not show that the collapse is gone.
+
+It was not gone. [The cause](collapse.md) was found later, on one machine.
+
+## The trial that could not be repeated
+
+After that fix we asked for 62 machines, then 24, then 22, and none could be had. So
+[the present figures](../docs/performance/machines.md) come from one machine with a delay added. Counting round trips that
+way showed 13 for a compile and 19 for a render at first, processor time included. It cannot show what tunnels, real
+network cards or small machines cost.
