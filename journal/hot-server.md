@@ -33,3 +33,5 @@ The wider window also let four separate packets from each client into the queue,
 
 Three real servers, each on one shared core and offered 200,000 a second, served 85,000 and 99,000 before, 103,000 with the
 wider window, and 153,000 with the chosen design. Jobs in those runs took seconds in every case.
+
+On the quiet machine, both loads together then took 12 s instead of 21, with nearly every core busy.
