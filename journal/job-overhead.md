@@ -39,6 +39,15 @@ that leader fell behind, jobs lasted longer, more processors were needed, and ea
 longer than a lease, a lookup renewed the lease for ever, since each new one had run out on arrival. A lookup now accepts
 any lease that reaches past its own start, and the leader reuses a listing until the directory changes.
 
+## 240 frames at once
+
+These changes made the start of a large job later: the last of 240 frames started after 97 to 154 ms in five runs, where
+0.1.0 took 69 to 95 on the same machine. The trace showed the run leader doing 240 key exchanges, then all the orders going
+out together, and then the first frames filling the cores. Opening the leader's channels ahead brought the median order
+forward from 84 and 101 ms to 63 and 59 on a busy machine. The usual time slice made no difference. What is left is the last
+few orders, which came 100 ms or more after the rest. We take them for lost packets whose retry timers had learnt from the
+burst, but did not confirm it.
+
 ## Wrong guesses
 
 - **Slow FUSE reads.** On a new virtual machine a 128 KiB read took 0.6 ms instead of 0.03. The host was giving the guest
