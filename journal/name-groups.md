@@ -16,3 +16,10 @@ for files but no more leaders.
 
 Each group has a port of its own, rather than one port for each service. That keeps groups out of the kernel,
 which only follows "not here" hints. Counting channels at 12 servers gave about the same for both.
+
+## Five members or three
+
+Twelve servers make only about twice the changes of three, since each change is then applied five times. With
+[three members to a group](name-groups-of-three.patch) they made 213,000 a second against 147,000, which is 2.8 times three
+servers' rate against 2.1. We keep five: a group of three stalls if one member restarts while another is down, and on
+twelve servers that would be an everyday event.

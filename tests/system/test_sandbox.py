@@ -116,7 +116,7 @@ class SandboxTest(ClusterTest):
         self.assertEqual(self.cluster.run("run", "--", "cat", input=data).stdout, data)
         self.assertEqual(self.cluster.run("run", "--", "head", "-c", 5, input=data).stdout, data[:5])
         flood = self.cluster.run("run", "--", "head", "-c", 200 << 20, "/dev/zero").stdout
-        self.assertGreater(flood.count(0), 16 << 20)
+        self.assertEqual(flood.count(0), 200 << 20)
         flood = self.cluster.run("logs", self.cluster.json("jobs", "--limit", 1)["jobs"][0]["id"]).stdout
         self.assertEqual(flood.lstrip(b"\0"), b"\nwick: the log is cut here, at its limit of 16 MiB\n")
 
