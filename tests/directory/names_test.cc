@@ -120,6 +120,29 @@ TEST(Names, RenameFollowsPosixWithinAndAcrossGroups) {
   });
 }
 
+TEST(Names, OfTwoEqualMovesOfADirectoryTheLoserFindsItGone) {
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        names.make("/a/d/inside");
+        names.make("/b");
+        cluster.world().network() = {.loss = 0.2, .jitter = 300us};
+        for (int round = 0; round < 600; ++round) {
+          const Target from = names.at(round % 2 == 0 ? "/a/d" : "/b/d");
+          const Target to = names.at(round % 2 == 0 ? "/b/d" : "/a/d");
+          int moved = 0;
+          EXPECT_OK(parallel_for(cluster.loop(), 4, 4, [&](size_t) -> Result<void> {
+            cluster.loop().sleep_for(Duration(cluster.loop().random_below(Duration(10ms).count())));
+            const Result<Entry> outcome = names.rename(from, to);
+            moved += outcome ? 1 : 0;
+            return outcome || outcome.error().code == Code::not_found ? Result<void>()
+                                                                      : fail(outcome.error());
+          }));
+          ASSERT_EQ(moved, 1);
+        }
+      },
+      {.servers = 12});
+}
+
 TEST(Names, RemovingATreeDoesNotDescendThroughLinks) {
   with_names([](SimCluster&, NameSpace& names) {
     names.make("/tree/a/b");

@@ -45,17 +45,23 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     plan_.reply = unchanged.SerializeAsString();
     return std::move(plan_);
   }
-  uint64_t floor = 0;
-  if (old.has_entry() && !conflicts) {
+  const auto make_way = [&]() -> Result<uint64_t> {
+    if (!old.has_entry() || conflicts) return 0;
     WICK_TRY(check_replaceable(entry, old.entry(), request.name()));
-    if (old.entry().home()) floor = WICK_TRY(retire(old.entry(), false));
+    return old.entry().home() ? retire(old.entry(), false) : 0;
+  };
+  const Result<uint64_t> floor = make_way();
+  if (!floor) {
+    // The source was read earlier. It may have gone since, and even be what is in the way.
+    const proto::Inspection now = WICK_TRY(names_.inspect(from, kWrite, request.from_name()));
+    return now.entry().version() == entry.version() ? fail(floor.error()) : held_up();
   }
 
   Step& put = add_name_step(plan_, call_.object(), call_.generation, request.name(), old.entry().version());
   if (request.has_if_version()) put.set_if_version(request.if_version());
   put.set_shown_rights(call_.capability.rights);
   put.mutable_put()->set_reservation(request.reservation());
-  put.mutable_put()->set_version_floor(floor);
+  put.mutable_put()->set_version_floor(*floor);
   *put.mutable_put()->mutable_entry() = entry;
   add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version())
       .mutable_remove()
