@@ -56,6 +56,10 @@ as lost names and reused object numbers, the other as files with no good copy. U
 | A job whose output could not be saved still exited with 0, and `wick run` passed on only the last 8 KiB | While disks were full, a job's `cat` gave bytes that nobody had written | The task ends as `not_saved` |
 | With one server's disk failing, a save could end with that server's `io` error | 1 save in 1,896, in the first run with `failing_disk` | A writer is told `unavailable`, and tries others |
 
+The hour found one more: a rename that answered `not_empty`, once in over 130,000 crossed moves. It had read its
+source, and then found the same directory at its destination, where another client had just moved it. Judging that run while it was still going gave false
+breaches, since the files of the writers had been read seconds before those of their readers.
+
 The rule that a planned restart or a clock's jump fails no call was wrong at first. It blamed them for `no_space`
 answers that came up to 4 s after the full disk before them had been emptied. Space now has a rule of its own,
 which allows 10 s for that, and no such answer at any other time.
