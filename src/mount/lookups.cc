@@ -140,7 +140,10 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     const int refusal = refusal_by_rights(inode->parent ? *inode->parent : *inode);
     if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);
     const auto lock = tree.kernel_cache.lock_held(inode);
-    WICK_TRY(change_attributes(tree, *inode, options));
+    const auto open = tree.open_changes.begin();
+    const Result<void> changed = change_attributes(tree, *inode, options);
+    if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());
+    WICK_TRY(changed);
     // Linux holds the directory's lock for this call, so the names in it cannot be dropped.
     if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
       tree.loop.sleep_until(KernelCache::holds_any_until(*inode));

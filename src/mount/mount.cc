@@ -74,7 +74,9 @@ class FuseMount final : public Mount {
   }
 
   Result<void> settle(bool command_succeeded) override {
-    return dispatcher_->tree.drafts.settle(command_succeeded);
+    mount::Tree& tree = dispatcher_->tree;
+    WICK_TRY(tree.drafts.settle(command_succeeded));
+    return command_succeeded ? tree.open_changes.settle() : Result<void>();
   }
   void abandon() override { dispatcher_->tree.drafts.abandon(); }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }

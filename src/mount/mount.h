@@ -39,6 +39,7 @@ class Mount {
   virtual std::string prepare_for(std::string_view directory, std::span<const std::string> arguments) = 0;
   // For when a job's processes have all gone: blocks until every draft has been published or dropped. An
   // error if any file written through this mount could not be saved, whatever its writer made of that.
+  // After a command that succeeded, it also waits for other changes, and fails if one may yet take effect.
   virtual Result<void> settle(bool command_succeeded) = 0;
   // Publishes nothing from now on. For a job that is being killed.
   virtual void abandon() = 0;

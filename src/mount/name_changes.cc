@@ -15,6 +15,7 @@ namespace {
 template <typename Change>
 Result<void> change_names(Tree& tree, Request& request, const Place& first, const Place& second,
                           Change change) {
+  const auto open = tree.open_changes.begin();
   for (const Place* place : {&first, &second}) {
     if (const int refusal = refusal_to_change_names(tree, request, *place->parent))
       return request.refuse(refusal);
@@ -24,8 +25,11 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
     const auto second_lock = tree.kernel_cache.lock_held(second.parent);
     const Result<bool> heard = change();
     if (heard && *heard) return {};
-    if (!heard) request.refuse(heard.error());
-    if (!heard && heard.error().code != Code::outcome_unknown) return {};
+    if (!heard) {
+      tree.open_changes.failed(first.name, heard.error());
+      request.refuse(heard.error());
+      if (heard.error().code != Code::outcome_unknown) return {};
+    }
   }
   for (const Place* place : {&first, &second}) tree.kernel_cache.drop(*place->parent, place->name);
   return {};

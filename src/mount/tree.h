@@ -7,6 +7,7 @@
 #include "mount/inodes.h"
 #include "mount/kernel_cache.h"
 #include "mount/mount.h"
+#include "mount/open_changes.h"
 #include "mount/processes.h"
 #include "mount/request.h"
 #include "mount/suspend_notice.h"
@@ -56,6 +57,7 @@ struct Tree {
   Client client;
   Reserver reserver{client};
   Drafts drafts;
+  OpenChanges open_changes{loop};
   IndexFeeder index;
   bool for_job;
   bool foreseeing = false;  // Then better guesses are being fetched than a file's neighbours.

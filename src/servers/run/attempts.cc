@@ -24,7 +24,8 @@ bool never_ran(const Ending& ending) {
 
 bool has_succeeded(const Ending& ending) { return ending.cause() == Ending::EXITED && ending.status() == 0; }
 
-// A command may fail because a change timed out, and that change may still be on its way.
+// A command may fail because a change timed out, and that change may still be on its way. A processor reports
+// success only once every change has had its answer.
 bool needs_fence(const Ending& ending) { return !never_ran(ending) && !has_succeeded(ending); }
 
 // Whether it says more than LOST, and owes nothing to the fence that the loss is raising.

@@ -35,7 +35,7 @@ class Scheduler {
   Loop& loop_;
   Backlog& backlog_;
   Pool& pool_;
-  // Where jobs of each similarity ran lately, the latest first, and the order in which to forget that.
+  // Where jobs of each similarity ran lately, the earliest first, and the order in which to forget that.
   std::unordered_map<uint64_t, std::vector<uint64_t>> warm_;
   std::deque<uint64_t> warm_order_;
 };
