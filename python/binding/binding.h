@@ -11,6 +11,7 @@
 
 #include <span>
 
+#include "client/target_text.h"
 #include "client/transfers.h"
 #include "wick/connection.h"
 #include "wick/entry.h"
@@ -89,9 +90,6 @@ py::str str_from(std::string_view bytes);
 Bytes bytes_from(py::handle object);
 py::bytes joined(std::span<const Bytes> pieces);
 Duration duration_from(double seconds);
-
-// On the loop: the capability that a target's text stands for. Only a path costs a lookup.
-Result<Capability> capability_at(const Client& client, std::string_view target);
 
 void bind_capabilities(py::module_& module, LinkClass& link);
 void bind_names(py::module_& module, LinkClass& link);

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "binding.h"
-#include "wick/names.h"
 #include "wick/service.h"
 
 namespace wick::python {
@@ -33,10 +32,7 @@ Capability restrict(Link& link, const py::object& target, std::string_view lette
 }
 
 Capability revoke(Link& link, const py::object& target) {
-  return link.call([text = text_from(target)](Client& client) -> Result<Capability> {
-    Names names(client);
-    return names.revoke(WICK_TRY(names.target(text)));
-  });
+  return link.call([text = text_from(target)](Client& client) { return revoke_at(client, text); });
 }
 
 void destroy(Link& link, const py::object& target) {

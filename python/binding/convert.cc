@@ -1,6 +1,5 @@
 // Between Python's values and Wick's.
 #include "binding.h"
-#include "wick/names.h"
 
 namespace wick::python {
 
@@ -40,12 +39,6 @@ Duration duration_from(double seconds) {
   constexpr double kCentury = 3.2e9;
   if (!(seconds >= 0)) raise({Code::invalid, "a time must be a number of seconds that is not negative"});
   return std::chrono::round<Duration>(std::min(seconds, kCentury) * 1s);
-}
-
-Result<Capability> capability_at(const Client& client, std::string_view target) {
-  Names names(client);
-  const Target parsed = WICK_TRY(names.target(target));
-  return parsed.names.empty() ? parsed.start : WICK_TRY(names.lookup(parsed)).capability;
 }
 
 }  // namespace wick::python

@@ -43,6 +43,12 @@ class Keywords {
     const bool number = py::isinstance<py::int_>(given) || py::isinstance<py::float_>(given);
     return text_from(number ? py::str(given) : given);
   }
+  // An empty one is kept, to be refused: it must not pass for one that was left out.
+  std::optional<std::string> target(const char* name) {
+    const py::object given = take(name);
+    return given.is_none() ? std::nullopt : std::optional(text_from(given));
+  }
+
   // One target or job, or a list of them.
   std::vector<std::string> texts(const char* name) {
     const py::object given = take(name);
@@ -69,8 +75,8 @@ Result<std::vector<Capability>> resolve_each(const Client& client, std::span<con
   return found;
 }
 
-Result<Command> with_root(const Client& client, Command command, const std::string& root) {
-  if (!root.empty()) command.root = WICK_TRY(capability_at(client, root));
+Result<Command> with_root(const Client& client, Command command, const std::optional<std::string>& root) {
+  if (root) command.root = WICK_TRY(capability_at(client, *root));
   return command;
 }
 
@@ -103,7 +109,7 @@ Job submit(const std::shared_ptr<Link>& link, const py::object& argv, const py::
   if (retries < 0) raise({Code::invalid, "retries must not be negative"});
   Keywords keywords(more);
   const Command command = command_from(argv, cwd, env, keywords);
-  const std::string root = keywords.text("root");
+  const std::optional<std::string> root = keywords.target("root");
   JobOptions options{.frames = keywords.text("frames"),
                      .retries = static_cast<uint32_t>(std::min<int64_t>(retries, UINT32_MAX)),
                      .name = keywords.text("name")};
@@ -125,7 +131,7 @@ Process spawn(const std::shared_ptr<Link>& link, const std::string& node, const 
               const py::object& cwd, const py::object& env, const py::kwargs& more) {
   Keywords keywords(more);
   const Command command = command_from(argv, cwd, env, keywords);
-  const std::string root = keywords.text("root");
+  const std::optional<std::string> root = keywords.target("root");
   std::map<std::string, Capability> segments;
   keywords.read("segments", segments);
   keywords.finish();
@@ -179,6 +185,11 @@ std::vector<proto::TaskStatus> tasks(const Job& self) {
     });
   });
   return all;
+}
+
+uint32_t skip(const Job& self, std::string_view frames) {
+  if (frames.empty()) raise({Code::invalid, "say which frames, or \"all\""});
+  return method<Job>(&Jobs::skip)(self, frames == "all" ? "" : frames);
 }
 
 void bind_reports(py::module_& module) {
@@ -249,8 +260,7 @@ void bind_handles(py::module_& module) {
       .def("set_priority", method<Job>(&Jobs::set_priority), "priority"_a)
       .def("retry", method<Job>(&Jobs::retry), "frames"_a = "",
            "Runs failed frames again, and returns how many tasks.")
-      .def("skip", method<Job>(&Jobs::skip), "frames"_a,
-           "Counts frames as done, and returns how many tasks.");
+      .def("skip", skip, "frames"_a, "Counts frames, or \"all\", as done, and returns how many tasks.");
 
   py::class_<Process>(module, "Process", "A process on a named processor.")
       .def_readonly("capability", &Process::capability)

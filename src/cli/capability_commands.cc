@@ -1,17 +1,11 @@
 // `wick cap`: showing, restricting and revoking capabilities.
 #include "cli/output.h"
 #include "cli/with_target.h"
+#include "client/target_text.h"
 #include "wick/service.h"
 
 namespace wick::cli {
 namespace {
-
-Result<Capability> capability_of(Names& names, const Target& target) {
-  if (target.names.empty()) return target.start;
-  const Entry entry = WICK_TRY(names.lookup(target));
-  if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability");
-  return entry.capability;
-}
 
 Result<void> print_capability(const Command& command, const Capability& capability) {
   if (!command.json()) return print_line(capability.text());
@@ -24,10 +18,10 @@ Result<void> cap_show_command(Command& command) {
   std::string text;
   command.argument("TARGET", text, "a path or a capability");
   command.parse();
-  return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
+  return with_target(command, text, [&](Client& client, Names&, const Target& target) -> Result<void> {
     if (target.names.empty())
       WICK_TRY(object::info(client.session.kernel(), target.start, client.deadline()));
-    return print_capability(command, WICK_TRY(capability_of(names, target)));
+    return print_capability(command, WICK_TRY(capability_at(client, text)));
   });
 }
 
@@ -40,8 +34,8 @@ Result<void> cap_restrict_command(Command& command) {
   command.parse();
   const Result<Rights> keep = parse_rights(letters);
   if (!keep) command.wrong_usage(keep.error().message);
-  return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
-    const Capability held = WICK_TRY(capability_of(names, target));
+  return with_target(command, text, [&](Client& client, Names&, const Target&) -> Result<void> {
+    const Capability held = WICK_TRY(capability_at(client, text));
     return print_capability(
         command, WICK_TRY(object::restrict(client.session.kernel(), held, *keep, client.deadline())));
   });
@@ -51,12 +45,8 @@ Result<void> cap_revoke_command(Command& command) {
   std::string text;
   command.argument("TARGET", text, "a path, whose entry gets the new capability; or a capability");
   command.parse();
-  return with_target(command, text, [&](Client&, Names& names, const Target& target) -> Result<void> {
-    if (target.names.empty() && text.starts_with('/')) {
-      return fail(Code::invalid,
-                  "this would end your own login; if you mean that, give the capability itself");
-    }
-    return print_capability(command, WICK_TRY(names.revoke(target)));
+  return with_target(command, text, [&](Client& client, Names&, const Target&) -> Result<void> {
+    return print_capability(command, WICK_TRY(revoke_at(client, text)));
   });
 }
 

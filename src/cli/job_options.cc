@@ -6,22 +6,12 @@
 
 #include "cli/output.h"
 #include "client/frames.h"
+#include "client/target_text.h"
 #include "mount/mount_point.h"
 #include "platform/linux/offloaded.h"
 #include "protocol/cluster.h"
-#include "wick/names.h"
 
 namespace wick::cli {
-namespace {
-
-Result<Capability> capability_of(const Client& client, const std::string& text) {
-  Names names(client);
-  const Target target = WICK_TRY(names.target(text));
-  if (target.names.empty()) return target.start;
-  return WICK_TRY(names.lookup(target)).capability;
-}
-
-}  // namespace
 
 JobRequest::JobRequest(Command& command, bool queued) : command_(command) {
   command.option("--cwd", cwd_, "where it starts (default: here, inside a mount; otherwise /)");
@@ -63,15 +53,14 @@ Result<void> JobRequest::resolve(const Client& client) {
       command_.wrong_usage("--env takes NAME=VALUE, or the name of a variable that is set");
     variable += std::string("=") + value;
   }
-  if (root_) process.root = WICK_TRY(capability_of(client, *root_));
+  if (root_) process.root = WICK_TRY(capability_at(client, *root_));
   const PlaceInMount place = (root_ ? std::nullopt : path_in_mount(".")).value_or(PlaceInMount{"", "/", "/"});
   const std::string& here = place.path;
   process.alias = place.folder;
   process.alias_of = place.root;
   process.cwd = cwd_.value_or(here);
-  const bool relative =
-      !process.cwd.starts_with('/') && !Capability::parse(process.cwd.substr(0, process.cwd.find('/')));
-  if (relative) process.cwd = here + "/" + process.cwd;
+  if (!process.cwd.starts_with('/') && !starts_with_capability(process.cwd))
+    process.cwd = here + "/" + process.cwd;
   for (const std::string& job : after_) options.after.push_back(WICK_TRY(find_job(client, job)));
   for (const std::string& job : after_frames_)
     options.after_frames.push_back(WICK_TRY(find_job(client, job)));
@@ -81,7 +70,7 @@ Result<void> JobRequest::resolve(const Client& client) {
 Result<Capability> find_job(const Client& client, const std::string& word) {
   if (uint64_t id = 0; read_value(word, id)) return Jobs(client).find(id);
   if (!word.contains('/')) return Capability::parse(word);
-  return capability_of(client, word);
+  return capability_at(client, word);
 }
 
 Result<void> with_job(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body,

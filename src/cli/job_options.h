@@ -38,12 +38,12 @@ Result<Capability> find_job(const Client& client, const std::string& word);
 Result<void> with_job(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body,
                       const std::function<void()>& declare_more = nullptr);
 
-// False for a spawned process, which is on its processor's port and has no kind in its number.
 // The same for one job or more. All are found before anything is done to any.
 Result<void> with_jobs(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body);
 
 Result<void> print_started(const Command& command, const Capability& capability);
 
+// False for a spawned process, which is on its processor's port and has no kind in its number.
 bool is_job(const Capability& capability);
 
 // When a wait ends: never, unless --timeout was given.

@@ -167,6 +167,16 @@ class Running(ClusterTest):
         self.assertEqual(self.cluster.text("run", "--root", "/narrow", "--", "ls", "/wick"), "inside")
         reader = self.cluster.text("cap", "restrict", "/narrow", "r")
         self.cluster.run("run", "--root", reader, "--", "mkdir", "/wick/new", status=1)
+        with wick.connect(self.cluster.dir) as w:
+            self.assertEqual(w.submit(["ls", "/wick"], root="/narrow").wait().stdout, b"inside\n")
+            self.assertRaisesRegex(wick.Error, "empty", w.submit, ["true"], root="")
+            self.assertRaisesRegex(wick.Error, "empty", w.spawn, "p0", ["true"], root="")
+
+    def test_python_skips_every_frame_only_when_told_all(self) -> None:
+        with wick.connect(self.cluster.dir) as w:
+            job = w.submit(["true"], frames="1-3", paused=True)
+            self.assertRaisesRegex(wick.Error, "which frames", job.skip, "")
+            self.assertEqual((job.skip("2"), job.skip("all")), (1, 2))
 
     def test_make_compiles_on_the_pool_from_a_mount(self) -> None:
         mount = self.cluster.scratch / "mount"
@@ -319,6 +329,33 @@ class Failing(ClusterTest):
         self.assertEqual(names(cluster, root), ["frame"])
         self.assertEqual(cluster.text("cat", f"{root}/frame"), "good")
         eventually(lambda: not sleepers(p0))
+
+    def start_late_chmod(self, ending: str) -> tuple[Cluster, str, int]:
+        """A job that changes /f's mode, with no lookup, once the sleeper that is returned has been killed."""
+        cluster = self.new_cluster().up(processors=1)
+        cluster.run("put", "-", "/f")
+        job = cluster.text("submit", "--", "sh", "-c", f"exec 3<f; sleep 600; chmod 700 /dev/fd/3 {ending}")
+        p0 = cluster.nodes()["p0"]["pid"]
+        return cluster, job, eventually(lambda: sleepers(p0))[0]
+
+    def test_a_job_does_not_succeed_while_a_leftovers_change_is_on_its_way(self) -> None:
+        cluster, job, sleeper = self.start_late_chmod("& sleep 1")
+        cluster.run("fault", "partition", "p0")
+        os.kill(sleeper, signal.SIGKILL)
+        time.sleep(2)
+        cluster.run("fault", "heal")
+        cluster.run("wait", job)
+        self.assertEqual(cluster.json("stat", "/f")["mode"], 0o700)
+
+    def test_a_job_whose_change_has_an_unknown_outcome_fails_and_so_is_fenced(self) -> None:
+        cluster, job, sleeper = self.start_late_chmod("|| { sleep 600; true; }")
+        p0 = cluster.nodes()["p0"]["pid"]
+        cluster.run("fault", "pause", "s0", "s1", "s2")
+        os.kill(sleeper, signal.SIGKILL)
+        [after_timeout] = eventually(lambda: set(sleepers(p0)) - {sleeper}, 90)
+        os.kill(after_timeout, signal.SIGKILL)
+        cluster.run("fault", "resume", "s0", "s1", "s2")
+        self.assertIn('a change to "f"', cluster.error("wait", job, status=125))
 
     def test_a_queued_job_outlasts_down_and_up(self) -> None:
         cluster = self.start(processors=1, slots=1)

@@ -47,7 +47,8 @@ class NameCommands(ClusterTest):
         self.assertEqual(wick.text("cap", "revoke", "/assets"), wick.text("cap", "show", "/assets"))
         self.assertIn("revoked", wick.error("cat", f"{reader}/f"))
         self.assertEqual(wick.text("cat", "/assets/f"), "mesh")
-        wick.error("cap", "revoke", "/")
+        for root in ("/", ".", "..", "assets/.."):
+            self.assertIn("your own login", wick.error("cap", "revoke", root))
         wick.error("cap", "restrict", "/assets", "x", status=2)
 
     def test_history_restore_and_seal(self) -> None:

@@ -72,6 +72,7 @@ class Client(ClusterTest):
         self.assertEqual(self.w.restrict(reader, "rw").rights, "r")
         self.assert_fails("denied", self.w.destroy, reader)
         self.assertEqual(self.w.read(self.w.revoke(cap)), b"secret")
+        self.assert_fails("invalid", self.w.revoke, "/")
         self.assert_fails("bad_capability", self.w.read, reader)
 
     def test_a_batch_is_made_whole_or_not_at_all(self) -> None:
