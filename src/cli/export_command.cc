@@ -46,7 +46,10 @@ class Exporter {
   Result<std::optional<Entry>> next_in(Level& level) {
     if (level.taken == level.page.size()) {
       const std::string after = level.page.empty() ? "" : level.page.back().name;
-      level.page = WICK_TRY(names_.list_page(level.directory.capability, after));
+      auto page = names_.list_page(level.directory.capability, after);
+      if (!page && page.error().code == Code::not_found)
+        return std::nullopt;  // Emptied and removed meanwhile.
+      level.page = WICK_TRY(std::move(page));
       level.taken = 0;
     }
     if (level.page.empty()) return std::nullopt;
@@ -67,6 +70,7 @@ class Exporter {
   }
 
   Result<void> enter(const Entry& directory, const std::string& path) {
+    WICK_TRY(require_rights(directory.capability, kRead));
     const int64_t modified = WICK_TRY(names_.directory_time(directory.capability));
     const bool seal = directory.sealed && (levels_.empty() || !levels_.back().directory.sealed);
     levels_.push_back({directory, path});
@@ -77,21 +81,37 @@ class Exporter {
     if (entry.kind == EntryKind::symlink) {
       return begin({path, TarEntry::Type::symlink, 0, entry.mode, entry.modified, entry.content});
     }
-    if (entry.kind == EntryKind::file) {
-      WICK_TRY(begin({path, TarEntry::Type::file, entry.size, entry.mode, entry.modified}));
-      ++progress_.files;
-      auto copied = copy_out(client_, entry.file(), 0, entry.size, progress_.bytes,
-                             [&](std::string_view bytes) { return tar_.write(bytes); });
-      if (!copied) copied.error().message.insert(0, path + ": ");
-      return copied;
-    }
+    if (entry.kind == EntryKind::file) return write_file(entry, path);
+    if (entry.kind != EntryKind::directory)
+      return leave_out(path + " is not a file, a directory or a symlink");
     const auto is_same = [&](const Level& level) {
       return level.directory.capability.same_object(entry.capability);
     };
-    const bool is_directory = entry.kind == EntryKind::directory;
-    if (is_directory && std::ranges::none_of(levels_, is_same)) return enter(entry, path);
-    print_error(path + (is_directory ? " links to a directory above it"
-                                     : " is not a file, a directory or a symlink"));
+    if (std::ranges::any_of(levels_, is_same)) return leave_out(path + " links to a directory above it");
+    Result<void> entered = enter(entry, path);
+    if (entered || !spoils_one_name(entered.error())) return entered;
+    return leave_out(path + ": " + entered.error().message);
+  }
+
+  // The header waits for the first bytes, since after it the file can no longer be left out.
+  Result<void> write_file(const Entry& file, const std::string& path) {
+    const TarEntry header{path, TarEntry::Type::file, file.size, file.mode, file.modified};
+    bool begun = false;
+    auto copied = copy_out(client_, file.file(), 0, file.size, progress_.bytes,
+                           [&](std::string_view bytes) -> Result<void> {
+                             if (!std::exchange(begun, true)) WICK_TRY(tar_.begin(header));
+                             return tar_.write(bytes);
+                           });
+    if (copied) {
+      ++progress_.files;
+      return begun ? copied : begin(header);
+    }
+    copied.error().message.insert(0, path + ": ");
+    return !begun && spoils_one_name(copied.error()) ? leave_out(copied.error().message) : copied;
+  }
+
+  Result<void> leave_out(std::string_view why) {
+    print_error(why);
     ++left_out_;
     return {};
   }

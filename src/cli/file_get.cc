@@ -118,14 +118,18 @@ class TreeFetcher {
     std::vector<Level> levels{{std::make_shared<Folder>(top, path, nullptr)}};
     while (!levels.back().empty()) {
       Level below;
-      WICK_TRY(parallel_for(loop_, levels.back().size(), kDirectoryWidth,
-                            [&](size_t index) { return fetch_folder(*levels.back()[index], below); }));
+      WICK_TRY(parallel_for(loop_, levels.back().size(), kDirectoryWidth, [&](size_t index) {
+        Folder& folder = *levels.back()[index];
+        const Result<void> fetched = fetch_folder(folder, below);
+        folder.whole = fetched.has_value();
+        return folder.parent == nullptr ? fetched : unless_one_name(folder.path, fetched);
+      }));
       levels.push_back(std::move(below));
     }
     // From the bottom up, since a folder may become unreadable.
     for (; !levels.empty(); levels.pop_back()) {
       for (const auto& folder : levels.back()) {
-        if (folder->entry.version != 0)
+        if (folder->whole && folder->entry.version != 0)
           WICK_TRY(offloaded(loop_, [&] { return set_attributes(folder->path, folder->entry); }));
       }
     }
@@ -139,13 +143,12 @@ class TreeFetcher {
     Entry entry;
     Path path;
     const Folder* parent;
+    bool whole = false;
   };
   using Level = std::vector<std::shared_ptr<Folder>>;
 
   static std::optional<std::string> objection_to(const Entry& entry, const Folder& folder) {
-    const bool plain = entry.name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
-    if (!plain || entry.name.empty() || entry.name == "." || entry.name == "..")
-      return "is no name for a local file";
+    if (!check_name(entry.name)) return "is no name for a local file";
     if (entry.kind == EntryKind::other) return "is not a file, a directory or a symlink";
     for (const Folder* above = &folder; above != nullptr; above = above->parent) {
       if (above->entry.capability.same_object(entry.capability)) return "is a link to a directory above it";
@@ -153,8 +156,16 @@ class TreeFetcher {
     return std::nullopt;
   }
 
+  Result<void> unless_one_name(const Path& path, const Result<void>& fetched) {
+    if (fetched || !spoils_one_name(fetched.error())) return fetched;
+    print_error(path.string() + ": " + fetched.error().message);
+    ++skipped_;
+    return {};
+  }
+
   Result<void> fetch_folder(Folder& folder, Level& below) {
     const Capability& directory = folder.entry.capability;
+    WICK_TRY(require_rights(directory, kRead));
     folder.entry.modified = WICK_TRY(names_.directory_time(directory));
     WICK_TRY(offloaded(loop_, [&] { return make_folder(folder.path, folder.parent == nullptr); }));
     std::vector<Entry> group;
@@ -181,7 +192,8 @@ class TreeFetcher {
     return parallel_for(loop_, entries.size(), kFileWidth, [&](size_t index) {
       const Entry& entry = entries[index];
       const Semaphore::Held slot = entry.size > 16 * kSmallFile ? large_slots_.acquire() : Semaphore::Held();
-      return replace(client_, entry, folder / entry.name, progress_);
+      const Path path = folder / entry.name;
+      return unless_one_name(path, replace(client_, entry, path, progress_));
     });
   }
 

@@ -29,6 +29,13 @@ class Progress {
   Threads threads_;
 };
 
+// Whether the error is about one name of a tree, such as a link to what has been revoked or removed, so that
+// the other names are still worth copying.
+inline bool spoils_one_name(const Error& error) {
+  return error.code == Code::bad_capability || error.code == Code::denied || error.code == Code::not_found ||
+         error.code == Code::corrupt;
+}
+
 // Hands a range of the file to `write`, which runs off the loop, and adds its bytes to `copied`.
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write);

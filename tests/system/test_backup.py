@@ -95,3 +95,22 @@ class Backup(ClusterTest):
         self.assertIn(b"./inner/up links to a directory above it", done.stderr)
         with tarfile.open(fileobj=io.BytesIO(done.stdout)) as tar:
             self.assertEqual(tar.getnames(), [".", "./inner"])
+
+    def test_dead_links_do_not_keep_the_rest_of_a_tree_from_being_copied(self) -> None:
+        wick = self.cluster
+        for folder in ("/dead/z", "/lent/revoked", "/lent/removed", "/lent/drop-box"):
+            wick.run("mkdir", "-p", folder)
+        sizes = {"/dead/z/kept": 4, "/lent/empty": 0, "/lent/small": 9, "/lent/large": 1 << 20}
+        for name, size in sizes.items():
+            wick.run("put", "-", name, input=bytes(size))
+        for name in ("revoked", "removed", "empty", "small", "large"):
+            wick.run("ln", f"/lent/{name}", f"/dead/{name}")
+            wick.run(*(["rm"] if name == "removed" else ["cap", "revoke"]), f"/lent/{name}")
+        wick.run("ln", wick.text("cap", "restrict", "/lent/drop-box", "w"), "/dead/drop-box")
+
+        exported = wick.run("export", "/dead", status=1)
+        self.assertIn(b"6 names", exported.stderr)
+        wick.run("import", "-", "/alive", input=exported.stdout)
+        self.assertEqual((wick.text("ls", "/alive"), wick.text("ls", "/alive/z")), ("z", "kept"))
+        self.assertIn(b"6 names", wick.run("get", "-r", "/dead", "fetched", status=1).stderr)
+        self.assertEqual(sorted(describe(wick.scratch / "fetched")), ["z", "z/kept"])
