@@ -33,7 +33,10 @@ class Foresight {
     Threads others(tree_.loop);
     for (const std::string& path : guesses.paths) {
       others.spawn([&] {
-        for (const bool hasty : {true, false}) start_fetching(find(root_, path, hasty));
+        const Located last_known = find(root_, path, /*hasty=*/true);
+        start_fetching(last_known);
+        const Located now = find(root_, path);
+        if (now.entry.capability != last_known.entry.capability) start_fetching(now);
       });
     }
     threads.join();
