@@ -16,7 +16,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from rivals import WICK
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from rivals import WICK  # noqa: E402
 
 sys.path.insert(0, str(WICK.parent / "python"))
 import wick  # noqa: E402
