@@ -16,6 +16,7 @@ from cluster import eventually
 FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
          "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server",
          "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+START_SECONDS = 240  # Beside the whole suite on a busy machine, the driver's own minute is too short.
 
 
 class Browser:
@@ -26,12 +27,14 @@ class Browser:
             self.driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=log, stderr=log)
         self.session = ""
         try:
-            started = eventually(lambda: re.findall(r"successfully on port (\d+)", said.read_text()), 60)
+            started = eventually(lambda: re.findall(r"successfully on port (\d+)", said.read_text()),
+                                 START_SECONDS)
             self.port = int(started[0])
             # Chromium cannot use its sandbox as root.
             as_root = ["--no-sandbox"] if os.geteuid() == 0 else []
             flags = [*FLAGS, *as_root, f"--user-data-dir={self.folder}/profile"]
-            wishes = {"goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags},
+            wishes = {"goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags,
+                                             "browserStartupTimeout": 1000 * START_SECONDS},
                       "goog:loggingPrefs": {"browser": "ALL"}}
             self.session = "/" + self.send("", {"capabilities": {"alwaysMatch": wishes}})["sessionId"]
             self.resize(width, height)
@@ -40,7 +43,8 @@ class Browser:
             raise
 
     def send(self, path: str, body: object = None, method: str = "POST") -> Any:
-        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=120)
+        patience = 120 if self.session else START_SECONDS + 10
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=patience)
         try:
             connection.request(method, f"/session{self.session}{path}",
                                None if body is None else json.dumps(body))

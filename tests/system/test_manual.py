@@ -4,10 +4,11 @@ import random
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 from cluster import SOURCE, Cluster, ClusterTest
 
-PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md")]
+PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), SOURCE / "bench/README.md"]
 MENTION = re.compile(r"(?:^|`|\$ |\$\(|  )wick ([a-z].*?)(?=`| -- |  | #|[);|\\]|$)", re.M)
 
 
@@ -15,6 +16,13 @@ def blocks(page: str, language: str) -> str:
     found = re.findall(rf"^```{language}\n(.*?)^```", (SOURCE / "docs" / page).read_text(), re.M | re.S)
     assert found, f"{page} shows no {language}"
     return "".join(found)
+
+
+def anchors(page: Path) -> set[str]:
+    """As Markdown's viewers make them from its headings."""
+    prose = re.sub(r"^```.*?^```", "", page.read_text(), flags=re.M | re.S)
+    headings = re.findall(r"^#+ (.*)", prose, re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
 
 
 class Manual(ClusterTest):
@@ -61,7 +69,10 @@ class Manual(ClusterTest):
         self.assertEqual(unknown, [])
 
     def test_its_links_lead_somewhere(self) -> None:
-        broken = [f"{page.name}: {link}" for page in [*PAGES, *SOURCE.glob("journal/*.md")]
-                  for link in re.findall(r"\]\(([\w./-]+\.\w+)[#)]", page.read_text())
-                  if not (page.parent / link).exists()]
+        broken = []
+        for page in [*PAGES, *SOURCE.glob("journal/*.md")]:
+            for file, anchor in re.findall(r"\]\(([\w./-]*)(?:#([^)]*))?\)", page.read_text()):
+                target = page.parent / (file or page.name)
+                if not target.exists() or (anchor and anchor not in anchors(target)):
+                    broken.append(f"{page.name}: {file}#{anchor}")
         self.assertEqual(broken, [])
