@@ -27,6 +27,7 @@ struct Completion {
 }  // namespace
 
 bool run_detached(LinuxLoop& loop, Instant deadline, Task work) {
+  while (running_threads >= kMaxThreads && loop.now() < deadline) loop.sleep_for(1ms);
   auto completion = std::make_shared<Completion>();
   if (!completion->event || running_threads > kMaxThreads) return false;
   try {

@@ -1,24 +1,18 @@
 #include "mount/drafts.h"
 
 #include <fmt/format.h>
+#include <syslog.h>
+
+#include "mount/detached.h"
 
 namespace wick::mount {
-namespace {
-
-constexpr size_t kMostInDoubt = 4096;
-
-}  // namespace
 
 void Writing::release_reservation() {
   if (const auto held = std::move(reservation)) std::ignore = held->release();
 }
 
-Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache, bool for_job)
-    : client_(client),
-      processes_(processes),
-      kernel_cache_(kernel_cache),
-      released_(client.session.loop()),
-      for_job_(for_job) {}
+Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache)
+    : client_(client), processes_(processes), kernel_cache_(kernel_cache), released_(client.session.loop()) {}
 
 Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (!inode.writing) {
@@ -89,9 +83,10 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
   if (!inode.writing) return {};
   Writing& writing = *inode.writing;
   if (writing.failure) return fail(*writing.failure);
-  if (!writing.dirty || !inode.parent) return {};
-  const bool last = writing.writers.last_close(thread, inode.entry.size == 0);
-  return last || writing.writers.killed() ? publish(inode) : Result<void>();
+  Writers& writers = writing.writers;
+  const bool last = writing.dirty && inode.parent && writers.last_close(thread, inode.entry.size == 0);
+  writers.watch_if_mapping(thread);
+  return last || writers.killed() ? publish(inode) : Result<void>();
 }
 
 Result<void> Drafts::release(Inode& inode) {
@@ -99,10 +94,7 @@ Result<void> Drafts::release(Inode& inode) {
   Writing& writing = *inode.writing;
   Writers& writers = writing.writers;
   writing.handles > 1 ? writers.forget_former_mappers() : writers.check_mappers();
-  const bool in_doubt = for_job_ && writing.dirty && writers.mapper_vanished() && !writers.unfinished() &&
-                        in_doubt_.size() < kMostInDoubt;
-  if (in_doubt) in_doubt_.emplace(inode.id, inode.shared_from_this());
-  Result<void> outcome = writing.handles == 1 && !in_doubt ? publish(inode) : Result<void>();
+  Result<void> outcome = writing.handles == 1 ? publish(inode) : Result<void>();
   if (--writing.handles > 0) return outcome;
   writers.clear();
   // Those who still have it open read the draft, unless a saved file holds the same bytes.
@@ -117,21 +109,14 @@ void Drafts::connection_ended() {
   released_.notify_all();
 }
 
-Result<void> Drafts::settle(bool command_succeeded) {
+Result<void> Drafts::settle() {
   // Linux releases a dead process's files a moment later, but not if the connection ends first.
   released_.wait_for([&] { return open_.empty() || !connected_; }, client_.deadline());
-  auto unsettled = std::exchange(in_doubt_, {});
-  unsettled.insert(open_.begin(), open_.end());
-  for (const auto& [id, inode] : unsettled) {
+  for (const auto& [id, inode] : std::map(open_)) {
     const auto turn = take_turn(client_.session.loop(), *inode);
     if (!inode->unpublished()) continue;
-    Writers& writers = inode->writing->writers;
-    writers.check_mappers();
-    if (writers.can_write(inode->entry.size == 0)) {
+    if (inode->writing->writers.can_write(inode->entry.size == 0))
       discard(*inode, {Code::io, "it was still being written"});
-    } else if (writers.mapper_vanished() && !command_succeeded) {
-      discard(*inode, {Code::io, "its writer may have been killed"});
-    }
     std::ignore = publish(*inode);
   }
   if (first_failure_) return fail(*first_failure_);
@@ -149,6 +134,9 @@ Error Drafts::discard(Inode& inode, Error cause) {
   ++client_.session.loop().counter("mount_drafts_dropped_total");
   if (const InodeRef parent = inode.parent) {
     if (!first_failure_) first_failure_ = cause;
+    // On a workstation no call may be left to hear of it.
+    run_detached(processes_.loop(), Instant(),
+                 [said = cause.message] { syslog(LOG_WARNING, "%s", said.c_str()); });
     kernel_cache_.drop(*parent, std::string(inode.entry.name));
   }
   writing.release_reservation();

@@ -43,7 +43,7 @@ struct Writing {
 
 class Drafts {
  public:
-  Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache, bool for_job);
+  Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache);
 
   // Counts a handle for writing, which `release` ends.
   Writing& open(Inode& inode, pid_t thread, int flags);
@@ -62,7 +62,7 @@ class Drafts {
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
 
   // Blocks until no file is open for writing, and returns the first failure.
-  Result<void> settle(bool command_succeeded);
+  Result<void> settle();
   void abandon() { abandoned_ = true; }
   void connection_ended();
 
@@ -79,11 +79,8 @@ class Drafts {
   const Processes& processes_;
   KernelCache& kernel_cache_;
   std::map<uint64_t, InodeRef> open_;  // By id: those with handles for writing.
-  // A job's drafts whose writers may have been killed. How its command ends decides.
-  std::map<uint64_t, InodeRef> in_doubt_;
   Signal released_;
   std::optional<Error> first_failure_;
-  bool for_job_;
   bool abandoned_ = false;
   bool connected_ = true;
 };

@@ -75,7 +75,7 @@ class FuseMount final : public Mount {
 
   Result<void> settle(bool command_succeeded) override {
     mount::Tree& tree = dispatcher_->tree;
-    WICK_TRY(tree.drafts.settle(command_succeeded));
+    WICK_TRY(tree.drafts.settle());
     return command_succeeded ? tree.open_changes.settle() : Result<void>();
   }
   void abandon() override { dispatcher_->tree.drafts.abandon(); }

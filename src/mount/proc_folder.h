@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <iterator>
 #include <sstream>
 #include <string>
 #include <vector>
@@ -35,6 +36,11 @@ inline bool is_in_execve(std::string_view status) {
 class ProcFolder {
  public:
   explicit ProcFolder(int descriptor) : descriptor_(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)) {}
+  // That of our own pid namespace. Never destroyed, since threads that are left behind use it.
+  static const ProcFolder& own() {
+    static const auto* folder = new ProcFolder(Descriptor(::open("/proc", O_PATH | O_CLOEXEC)).get());
+    return *folder;
+  }
 
   int open(pid_t process, std::string_view name) const {
     return openat(descriptor_.get(), fmt::format("{}/{}", process, name).c_str(), O_RDONLY | O_CLOEXEC);
@@ -45,8 +51,11 @@ class ProcFolder {
   }
 
   std::vector<std::string> list(pid_t process, std::string_view name) const {
+    return list(fmt::format("{}/{}", process, name));
+  }
+  std::vector<std::string> list(const std::string& path) const {
     std::vector<std::string> names;
-    DIR* folder = fdopendir(open(process, name));
+    DIR* folder = fdopendir(openat(descriptor_.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
     if (folder == nullptr) return names;
     while (const dirent* entry = readdir(folder)) {
       if (entry->d_name[0] != '.') names.emplace_back(entry->d_name);
@@ -55,13 +64,19 @@ class ProcFolder {
     return names;
   }
 
+  std::vector<pid_t> children(pid_t thread) const {
+    std::istringstream numbers(read(thread, fmt::format("task/{}/children", thread)));
+    return {std::istream_iterator<pid_t>(numbers), {}};
+  }
+
   // The nearest, up to a bound. It takes no lock of theirs.
   std::vector<pid_t> descendants(const std::vector<pid_t>& processes) const {
     constexpr size_t kMost = 64;
     std::vector<pid_t> family;
     const auto add_children = [&](pid_t process) {
-      std::istringstream children(read(process, fmt::format("task/{}/children", process)));
-      for (pid_t child = 0; family.size() < kMost && children >> child;) family.push_back(child);
+      for (const pid_t child : children(process)) {
+        if (family.size() < kMost) family.push_back(child);
+      }
     };
     for (const pid_t process : processes) add_children(process);
     // By position, since it grows meanwhile.

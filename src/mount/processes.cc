@@ -31,10 +31,12 @@ bool Processes::at_rest(pid_t thread) const {
   return !status.contains("\nState:\tR") && !status.contains("\nState:\tD");
 }
 
-std::optional<Death> Processes::death_of(pid_t thread) const {
-  const std::string status = folder_->read(thread, "status");
+bool is_dismissal(int signal) { return signal == SIGPIPE || signal == SIGTERM || signal == SIGHUP; }
+
+std::optional<Death> death_of(const ProcFolder& proc, pid_t thread) {
+  const std::string status = proc.read(thread, "status");
   if (!is_exiting(status)) return std::nullopt;
-  const std::string stat = folder_->read(thread, "stat");
+  const std::string stat = proc.read(thread, "stat");
   std::istringstream text(stat.substr(stat.rfind(')') + 1));
   const std::vector<std::string> columns(std::istream_iterator<std::string>(text), {});
   const auto column = [&](size_t number) {
@@ -46,6 +48,7 @@ std::optional<Death> Processes::death_of(pid_t thread) const {
   constexpr uint64_t kForkedWithoutExec = 0x40;
   constexpr uint64_t kKeyboardSignals = 1 << (SIGINT - 1) | 1 << (SIGQUIT - 1);
   return Death{
+      .process = static_cast<pid_t>(field(status, "Tgid")),
       .signal = signal,
       .parent = static_cast<pid_t>(field(status, "PPid")),
       .in_background = (~field(status, "SigIgn", 16) & kKeyboardSignals) == 0,

@@ -18,12 +18,17 @@ class ProcFolder;
 
 // A process that a signal is ending.
 struct Death {
+  pid_t process = 0;
   int signal = 0;
   pid_t parent = 0;
   bool in_background = false;  // A shell started it with `&`.
   bool only_forked = false;    // It still ran its parent's program.
   bool over = false;           // Its files and mappings have all gone.
 };
+
+std::optional<Death> death_of(const ProcFolder& proc, pid_t thread);
+// Programs end their helpers with these, and a pipeline ends its earlier commands with SIGPIPE.
+bool is_dismissal(int signal);
 
 class Processes {
  public:
@@ -34,7 +39,6 @@ class Processes {
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.
   bool told_to_end(pid_t thread) const;
-  std::optional<Death> death_of(pid_t thread) const;
   // Asleep, stopped or gone, so not in the middle of acting on an answer.
   bool at_rest(pid_t thread) const;
 

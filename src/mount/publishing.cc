@@ -24,6 +24,12 @@ Result<void> Drafts::publish(Inode& inode) {
   if (abandoned_) return fail(discard(inode, {Code::io, "the job was stopped"}));
   writing.writers.check_mappers();
   if (writing.writers.unfinished()) return fail(discard(inode, {Code::io, "its writer was killed"}));
+  if (writing.writers.mapper_lost()) {
+    return fail(discard(
+        inode,
+        {Code::io,
+         "its writer could not be traced, and ended with it mapped; have it call munmap before close"}));
+  }
   if (auto saved = save(inode); !saved) return fail(discard(inode, std::move(saved).error()));
 
   Loop& loop = client_.session.loop();

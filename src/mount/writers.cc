@@ -1,9 +1,5 @@
 #include "mount/writers.h"
 
-#include <sys/ioctl.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
-
 #include <algorithm>
 #include <csignal>
 #include <ranges>
@@ -16,16 +12,19 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMaxWriters = 64;
+constexpr size_t kMaxWatched = 1024;
 constexpr size_t kMostDescriptorsOnLoop = 256;
 // Only a process that is in `execve` keeps a search waiting this long.
 constexpr Duration kSearchLimit = 1s;
+// Giving up on a mapper costs the draft, so that must not happen to a machine that is only busy.
+constexpr Duration kMapperLimit = 20s;
 
 // Runs `search(proc)` where it may be left behind, and then gives an empty value.
 template <typename Search>
-auto search_aside(const Processes& processes, const Search& search) {
+auto search_aside(const Processes& processes, const Search& search, Duration limit = kSearchLimit) {
   using Value = std::invoke_result_t<Search, const ProcFolder&>;
   auto found = std::make_shared<Value>();
-  const bool ended = run_detached(processes.loop(), processes.loop().now() + kSearchLimit,
+  const bool ended = run_detached(processes.loop(), processes.loop().now() + limit,
                                   [=, folder = processes.folder()] { *found = search(*folder); });
   return ended ? std::move(*found) : Value();
 }
@@ -41,47 +40,20 @@ bool has_descriptor(const ProcFolder& proc, pid_t process, uint64_t number) {
   });
 }
 
-bool has_mapping(const ProcFolder& proc, pid_t process, uint64_t number) {
-  if (is_in_execve(proc.read(process, "status"))) return false;
+// A read-only one does not hold the file back, but can be made writable at any time.
+enum class Mapping : uint8_t { none, read_only, writable };
+
+Mapping mapping_of(const ProcFolder& proc, pid_t process, uint64_t number) {
+  Mapping found = Mapping::none;
+  if (is_in_execve(proc.read(process, "status"))) return found;
   const std::string column = fmt::format(" {} ", number);
   std::istringstream lines(proc.read(process, "maps"));
   for (std::string line; std::getline(lines, line);) {
-    if (line.contains(column) && (line.contains(" rw-s ") || line.contains(" -w-s "))) return true;
+    const std::string rights = line.substr(line.find(' ') + 1, 4);
+    if (line.contains(column) && rights.ends_with('s'))
+      found = std::max(found, rights.starts_with("r-") ? Mapping::read_only : Mapping::writable);
   }
-  return false;
-}
-
-// These two requests are newer than Debian 12's headers: Linux 6.11 and 6.15.
-struct ProcessInfo {
-  static constexpr uint64_t kExit = 1 << 3;
-  uint64_t mask = kExit;
-  std::array<uint32_t, 13> unused = {};
-  int32_t exit_status = 0;
-};
-constexpr unsigned long kProcessFromNamespace = _IOR(0xb7, 7, int);
-constexpr unsigned long kProcessInfo = _IOWR(0xff, 11, ProcessInfo);
-
-Descriptor open_process(const ProcFolder& proc, pid_t process) {
-  // The last of these is its number in its own namespace, which may lie below the mount's.
-  const std::string status = proc.read(process, "status");
-  const size_t line_end = status.find('\n', status.find("\nNSpid:") + 1);
-  pid_t inner = 0;
-  std::istringstream(status.substr(status.rfind('\t', line_end) + 1)) >> inner;
-  const Descriptor space(proc.open(process, "ns/pid"));
-  return Descriptor(
-      static_cast<int>(syscall(SYS_pidfd_open, ioctl(space.get(), kProcessFromNamespace, inner), 0)));
-}
-
-std::optional<int> status_of_reaped(const Descriptor& process) {
-  ProcessInfo info;
-  if (ioctl(process.get(), kProcessInfo, &info) != 0 || (info.mask & ProcessInfo::kExit) == 0)
-    return std::nullopt;
-  return info.exit_status;
-}
-
-// Programs end their helpers with these, and a pipeline ends its earlier commands with SIGPIPE.
-bool is_dismissal(const Death& death) {
-  return death.signal == SIGPIPE || death.signal == SIGTERM || death.signal == SIGHUP;
+  return found;
 }
 
 enum class Stream : uint8_t { other, output, error };
@@ -100,22 +72,30 @@ void Writers::opened_by(pid_t thread, int flags) {
 
 void Writers::written_by(pid_t thread) {
   awaits_more_ = false;
+  for (const pid_t child : processes_.folder()->children(thread)) {
+    if (written_beside_.size() == kMaxWatched) written_beside_.erase(std::prev(written_beside_.end()));
+    written_beside_.insert(child);
+  }
   note(thread);
 }
 
-// Linux does not say whose pages these are, but a dying process waits here until its own have been written.
+// Linux does not say whose pages these are. From 6.16 a dying process waits here until its own have been
+// written, which shows the forks of one that could not be traced.
 void Writers::written_through_mapping() {
   mapping_written_ = true;
-  check_mappers();
-  for (const pid_t child : processes_.folder()->descendants(all())) {
-    const std::optional<Death> death = processes_.death_of(child);
-    killed_ = killed_ || (death && death->only_forked && !death->over && !is_dismissal(*death));
+  for (const auto& [process, mapper] : mappers_) {
+    if (mapper.traced()) continue;
+    for (const pid_t child : processes_.folder()->descendants({process})) {
+      const std::optional<Death> death = death_of(*processes_.folder(), child);
+      killed_ = killed_ || (death && death->only_forked && !death->over && !is_dismissal(death->signal));
+    }
   }
 }
 
 void Writers::clear() {
   threads_.clear();
   mappers_.clear();
+  written_beside_.clear();
   mapping_written_ = false;
 }
 
@@ -139,7 +119,7 @@ bool Writers::last_close(pid_t thread, bool empty) {
   const std::string status = proc.read(thread, "status");
   const auto process = static_cast<pid_t>(field(status, "Tgid"));
   const bool is_writer = threads_.contains(thread) || includes(process);
-  if (const std::optional<Death> death = is_exiting(status) ? processes_.death_of(thread) : std::nullopt) {
+  if (const std::optional<Death> death = is_exiting(status) ? death_of(proc, thread) : std::nullopt) {
     killed_ = killed_ || is_writer;
     if (!is_writer) heir_died(*death, empty);
     return false;
@@ -150,9 +130,7 @@ bool Writers::last_close(pid_t thread, bool empty) {
                      proc.descendants({process}).empty();
   if (alone) return !has_descriptor(proc, process, number_);
   // An heir knows nothing of the others that inherited the file.
-  if (is_writer && !can_write(empty)) return true;
-  if (mappable_ && !is_exiting(status) && !is_in_execve(status)) watch_if_mapping(thread, process);
-  return false;
+  return is_writer && !can_write(empty);
 }
 
 // Its own descriptors have gone by now, so its parent's tell what the file was to it.
@@ -162,9 +140,10 @@ void Writers::heir_died(const Death& death, bool empty) {
     return stream_of(proc, parent, number);
   });
   if (stream == Stream::error) return;
-  if (is_dismissal(death)) {
-    // What remains is a command that was cut short, as by `timeout`.
-    const bool helper = death.in_background || death.only_forked || (!empty && includes(death.parent));
+  if (is_dismissal(death.signal)) {
+    // A parent that wrote beside its child was not waiting for that child's output. What remains is a command
+    // that was cut short, as by `timeout`.
+    const bool helper = death.in_background || death.only_forked || written_beside_.contains(death.process);
     awaits_more_ = awaits_more_ || !helper;
   } else if (death.signal == SIGKILL && death.parent == 1) {
     awaits_more_ = awaits_more_ || empty;  // A job's leftovers are killed when its command ends.
@@ -178,7 +157,8 @@ bool Writers::can_write(bool empty) const {
   return search_aside(processes_, [=, writers = all(), number = number_,
                                    mappable = mappable_](const auto& proc) {
     const auto holds = [&](pid_t writer) {
-      return has_descriptor(proc, writer, number) || (mappable && has_mapping(proc, writer, number));
+      return has_descriptor(proc, writer, number) ||
+             (mappable && mapping_of(proc, writer, number) == Mapping::writable);
     };
     // Any other descriptor of a file that has been written was probably inherited by accident, and may stay
     // open for days.
@@ -189,21 +169,35 @@ bool Writers::can_write(bool empty) const {
   });
 }
 
-void Writers::watch_if_mapping(pid_t thread, pid_t process) {
-  if (mappers_.contains(process) || mappers_.size() == kMaxWriters) return;
-  auto mapper = search_aside(processes_, [process, number = number_](const auto& proc) {
-    return has_mapping(proc, process, number) ? std::optional(open_process(proc, process)) : std::nullopt;
-  });
-  if (!mapper) return;
-  note(thread);
-  mappers_.emplace(process, *std::move(mapper));
+void Writers::watch_if_mapping(pid_t thread) {
+  if (!mappable_) return;
+  const std::string status = processes_.folder()->read(thread, "status");
+  const auto process = static_cast<pid_t>(field(status, "Tgid"));
+  if (is_exiting(status) || is_in_execve(status) || mappers_.contains(process)) return;
+  if (mappers_.size() == kMaxWatched) forget_former_mappers();
+  struct Found {
+    bool searched = false;
+    std::optional<Mapper> mapper;
+  };
+  const auto search = [process, number = number_](const ProcFolder& proc) -> Found {
+    if (mapping_of(proc, process, number) == Mapping::none || has_descriptor(proc, process, number))
+      return {true};
+    return {true, Mapper(proc, process)};
+  };
+  Found found = search_aside(processes_, search, kMapperLimit);
+  if (!found.searched || (found.mapper && mappers_.size() == kMaxWatched)) {
+    mapper_lost_ = true;
+  } else if (found.mapper) {
+    note(thread);
+    mappers_.emplace(process, *std::move(found.mapper));
+  }
 }
 
 void Writers::forget_former_mappers() {
   std::vector<pid_t> former;
   for (const pid_t process : mappers_ | std::views::keys) {
     const auto unmapped = [process, number = number_](const auto& proc) {
-      return !has_mapping(proc, process, number);
+      return mapping_of(proc, process, number) == Mapping::none;
     };
     if (search_aside(processes_, unmapped)) former.push_back(process);
   }
@@ -212,13 +206,10 @@ void Writers::forget_former_mappers() {
 }
 
 void Writers::check_mappers() {
-  for (const auto& [process, handle] : mappers_) {
-    // In this order, since it can be reaped meanwhile.
-    const bool dying = processes_.death_of(process).has_value();
-    const bool gone = processes_.folder()->read(process, "status").empty();
-    const std::optional<int> status = status_of_reaped(handle);
-    killed_ = killed_ || dying || (status && WIFSIGNALED(*status));
-    mapper_vanished_ = mapper_vanished_ || (gone && !status);
+  for (const Mapper& mapper : mappers_ | std::views::values) {
+    const Mapper::Fate fate = mapper.fate();
+    killed_ = killed_ || fate == Mapper::Fate::killed;
+    mapper_lost_ = mapper_lost_ || fate == Mapper::Fate::lost;
   }
 }
 

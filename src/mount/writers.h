@@ -6,10 +6,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
+#include "mount/mapper.h"
 #include "mount/processes.h"
-#include "platform/linux/descriptor.h"
 
 namespace wick::mount {
 
@@ -25,6 +26,8 @@ class Writers {
   // For a thread that waits for its close of one copy of a descriptor: whether that finishes the file.
   // Blocks.
   bool last_close(pid_t thread, bool empty);
+  // For any other close, after which the process may have only a mapping left. Blocks.
+  void watch_if_mapping(pid_t thread);
   // Through a descriptor, through a mapping, or through what they gave to a descendant. Blocks.
   bool can_write(bool empty) const;
   // Looks for the death of a writer that had only a mapping left, and so never closed.
@@ -33,8 +36,8 @@ class Writers {
   void forget_former_mappers();
 
   bool killed() const { return killed_; }
-  // One has ended and been reaped, and Linux, before 6.15, does not say how.
-  bool mapper_vanished() const { return mapper_vanished_; }
+  // One has ended, and nobody can tell how.
+  bool mapper_lost() const { return mapper_lost_; }
   // Also if an heir has died, and nobody has carried on writing since.
   bool unfinished() const { return killed_ || awaits_more_; }
 
@@ -43,16 +46,16 @@ class Writers {
   std::vector<pid_t> all() const;
   bool includes(pid_t process) const;
   void heir_died(const Death& death, bool empty);
-  void watch_if_mapping(pid_t thread, pid_t process);
 
   const Processes& processes_;
   uint64_t number_;
-  std::map<pid_t, pid_t> threads_;       // Each with its process.
-  std::map<pid_t, Descriptor> mappers_;  // Each with a pidfd, which outlasts it.
+  std::map<pid_t, pid_t> threads_;  // Each with its process.
+  std::map<pid_t, Mapper> mappers_;
+  std::set<pid_t> written_beside_;  // Children that were alive when their parent wrote.
   bool mappable_ = false;
   bool mapping_written_ = false;
   bool killed_ = false;
-  bool mapper_vanished_ = false;
+  bool mapper_lost_ = false;
   bool awaits_more_ = false;
 };
 

@@ -48,9 +48,21 @@ build gold: run main.o greet.a
   line = g++ -fuse-ld=gold main.o greet.a -o gold
 build mold: run main.o greet.a
   line = g++ -fuse-ld=mold -Wl,--no-fork main.o greet.a -o mold
+build lld: run main.o greet.a
+  line = g++ -fuse-ld=lld main.o greet.a -o lld
 END
             ninja""", self.a)
-        self.assertEqual(shell("ninja; ./gold; ./mold", self.b), "ninja: no work to do.\nhello\nhello\n")
+        self.assertEqual(shell("ninja; ./gold; ./mold; ./lld", self.b),
+                         "ninja: no work to do.\n" + "hello\n" * 3)
+
+    def test_python_mmap_and_sqlite(self) -> None:
+        self.job("""python3 -c "if 1:
+                        import mmap
+                        with open('mapped', 'w+b') as file: file.truncate(5); view = mmap.mmap(file.fileno(), 5)
+                        view[:] = b'whole'"
+                    sqlite3 -vfs unix-dotfile db 'pragma mmap_size = 1000000; create table t(x);
+                                                  insert into t values (7); select * from t'""")
+        self.assertEqual(shell("cat mapped; sqlite3 -vfs unix-dotfile db 'select x from t'", self.b), "whole7\n")
 
     def test_git(self) -> None:
         git = 'git() { command git -c user.name=test -c user.email=test@localhost "$@"; }; '

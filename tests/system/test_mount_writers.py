@@ -8,8 +8,6 @@ from pathlib import Path
 from cluster import CORES, SANITIZED, eventually, pids_of
 from mounts import MountTest, shell
 
-LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-
 # Like OpenEXR, it goes back at the end to fill in a header.
 LARGE_WRITER = """python3 -c '
 import hashlib, os, sys
@@ -26,15 +24,18 @@ LARGE_CHECK = 'test "$(head -c 40 large)" = "$(tail -c +41 large | sha1sum | hea
 
 # It closes the file, and then works through a mapping alone.
 MAPPER = """python3 -c '
-import ctypes, os, sys
+import ctypes, os, signal, sys, threading, time
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
-file = os.open("frame", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-os.ftruncate(file, 8192)
-start = libc.mmap(None, 8192, 3, 1, file, 0)
-os.close(file)
-def fill(size): ctypes.memset(start, ord("x"), size)
+def mapped(name, flags=os.O_CREAT | os.O_TRUNC, rights=3):
+    file = os.open(name, os.O_RDWR | flags)
+    if flags: os.ftruncate(file, 8192)
+    start = libc.mmap(None, 8192, rights, 1, file, 0)
+    os.close(file)
+    return ctypes.c_void_p(start)
+def fill(start, size): ctypes.memset(start, ord("x"), size)
 def die(): os.kill(os.getpid(), 9)
+def in_fork(work): return os.wait() if os.fork() else (work(), os._exit(0))
 {}'"""
 
 
@@ -84,19 +85,52 @@ class WritersTest(MountTest):
         self.check_spoils("{ echo header; sh -c 'kill -9 $$'; echo trailer; } > frame")
         self.check_spoils("{ timeout .1 sleep 9; } > frame")
         self.check_spoils("{ echo header; timeout .1 sleep 9; } > frame")
+        self.check_spoils("{ echo header; sh -c 'kill $$'; } > frame")
         self.check_spoils("{ echo header >&3; sh -c 'kill -SEGV $$'; } 3> frame")
         self.check_spoils("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait")
 
     def test_a_killed_writer_that_had_only_a_mapping_leaves_the_old_version(self) -> None:
+        self.check_spoils(MAPPER.format('fill(mapped("frame"), 4096); die()'))
+        for program in ('mapped("frame"); die()',
+                        'mapped("other"); fill(mapped("frame", 0), 1); os.unlink("other"); die()',
+                        'at = mapped("frame", rights=0); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
+                        'at = mapped("frame", 0, 1); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
+                        'at = mapped("frame"); in_fork(lambda: (fill(at, 4096), die()))',
+                        'mapped("frame"); threading.Thread(target=in_fork, args=[die]).start()'):
+            self.check_spoils(MAPPER.format(program))
+
+    def test_a_writer_that_has_only_a_mapping_runs_as_usual(self) -> None:
+        program = MAPPER.format("""first, second = mapped("first"), mapped("second")
+signal.signal(signal.SIGUSR1, lambda *_: fill(first, 8192))
+signal.raise_signal(signal.SIGUSR1)
+if not (child := os.fork()): signal.raise_signal(signal.SIGSTOP); fill(second, 8192); os._exit(7)
+assert os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1])
+time.sleep(0.1); assert ctypes.string_at(second, 1) != b"x"
+os.kill(child, signal.SIGCONT); assert os.wait()[1] == 7 << 8
+assert in_fork(lambda: os.execlp("grep", "grep", "-q", "^TracerPid:.0", "/proc/self/status"))[1] == 0
+in_fork(lambda: os.execlp("sh", "sh", "-c", "kill -9 $$"))
+in_fork(lambda: signal.raise_signal(signal.SIGTERM))
+libc.munmap(first, 8192)
+mapped("third")""")
+        for run in (self.job, lambda script: shell(script, self.a)):
+            run(program)
+            eventually(lambda: sorted(os.listdir(self.b)) == ["first", "second", "third"])
+            self.assertEqual([(self.b / name).read_text() for name in ("first", "second")], ["x" * 8192] * 2)
+            shell("rm first second third", self.b)
+
+    def test_a_writer_is_let_go_once_it_has_unmapped_the_file(self) -> None:
+        self.job(MAPPER.format("""at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192)
+while "TracerPid:\\t0" not in open("/proc/self/status").read(): time.sleep(0.01)
+die()""") + " || true")
+        self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
+
+    def test_a_mapper_that_cannot_be_traced_publishes_no_half_either(self) -> None:
+        debugged = "strace -o /dev/null -e none "
         (self.a / "frame").write_text("old")
-        for end in ("fill(4096); die()", "die()"):
-            self.assertNotEqual(self.job("exec " + MAPPER.format(end), status=None).returncode, 0)
-            self.assertEqual((self.b / "frame").read_text(), "old")
-        # Earlier kernels tell of such a death only until the process has been reaped.
-        for end in ("fill(4096); die()", "die()", "os.wait() if os.fork() else (fill(4096), die())"):
-            if LINUX >= (6, 16):
-                self.check_spoils(MAPPER.format(end))
-        self.job(MAPPER.format("fill(8192)"))
+        shell(debugged + MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
+        eventually(lambda: (self.a / "frame").read_text() == "old", 5, "dropping the draft")
+        shell(debugged + MAPPER.format("""at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192)
+while open(sys.argv[1]).read() == "old": time.sleep(0.01)""") + ' "$1"', self.a, self.b / "frame")
         self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
 
     def test_helpers_that_a_program_ends_spoil_nothing(self) -> None:
