@@ -46,6 +46,20 @@ TEST(Rights, ChangesNeedWriteAndLookupsNeedRead) {
   });
 }
 
+TEST(Rights, ASymlinkCannotBeReadByMovingItOutWithoutRead) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Capability top = names.make("/top");
+    must(names.put("/top/x", "secret"));
+    const Target writable{names.restricted(top, kWrite)};
+    EXPECT_CODE(names.rename(writable.child("x"), names.at("/x")), Code::denied);
+    EXPECT_CODE(names.lookup(names.at("/x")), Code::not_found);
+
+    EXPECT_EQ(must(names.rename(writable.child("x"), writable.child("y"))).content, "");
+    must(names.rename({names.restricted(top, kRead | kWrite), {"y"}}, names.at("/y")));
+    EXPECT_EQ(names.get("/y").content, "secret");
+  });
+}
+
 TEST(Rights, AnAlteredCapabilityIsRefusedAndCannotBeLinked) {
   with_names([](SimCluster&, NameSpace& names) {
     const Capability top = names.make("/top");

@@ -33,6 +33,10 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   const Capability from = WICK_TRY(Capability::from_wire(request.from_directory()));
   const proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name()));
   if (!source.has_entry()) return no_such_name(request.from_name());
+  // A symlink has no capability to restrict, so in the caller's own directory it could be read.
+  if (kind_of(source.entry()) == EntryKind::symlink && from.object != call_.object() && !from.allows(kRead)) {
+    return fail(Code::denied, "moving a symlink out of a directory needs `r` on it as well as `w`");
+  }
   const proto::Inspection old = WICK_TRY(look(request.name()));
   stored::Entry entry = source.entry();
   restrict_entry(entry, from.rights);
