@@ -58,6 +58,7 @@ constexpr std::string_view kCallTemplate = R"(
 )";
 
 constexpr std::string_view kHandlerTemplate =
+    "  static constexpr ::wick::Operation k{Method}Call = {operation}U;\n"
     "  virtual ::wick::Result<{output}> {method}(::wick::Call& call, const {input}& input) = 0;\n";
 
 constexpr std::string_view kCaseTemplate = R"(      case {operation}U:
@@ -109,6 +110,7 @@ std::string service_code(const pb::ServiceDescriptor& service) {
             "a transaction is one request and one reply, so it cannot be a stream");
     const auto expand = [&](std::string_view text) {
       return fmt::format(fmt::runtime(text), fmt::arg("method", snake_case(method.name())),
+                         fmt::arg("Method", method.name()),
                          fmt::arg("input", pb::compiler::cpp::QualifiedClassName(method.input_type())),
                          fmt::arg("output", pb::compiler::cpp::QualifiedClassName(method.output_type())),
                          fmt::arg("operation", number << 16 | options.number()),

@@ -10,12 +10,6 @@
 namespace wick::directory {
 namespace {
 
-constexpr Operation operation(uint16_t number) { return 6U << 16 | number; }
-constexpr Operation kLookup = operation(1);
-constexpr Operation kRevokeEntry = operation(7);
-constexpr Operation kRaiseFences = operation(8);
-constexpr Operation kCensus = operation(10);
-
 // A page ends at this many entries, or bytes of names and contents.
 constexpr int kPageEntries = 1024;
 constexpr size_t kPageBytes = 128 << 10;
@@ -38,13 +32,13 @@ DirectoryService::DirectoryService(NameGroup& names, Coordinator& coordinator)
       changes_(names.loop().counter("directory_changes_total")) {}
 
 Result<void> DirectoryService::verify(Call& call) {
-  if (call.operation == kRaiseFences) return names_.keys().require_server(call.capability);
-  if (call.operation == kCensus) {
+  if (call.operation == kRaiseFencesCall) return names_.keys().require_server(call.capability);
+  if (call.operation == kCensusCall) {
     return names_.context().session.permits().check(call.capability, ObjectKind::admin_pass, kRead,
                                                     names_.loop().now() + kPeerTimeout);
   }
   // These two begin by verifying the capability, in the same read that they need anyway.
-  if (call.operation == kLookup || call.operation == kRevokeEntry) return {};
+  if (call.operation == kLookupCall || call.operation == kRevokeEntryCall) return {};
   call.generation = WICK_TRY(names_.read([&](View& view) -> Result<uint64_t> {
     return WICK_TRY(open_directory(view, names_.keys(), names_.id(), call.capability)).generation();
   }));

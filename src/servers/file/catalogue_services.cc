@@ -7,8 +7,6 @@
 namespace wick::files {
 namespace {
 
-constexpr uint16_t kCreateOperation = 1;
-constexpr uint16_t kHoldOperation = 3;
 constexpr size_t kCopiesPerPage = 256;
 constexpr int kHoldsPerTurn = 256;
 
@@ -39,10 +37,8 @@ Result<proto::FileRecord> FileObjects::record_of(uint64_t file) {
 Result<uint64_t> FileObjects::generation(uint64_t object) { return WICK_TRY(record_of(object)).generation(); }
 
 Result<void> FileObjects::verify(Call& call) {
-  const bool is_own = call.operation >> 16 == number();
-  const auto operation = static_cast<uint16_t>(call.operation);
-  if (is_own && operation == kHoldOperation) return {};
-  if (is_own && operation == kCreateOperation) {
+  if (call.operation == kHoldCall) return {};
+  if (call.operation == kCreateCall) {
     return busy_if_silent(context_.session.permits().check(call.capability, ObjectKind::file_pass, kWrite,
                                                            context_.loop().now() + kPermitTime));
   }

@@ -7,9 +7,6 @@
 namespace wick::files {
 namespace {
 
-constexpr uint16_t kReadOperation = 6;
-constexpr uint16_t kProbeOperation = 7;
-constexpr uint16_t kExpectOperation = 8;
 constexpr int kMaxChunksStored = 64;
 constexpr int kMaxChunksRead = 256;
 constexpr size_t kMaxBytesRead = 4 << 20;
@@ -56,9 +53,8 @@ Result<void> Storage::permit(const Capability& capability, ObjectKind kind, Righ
 }
 
 Result<void> Storage::verify(Call& call) {
-  const auto operation = static_cast<uint16_t>(call.operation);
-  if (operation == kReadOperation || operation == kProbeOperation) return {};
-  if (operation == kExpectOperation) return permit(call.capability, ObjectKind::file, kRead);
+  if (call.operation == kReadCall || call.operation == kProbeCall) return {};
+  if (call.operation == kExpectCall) return permit(call.capability, ObjectKind::file, kRead);
   if (kind_of(call.object()) == ObjectKind::server_pass) return context_.keys.require_server(call.capability);
   return permit(call.capability, ObjectKind::file_pass, kWrite);
 }
