@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "platform/disk.h"
+#include "platform/encoding.h"
 #include "protocol/cluster.h"
 #include "protocol/record.h"
 #include "wick/service.h"
@@ -47,6 +48,17 @@ class View {
   // A whole object stands for all its names too.
   virtual void observe(const Topic& topic) = 0;
 };
+
+template <typename Record>
+std::optional<Record> get_record(View& view, std::string_view key) {
+  return view.get(key).transform(parse_record<Record>);
+}
+
+// For a value that is one big-endian number. 0 if the key is absent.
+inline uint64_t number_at(View& view, std::string_view key) {
+  const std::optional<std::string> value = view.get(key);
+  return value ? get_big_endian<uint64_t>(value->data()) : 0;
+}
 
 // Reads see the transaction's own writes.
 class Transaction : public View {
@@ -128,6 +140,11 @@ class Group {
       return {};
     }));
     return std::move(*value);
+  }
+
+  // A log index at or after that of every acknowledged change.
+  Result<uint64_t> latest_index() {
+    return query([](View& view) -> Result<uint64_t> { return view.index(); });
   }
 };
 

@@ -18,8 +18,6 @@ constexpr size_t kBatchBytes = 1 << 20;
 constexpr Duration kSlowTime = 200ms;
 constexpr Duration kStallTime = 600ms;
 constexpr Duration kSlowMemory = 3s;
-// A member with this much still to apply would keep callers waiting if it led.
-constexpr uint64_t kFarBehind = 4096;
 // A server's groups that have a member catching up share this many more kept logs.
 constexpr uint64_t kCatchUpFactor = 12;
 constexpr Duration kPatienceWithLaggard = 3s;

@@ -17,6 +17,9 @@
 
 namespace wick::replica {
 
+// A member with this many entries still to get or apply would keep callers waiting if it led.
+inline constexpr uint64_t kFarBehind = 4096;
+
 // What the groups of one server share.
 struct Host {
   Kernel& kernel;

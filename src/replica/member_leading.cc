@@ -70,7 +70,7 @@ ServerId Member::best_successor() const {
   const auto rank = [&](ServerId server) { return std::ranges::find(wanted, server) - wanted.begin(); };
   ServerId best = 0;
   for (const auto& [server, follower] : raft_.followers()) {
-    const bool close = raft_.commit() < follower.match + 4096;
+    const bool close = raft_.commit() < follower.match + kFarBehind;
     // Where every disk is slow, handing over would only add elections to the wait.
     if (disk_stalled_ && follower.health.slow) continue;
     if (!close || !among(raft_.log().members().voters(), server) || !responsive(follower, host_.loop.now()))

@@ -30,6 +30,8 @@ struct ServerContext {
 
   Loop& loop() const { return session.loop(); }
   Kernel& kernel() const { return session.kernel(); }
+  // For a call with the server pass to whichever server leads the group.
+  Via to_group(GroupId group, Instant deadline) const { return {deadline, keys.group_key(group).port}; }
 };
 
 // A server while it runs. It adds its machines and services when it is made, before `Replicas::start`. The

@@ -226,7 +226,7 @@ Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const prot
   WICK_TRY(names_.commit(command));
   // A change that got in ahead of the fence must not turn up in some cache afterwards.
   Group& group = names_.group();
-  const uint64_t index = WICK_TRY(group.query([](View& view) -> Result<uint64_t> { return view.index(); }));
+  const uint64_t index = WICK_TRY(group.latest_index());
   if (!group.leases().settle_all(index)) return fail(Code::not_here, "the group has changed its leader");
   return proto::Nothing();
 }

@@ -14,10 +14,7 @@ void require_known_format(uint32_t format) {
   if (format > kFormat) panic("the directories were written by a later release of Wick: upgrade this server");
 }
 
-uint64_t fenced_below(View& view, const proto::Fence& fence) {
-  const auto stored = view.get(key::fence(fence));
-  return stored ? get_big_endian<uint64_t>(stored->data()) : 0;
-}
+uint64_t fenced_below(View& view, const proto::Fence& fence) { return number_at(view, key::fence(fence)); }
 
 template <typename Command>
 Result<void> check_fence(Loop& loop, View& view, const Command& command) {

@@ -79,7 +79,7 @@ class NameGroup {
                                                                           const Via&) const,
                     const Request& request) {
     if (group >= kGroups) return fail(Code::invalid, "the object is in no group of this cluster");
-    const Via via{.deadline = loop().now() + kPeerTimeout, .to = keys().group_key(group).port};
+    const Via via = context_.to_group(group, loop().now() + kPeerTimeout);
     return busy_if_silent(
         (proto::DirectoryPeersStub(context_.kernel()).*operation)(keys().server_pass(), request, via));
   }

@@ -196,8 +196,7 @@ void Planner::claim_file() {
 
 Result<void> Planner::claim_remote_files() {
   if (steps_with_remote_files_.empty()) return {};
-  const uint64_t log_index =
-      WICK_TRY(names_.group().query([](View& view) -> Result<uint64_t> { return view.index(); }));
+  const uint64_t log_index = WICK_TRY(names_.group().latest_index());
   const auto claim = [&](size_t index) -> Result<void> {
     Step::Put& put = *plan_.steps[steps_with_remote_files_[index]].mutable_put();
     stored::Entry& entry = *put.mutable_entry();

@@ -18,13 +18,6 @@
 
 namespace wick::directory {
 
-template <typename Record>
-std::optional<Record> get_record(View& view, std::string_view key) {
-  const auto bytes = view.get(key);
-  if (!bytes) return std::nullopt;
-  return parse_record<Record>(*bytes);
-}
-
 std::unexpected<Error> held_up();
 std::unexpected<Error> no_such_name(std::string_view name);
 

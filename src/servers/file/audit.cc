@@ -29,7 +29,7 @@ Audit::Audit(ServerContext& context, Holdings& holdings, Mender& mender)
   threads_.spawn([this] { run(); });
 }
 
-Via Audit::via(GroupId group) const { return {loop_.now() + kCallTime, context_.keys.group_key(group).port}; }
+Via Audit::via(GroupId group) const { return context_.to_group(group, loop_.now() + kCallTime); }
 
 void Audit::run() {
   while (true) {

@@ -53,7 +53,7 @@ Result<void> collect_debts(ServerContext& context, std::optional<GroupId> credit
   proto::Collection request;
   if (creditor) request.set_creditor(*creditor);
   return for_each_name_group(context.loop(), [&](GroupId group) -> Result<void> {
-    const Via via{context.loop().now() + kCollectionTime, context.keys.group_key(group).port};
+    const Via via = context.to_group(group, context.loop().now() + kCollectionTime);
     WICK_TRY(proto::LedgerStub(context.kernel()).collect(context.keys.server_pass(), request, via));
     return {};
   });
@@ -79,7 +79,7 @@ Result<void> Debts::pay_page() {
     WICK_TRY(for_each_name_group(context_.loop(), [&](GroupId creditor) -> Result<void> {
       if (!payments.contains(creditor)) return {};
       payments[creditor].set_debtor(group_.id());
-      const Via via{context_.loop().now() + kPaymentTime, context_.keys.group_key(creditor).port};
+      const Via via = context_.to_group(creditor, context_.loop().now() + kPaymentTime);
       WICK_TRY(
           proto::LedgerStub(context_.kernel()).pay(context_.keys.server_pass(), payments[creditor], via));
       return {};
@@ -91,7 +91,7 @@ Result<void> Debts::pay_page() {
 }
 
 Result<void> Debts::pay() {
-  const uint64_t due = WICK_TRY(group_.query([](View& view) -> Result<uint64_t> { return view.index(); }));
+  const uint64_t due = WICK_TRY(group_.latest_index());
   const Semaphore::Held turn = paying_.acquire(1, context_.loop().now() + kPaymentTime);
   if (!turn) return fail(Code::busy, "another group is not answering");
   while (paid_through_ < due) WICK_TRY(pay_page());

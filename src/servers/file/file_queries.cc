@@ -10,11 +10,6 @@ Result<void> for_each_name_group(Loop& loop, const std::function<Result<void>(Gr
                       [&](size_t index) { return body(kFirstNameGroup + index); });
 }
 
-uint64_t number_at(View& view, std::string_view key) {
-  const std::optional<std::string> value = view.get(key);
-  return value ? get_big_endian<uint64_t>(value->data()) : 0;
-}
-
 uint64_t run_of(View& view, ServerId server) { return number_at(view, run_key(server)); }
 
 Result<proto::FileRecord> read_record(View& view, uint64_t file) {

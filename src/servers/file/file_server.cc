@@ -88,7 +88,8 @@ class HostedFiles : public FileServer, private Catalogue {
   Result<uint64_t> files_placed_on(ServerId server, Instant deadline) override {
     uint64_t count = 0;
     for (GroupId group = kFirstNameGroup; group < kGroups; ++group) {
-      const auto totals = WICK_TRY(ledger_.totals(context_.keys.server_pass(), {}, via(group, deadline)));
+      const auto totals =
+          WICK_TRY(ledger_.totals(context_.keys.server_pass(), {}, context_.to_group(group, deadline)));
       for (const proto::PairTotal& pair : totals.pairs()) {
         if (pair.first() == server || pair.second() == server) count += pair.files();
       }
@@ -97,7 +98,6 @@ class HostedFiles : public FileServer, private Catalogue {
   }
 
  private:
-  Via via(GroupId group, Instant deadline) const { return {deadline, context_.keys.group_key(group).port}; }
   const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }
 
   bool is_short(const files::Places& places) {
@@ -162,7 +162,7 @@ class HostedFiles : public FileServer, private Catalogue {
   Result<File> claim(const Capability& file, Instant deadline) override {
     proto::FileReference request;
     request.set_capability(file.wire());
-    const Via home = via(WICK_TRY(home_of(file.object)), deadline);
+    const Via home = context_.to_group(WICK_TRY(home_of(file.object)), deadline);
     return files::file_from(WICK_TRY(ledger_.claim(context_.keys.server_pass(), request, home)));
   }
 
@@ -174,7 +174,7 @@ class HostedFiles : public FileServer, private Catalogue {
   Result<void> collect_references() override { return files::collect_debts(context_, std::nullopt); }
 
   Result<void> drop_reference(uint64_t file, Reference reference, Instant deadline) override {
-    const Via home = via(WICK_TRY(home_of(file)), deadline);
+    const Via home = context_.to_group(WICK_TRY(home_of(file)), deadline);
     WICK_TRY(ledger_.drop_reference(context_.keys.server_pass(), message_for(file, reference), home));
     return {};
   }

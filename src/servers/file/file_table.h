@@ -20,8 +20,6 @@ Result<Reply> commit_to_catalogue(Group& group, proto::CatalogueCommand& command
 // All at once.
 Result<void> for_each_name_group(Loop& loop, const std::function<Result<void>(GroupId)>& body);
 
-// 0 if the key is absent.
-uint64_t number_at(View& view, std::string_view key);
 // 0 until the server has first told the group.
 uint64_t run_of(View& view, ServerId server);
 // `not_found` if there is no such file.

@@ -22,7 +22,7 @@ void Reclaimer::run() {
   // Counted in steps, not read from the clock, so that time spent paused is no part of the grace.
   std::deque<uint64_t> marks;
   while (true) {
-    const Result<uint64_t> index = group_.query([](View& view) -> Result<uint64_t> { return view.index(); });
+    const Result<uint64_t> index = group_.latest_index();
     if (index) marks.push_back(*index);
     if (std::cmp_greater(marks.size(), kGrace / kStep)) {
       std::erase_if(held_until_, [&](const auto& hold) { return hold.second < loop_.now(); });

@@ -25,7 +25,7 @@ std::optional<int> slot_of(uint32_t kind) {
 }
 
 std::optional<AccountRecord> load_account(View& view, uint64_t account) {
-  auto record = load<AccountRecord>(view, account_key(account));
+  auto record = get_record<AccountRecord>(view, account_key(account));
   if (record || account != kFounderAccount) return record;
   record.emplace().set_name(std::string(kFounderName));
   record->mutable_passes()->Resize(kPassKinds.size(), 1);

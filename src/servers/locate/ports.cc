@@ -19,7 +19,7 @@ std::string generation_key(std::string_view port, uint64_t object) {
 }
 
 Result<PortRecord> held_at(View& view, std::string_view port, uint64_t epoch) {
-  const auto record = load<PortRecord>(view, port_key(port));
+  const auto record = get_record<PortRecord>(view, port_key(port));
   if (!record || record->epoch() != epoch || record->address() == 0) {
     return fail(Code::version_conflict, "a newer instance of the service has taken its port");
   }
@@ -36,7 +36,7 @@ proto::TenureState state_of(const PortRecord& record) {
 }  // namespace
 
 Result<proto::PortAddress> address_of(View& view, std::string_view port) {
-  const auto record = load<PortRecord>(view, port_key(port));
+  const auto record = get_record<PortRecord>(view, port_key(port));
   if (!record || record->address() == 0) return fail(Code::not_found, "nobody serves that port");
   proto::PortAddress found;
   found.set_address(record->address());
@@ -70,7 +70,7 @@ proto::TenureState enlist(Transaction& transaction, uint64_t account, const Comm
     if (last_boot && *last_boot != command.port()) transaction.erase(port_key(*last_boot));
     transaction.put(key, command.port());
   }
-  PortRecord record = load<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
+  PortRecord record = get_record<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
   record.set_address(command.address());
   record.set_epoch(record.epoch() + 1);
   transaction.put(port_key(command.port()), record.SerializeAsString());
@@ -78,7 +78,7 @@ proto::TenureState enlist(Transaction& transaction, uint64_t account, const Comm
 }
 
 void release(Transaction& transaction, const Command::Release& command) {
-  auto record = load<PortRecord>(transaction, port_key(command.port()));
+  auto record = get_record<PortRecord>(transaction, port_key(command.port()));
   if (!record || command.epoch() > record->epoch()) return;
   record->set_gone_through(std::max(record->gone_through(), command.epoch()));
   if (command.epoch() == record->epoch()) record->clear_address();

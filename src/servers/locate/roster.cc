@@ -29,7 +29,7 @@ ServerRecord* present_server(proto::ClusterMap& map, std::string_view name) {
 }  // namespace
 
 proto::ClusterMap roster(View& view) {
-  return load<proto::ClusterMap>(view, kRosterKey).value_or(proto::ClusterMap());
+  return get_record<proto::ClusterMap>(view, kRosterKey).value_or(proto::ClusterMap());
 }
 
 void record_addresses(Transaction& transaction, const proto::ClusterMap& news) {

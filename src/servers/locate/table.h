@@ -22,13 +22,6 @@ namespace wick::locate {
 // Of the commands and records that this release writes.
 inline constexpr uint32_t kFormat = 1;
 
-template <typename Record>
-std::optional<Record> load(View& view, std::string_view key) {
-  const std::optional<std::string> bytes = view.get(key);
-  if (!bytes) return std::nullopt;
-  return parse_record<Record>(*bytes);
-}
-
 // Ports.
 Result<proto::PortAddress> address_of(View& view, std::string_view port);
 Result<proto::TenureState> tenure_of(View& view, std::string_view port, uint64_t epoch);
