@@ -57,7 +57,7 @@ StoreChange name_number(uint64_t number) {
   std::array<uint8_t, kValueBytes> value{};
   Random(number).fill(value);
   return {big_endian(Random(number / kBatch).next()) + fmt::format("frame.{:04}.exr", number % kBatch),
-          std::string(as_text(value))};
+          std::string(view_of(value))};
 }
 
 void measure_store(Loop& loop, const std::filesystem::path& folder, size_t names) {

@@ -2,8 +2,10 @@
 #include "wick/capability.h"
 
 #include <endian.h>
+#include <fmt/format.h>
 
 #include "capability/hex_field.h"
+#include "platform/encoding.h"
 #include "wick/bytes.h"
 
 namespace wick {
@@ -91,7 +93,7 @@ std::string Capability::wire() const {
 }
 
 std::string Capability::text() const {
-  return fmt::format("{}:{:016x}:{:08x}:{}", port.text(), object, rights, hex_field(check));
+  return fmt::format("{}:{:016x}:{:08x}:{}", port.text(), object, rights, to_hex(view_of(check)));
 }
 
 bool Capability::operator==(const Capability& other) const {

@@ -2,6 +2,7 @@
 #include <sodium.h>
 
 #include "capability/hex_field.h"
+#include "platform/encoding.h"
 #include "wick/bytes.h"
 #include "wick/capability.h"
 
@@ -25,7 +26,7 @@ Result<Port> Port::from_wire(std::string_view bytes) {
   return port;
 }
 
-std::string Port::text() const { return hex_field(bytes); }
+std::string Port::text() const { return to_hex(view_of(bytes)); }
 
 std::string Port::wire() const { return std::string(view_of(bytes)); }
 
@@ -39,11 +40,10 @@ PortKey PortKey::from_secret(const Secret& secret) {
 
 Secret derive_secret(const Secret& parent, std::string_view purpose, uint64_t number) {
   // The number has a fixed width, so no two (purpose, number) pairs give the same input.
-  std::string input(purpose);
-  for (int shift = 56; shift >= 0; shift -= 8) input.push_back(static_cast<char>(number >> shift));
+  const std::string input = std::string(purpose) + big_endian(number);
   Secret child;
-  crypto_generichash(child.data(), child.size(), reinterpret_cast<const uint8_t*>(input.data()), input.size(),
-                     parent.data(), parent.size());
+  crypto_generichash(child.data(), child.size(), as_octets(input).data(), input.size(), parent.data(),
+                     parent.size());
   return child;
 }
 

@@ -63,11 +63,11 @@ class SocketKernel final : public Kernel {
   }
 
   bool receive(Address from, std::span<uint8_t> datagram) {
-    const std::optional<Prefix> prefix = read_prefix(as_text(datagram));
+    const std::optional<Prefix> prefix = read_prefix(view_of(datagram));
     if (!prefix) return false;
     if (prefix->type == PacketType::to_server) return acceptor_.on_sealed(from, prefix->channel, datagram);
     if (prefix->type == PacketType::hello)
-      return acceptor_.on_hello(from, prefix->channel, as_text(datagram));
+      return acceptor_.on_hello(from, prefix->channel, view_of(datagram));
 
     const auto entry = client_.channels.find(prefix->channel);
     if (entry == client_.channels.end()) return false;
@@ -76,7 +76,7 @@ class SocketKernel final : public Kernel {
       case PacketType::to_client:
         return channel.receive(datagram);
       case PacketType::welcome:
-        return channel.on_welcome(as_text(datagram));
+        return channel.on_welcome(view_of(datagram));
       case PacketType::other_version:
       case PacketType::no_such_port:
       case PacketType::no_such_channel:

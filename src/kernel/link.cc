@@ -34,7 +34,7 @@ bool Link::receive(std::span<uint8_t> datagram) {
   const std::span text = datagram.first(datagram.size() - kTagSize).subspan(kSealedHeaderSize);
   const auto number = get_big_endian<uint64_t>(&header[kPrefixSize]);
   if (!arrived_.is_new(number) || !opener_->open(number, header, text)) return false;
-  Reader reader(as_text(text));
+  Reader reader(view_of(text));
   const bool after_gap = number > arrived_.newest() + 1;
   arrived_.add(number);
   last_heard_ = now();

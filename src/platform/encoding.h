@@ -17,10 +17,6 @@ std::string to_hex(std::string_view bytes);
 // Takes either case. Nothing if the text is not whole pairs of hex digits.
 std::optional<std::string> from_hex(std::string_view text);
 
-inline std::string_view as_text(std::span<const uint8_t> bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
 inline std::span<const uint8_t> as_octets(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
 }

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "platform/linux/descriptor.h"
+#include "platform/linux/offloaded.h"
 
 namespace wick::verify {
 namespace {
@@ -55,16 +56,16 @@ class MountedView final : public NameView {
   bool shows_versions() const override { return false; }
 
   Result<Sight> look(const Place& place) override {
-    return offloaded<Sight>([&] { return read_value(path(place), place.holds_file); });
+    return offloaded(loop_, [&] { return read_value(path(place), place.holds_file); });
   }
 
   // A listing also fills Linux's cache, from which the value is then read.
   Result<Sight> list(const Place& place) override {
-    return WICK_TRY(offloaded<bool>([&] { return is_listed(path(place)); })) ? look(place) : Sight();
+    return WICK_TRY(offloaded(loop_, [&] { return is_listed(path(place)); })) ? look(place) : Sight();
   }
 
   Result<uint64_t> put(const Place& place, uint64_t value, Condition /*condition*/) override {
-    return offloaded<uint64_t>([&]() -> Result<uint64_t> {
+    return offloaded(loop_, [&]() -> Result<uint64_t> {
       const std::string text = std::to_string(value);
       const Path temporary = mount_ / place.directory.name / ("new" + text);
       if (!write_value(temporary, place.holds_file, text)) return failure(Code::unavailable);
@@ -73,7 +74,7 @@ class MountedView final : public NameView {
   }
 
   Result<uint64_t> create(const Place& place, uint64_t value) override {
-    return offloaded<uint64_t>([&]() -> Result<uint64_t> {
+    return offloaded(loop_, [&]() -> Result<uint64_t> {
       const std::string text = std::to_string(value);
       const Descriptor file(::open(path(place).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
       if (!file) return failure(Code::unavailable);
@@ -84,23 +85,16 @@ class MountedView final : public NameView {
   }
 
   Result<uint64_t> remove(const Place& place, Condition /*condition*/) override {
-    return offloaded<uint64_t>([&] { return outcome_of_change(::unlink(path(place).c_str())); });
+    return offloaded(loop_, [&] { return outcome_of_change(::unlink(path(place).c_str())); });
   }
 
   Result<uint64_t> rename(const Place& from, const Place& to, Condition /*condition*/) override {
-    return offloaded<uint64_t>(
-        [&] { return outcome_of_change(::rename(path(from).c_str(), path(to).c_str())); });
+    return offloaded(loop_,
+                     [&] { return outcome_of_change(::rename(path(from).c_str(), path(to).c_str())); });
   }
 
  private:
   Path path(const Place& place) const { return mount_ / place.path(); }
-
-  template <typename T>
-  Result<T> offloaded(const std::function<Result<T>()>& calls) {
-    Result<T> result;
-    loop_.offload([&] { result = calls(); });
-    return result;
-  }
 
   Loop& loop_;
   Path mount_;

@@ -47,7 +47,7 @@ class RawPeer {
   };
 
   void receive(Address from, std::span<uint8_t> datagram) {
-    const std::string_view bytes = heard.emplace_back(as_text(datagram));
+    const std::string_view bytes = heard.emplace_back(view_of(datagram));
     const kernel::ChannelId id = kernel::read_prefix(bytes)->channel;
     if (link_) {
       link_->receive(datagram);

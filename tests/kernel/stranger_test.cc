@@ -21,7 +21,7 @@ struct Relay {
     socket->set_receiver([this, server](Address from, std::span<uint8_t> datagram) {
       if (from != server) {
         client = from;
-        recorded.emplace_back(as_text(datagram));
+        recorded.emplace_back(view_of(datagram));
         if (forged_hint) socket->send(client, as_octets(hint_about(recorded.back(), *forged_hint)));
       }
       socket->send(from == server ? client : server, datagram);
@@ -128,7 +128,7 @@ TEST(Stranger, AnotherVersionIsToldSoAndTheCallersErrorSaysSo) {
 
     const auto future = loop.bind({}).value();
     future->set_receiver([&](Address from, std::span<uint8_t> datagram) {
-      future->send(from, as_octets(hint_about(as_text(datagram), PacketType::other_version, 99)));
+      future->send(from, as_octets(hint_about(view_of(datagram), PacketType::other_version, 99)));
     });
     client.resolver.addresses = {future->address()};
     const Instant start = loop.now();

@@ -74,7 +74,7 @@ TEST_P(LoopTest, SendManyArrivesAsSeparateDatagrams) {
     Signal arrived(loop);
     receiver->set_receiver([&](Address from, std::span<uint8_t> datagram) {
       EXPECT_EQ(from, sender->address());
-      got.emplace_back(as_text(datagram));
+      got.emplace_back(view_of(datagram));
       arrived.notify_all();
     });
     sender->send_many(receiver->address(), as_octets("aaabbbc"), 3);

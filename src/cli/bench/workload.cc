@@ -7,7 +7,7 @@
 #include <cmath>
 #include <set>
 
-#include "platform/encoding.h"
+#include "wick/bytes.h"
 
 namespace wick::bench {
 namespace {
@@ -44,7 +44,7 @@ InputFile make_image(size_t index, Random& random) {
   std::vector<uint8_t> samples(kImageWidth * kImageHeight * 6);
   random.fill(samples);
   return {image_path(index),
-          fmt::format("P6\n{} {}\n65535\n{}", kImageWidth, kImageHeight, as_text(samples))};
+          fmt::format("P6\n{} {}\n65535\n{}", kImageWidth, kImageHeight, view_of(samples))};
 }
 
 std::set<size_t> choose_distinct(const Zipf& zipf, size_t count, Random& random) {
