@@ -11,9 +11,9 @@
 namespace wick {
 
 // One entry's claim on a file, live or in history. Unique among that file's for all time, so that adding or
-// dropping it twice is harmless. Number 0 in the file's own group costs no space.
+// dropping it twice is harmless. Number 0 costs no space.
 struct Reference {
-  GroupId group = 0;  // The directory's.
+  GroupId group = 0;  // The file's, wherever the entry is, so that a rename can take the reference along.
   uint64_t number = 0;
 };
 
@@ -38,7 +38,7 @@ class Catalogue {
   // Within a command of that group; deterministic. The file starts with that one reference and all rights.
   virtual Result<File> create(Transaction& transaction, GroupId group, std::string_view admitted,
                               Reference reference) = 0;
-  // The same two as below, for a file of the transaction's own group.
+  // These two are for a file of the transaction's own group. Adding verifies the capability.
   virtual Result<File> add_reference(Transaction& transaction, const Capability& file,
                                      Reference reference) = 0;
   virtual void drop_reference(Transaction& transaction, uint64_t file, Reference reference) = 0;
