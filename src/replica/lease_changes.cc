@@ -53,12 +53,14 @@ std::vector<LeaseHolder*> LeaseTable::others_covering(const std::string& key, ui
 }
 
 // Only those who hold the whole directory: a job's output is a new name, which few have asked for.
-std::shared_ptr<void> LeaseTable::forewarn(const Topic& topic, uint64_t changer) {
-  if (warnings_.size() >= kMaxWarnings || too_hot(topic.object)) return nullptr;
-  Warning warning{topic, {}};
-  for (LeaseHolder* holder : others_covering(big_endian(topic.object), changer)) {
+std::shared_ptr<void> LeaseTable::forewarn(uint64_t directory, std::string_view name, uint64_t changer) {
+  if (warnings_.size() >= kMaxWarnings || too_hot(directory)) return nullptr;
+  const std::vector<LeaseHolder*> holders = others_covering(big_endian(directory), changer);
+  if (holders.empty()) return nullptr;
+  Warning warning{{directory, std::string(name)}, {}};
+  for (LeaseHolder* holder : holders) {
     if (holder->expires <= loop_.now() || holder->notices.size() >= kMaxNoticesForEachHolder) continue;
-    holder->notices.push_back({topic, nullptr, holder->expires});
+    holder->notices.push_back({warning.topic, nullptr, holder->expires});
     holder->has_news.notify_all();
     ++notices_sent_;
     warning.told.push_back({holders_.at(holder->id), holder->last_notice(), holder->covers});

@@ -41,8 +41,8 @@ class LeaseTable {
 
   // For a name that is about to be committed. Its holders are told now, so that they drop it during the
   // commit, and `changed` tells again only those that have fetched something since. Keep the result until
-  // then.
-  std::shared_ptr<void> forewarn(const Topic& topic, uint64_t changer);
+  // then; it is null if nobody was told.
+  std::shared_ptr<void> forewarn(uint64_t directory, std::string_view name, uint64_t changer);
 
   // Blocks until no cache can hold a version of these topics older than the one at `index`. False if
   // leadership ends first. The group calls it before it returns from `read` and `commit`.

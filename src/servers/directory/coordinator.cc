@@ -56,9 +56,12 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     std::vector<std::shared_ptr<void>> warnings;
     for (stored::Step& step : plan.steps) {
       step.set_reserver(origin.reserver());
-      if (!is_part(step) && (step.has_put() || step.has_remove()))
-        warnings.push_back(names_.group().leases().forewarn({step.object(), step.name()}, origin.changer()));
-      if (!is_part(step)) *perform.add_steps() = std::move(step);
+      if (is_part(step)) continue;
+      if (step.has_put() || step.has_remove()) {
+        if (auto warning = names_.group().leases().forewarn(step.object(), step.name(), origin.changer()))
+          warnings.push_back(std::move(warning));
+      }
+      *perform.add_steps() = std::move(step);
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
