@@ -99,7 +99,7 @@ Result<void> replace(const Client& client, const Entry& entry, const Path& path,
   return offloaded(client.session.loop(), [&] { return output.finish(); });
 }
 
-Result<void> make_folder(const Path& path, bool is_top) {
+Result<void> make_writable_folder(const Path& path, bool is_top) {
   if (mkdir(path.c_str(), ACCESSPERMS) == 0) return {};
   struct stat status = {};
   if (errno != EEXIST || (is_top ? stat : lstat)(path.c_str(), &status) != 0) return cannot_write(path);
@@ -167,7 +167,7 @@ class TreeFetcher {
     const Capability& directory = folder.entry.capability;
     WICK_TRY(require_rights(directory, kRead));
     folder.entry.modified = WICK_TRY(names_.directory_time(directory));
-    WICK_TRY(offloaded(loop_, [&] { return make_folder(folder.path, folder.parent == nullptr); }));
+    WICK_TRY(offloaded(loop_, [&] { return make_writable_folder(folder.path, folder.parent == nullptr); }));
     std::vector<Entry> group;
     WICK_TRY(names_.list({directory}, [&](const Entry& entry) -> Result<void> {
       if (const auto objection = objection_to(entry, folder)) {

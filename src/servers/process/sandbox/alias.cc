@@ -15,13 +15,13 @@ namespace fs = std::filesystem;
 const std::string kStage = "/tmp/root";
 
 Result<void> make_link(const fs::path& link, const std::string& target) {
-  WICK_TRY(make_folder(link.parent_path()));
+  WICK_TRY(make_unsynced_folders(link.parent_path()));
   return must(symlink(target.c_str(), link.c_str()), "link " + link.string());
 }
 
 // All sandboxes share one root, so this one gets a copy of its top level.
 Result<void> stage_root() {
-  WICK_TRY(make_folder(kStage));
+  WICK_TRY(make_unsynced_folders(kStage));
   WICK_TRY(mount_memory(kStage, "mode=755"));
   WICK_TRY(must(mount(nullptr, kStage.c_str(), nullptr, MS_UNBINDABLE, nullptr), "set the new root apart"));
   std::error_code error;

@@ -76,7 +76,7 @@ Result<Descriptor> enter_empty_network(Descriptor used) {
   return made;
 }
 
-Result<void> replace_file(const std::string& path, std::string_view text) {
+Result<void> cover_with_text(const std::string& path, std::string_view text) {
   const std::string staged = "/tmp/staged";
   WICK_TRY(write_file(AT_FDCWD, staged, text));
   WICK_TRY(bind(staged, path));
@@ -90,8 +90,8 @@ class Keeper {
   Result<void> build(bool network, Descriptor empty_network) {
     WICK_TRY(mount_memory("/tmp", "mode=1777"));
     if (network) {
-      WICK_TRY(replace_file("/etc/hosts", shared_.hosts));
-      WICK_TRY(replace_file("/etc/resolv.conf", shared_.resolver));
+      WICK_TRY(cover_with_text("/etc/hosts", shared_.hosts));
+      WICK_TRY(cover_with_text("/etc/resolv.conf", shared_.resolver));
     } else {
       empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
     }

@@ -43,7 +43,7 @@ Result<void> map_identity(int proc, const std::string& process, Identity outside
   return write_file(proc, process + "/gid_map", fmt::format("{} {} 1", inside.gid, outside.gid));
 }
 
-Result<void> make_folder(const std::filesystem::path& path) {
+Result<void> make_unsynced_folders(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return system_error("cannot make " + path.string(), error.value());
@@ -51,7 +51,7 @@ Result<void> make_folder(const std::filesystem::path& path) {
 }
 
 Result<void> make_mount_point(const std::string& path, bool folder) {
-  return folder ? make_folder(path) : write_file(AT_FDCWD, path, "");
+  return folder ? make_unsynced_folders(path) : write_file(AT_FDCWD, path, "");
 }
 
 Result<void> change_root(const std::string& path) {

@@ -33,7 +33,7 @@ struct Identity {
 // `inside`.
 Result<void> map_identity(int proc, const std::string& process, Identity outside, Identity inside);
 
-Result<void> make_folder(const std::filesystem::path& path);
+Result<void> make_unsynced_folders(const std::filesystem::path& path);
 Result<void> make_mount_point(const std::string& path, bool folder);
 // For every process of this mount namespace.
 Result<void> change_root(const std::string& path);

@@ -36,7 +36,7 @@ Result<void> show(const std::string& path) {
   const fs::path staged = kStage + path;
   std::error_code error;
   if (fs::exists(fs::symlink_status(staged, error))) return {};
-  WICK_TRY(make_folder(staged.parent_path()));
+  WICK_TRY(make_unsynced_folders(staged.parent_path()));
   // A link into /usr stays a link, which costs each sandbox nothing.
   const fs::path real = fs::canonical(path, error);
   if (error) return {};
@@ -62,7 +62,7 @@ Result<void> show_installed_programs(const std::vector<std::string>& more) {
 
 Result<void> write_own_files(const std::string& host_name) {
   for (const char* folder : {"/proc", "/tmp", "/wick", "/segments", "/etc", "/dev", "/var"}) {
-    WICK_TRY(make_folder(kStage + folder));
+    WICK_TRY(make_unsynced_folders(kStage + folder));
   }
   for (const auto& [name, target] : kLinks)
     WICK_TRY(must(symlink(target, (kStage + name).c_str()), "make a link"));
