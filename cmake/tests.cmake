@@ -48,6 +48,9 @@ endif()
 add_executable(witness tests/kernel/witness/main.cc)
 target_link_libraries(witness wick_kernel)
 
+add_executable(failing_disk tests/system/failing_disk/main.cc)
+target_link_libraries(failing_disk PkgConfig::fuse)
+
 include(cmake/fuzz.cmake)
 
 # Each tests/system/test_NAME.py drives real processes, and is the test system.NAME.

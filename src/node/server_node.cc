@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/locator.h"
+#include "node/spare.h"
 #include "servers/common/lease_server.h"
 #include "servers/directory/directory_server.h"
 #include "servers/locate/locate_server.h"
@@ -13,6 +14,8 @@ namespace wick {
 namespace {
 
 constexpr Duration kCountPatience = 500ms;
+// Longer than from one question to the next.
+constexpr Duration kBadSectorMemory = 3s;
 
 // Version 0, so that anything from the locate table replaces it.
 proto::ClusterMap first_map(const NodeConfig& config) {
@@ -43,7 +46,10 @@ ServerNode::~ServerNode() {
 Result<void> ServerNode::host_servers(Disk& disk, const NodeConfig& config) {
   set_starting(true);
   session().locator().learn(first_map(config));
-  replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port()));
+  const Consent consent = [this, self = config.id, lost = config.lost_servers](const Error& failure) {
+    return may_set_aside(failure, self, lost);
+  };
+  replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent));
   context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings});
   locate_ = host_locate(*context_);
   files_ = WICK_TRY(host_files(*context_));
@@ -67,6 +73,19 @@ Result<void> ServerNode::give_up_on(const std::string& name) {
   return {};
 }
 
+bool ServerNode::may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost) {
+  bad_sector_ = failure.message + "; it keeps its data until the other servers can spare it";
+  bad_sector_until_ = kNever;
+  const bool spared = others_are_sound(session(), self, lost);
+  bad_sector_until_ = session().loop().now() + kBadSectorMemory;
+  return spared;
+}
+
+std::string ServerNode::disk_trouble() {
+  if (session().loop().now() < bad_sector_until_) return bad_sector_;
+  return serving_ ? replicas_->disk_trouble() : "";
+}
+
 proto::ServerRecord::State ServerNode::state() {
   const auto map = session().locator().known();
   const proto::ServerRecord* self = find_server(*map, context_->self);
@@ -74,9 +93,9 @@ proto::ServerRecord::State ServerNode::state() {
 }
 
 std::string ServerNode::waiting_for() {
+  if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
   if (state() == proto::ServerRecord::GONE) return "nothing: it has been expelled, and should be stopped";
-  if (const std::string error = replicas_->disk_trouble(); !error.empty()) return "its disk: " + error;
   for (GroupId group = 0; group < kGroups; ++group) {
     const GroupStatus status = replicas_->status(group);
     if (status.member && !status.voting) return fmt::format("{}: {}", group_name(group), status.waiting_for);
@@ -94,6 +113,7 @@ Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& n
     group->mutable_members()->Add(status.members.begin(), status.members.end());
     group->set_leading(replicas_->group(id).leading());
     group->set_applied(status.applied);
+    group->set_sound(status.trusted && replicas_->store_checked() && disk_trouble().empty());
   }
   return all;
 }

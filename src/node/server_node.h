@@ -25,6 +25,8 @@ class ServerNode final : public Node {
  private:
   Result<void> host_servers(Disk& disk, const NodeConfig& config);
   Result<void> give_up_on(const std::string& name);
+  bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
+  std::string disk_trouble();
   proto::ServerRecord::State state();
   Result<proto::NodeStatus> status(Call& call, const proto::Nothing& nothing) override;
   Result<proto::NodeStorage> storage(Call& call, const proto::Nothing& nothing) override;
@@ -38,6 +40,8 @@ class ServerNode final : public Node {
   std::unique_ptr<Hosted> directories_;
   std::unique_ptr<Hosted> run_;
   bool serving_ = false;
+  std::string bad_sector_;
+  Instant bad_sector_until_ = Instant::min();
 };
 
 }  // namespace wick

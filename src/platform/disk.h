@@ -58,6 +58,11 @@ class Store : public StoreReader {
   virtual Result<void> flush() = 0;
   // Reads all that is on disk, past any cache, and checks its checksums.
   virtual Result<void> verify() = 0;
+  // Repeats a read that has failed, for a caller or in the store's own work, which waits for it meanwhile.
+  // Succeeds at once if there is none.
+  virtual Result<void> reread() = 0;
+  // Makes the calls that wait for such work fail. From then on the store is only fit to be closed.
+  virtual void abandon() = 0;
   // A view that later writes do not change. It must not outlive the store.
   virtual std::unique_ptr<StoreReader> snapshot() = 0;
 };
@@ -84,6 +89,8 @@ class Disk {
   virtual Result<void> remove(std::string_view name) = 0;
 
   virtual Result<DiskSpace> space() = 0;
+  // Writes a new block, syncs it, and reads it back from the device.
+  virtual Result<void> self_test() = 0;
 };
 
 }  // namespace wick

@@ -281,6 +281,7 @@ GroupStatus Member::status() const {
   const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
   status.member = expected || is_member(members, host_.self);
   status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self);
+  status.trusted = raft_.trusted();
   status.applied = applied();
   if (!status.member || status.voting) return status;
 

@@ -18,11 +18,11 @@ constexpr Duration kLateness = 20ms;
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
   ServerReplicas(Kernel& kernel, Disk& disk, const ClusterKeys& keys, ServerId self, const Port& own_port,
-                 const ReplicaLimits& limits)
+                 const Consent& consent, const ReplicaLimits& limits)
       : ReplicaService(keys.mint()),
         loop_(kernel.loop()),
         reserve_(loop_, disk),
-        store_(loop_, disk, reserve_, limits.cache_bytes),
+        store_(loop_, disk, reserve_, limits.cache_bytes, consent),
         snapshots_(loop_, store_),
         peers_(kernel, keys, self, own_port,
                {std::bind_front(&ServerReplicas::deliver, this),
@@ -33,7 +33,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         threads_(loop_) {}
   ~ServerReplicas() override { stop(); }
 
-  Result<void> load(Disk& disk) {
+  Result<void> load(Disk& disk, const Consent& consent) {
     WICK_TRY(store_.open());
     std::array<Applied, kGroups> applied;
     const auto read_all = [&] {
@@ -47,10 +47,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
     std::array<Remains, kGroups> remains;
     Frame frame;
-    WriteAheadLog log = WICK_TRY(WriteAheadLog::open(loop_, disk, [&](std::string_view payload) {
+    const auto replay = [&](std::string_view payload) {
       WICK_CHECK(frame.ParseFromArray(payload.data(), static_cast<int>(payload.size())));
       for (const LogRecord& record : frame.records()) remains.at(record.group()).replay(record);
-    }));
+    };
+    WriteAheadLog log = WICK_TRY(WriteAheadLog::open(loop_, disk, replay, consent));
     for (GroupId group = 0; group < kGroups; ++group) {
       remains[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
       members_.push_back(std::make_unique<Member>(host_, group, std::move(remains[group])));
@@ -228,11 +229,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 namespace wick {
 
 Result<std::unique_ptr<Replicas>> Replicas::open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
-                                                 ServerId self, Server& own_port,
+                                                 ServerId self, Server& own_port, const Consent& consent,
                                                  const ReplicaLimits& limits) {
   auto replicas =
-      std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(), limits);
-  WICK_TRY(replicas->load(disk));
+      std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(), consent, limits);
+  WICK_TRY(replicas->load(disk, consent));
   own_port.add(*replicas);
   return replicas;
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/bad_sectors.h"
 #include "platform/disk.h"
 #include "protocol/cluster.h"
 #include "protocol/common.pb.h"
@@ -19,6 +20,7 @@ struct GroupStatus {
   ServerId leader = 0;            // As far as this server knows; 0 if it does not.
   std::vector<ServerId> members;  // Empty if this server does not know.
   bool member = false;
+  bool trusted = false;     // Its copy counts when others recover.
   bool voting = false;      // A member that has recovered and caught up.
   std::string waiting_for;  // For a member that is not voting: why, in one line.
   uint64_t applied = 0;
@@ -40,8 +42,9 @@ class Replicas {
                             const std::vector<proto::ServerRecord>& founders);
 
   // Blocks while it reads the disk, which may be empty, old or damaged. Adds its service to `own_port`.
+  // `consent` is asked, then and later, before a log or a store is set aside for a bad sector.
   static Result<std::unique_ptr<Replicas>> open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
-                                                ServerId self, Server& own_port,
+                                                ServerId self, Server& own_port, const Consent& consent,
                                                 const ReplicaLimits& limits = {});
   virtual ~Replicas() = default;
 

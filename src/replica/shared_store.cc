@@ -25,10 +25,11 @@ Result<void> set_aside(Disk& disk, std::string_view name) {
   return disk.rename(name, aside);
 }
 
-SharedStore::SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_bytes)
+SharedStore::SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_bytes, Consent consent)
     : loop_(loop),
       disk_(disk),
       reserve_(reserve),
+      consent_(std::move(consent)),
       users_(loop, kAllUsers),
       cache_(cache_bytes),
       work_(loop),
@@ -36,17 +37,26 @@ SharedStore::SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_
       threads_(loop) {}
 
 Result<void> SharedStore::open() {
-  auto opened = disk_.open_store(kStoreFolder);
+  const auto try_to_open = [&] {
+    return outlast_failure(loop_, disk_, consent_, [&]() -> Result<void> {
+      store_ = WICK_TRY(disk_.open_store(kStoreFolder));
+      return {};
+    });
+  };
+  Result<void> opened = try_to_open();
   if (!opened && opened.error().code == Code::no_space) {
     reserve_.wait_out(opened.error());
-    opened = disk_.open_store(kStoreFolder);
+    opened = try_to_open();
   }
   if (!opened && opened.error().code == Code::corrupt) {
     ++loop_.counter("replica_damaged_stores_total");
     WICK_TRY(set_aside(disk_, kStoreFolder));
-    opened = disk_.open_store(kStoreFolder);
+    opened = try_to_open();
   }
-  store_ = WICK_TRY(std::move(opened));
+  WICK_TRY(opened);
+  threads_.spawn([this] {
+    unless_damaged([&] { report_damage(await_bad_sector(loop_, disk_, *store_, consent_).message); });
+  });
   threads_.spawn([this] { unless_damaged([&] { write_behind(); }); });
   threads_.spawn([this] { unless_damaged([&] { scrub(); }); });
   return {};
@@ -182,6 +192,7 @@ std::unique_ptr<StoreReader> SharedStore::snapshot() {
 void SharedStore::report_damage(std::string_view why) {
   if (!damaged_) spdlog::error("the replicas' store is damaged: {}", why);
   damaged_ = true;
+  store_->abandon();
   progress_.notify_all();
   throw StoreDamaged();
 }

@@ -4,7 +4,8 @@
 // and they stay in order, so a crash still leaves a prefix.
 //
 // Its operations do not fail. A full or failing disk is waited out, which looks like a stall; damage unwinds
-// the caller with `StoreDamaged`, so that no state machine ever acts on a wrong answer.
+// the caller with `StoreDamaged`, so that no state machine ever acts on a wrong answer. A bad sector counts
+// as damage only with the owner's consent.
 #pragma once
 
 #include <memory>
@@ -12,6 +13,7 @@
 #include <span>
 #include <string>
 
+#include "platform/bad_sectors.h"
 #include "platform/disk.h"
 #include "replica/changes.h"
 #include "replica/key_cache.h"
@@ -40,7 +42,7 @@ Result<void> set_aside(Disk& disk, std::string_view name);
 
 class SharedStore {
  public:
-  SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_bytes);
+  SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_bytes, Consent consent = always);
 
   // A store too damaged to open is set aside for an empty one.
   Result<void> open();
@@ -80,6 +82,7 @@ class SharedStore {
   Loop& loop_;
   Disk& disk_;
   Reserve& reserve_;
+  Consent consent_;
   std::unique_ptr<Store> store_;
   Semaphore users_;
   bool damaged_ = false;

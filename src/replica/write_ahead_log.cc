@@ -86,21 +86,26 @@ bool damaged(const Chain& older, const Chain& newer) {
 
 }  // namespace
 
-Result<WriteAheadLog> WriteAheadLog::open(Loop& loop, Disk& disk, const Visitor& visit) {
+Result<WriteAheadLog> WriteAheadLog::open(Loop& loop, Disk& disk, const Visitor& visit,
+                                          const Consent& consent) {
   WriteAheadLog log;
   std::array<Chain, 2> chains;
-  for (size_t i = 0; i < 2; ++i) {
-    log.files_[i] = WICK_TRY(disk.open_file(fmt::format("{}/{}", kFolder, i)));
-    chains[i] = WICK_TRY(read_chain(*log.files_[i]));
-  }
+  const Result<void> read = outlast_failure(loop, disk, consent, [&]() -> Result<void> {
+    for (size_t i = 0; i < 2; ++i) {
+      log.files_[i] = WICK_TRY(disk.open_file(fmt::format("{}/{}", kFolder, i)));
+      chains[i] = WICK_TRY(read_chain(*log.files_[i]));
+    }
+    return {};
+  });
+  if (!read && read.error().code != Code::corrupt) return fail(read.error());
   log.current_ = chains[1].last() > chains[0].last() ? 1 : 0;
   const Chain& newer = chains[log.current_];
   const Chain& older = chains[1 - log.current_];
-  if (damaged(older, newer)) {
+  if (!read || damaged(older, newer)) {
     ++loop.counter("replica_damaged_logs_total");
     log.files_ = {};
     WICK_TRY(set_aside(disk, kFolder));
-    return open(loop, disk, visit);
+    return open(loop, disk, visit, consent);
   }
 
   log.zeros_ = Bytes(std::string(kMostGrowth + kSector, '\0'));
@@ -136,7 +141,12 @@ Result<void> WriteAheadLog::append(const Bytes& payload, bool turn) {
   const uint64_t growth = end > file.size() ? std::clamp(file.size(), kLeastGrowth, kMostGrowth) : 0;
   const uint64_t padding = end - offset - kHeaderSize - payload.size();
   const std::array pieces{Bytes(std::move(header)), payload, zeros_.slice(0, padding + growth)};
-  WICK_TRY(file.write(offset, pieces, true));
+  if (const Result<void> written = file.write(offset, pieces, true); !written) {
+    // Writing a part of a block reads it first. Nothing from here on is needed, so a bad sector can be cut
+    // off.
+    if (is_disk_failure(written.error().message)) std::ignore = file.truncate(offset);
+    return written;
+  }
   current_ = which;
   offset_ = end;
   ++sequence_;

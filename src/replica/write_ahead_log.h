@@ -1,4 +1,4 @@
-// The write-ahead log that all of a server's groups share: two files, written in turn and never shortened, so
+// The write-ahead log that all of a server's groups share: two files, written in turn and not shortened, so
 // that a sync seldom has more to do than flush the data.
 //
 // A file holds frames, each at a multiple of 512 bytes. Numbers are big-endian.
@@ -14,6 +14,7 @@
 #include <memory>
 #include <string>
 
+#include "platform/bad_sectors.h"
 #include "platform/disk.h"
 #include "wick/loop.h"
 
@@ -23,8 +24,10 @@ class WriteAheadLog {
  public:
   using Visitor = std::function<void(std::string_view payload)>;
 
-  // Visits the frames, oldest first. A damaged log is set aside, and none of it is visited.
-  static Result<WriteAheadLog> open(Loop& loop, Disk& disk, const Visitor& visit);
+  // Visits the frames, oldest first. A damaged log is set aside, and none of it is visited. So is one with a
+  // bad sector, given `consent`.
+  static Result<WriteAheadLog> open(Loop& loop, Disk& disk, const Visitor& visit,
+                                    const Consent& consent = always);
 
   // With `turn`, the frame starts the other file, and what that held is lost. After an error, try again with
   // the same `turn`.

@@ -112,7 +112,7 @@ void Rig::serve(Node& node) {
   kernel->set_resolver(this);
   Server own_port(*kernel, own_key(keys_, node.id));
   const auto replicas =
-      must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, limits_));
+      must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always, limits_));
   std::deque<TallyServer> tallies;
   const Finally stop([&] {
     node.replicas = nullptr;

@@ -5,12 +5,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "platform/linux/disk_file.h"
 #include "platform/linux/folders.h"
 #include "platform/linux/offloaded.h"
 #include "platform/linux/rocks_store.h"
+#include "wick/threads.h"
 
 namespace wick {
 namespace {
@@ -33,7 +35,7 @@ class LinuxDisk final : public Disk {
       WICK_TRY(make_folders(path.parent_path(), S_IRWXU));
       Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
       if (!file) return failure("open", path);
-      auto opened = make_disk_file(loop_, std::move(file), path);
+      auto opened = WICK_TRY(make_disk_file(loop_, std::move(file), path));
       // An empty file may be new, or may have been created just before a crash.
       if (opened->size() == 0) WICK_TRY(sync_folder_of(path));
       return opened;
@@ -75,6 +77,21 @@ class LinuxDisk final : public Disk {
       const fs::space_info space = fs::space(root_, error);
       if (error) return failure("measure", root_, error.value());
       return DiskSpace{space.capacity, space.available};
+    });
+  }
+
+  Result<void> self_test() override {
+    return offloaded(loop_, [&]() -> Result<void> {
+      const fs::path path = root_ / kBin / ("test-" + std::to_string(removals_++));
+      WICK_TRY(make_folders(path.parent_path(), S_IRWXU));
+      const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+      const Finally tidy([&] { unlink(path.c_str()); });
+      std::array<char, 4096> block{1};
+      if (!file || pwrite(file.get(), block.data(), block.size(), 0) < 0 || fdatasync(file.get()) != 0)
+        return failure("write", path);
+      posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+      if (pread(file.get(), block.data(), block.size(), 0) < 0) return failure("read", path);
+      return {};
     });
   }
 

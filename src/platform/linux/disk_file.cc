@@ -14,8 +14,8 @@ constexpr size_t kLargestReadOnLoop = 256 << 10;
 
 class LinuxFile final : public DiskFile {
  public:
-  LinuxFile(Loop& loop, Descriptor file, std::string name)
-      : loop_(loop), file_(std::move(file)), name_(std::move(name)), size_(size_on_disk()) {}
+  LinuxFile(Loop& loop, Descriptor file, std::string name, uint64_t size)
+      : loop_(loop), file_(std::move(file)), name_(std::move(name)), size_(size) {}
 
   uint64_t size() const override { return size_; }
 
@@ -57,8 +57,6 @@ class LinuxFile final : public DiskFile {
   }
 
  private:
-  uint64_t size_on_disk() const { return std::max<off_t>(0, lseek(file_.get(), 0, SEEK_END)); }
-
   std::unexpected<Error> failure(const char* verb, int number = errno) const {
     return system_error(std::string("cannot ") + verb + " " + name_, number);
   }
@@ -66,7 +64,7 @@ class LinuxFile final : public DiskFile {
   template <typename Work>
   Result<void> change(Work work) {
     Result<void> result = offloaded(loop_, std::move(work));
-    if (!result) size_ = size_on_disk();
+    if (const off_t size = result ? -1 : lseek(file_.get(), 0, SEEK_END); size >= 0) size_ = size;
     return result;
   }
 
@@ -106,8 +104,10 @@ class LinuxFile final : public DiskFile {
 
 }  // namespace
 
-std::unique_ptr<DiskFile> make_disk_file(Loop& loop, Descriptor file, std::string name) {
-  return std::make_unique<LinuxFile>(loop, std::move(file), std::move(name));
+Result<std::unique_ptr<DiskFile>> make_disk_file(Loop& loop, Descriptor file, std::string name) {
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  if (size < 0) return system_error("cannot measure " + name);
+  return std::make_unique<LinuxFile>(loop, std::move(file), std::move(name), size);
 }
 
 }  // namespace wick

@@ -12,6 +12,6 @@
 namespace wick {
 
 // `name` is for error messages.
-std::unique_ptr<DiskFile> make_disk_file(Loop& loop, Descriptor file, std::string name);
+Result<std::unique_ptr<DiskFile>> make_disk_file(Loop& loop, Descriptor file, std::string name);
 
 }  // namespace wick

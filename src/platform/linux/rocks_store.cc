@@ -8,6 +8,8 @@
 
 #include <thread>
 
+#include "platform/bad_sectors.h"
+#include "platform/linux/descriptor.h"
 #include "platform/linux/offloaded.h"
 #include "platform/linux/store_memory.h"
 #include "platform/linux/store_writes.h"
@@ -69,7 +71,8 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
 
 Result<void> check(const rocksdb::Status& status) {
   if (status.ok()) return {};
-  const bool damaged = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
+  const bool damaged = (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound()) &&
+                       !is_disk_failure(status.ToString());
   const Code code = damaged ? Code::corrupt : status.IsNoSpace() ? Code::no_space : Code::io;
   return fail(code, "the store failed: " + status.ToString());
 }
@@ -171,8 +174,10 @@ class RocksSnapshot final : public StoreReader {
 class RocksStore final : public Store {
  public:
   RocksStore(Loop& loop, rocksdb::DB* db, std::shared_ptr<StoreMemory> memory,
-             std::shared_ptr<StoreWrites> writes, std::unique_ptr<rocksdb::Env> env)
+             std::shared_ptr<TableReads> reads, std::shared_ptr<StoreWrites> writes,
+             std::unique_ptr<rocksdb::Env> env)
       : loop_(loop),
+        reads_(std::move(reads)),
         writes_(std::move(writes)),
         env_(std::move(env)),
         db_(db),
@@ -180,7 +185,7 @@ class RocksStore final : public Store {
         write_order_(loop, 1) {
     writes_->set_running(true);
   }
-  ~RocksStore() override { writes_->set_running(false); }
+  ~RocksStore() override { abandon(); }
 
   Result<std::optional<std::string>> get(std::string_view key) override {
     return get_at(loop_, *db_, nullptr, key);
@@ -220,7 +225,18 @@ class RocksStore final : public Store {
   Result<void> verify() override {
     rocksdb::ReadOptions options;
     options.fill_cache = false;
+    WICK_TRY(reread());
     return offloaded(loop_, [&] { return check(db_->VerifyChecksum(options)); });
+  }
+
+  Result<void> reread() override {
+    if (!reads_->has_failure()) return {};
+    return offloaded(loop_, [this] { return reads_->reread(); });
+  }
+
+  void abandon() override {
+    writes_->set_running(false);
+    reads_->stop_waiting();
   }
 
   std::unique_ptr<StoreReader> snapshot() override { return std::make_unique<RocksSnapshot>(loop_, *db_); }
@@ -240,6 +256,7 @@ class RocksStore final : public Store {
   }
 
   Loop& loop_;
+  std::shared_ptr<TableReads> reads_;
   std::shared_ptr<StoreWrites> writes_;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
@@ -248,11 +265,15 @@ class RocksStore final : public Store {
 };
 
 // RocksDB would take such a folder for a new store, and delete the tables.
-bool has_tables_but_no_root(const std::filesystem::path& folder) {
+Result<bool> has_tables_but_no_root(const std::filesystem::path& folder) {
   std::error_code error;
-  if (std::filesystem::exists(folder / "CURRENT", error)) return false;
-  return std::ranges::any_of(std::filesystem::directory_iterator(folder, error),
-                             [](const auto& entry) { return entry.path().extension() == ".sst"; });
+  bool has_tables = false;
+  for (std::filesystem::directory_iterator at(folder, error), end; at != end; at.increment(error)) {
+    if (at->path().filename() == "CURRENT") return false;
+    has_tables |= at->path().extension() == ".sst";
+  }
+  if (error) return system_error("cannot list " + folder.string(), error.value());
+  return has_tables;
 }
 
 }  // namespace
@@ -266,13 +287,15 @@ RocksStores::RocksStores(Loop& loop)
 RocksStores::~RocksStores() = default;
 
 Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& folder) {
-  if (has_tables_but_no_root(folder))
+  if (WICK_TRY(has_tables_but_no_root(folder)))
     return fail(Code::corrupt, folder.string() + " has lost its CURRENT file");
   rocksdb::DB* db = nullptr;
-  const auto writes = std::make_shared<StoreWrites>(file_system_with_table_reads(), fullness_);
+  const auto reads = std::make_shared<TableReads>();
+  const auto writes = std::make_shared<StoreWrites>(reads, fullness_);
   std::unique_ptr<rocksdb::Env> env = rocksdb::NewCompositeEnv(writes);
   rocksdb::Options options = *options_;
   options.env = env.get();
+  options.listeners.push_back(reads);
   options.listeners.push_back(writes);
   const rocksdb::Status status = rocksdb::DB::Open(options, folder, &db);
   // The options are fixed, so it is the stored files that it cannot make sense of.
@@ -280,7 +303,7 @@ Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& fo
     return fail(Code::corrupt, "the store failed: " + status.ToString());
   WICK_TRY(check(status));
   memory_->fit_cache_to(*db);
-  return std::make_unique<RocksStore>(loop_, db, memory_, writes, std::move(env));
+  return std::make_unique<RocksStore>(loop_, db, memory_, reads, writes, std::move(env));
 }
 
 }  // namespace wick

@@ -1,18 +1,57 @@
-// Lets the loop read those of RocksDB's blocks that Linux has in its page cache. A trip to another thread
-// costs more than such a read, and with a large store most reads are of this kind.
+// How a store reads its tables.
+//
+// The loop reads those blocks that Linux has in its page cache. A trip to another thread costs more than such
+// a read, and with a large store most reads are of this kind.
+//
+// A read that fails is remembered, so that the store's owner can find out whether it lasts. In a flush or a
+// compaction it also waits, and is tried again, since an error there would end all writing.
 #pragma once
 
+#include <rocksdb/file_system.h>
+#include <rocksdb/listener.h>
+
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 
-namespace rocksdb {
-class FileSystem;
-}
+#include "wick/error.h"
 
 namespace wick {
 
-// Stores must be opened with this for `without_waiting_for_disk` to work.
-std::shared_ptr<rocksdb::FileSystem> file_system_with_table_reads();
+// For one store, which must have it as both its file system and a listener.
+class TableReads final : public rocksdb::FileSystemWrapper, public rocksdb::EventListener {
+ public:
+  TableReads() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+
+  bool has_failure() const;
+  // Repeats the read that is remembered, and forgets it if it works. Waits for the disk.
+  Result<void> reread();
+  void stop_waiting() { may_wait_ = false; }
+
+  const char* Name() const override { return "WickTables"; }
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
+                                        rocksdb::IODebugContext* context) override;
+  void OnFlushBegin(rocksdb::DB* db, const rocksdb::FlushJobInfo& job) override;
+  void OnCompactionBegin(rocksdb::DB* db, const rocksdb::CompactionJobInfo& job) override;
+
+ private:
+  class Table;
+  struct Range {
+    std::string path;
+    uint64_t offset = 0;
+    size_t size = 0;
+  };
+
+  // `call` is like a system call: negative on failure, with `errno`.
+  rocksdb::IOStatus attempt(const Range& range, const std::function<int64_t()>& call);
+
+  std::atomic<bool> may_wait_ = true;
+  mutable std::mutex mutex_;
+  std::optional<Range> failed_;
+};
 
 // Runs `read` so that whatever it would have to fetch from the disk fails instead. False if that happened,
 // and then what it gave means nothing.

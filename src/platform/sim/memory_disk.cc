@@ -131,6 +131,9 @@ class MemoryDisk::OpenStore final : public Store {
     return scan({}, end, [](std::string_view, std::string_view) { return true; });
   }
 
+  Result<void> reread() override { return {}; }
+  void abandon() override {}
+
   std::unique_ptr<StoreReader> snapshot() override { return std::make_unique<Reader>(reader()); }
 
  private:

@@ -20,6 +20,7 @@ class MemoryDisk final : public Disk {
   Result<void> rename(std::string_view from, std::string_view to) override;
   Result<void> remove(std::string_view name) override;
   Result<DiskSpace> space() override;
+  Result<void> self_test() override { return {}; }
 
   void lose_power();
   void wipe() { images_.clear(); }

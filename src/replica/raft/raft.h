@@ -82,6 +82,7 @@ class Raft {
   // This member did not run for so long, which must not count against the others.
   void was_paused(Duration time, Instant now);
   void set_health(Health health) { health_ = health; }
+  bool trusted() const { return trusted_; }
   // The member to campaign first.
   void prefer(ServerId leader) { preferred_ = leader; }
   // The operator's word that a server is gone for good: majorities are counted without it.

@@ -51,6 +51,15 @@ Indexed parse_line(std::string_view key, std::string_view value) {
 
 }  // namespace
 
+ChunkIndex::ChunkIndex(Loop& loop, Disk& disk, std::unique_ptr<Store> store)
+    : store_(std::move(store)), threads_(loop) {
+  threads_.spawn([&] {
+    await_bad_sector(loop, disk, *store_, always);
+    damaged_ = true;
+    store_->abandon();
+  });
+}
+
 Result<void> ChunkIndex::add(VolumeId volume, uint64_t end, std::span<const Record> records) {
   std::vector<StoreChange> batch;
   const BlobId* marked = nullptr;

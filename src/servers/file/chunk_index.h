@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "platform/bad_sectors.h"
 #include "servers/file/signer.h"
 #include "servers/file/volumes.h"
 
@@ -33,7 +34,7 @@ class ChunkIndex {
  public:
   static constexpr std::string_view kName = "holdings-1";
 
-  explicit ChunkIndex(std::unique_ptr<Store> store) : store_(std::move(store)) {}
+  ChunkIndex(Loop& loop, Disk& disk, std::unique_ptr<Store> store);
 
   // Whether the store has failed, and must be made again.
   bool damaged() const { return damaged_; }
@@ -60,6 +61,8 @@ class ChunkIndex {
   template <typename Value>
   Result<Value> watch(Result<Value> result) {
     if (result || result.error().code == Code::no_space) return result;
+    if (is_disk_failure(result.error().message))
+      return fail(Code::unavailable, "a server's disk is failing: " + result.error().message);
     damaged_ = true;
     return fail(Code::unavailable, "a server is rebuilding its index of files");
   }
@@ -68,6 +71,7 @@ class ChunkIndex {
 
   std::unique_ptr<Store> store_;
   bool damaged_ = false;
+  Threads threads_;
 };
 
 }  // namespace wick::files

@@ -30,7 +30,8 @@ Result<Moves> choose_volumes(Loop& loop, Shelf& shelf, const Shelf::Access& acce
   Moves moves;
   size_t chunks = 0;
   for (const auto& [volume, size] : sizes) {
-    if (live[volume].bytes + size / tolerated_share >= size && size > 0) continue;
+    const bool wasteful = live[volume].bytes + size / tolerated_share < size || size == 0;
+    if (access.volumes().gaps().contains(volume) ? shelf.in_doubt() : !wasteful) continue;
     if (chunks > 0 && chunks + live[volume].chunks > kMaxMovesPerRound) continue;
     chunks += live[volume].chunks;
     moves[volume];
@@ -73,11 +74,15 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
 
 }  // namespace
 
-void compact_volumes(Loop& loop, Holdings& holdings) {
+void compact_volumes(Loop& loop, Holdings& holdings, const std::function<bool()>& is_whole) {
   uint64_t garbage = 0;
   Instant full_check = loop.now() + kFirstCheckAfter;
   while (true) {
     loop.sleep_for(kCheckEvery);
+    if (holdings.shelf().in_doubt() && is_whole()) {
+      holdings.shelf().note_whole();
+      full_check = loop.now();
+    }
     garbage += holdings.take_erased_bytes();
     const uint64_t worthwhile = holdings.shelf().nearly_full() ? 0 : holdings.shelf().stored() / 100;
     if (garbage <= worthwhile && loop.now() < full_check) continue;

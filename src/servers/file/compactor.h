@@ -5,7 +5,7 @@
 
 namespace wick::files {
 
-// Never returns.
-void compact_volumes(Loop& loop, Holdings& holdings);
+// Never returns. `is_whole` says whether the server is known to have all that it should.
+void compact_volumes(Loop& loop, Holdings& holdings, const std::function<bool()>& is_whole);
 
 }  // namespace wick::files

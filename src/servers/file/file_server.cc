@@ -61,16 +61,16 @@ class HostedFiles : public FileServer, private Catalogue {
     }
     context.own_port.add(storage_);
     context.own_port.add(copies_);
-    threads_.spawn([this] { files::compact_volumes(loop_, holdings_); });
+    threads_.spawn(
+        [this] { files::compact_volumes(loop_, holdings_, [this] { return checked() && lacking() == 0; }); });
   }
 
   Catalogue& catalogue() override { return *this; }
 
   Result<uint64_t> files_short_of_copies() override {
-    const auto checked = [&] { return audit_.has_checked() && mender_.has_checked(); };
     const Instant deadline = loop_.now() + kFirstCheckWait;
     while (!checked() && loop_.now() < deadline) loop_.sleep_for(10ms);
-    uint64_t count = std::max<uint64_t>(audit_.missing() + mender_.unmended(), checked() ? 0 : 1);
+    uint64_t count = std::max<uint64_t>(lacking(), checked() ? 0 : 1);
 
     for (const auto& catalogue : groups_) {
       // Reading fails in the groups that this server does not lead, which others count.
@@ -98,6 +98,8 @@ class HostedFiles : public FileServer, private Catalogue {
   }
 
  private:
+  bool checked() const { return audit_.has_checked() && mender_.has_checked(); }
+  uint64_t lacking() const { return audit_.missing() + mender_.unmended(); }
   const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }
 
   bool is_short(const files::Places& places) {

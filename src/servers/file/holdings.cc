@@ -189,7 +189,7 @@ Result<void> Holdings::tidy_one(const BlobId& blob) {
   if (const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob))) {
     needed =
         WICK_TRY(check_tree(access.index(), seal->blob, WICK_TRY(read_verified(blob, seal->blob.root)), {}));
-  } else if (idle_time(blob) < kUploadIdleTime) {
+  } else if (idle_time(blob) < kUploadIdleTime || shelf_.in_doubt()) {
     return {};
   }
   WICK_TRY(erase_chunks(access.index(), blob, needed, std::nullopt));

@@ -11,6 +11,7 @@ constexpr Duration kMeasureEvery = 1s;
 // Together these bound how much a restart must read again.
 constexpr Duration kFlushEvery = 2s;
 constexpr uint64_t kFlushBytes = 32 << 20;
+constexpr int kTurnsBetweenRereads = 5;
 
 uint64_t reserve_of(uint64_t total) { return std::min<uint64_t>(total / 8, uint64_t{2} << 30); }
 
@@ -49,41 +50,52 @@ bool Shelf::stalled() const { return !open_ || volumes_.stalled_for() > kStallTi
 void Shelf::keep_open() {
   while (true) {
     const Result<void> opened = open();
-    if (opened) {
-      open_ = true;
-      ++openings_;
-      changed_.notify_all();
-      while (!index_->damaged()) {
-        loop_.sleep_for(kFlushEvery);
-        if (unflushed_bytes_ < kFlushBytes) continue;
-        unflushed_bytes_ = 0;
-        std::ignore = index_->flush();
-      }
-      open_ = false;
-      changed_.wait_for([&] { return users_ == 0; });
-    }
-    const bool damaged = opened || opened.error().code == Code::corrupt || (index_ && index_->damaged());
-    spdlog::warn("{} the index of files: {}", damaged ? "rebuilding" : "cannot open",
-                 opened ? "it is damaged" : opened.error().message);
+    if (opened) tend();
+    const bool damaged = (!opened && opened.error().code == Code::corrupt) || (index_ && index_->damaged());
     index_.reset();
     if (damaged) {
+      spdlog::warn("rebuilding the index of files: {}", opened ? "it is damaged" : opened.error().message);
       ++loop_.counter("file_index_rebuilds_total");
       std::ignore = disk_.remove(ChunkIndex::kName);
+      loop_.sleep_for(100ms);
+    } else if (!opened) {
+      spdlog::warn("cannot open the index of files: {}", opened.error().message);
+      loop_.sleep_for(5s);
     }
-    loop_.sleep_for(damaged ? 100ms : 5s);
   }
 }
 
+// Keeps the shelf open until its index is damaged, or could list more.
+void Shelf::tend() {
+  open_ = true;
+  ++openings_;
+  changed_.notify_all();
+  if (in_doubt()) spdlog::error("parts of {} volumes cannot be read", volumes_.gaps().size());
+  for (int turn = 1; !index_->damaged() && (turn % kTurnsBetweenRereads != 0 || !volumes_.can_read_a_gap());
+       ++turn) {
+    loop_.sleep_for(kFlushEvery);
+    if (unflushed_bytes_ < kFlushBytes) continue;
+    unflushed_bytes_ = 0;
+    std::ignore = index_->flush();
+  }
+  open_ = false;
+  changed_.wait_for([&] { return users_ == 0; });
+}
+
 Result<void> Shelf::open() {
-  WICK_TRY(volumes_.load(volume_limit_of(WICK_TRY(space()).total)));
-  auto store = disk_.open_store(ChunkIndex::kName);
-  if (!store)
-    return fail(store.error().code == Code::no_space ? Code::no_space : Code::corrupt, store.error().message);
-  index_ = std::make_unique<ChunkIndex>(std::move(*store));
+  // Only the index can be made again, so no error of the volumes may pass for its damage.
+  if (const Result<void> loaded = volumes_.load(volume_limit_of(WICK_TRY(space()).total)); !loaded)
+    return fail(Code::io, loaded.error().message);
+  return outlast_failure(loop_, disk_, always, [this] { return open_index(); });
+}
+
+Result<void> Shelf::open_index() {
+  index_.reset();
+  index_ = std::make_unique<ChunkIndex>(loop_, disk_, WICK_TRY(disk_.open_store(ChunkIndex::kName)));
   std::map<VolumeId, uint64_t> ends = WICK_TRY(index_->indexed_ends());
   for (const auto& [volume, end] : ends) {
     const auto found = volumes_.sizes().find(volume);
-    if (found == volumes_.sizes().end() || found->second < end) {
+    if (found == volumes_.sizes().end() ? !volumes_.gaps().contains(volume) : found->second < end) {
       return fail(Code::corrupt, "it lists bytes that are not in the volumes");
     }
   }

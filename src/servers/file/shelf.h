@@ -34,6 +34,11 @@ class Shelf {
   // Rises each time the index is opened or rebuilt.
   uint64_t openings() const { return openings_; }
   bool stalled() const;
+  // Whether the index may lack wanted chunks that lie in a gap. Until it is known not to, nothing may be
+  // erased for being unlisted or unsealed.
+  bool in_doubt() const { return !volumes_.gaps().empty() && whole_at_ != openings_; }
+  // Says that, as of the latest opening, nothing that this server should hold is missing.
+  void note_whole() { whole_at_ = openings_; }
   uint64_t stored() const { return volumes_.stored(); }
 
   // With the reserve left out of `free`.
@@ -45,6 +50,8 @@ class Shelf {
  private:
   void keep_open();
   Result<void> open();
+  Result<void> open_index();
+  void tend();
   Result<void> replay(VolumeId volume, uint64_t from);
 
   Loop& loop_;
@@ -52,6 +59,7 @@ class Shelf {
   std::unique_ptr<ChunkIndex> index_;
   bool open_ = false;
   uint64_t openings_ = 0;
+  uint64_t whole_at_ = 0;
   size_t users_ = 0;
   uint64_t unflushed_bytes_ = 0;
 

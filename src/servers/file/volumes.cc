@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "platform/bad_sectors.h"
 #include "platform/encoding.h"
 
 namespace wick::files {
@@ -16,6 +17,9 @@ constexpr size_t kBulkWriters = 3;
 constexpr size_t kZerosAhead = 512 << 10;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kReplayWindow = 4 << 20;
+constexpr size_t kBlock = 4096;
+// A drive can take seconds over each, so the rest of such a volume is left to the other copies.
+constexpr int kMostBadBlocks = 64;
 
 std::string name_of(VolumeId volume) { return std::string(kFolder) + "/" + to_hex(big_endian(volume)); }
 
@@ -42,6 +46,7 @@ Result<void> Volumes::load(uint64_t volume_limit) {
   zeros_ = Bytes(std::string(std::min<uint64_t>(kZerosAhead, volume_limit / 8), '\0'));
   for (const auto& writer : writers_) writer->volume = 0;
   sizes_.clear();
+  gaps_.clear();
   open_.clear();
   stored_ = 0;
   const std::vector<std::string> names = WICK_TRY(disk_.list(kFolder));
@@ -49,7 +54,12 @@ Result<void> Volumes::load(uint64_t volume_limit) {
     const std::optional<std::string> id = from_hex(names[index]);
     if (!id || id->size() != sizeof(VolumeId)) return {};
     const auto volume = get_big_endian<VolumeId>(id->data());
-    const uint64_t size = WICK_TRY(disk_.open_file(name_of(volume)))->size();
+    auto file = disk_.open_file(name_of(volume));
+    if (!file && is_disk_failure(file.error().message)) {
+      gaps_[volume] = 0;
+      return {};
+    }
+    const uint64_t size = WICK_TRY(std::move(file))->size();
     sizes_[volume] = size;
     stored_ += size;
     return {};
@@ -148,6 +158,7 @@ void Volumes::close(VolumeId volume) {
 Result<void> Volumes::remove(VolumeId volume) {
   stored_ -= sizes_[volume];
   sizes_.erase(volume);
+  gaps_.erase(volume);
   open_.erase(volume);
   return disk_.remove(name_of(volume));
 }
@@ -187,13 +198,43 @@ std::optional<Record> Volumes::parse_header(std::string_view bytes, VolumeId vol
   return record;
 }
 
+// What cannot be read comes as zeros.
+Bytes Volumes::salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks) {
+  if (Result<Bytes> whole = file.read(offset, size)) return *whole;
+  std::string bytes;
+  const uint64_t end = std::min(offset + size, file.size());
+  for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {
+    const size_t count = std::min(kBlock - at % kBlock, end - at);
+    if (const Result<Bytes> block = file.read(at, count)) {
+      bytes += block->view();
+    } else {
+      gaps_.try_emplace(volume, at);
+      ++bad_blocks;
+    }
+    bytes.resize(at + count - offset);
+  }
+  return Bytes(std::move(bytes));
+}
+
+bool Volumes::can_read_a_gap() {
+  return std::ranges::any_of(std::map(gaps_), [&](const auto& gap) {
+    const auto file = disk_.open_file(name_of(gap.first));
+    return file && (*file)->sync() && (*file)->read(gap.second, 1);
+  });
+}
+
 Result<void> Volumes::replay(VolumeId volume, uint64_t offset, const Indexer& indexer) {
-  const std::shared_ptr<DiskFile> file = WICK_TRY(file_of(volume));
+  const std::shared_ptr<DiskFile> file = file_of(volume).value_or(nullptr);
   // A killed server leaves writes that are readable but not yet safe.
-  WICK_TRY(file->sync());
-  while (offset < file->size()) {
-    // It overlaps the next window by the largest record. What cannot be read is mended from the other copy.
-    const Bytes window = file->read(offset, kReplayWindow + kRecordHeaderSize + kChunkSize).value_or(Bytes());
+  if (file == nullptr || !file->sync()) {
+    gaps_[volume] = offset;
+    return {};
+  }
+  uint64_t end = offset;
+  for (int bad_blocks = 0; offset < file->size() && bad_blocks < kMostBadBlocks;) {
+    // It overlaps the next window by the largest record.
+    const Bytes window =
+        salvage(volume, *file, offset, kReplayWindow + kRecordHeaderSize + kChunkSize, bad_blocks);
     std::vector<Record> records;
     size_t at = 0;
     loop_.offload([&] {
@@ -210,7 +251,8 @@ Result<void> Volumes::replay(VolumeId volume, uint64_t offset, const Indexer& in
     });
     offset = std::min(offset + at, file->size());
     loop_.counter("file_records_replayed_total") += static_cast<int64_t>(records.size());
-    WICK_TRY(indexer(volume, offset, records));
+    if (bad_blocks == 0) end = offset;
+    WICK_TRY(indexer(volume, end, records));
   }
   return {};
 }

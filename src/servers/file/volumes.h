@@ -65,8 +65,12 @@ class Volumes {
   Duration stalled_for() const;
 
   Result<Bytes> read(const Location& location);
-  // Hands the intact records from `offset` on to `indexer`, and passes over the others.
+  // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
+  // gives stays before any gap, so that the next replay tries that again.
   Result<void> replay(VolumeId volume, uint64_t offset, const Indexer& indexer);
+  // Where each volume first failed to be opened or replayed, since `load`. Wanted chunks may lie there.
+  const std::map<VolumeId, uint64_t>& gaps() const { return gaps_; }
+  bool can_read_a_gap();
 
   // Blocks until nothing more will be written to the volume or indexed for it.
   void close(VolumeId volume);
@@ -87,6 +91,7 @@ class Volumes {
   void run(Writer& writer);
   Result<void> write(Writer& writer, std::vector<Record>& records);
   Result<std::shared_ptr<DiskFile>> file_of(VolumeId volume);
+  Bytes salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks);
   uint64_t checksum(std::string_view header, VolumeId volume, uint64_t offset) const;
   std::string header_of(const Record& record) const;
   std::optional<Record> parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const;
@@ -99,6 +104,7 @@ class Volumes {
   uint64_t stored_ = 0;
   Bytes zeros_;
   std::map<VolumeId, uint64_t> sizes_;
+  std::map<VolumeId, uint64_t> gaps_;
   std::map<VolumeId, std::shared_ptr<DiskFile>> open_;
   std::vector<std::unique_ptr<Writer>> writers_;  // The quick lane's, and then the bulk lane's.
   Signal written_;
