@@ -4,6 +4,7 @@ string(REGEX MATCH "[0-9.]+" version "${version_line}")
 project(wick VERSION ${version} LANGUAGES CXX)
 
 option(WICK_SANITIZE "Build with AddressSanitizer and UBSan" OFF)
+option(WICK_RACES "Build with ThreadSanitizer, with clang; tests/races/run sets this" OFF)
 option(WICK_FUZZ "Build for libFuzzer, with clang; tests/fuzz/run.py sets this" OFF)
 option(WICK_TESTS "Build the tests, examples and benchmarks" ON)
 

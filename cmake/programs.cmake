@@ -10,7 +10,7 @@ add_executable(wick src/cli/main.cc layers.checked)
 target_link_libraries(wick wick_cli)
 
 # Loading shared libraries would take longer than all else that a short command does.
-if(NOT WICK_SANITIZE)
+if(NOT WICK_SANITIZE AND NOT WICK_RACES)
   set_property(TARGET wick PROPERTY WICK_STATIC ON)
   target_link_options(wick PRIVATE -static-libstdc++ -static-libgcc -no-pie -Wl,--as-needed)
   # The C library's allocator takes over a third of a busy server's loop.

@@ -47,6 +47,8 @@ endif()
 
 add_executable(witness tests/kernel/witness/main.cc)
 target_link_libraries(witness wick_kernel)
+add_executable(follower tests/locate/follower/main.cc)
+target_link_libraries(follower wick_node)
 
 add_executable(failing_disk tests/system/failing_disk/main.cc)
 target_link_libraries(failing_disk PkgConfig::fuse)

@@ -95,7 +95,7 @@ class Resolver {
   // that nobody serves the port now: calls wait 3.5 s in case it is moving, and then end as `unavailable`.
   // `bad_capability` says that the port has never existed, and ends them so at once.
   virtual Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) = 0;
-  // The port's server has fallen silent or restarted, and the kernel has begun to look. It must not block.
+  // The port's server is silent or has restarted. Said again while calls wait, so it must not block.
   virtual void on_silence(const Port& /*port*/) {}
   // Whether `find_leader` knows which of the port's addresses serves it. The kernel then tries no others.
   virtual bool follows_leader(const Port& /*port*/) const { return false; }
@@ -136,7 +136,7 @@ class Kernel {
   virtual void set_resolver(Resolver* resolver) = 0;
   // Says where a port probably is now; waiting calls try it at once. A wrong hint costs one handshake.
   virtual void hint(const Port& port, Address address) = 0;
-  // Starts opening a channel, so that the first call need not wait for it. Never blocks.
+  // Starts opening a channel ahead of the first call, or pings one on which calls wait. Never blocks.
   virtual void warm(const Port& port) = 0;
   // Names the few kernels that this one works with, in place of those named before. However many others
   // call, packets and calls from these do not wait behind theirs, and calls to these are never held back.

@@ -5,6 +5,8 @@
 namespace wick {
 namespace {
 
+constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+
 bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other) {
   bool changed = false;
   for (proto::ServerRecord& server : *map.mutable_servers()) {
@@ -44,6 +46,7 @@ proto::MapQuery summary_of(const proto::ClusterMap& map) {
   summary.set_version(map.version());
   for (const proto::ServerRecord& server : map.servers()) {
     summary.set_address_versions(summary.address_versions() + server.address_version());
+    summary.set_states(summary.states() * kOddMultiplier + server.state() + 1);
   }
   return summary;
 }
@@ -51,6 +54,12 @@ proto::MapQuery summary_of(const proto::ClusterMap& map) {
 bool is_ahead(const proto::ClusterMap& map, const proto::MapQuery& summary) {
   const proto::MapQuery own = summary_of(map);
   return own.version() > summary.version() || own.address_versions() > summary.address_versions();
+}
+
+bool has_news(const proto::ClusterMap& map, const proto::MapQuery& summary) {
+  const proto::MapQuery own = summary_of(map);
+  return (own.version() > summary.version() && own.states() != summary.states()) ||
+         own.address_versions() > summary.address_versions();
 }
 
 const proto::ServerRecord* find_server(const proto::ClusterMap& map, ServerId id) {

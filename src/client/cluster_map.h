@@ -15,6 +15,9 @@ bool merge_map(proto::ClusterMap& map, const proto::ClusterMap& news);
 proto::MapQuery summary_of(const proto::ClusterMap& map);
 bool is_ahead(const proto::ClusterMap& map, const proto::MapQuery& summary);
 
+// The same, but not for a new version of the roster that only stores addresses which the other has heard.
+bool has_news(const proto::ClusterMap& map, const proto::MapQuery& summary);
+
 // Null if there is none.
 const proto::ServerRecord* find_server(const proto::ClusterMap& map, ServerId id);
 

@@ -83,6 +83,7 @@ class ClientChannel final : public Link {
   Duration silence() const { return silence_; }
   std::optional<uint8_t> other_version() const { return other_version_; }
   uint64_t stamp() const { return stamp_; }
+  bool has_attempts() const { return attempts_ > 0; }
 
   // Asks the server for a sign of life, and keeps asking for a while.
   void poke();
@@ -105,7 +106,6 @@ class ClientChannel final : public Link {
   void on_frame(const Frame& frame) override;
   void on_reply(Attempt& attempt, std::string_view bytes, const Bytes* owner);
   void on_close(const Frame& frame);
-  bool has_attempts() const { return attempts_ > 0; }
   bool has_free_slot() const { return !free_slots_.empty() || slots_.size() < kMaxSlots; }
 
   // In client_sending.cc: when requests go.

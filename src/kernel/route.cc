@@ -25,10 +25,7 @@ Route::Route(ClientState& state, Lookups& lookups, const Port& port)
 
 const std::shared_ptr<ClientChannel>* Route::channel(Instant now) {
   if (!candidates_.empty() && now >= paused_until_) {
-    if (candidates_[current_].silent() && searching_since_ == kNever && lookups_.resolver != nullptr) {
-      // Asking for the leader tells the resolver enough, but a restart is mended without that.
-      if (!guided() || candidates_[current_].channel->spent(now)) lookups_.resolver->on_silence(port_);
-    }
+    if (candidates_[current_].silent()) report_silence(now);
     connect(candidates_[current_], now);
     if (candidates_[current_].silent()) {
       searching_since_ = std::min(searching_since_, now);
@@ -42,6 +39,14 @@ const std::shared_ptr<ClientChannel>* Route::channel(Instant now) {
   }
   resolve_if_due(now);
   return nullptr;
+}
+
+void Route::report_silence(Instant now) {
+  if (lookups_.resolver == nullptr || now < next_silence_report_) return;
+  // Asking for the leader tells the resolver enough, but a restart is mended without that.
+  if (guided() && (searching_since_ != kNever || !candidates_[current_].channel->spent(now))) return;
+  next_silence_report_ = now + kLongestPause;
+  lookups_.resolver->on_silence(port_);
 }
 
 Instant Route::next_step(Instant now) const {
@@ -143,7 +148,8 @@ void Route::hint(Address address) {
 
 void Route::warm() {
   warming_ = candidates_.empty();
-  channel(state_.host.loop().now());
+  const std::shared_ptr<ClientChannel>* open = channel(state_.host.loop().now());
+  if (open != nullptr && (*open)->has_attempts()) (*open)->poke();
 }
 
 Route::Candidate* Route::find(Address address) {

@@ -73,6 +73,7 @@ class Route {
 
   Candidate* find(Address address);
   size_t add(Address address);
+  void report_silence(Instant now);
   void connect(Candidate& candidate, Instant now);
   bool follow(Address hint, Instant now);
   void move_to_next(Instant now);
@@ -100,6 +101,7 @@ class Route {
   bool resolving_ = false;
   bool asking_for_leader_ = false;
   Instant next_leader_question_;
+  Instant next_silence_report_;
   bool warming_ = false;
   unsigned resolutions_ = 0;
   Instant next_resolution_;

@@ -15,6 +15,9 @@
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/lsan_interface.h>
 #endif
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
 
 namespace wick {
 namespace {
@@ -44,6 +47,19 @@ void adopt_stack(const void*) {}
 void disown_stack(const void*) {}
 #endif
 
+// ThreadSanitizer keeps a record of calls for each stack, and must be told which is running.
+#ifdef __SANITIZE_THREAD__
+void* new_record() { return __tsan_create_fiber(0); }
+void drop_record(void* record) { __tsan_destroy_fiber(record); }
+[[gnu::always_inline]] inline void swap_record(void*& other) {
+  __tsan_switch_to_fiber(std::exchange(other, __tsan_get_current_fiber()), 0);
+}
+#else
+void* new_record() { return nullptr; }
+void drop_record(void*) {}
+void swap_record(void*&) {}
+#endif
+
 constexpr size_t kGuardSize = 64 << 10;
 constexpr size_t kMostIdleFibers = 2048;
 constexpr int kGuardInstall = 102;  // MADV_GUARD_INSTALL, from Linux 6.13.
@@ -67,11 +83,14 @@ char* map_stack() {
 }  // namespace
 
 Fiber::Fiber()
-    : stack_(map_stack()), other_side_(context::make_fcontext(stack_ + kStackSize, kStackSize, enter)) {
+    : stack_(map_stack()),
+      other_side_(context::make_fcontext(stack_ + kStackSize, kStackSize, enter)),
+      other_record_(new_record()) {
   adopt_stack(stack_);
 }
 
 Fiber::~Fiber() {
+  drop_record(other_record_);
   disown_stack(stack_);
   munmap(stack_ - kGuardSize, kGuardSize + kStackSize);
   --live_stacks;
@@ -90,7 +109,9 @@ bool Fiber::resume() {
   void* saved = nullptr;
   swap_exceptions();
   leave_stack(&saved, stack_, kStackSize);
-  other_side_ = context::jump_fcontext(other_side_, this).fctx;
+  const context::fcontext_t to = other_side_;
+  swap_record(other_record_);
+  other_side_ = context::jump_fcontext(to, this).fctx;
   reach_stack(saved, nullptr, nullptr);
   swap_exceptions();
   if (body_ != nullptr) return false;
@@ -103,7 +124,9 @@ bool Fiber::resume() {
 void Fiber::suspend() {
   void* saved = nullptr;
   leave_stack(&saved, caller_stack_, caller_stack_size_);
-  other_side_ = context::jump_fcontext(other_side_, nullptr).fctx;
+  const context::fcontext_t to = other_side_;
+  swap_record(other_record_);
+  other_side_ = context::jump_fcontext(to, nullptr).fctx;
   reach_stack(saved, &caller_stack_, &caller_stack_size_);
 }
 

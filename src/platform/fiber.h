@@ -36,6 +36,7 @@ class Fiber {
 
   char* stack_;
   boost::context::detail::fcontext_t other_side_;
+  void* other_record_;
   Body body_ = nullptr;
   void* argument_ = nullptr;
   Exceptions exceptions_;

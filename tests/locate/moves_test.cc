@@ -95,9 +95,16 @@ TEST_P(Moves, ServersFindEachOtherWithoutAMajority) {
   });
 }
 
+constexpr size_t kClients = 700;
+
+void on_all(SimCluster& cluster, Threads& threads, const SimCluster::Program& program) {
+  for (const std::string& name : cluster.names(Role::workstation)) {
+    threads.spawn([&cluster, name, program] { cluster.on(name, program); });
+  }
+}
+
 // Calls to a server's own port have nowhere else to go, so they wait through the whole outage.
 void expect_prompt_return_after(Duration outage) {
-  constexpr size_t kClients = 700;
   SimCluster cluster(1, {.workstations = kClients});
   cluster.run([&] {
     cluster.world().network().loss = 0.02;
@@ -106,13 +113,8 @@ void expect_prompt_return_after(Duration outage) {
     const auto ask_server = [&](Client& client) {
       return proto::FinderStub(client.session.kernel()).get_map(own_port, {}, {client.deadline() + outage});
     };
-    const auto on_all = [&](Threads& threads, const SimCluster::Program& program) {
-      for (const std::string& name : cluster.names(Role::workstation)) {
-        threads.spawn([&, name, program] { cluster.on(name, program); });
-      }
-    };
     Threads clients(cluster.loop());
-    on_all(clients, [&](Client& client) {
+    on_all(cluster, clients, [&](Client& client) {
       EXPECT_OK(ask_root(client));
       EXPECT_OK(ask_server(client));
     });
@@ -121,7 +123,7 @@ void expect_prompt_return_after(Duration outage) {
 
     const int64_t queries_before = cluster.world().total("locate_queries_total");
     cluster.kill(server);
-    on_all(clients, [&](Client& client) {
+    on_all(cluster, clients, [&](Client& client) {
       EXPECT_OK(ask_server(client));
       EXPECT_OK(ask_root(client));
     });
@@ -135,6 +137,46 @@ void expect_prompt_return_after(Duration outage) {
 
 TEST(ManyClients, ReachARestartedServerAtItsNewAddress) { expect_prompt_return_after(100ms); }
 TEST(ManyClients, ReachAServerThatReturnsAfterFiveMinutes) { expect_prompt_return_after(5min); }
+
+// With no majority no directory is served, so lookups wait through the whole outage.
+TEST(ManyClients, ReachAMajorityThatReturnsAtNewAddresses) {
+  constexpr Duration kOutage = 15s;
+  SimCluster cluster(1, {.workstations = kClients});
+  cluster.run([&] {
+    cluster.world().network().loss = 0.02;
+    Threads clients(cluster.loop());
+    on_all(cluster, clients, [&](Client& client) { EXPECT_OK(ask_root(client)); });
+    clients.join();
+    cluster.loop().sleep_for(2s);
+
+    for (const char* server : {"s0", "s1"}) cluster.kill(server);
+    on_all(cluster, clients, [&](Client& client) {
+      client.timeout += kOutage;
+      EXPECT_OK(ask_root(client));
+    });
+    cluster.loop().sleep_for(kOutage);
+    const int64_t queries_before = cluster.world().total("locate_queries_total");
+    for (const char* server : {"s0", "s1"}) cluster.move(server);
+    EXPECT_TRUE(clients.join(cluster.loop().now() + 1s));
+    EXPECT_LE(cluster.world().total("locate_queries_total") - queries_before, 2 * kClients);
+  });
+}
+
+TEST_P(Moves, AMoveCostsAClientNoQueryAndOneRenewalOfEachWatch) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    cluster.on("w0", [](Client& client) { EXPECT_OK(ask_root(client)); });
+    cluster.loop().sleep_for(2s);
+    const auto count = [&](const char* name) { return cluster.machine("w0").loop().counter(name); };
+    const int64_t queries = count("locate_queries_total");
+    const int64_t watches = count("locate_watches_total");
+    cluster.move(cluster.leader(kFirstNameGroup));
+    cluster.loop().sleep_for(5s);
+    cluster.on("w0", [](Client& client) { EXPECT_OK(ask_root(client)); });
+    EXPECT_EQ(count("locate_queries_total"), queries);
+    EXPECT_EQ(count("locate_watches_total"), watches + 2);
+  });
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Moves, testing::ValuesIn(seeds(4)));
 

@@ -1,7 +1,8 @@
 """The fixture for tests that drive real processes: a cluster in a folder of its own.
 
 Run one file with `cd tests/system && python3 -m unittest -v test_NAME`. $WICK_BUILD names another
-build folder, and $WICK_KEEP keeps the clusters' folders, with their logs.
+build folder, $WICK_KEEP keeps the clusters' folders, with their logs, and $WICK_SLOW adds the tests that
+take minutes.
 """
 
 import json
@@ -30,6 +31,8 @@ if SANITIZED:
     sys.executable = str(BUILD / "sanitized-python")
     for variable in ("LD_PRELOAD", "ASAN_OPTIONS"):
         os.environ.pop(variable, None)
+
+slow = unittest.skipUnless(os.environ.get("WICK_SLOW"), "it takes minutes; set WICK_SLOW=1")
 
 T = TypeVar("T")
 Word = str | bytes | int | Path

@@ -11,6 +11,9 @@ constexpr std::chrono::milliseconds kLongestWait = 2min;
 constexpr Duration kLeaderPatience = 200ms;
 // Longer than an election takes.
 constexpr Duration kSuccessorWait = 600ms;
+// A server that has just come back may well complete a majority, and callers gain nothing by asking
+// elsewhere.
+constexpr Duration kWaitAfterReturn = 2s;
 constexpr Duration kLookGap = 5ms;
 
 }  // namespace
@@ -24,15 +27,17 @@ proto::ClusterMap Finder::map_with_leaders() const {
 }
 
 Result<proto::ClusterMap> Finder::get_map(Call& /*call*/, const proto::MapQuery& query) {
+  ++requests_;
   const auto wait = std::min(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
   if (wait > 0ms) {
-    map_changed_.wait_for([&] { return is_ahead(*context_.session.locator().known(), query); },
+    map_changed_.wait_for([&] { return has_news(*context_.session.locator().known(), query); },
                           context_.loop().now() + wait);
   }
   return map_with_leaders();
 }
 
 Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& query) {
+  ++requests_;
   WICK_TRY(Port::from_wire(query.port()));
   const auto map = context_.session.locator().known();
   for (const proto::ServerRecord& server : map->servers()) {
@@ -55,17 +60,28 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
 
 Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::LeaderQuery& query) {
   if (query.group() >= kGroups) return fail(Code::invalid, "there is no such group");
-  leaders_wanted_until_ = context_.loop().now() + kSuccessorWait;
-  if (!next_look_.running()) look_at_leaders();
+  ++requests_;
   const uint64_t& leader = leaders_[query.group()];
   const bool doubted_here = query.doubted() == context_.kernel().address().packed();
-  leaders_changed_.wait_for([&] { return leader == 0 ? doubted_here : leader != query.doubted(); },
-                            leaders_wanted_until_);
+  const auto settled = [&] { return leader == 0 ? doubted_here : leader != query.doubted(); };
+  const Instant asked = context_.loop().now();
+  for (Instant until = asked + kSuccessorWait; until > context_.loop().now();) {
+    leaders_wanted_until_ = std::max(leaders_wanted_until_, until);
+    if (!next_look_.running()) look_at_leaders();
+    if (leaders_changed_.wait_for(settled, until) || leader != 0) break;
+    until = std::min(last_return_, asked + kWaitAfterReturn) + kWaitAfterReturn;
+  }
   if (leader == 0) return fail(Code::not_here);
   proto::LeaderNews news;
   news.set_address(leader);
   if (is_ahead(*context_.session.locator().known(), query.known())) *news.mutable_map() = map_with_leaders();
   return news;
+}
+
+void Finder::on_map_changed(const proto::ClusterMap& map) {
+  const uint64_t versions = summary_of(map).address_versions();
+  if (std::exchange(address_versions_, versions) != versions) last_return_ = context_.loop().now();
+  map_changed_.notify_all();
 }
 
 void Finder::look_at_leaders() {

@@ -8,13 +8,16 @@ namespace wick::locate {
 
 class Finder final : public proto::FinderService {
  public:
-  // `map_changed` is notified whenever the locator's map changes.
+  // It notifies `map_changed` whenever it is told of a change.
   Finder(const ServerContext& context, Signal& map_changed)
       : FinderService(context.keys.mint()),
         context_(context),
         map_changed_(map_changed),
+        requests_(context.loop().counter("locate_requests_total")),
         leaders_changed_(context.loop()),
         next_look_(context.loop(), [this] { look_at_leaders(); }) {}
+
+  void on_map_changed(const proto::ClusterMap& map);
 
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
@@ -29,6 +32,9 @@ class Finder final : public proto::FinderService {
 
   const ServerContext& context_;
   Signal& map_changed_;
+  int64_t& requests_;
+  uint64_t address_versions_ = 0;
+  Instant last_return_;  // When a server, perhaps this one, was last heard to have started.
   // Packed addresses, or 0. They are kept fresh only while callers may be waiting for a change.
   std::array<uint64_t, kGroups> leaders_{};
   Instant leaders_wanted_until_;

@@ -73,7 +73,7 @@ class LocateServer final : public Hosted {
         threads_.spawn([this, id = peer.id()] { keep_informed(id); });
       }
     }
-    map_changed_.notify_all();
+    finder_.on_map_changed(map);
   }
 
   void keep_informed(ServerId id) {
