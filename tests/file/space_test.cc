@@ -119,6 +119,36 @@ TEST(Space, ReclaimingSparesBareLinkedAndOpenFiles) {
   });
 }
 
+TEST(Space, ReclaimingGoesOnWhileLeadersKeepChangingAndStillSparesOpenFiles) {
+  for (const uint64_t seed : seeds(3)) {
+    SCOPED_TRACE(seed);
+    SimCluster cluster(seed, {.settings = {.retention = 1s}});
+    cluster.run([&] {
+      Client& client = cluster.client();
+      Names names(client);
+      const Saved open = save_named(client, "/open", random_bytes(1, 5000));
+      const Saved removed = save_named(client, "/removed", random_bytes(2, 5000));
+      std::shared_ptr<void> hold = Files(client).hold(open.file);
+      for (const char* path : {"/open", "/removed"}) EXPECT_OK(names.unlink(must(names.target(path))));
+
+      const auto cut_power_often = [&] {
+        for (int cut = 0; cut < 16; ++cut) {
+          cluster.loop().sleep_for(6s + cluster.loop().random_below(8000) * 1ms);
+          for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).lose_power();
+          for (const std::string& name : cluster.names(Role::server)) cluster.start(name);
+          cluster.leader(group_of(open.file.capability.object));
+        }
+      };
+      cut_power_often();
+      EXPECT_CODE(Files(client).open(removed.file.capability), Code::not_found);
+      expect_two_good_copies(cluster, {open});
+      hold.reset();
+      cut_power_often();
+      EXPECT_CODE(Files(client).open(open.file.capability), Code::not_found);
+    });
+  }
+}
+
 TEST(Space, WithEveryServerButOneFullCreatesFailPromptlyUntilFilesAreRemoved) {
   SimCluster cluster(5);
   cluster.run([&] {

@@ -12,6 +12,8 @@
 //   v SERVER               the server's run (8)
 //   w, x                   see debts.h
 //   y GROUP                the index in that group's log of the last debt that it has paid here (8)
+//   z                      Marks
+//   z FILE                 the log index (8) at which a node last said that it has the orphan open
 #pragma once
 
 #include "client/files/content.h"
@@ -21,6 +23,7 @@
 namespace wick::files {
 
 inline constexpr std::string_view kSequenceKey = "n";
+inline constexpr std::string_view kMarksKey = "z";
 
 inline std::string record_key(uint64_t file) { return "o" + big_endian(file); }
 inline std::string copies_key(ServerId server) { return "p" + big_endian(server); }
@@ -37,6 +40,7 @@ inline std::string reference_key(uint64_t file, Reference reference) {
 inline std::string carried_key(uint64_t file) { return "u" + big_endian(file); }
 inline std::string run_key(ServerId server) { return "v" + big_endian(server); }
 inline std::string payments_key(GroupId debtor) { return "y" + big_endian(debtor); }
+inline std::string hold_key(uint64_t file) { return "z" + big_endian(file); }
 inline std::string horizon_key(ServerId server) { return "t" + big_endian(server); }
 
 inline uint64_t file_ending(std::string_view key) {

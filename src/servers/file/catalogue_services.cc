@@ -92,14 +92,18 @@ Result<proto::FileDescription> FileObjects::open(Call& call, const proto::Nothin
 }
 
 Result<proto::Nothing> FileObjects::hold(Call& /*call*/, const proto::HoldRequest& request) {
+  std::vector<uint64_t> orphans;
   for (int index = 0; index < request.capabilities_size(); ++index) {
     const Capability file = WICK_TRY(Capability::from_wire(request.capabilities(index)));
     const Result<proto::FileRecord> record = record_of(file.object);
     if (!record && record.error().code != Code::not_found) return fail(record.error());
     if (record && record->orphaned_at() != 0 && mint().verify(file, record->generation()))
-      reclaimer_.hold(file.object);
-    if ((index + 1) % kHoldsPerTurn == 0) context_.loop().yield();
+      orphans.push_back(file.object);
+    if ((index + 1) % kHoldsPerTurn != 0) continue;
+    WICK_TRY(reclaimer_.hold(std::exchange(orphans, {})));
+    context_.loop().yield();
   }
+  WICK_TRY(reclaimer_.hold(orphans));
   return proto::Nothing();
 }
 

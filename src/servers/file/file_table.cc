@@ -4,6 +4,7 @@
 #include "protocol/record.h"
 #include "servers/file/catalogue_keys.h"
 #include "servers/file/debts.h"
+#include "servers/file/reclaimer.h"
 
 namespace wick::files {
 namespace {
@@ -147,6 +148,7 @@ void settle(Transaction& transaction, const proto::Settlement::File& settled) {
 }
 
 void reclaim(Transaction& transaction, const proto::Reclaim& command) {
+  record_grace(transaction, command);
   for (const uint64_t file : command.files()) {
     const auto record = read_record(transaction, file);
     if (record && record->orphaned_at() != 0 && record->orphaned_at() <= command.orphaned_by()) {

@@ -1,31 +1,36 @@
 // Destroys files that have no reference left, in the group that this server leads.
 //
-// A file is spared for a grace time after its last reference goes, and for as long as a node that has it open
-// says so. Holds are only in the leader's memory: a new leader waits one grace time, and hears them again.
+// A file is spared for a grace time after its last reference goes, and after each time that a node says it
+// has the file open. The grace is counted in marks: the leader logs one for every few seconds that it has
+// served. Marks and holds are in the group's state, so a new leader carries on the count, however often
+// leaders change.
 #pragma once
-
-#include <map>
 
 #include "replica/group.h"
 #include "servers/common/context.h"
+#include "servers/file/records.pb.h"
 
 namespace wick::files {
+
+// Applies the command's mark and holds.
+void record_grace(Transaction& transaction, const proto::Reclaim& command);
 
 class Reclaimer {
  public:
   Reclaimer(ServerContext& context, Group& group) : context_(context), loop_(context.loop()), group_(group) {}
 
   // The leader's duty.
-  void run();
-  void hold(uint64_t orphan);
+  [[noreturn]] void run();
+  // Blocks until the holds are committed.
+  Result<void> hold(const std::vector<uint64_t>& orphans);
 
  private:
-  Result<void> reclaim(uint64_t orphaned_by);
+  Result<void> mark();
+  Result<void> reclaim();
 
   ServerContext& context_;
   Loop& loop_;
   Group& group_;
-  std::map<uint64_t, Instant> held_until_;
 };
 
 }  // namespace wick::files
