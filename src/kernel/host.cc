@@ -1,5 +1,6 @@
 #include "kernel/host.h"
 
+#include <algorithm>
 #include <array>
 
 #include "wick/bytes.h"
@@ -12,9 +13,11 @@ Host::Host(Loop& loop, std::unique_ptr<Socket> socket)
 Instant Host::arrival(Address from, Instant now) {
   constexpr Duration kLeastLag = 2ms;
   constexpr Duration kLagMemory = 20ms;
+  // A longer wait was a pause of this process, which says nothing of the next packet's.
+  constexpr Duration kMostLag = 250ms;
   const Duration waited = socket_->waited();
   if ((waited >= kLeastLag || now < lag_ends_) && !favours(from)) {
-    lag_ = waited;
+    lag_ = std::min(waited, kMostLag);
     lag_ends_ = waited >= kLeastLag ? now + kLagMemory : now;
   }
   return now - waited;
