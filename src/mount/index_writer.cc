@@ -18,6 +18,7 @@ using preload::Offset;
 static_assert(kGroups <= preload::kMostGroups);
 
 constexpr size_t kReserveStep = 256 << 10;
+constexpr size_t kToleratedWaste = 4 << 20;
 
 // A mode that would make Linux refuse the call is left to Linux.
 Kind kind_for(const Entry* entry) {
@@ -59,6 +60,11 @@ IndexWriter::~IndexWriter() {
   ++header().sequence;
   munmap(memory_, preload::kIndexSize);
   unlinkat(folder_, file_name_.c_str(), 0);
+}
+
+// Filling a new one costs no more than was spent on what has been wiped from this one.
+bool IndexWriter::worn_out() const {
+  return used_ > preload::kIndexSize * 3 / 4 || wiped_ > std::max(kToleratedWaste, used_ / 2);
 }
 
 // Pages are reserved ahead, since touching one that the system cannot give would kill the node.
@@ -161,6 +167,7 @@ void IndexWriter::wiping(Wipe wipe) {
 }
 
 void IndexWriter::wipe_record(NameRecord& record) {
+  wiped_ += sizeof record + record.name_size;
   record.kind = Kind::unknown;
   record.target = 0;
   record.modified = record.size = 0;
@@ -168,6 +175,7 @@ void IndexWriter::wipe_record(NameRecord& record) {
 }
 
 void IndexWriter::wipe_bytes(Name& file) {
+  wiped_ += file.record->size;
   std::memset(memory_ + file.record->target.exchange(0), 0, file.record->size);
   erase_pair(files_with_bytes_, file.capability.object, &file);
 }
@@ -181,6 +189,7 @@ void IndexWriter::wipe_name(Name& name) {
 void IndexWriter::wipe_directory(Directory& directory) {
   empty(directory);
   wipe_record(*directory.by_inode);
+  wiped_ += sizeof(DirectoryRecord);
   erase_pair(directories_, directory.capability.object, &directory);
 }
 
@@ -197,8 +206,9 @@ void IndexWriter::forget_name(Directory& directory, std::string_view name) {
     if (const auto known = directory.names.find(name); known != directory.names.end()) {
       wipe_name(known->second);
       directory.names.erase(known);
-    } else if (directory.complete && append(directory.offset, name, nullptr, Kind::unknown) == nullptr) {
-      empty(directory);
+    } else if (directory.complete) {
+      wiped_ += sizeof(NameRecord) + name.size();
+      if (append(directory.offset, name, nullptr, Kind::unknown) == nullptr) empty(directory);
     }
   });
 }

@@ -40,8 +40,10 @@ class IndexWriter {
   ~IndexWriter();
 
   const std::string& file_name() const { return file_name_; }
-  // Then it takes nothing more, but stays true.
-  bool full() const { return used_ > preload::kIndexSize * 3 / 4; }
+  size_t size() const { return used_; }
+  // Nearly full, or mostly wiped, since wiped room is never used again. It stays true for the jobs that have
+  // it.
+  bool worn_out() const;
   bool uses(GroupId group) const { return (groups_ >> group & 1) != 0; }
 
   // These give null once the file is full. They last until the next `forget`.
@@ -94,6 +96,7 @@ class IndexWriter {
   char* memory_;
   Capability root_capability_;
   size_t used_ = sizeof(preload::Header);
+  size_t wiped_ = 0;
   size_t reserved_ = 0;
   uint32_t groups_ = 0;
   int wipes_ = 0;

@@ -20,7 +20,7 @@ SharedIndexes::~SharedIndexes() { session_.leases().remove_cache(*this); }
 
 std::shared_ptr<mount::IndexWriter> SharedIndexes::for_root(const Capability& root) {
   auto kept = std::ranges::find_if(
-      indexes_, [&](const Kept& each) { return each.root == root && !each.index->full(); });
+      indexes_, [&](const Kept& each) { return each.root == root && !each.index->worn_out(); });
   if (kept == indexes_.end()) {
     auto made = mount::IndexWriter::create(folder_, fmt::format("index-{}", ++made_), root);
     if (!made) {
@@ -46,8 +46,10 @@ void SharedIndexes::drop_unused() {
       kept.last_used = now;
       return false;
     }
-    return kept.index->full() || kept.last_used + kKeepUnused <= now || ++unused > kMostUnused;
+    return kept.index->worn_out() || kept.last_used + kKeepUnused <= now || ++unused > kMostUnused;
   });
+  int64_t& bytes = session_.loop().counter("shared_index_bytes") = 0;
+  for (const Kept& kept : indexes_) bytes += static_cast<int64_t>(kept.index->size());
   if (!indexes_.empty()) sweeper_.start(now + kKeepUnused / 2);
 }
 
