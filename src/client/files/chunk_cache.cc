@@ -1,10 +1,21 @@
 #include "client/files/chunk_cache.h"
 
+#include <bit>
+
 namespace wick::files {
 namespace {
 
 // The list node, the table's node and the buffer's header.
 constexpr size_t kOverhead = 320;
+// A chunk that came in a reply shares its buffer with the reply's header.
+constexpr size_t kReplyHeader = 64;
+
+// The allocator has four sizes between one power of two and the next, and a whole chunk just misses one.
+size_t memory_for(const Bytes& bytes) {
+  const size_t asked = bytes.size() + kReplyHeader;
+  const size_t step = std::bit_floor(asked) / 4;
+  return (asked + step - 1) / step * step + kOverhead;
+}
 
 }  // namespace
 
@@ -56,7 +67,7 @@ ChunkCache::Claim ChunkCache::claim(const ChunkKey& key, Instant overdue) {
 
 void ChunkCache::put(const ChunkKey& key, Bytes bytes) {
   take(key);
-  used_ += bytes.size() + kOverhead;
+  used_ += memory_for(bytes);
   order_.emplace_front(key, std::move(bytes));
   kept_[key] = order_.begin();
   while (used_ > capacity_) take(ChunkKey(order_.back().first));
@@ -67,7 +78,7 @@ std::optional<Bytes> ChunkCache::take(const ChunkKey& key) {
   const auto found = kept_.find(key);
   if (found == kept_.end()) return std::nullopt;
   Bytes bytes = std::move(found->second->second);
-  used_ -= bytes.size() + kOverhead;
+  used_ -= memory_for(bytes);
   order_.erase(found->second);
   kept_.erase(found);
   return bytes;

@@ -35,6 +35,10 @@ struct Piece {
   std::shared_ptr<Staging> staging;
 
   Bytes bytes() const { return {buffer, *buffer}; }
+  // For the cache, which would not know of the room that the buffer has to spare.
+  Bytes tight_bytes() const {
+    return buffer->capacity() > buffer->size() * 9 / 8 ? Bytes(std::string(*buffer)) : bytes();
+  }
 };
 
 Bytes resized(const Bytes& bytes, size_t size) {
@@ -148,7 +152,8 @@ class ChunkedDraft : public Draft {
     if (!turn || !file.capability.allows(kRead)) return;
     for (const auto& [index, piece] : pieces_) {
       if (piece->size != saved->shape().size_at({0, index})) continue;
-      const auto bytes = piece->buffer ? piece->bytes() : cache_.chunks.take(ChunkKey::unsaved(piece->hash));
+      const auto bytes =
+          piece->buffer ? piece->tight_bytes() : cache_.chunks.take(ChunkKey::unsaved(piece->hash));
       if (bytes) cache_.chunks.put(saved->key({0, index}), *bytes);
     }
     if (!uploaded_->nodes.empty())
