@@ -71,6 +71,14 @@ std::vector<InodeRef> Inodes::idle(size_t count) const {
   return found;
 }
 
+std::vector<uint64_t> Inodes::childless() const {
+  std::vector<uint64_t> ids;
+  for (const auto& [object, inode] : directories_) {
+    if (inode->lookups > 0 && inode->directory->children.empty()) ids.push_back(inode->id);
+  }
+  return ids;
+}
+
 bool Inodes::any_open() const {
   return std::ranges::any_of(known_, [](const auto& each) { return each.second->handles > 0; });
 }

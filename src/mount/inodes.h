@@ -78,6 +78,8 @@ class Inodes {
   size_t size() const { return known_.size(); }
   // The oldest files and symlinks that nobody has open.
   std::vector<InodeRef> idle(size_t count) const;
+  // The ids of the directories in which Linux knows no inode.
+  std::vector<uint64_t> childless() const;
 
   bool any_open() const;
   InodeRef unpublished(const Inode& parent, std::string_view name) const;

@@ -1,6 +1,9 @@
 #include "mount/kernel_cache.h"
 
+#include <sys/uio.h>
+
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <ranges>
 
@@ -17,6 +20,18 @@ constexpr Duration kSweepPeriod = 500ms;
 Duration time_suspended() {
   const Duration boot = read_clock(CLOCK_BOOTTIME);
   return boot - read_clock(CLOCK_MONOTONIC);
+}
+
+// Has Linux forget those of these inodes that nothing uses. That is the only safe way to be rid of a
+// directory, which may be some program's working one. It came with Linux 6.18, and earlier ones refuse it.
+void prune(fuse_session* session, std::vector<uint64_t>& ids) {
+  constexpr int kNotifyPrune = 9;
+  std::array<uint32_t, 4> count = {static_cast<uint32_t>(ids.size())};  // `fuse_notify_prune_out`
+  const size_t bytes = ids.size() * sizeof(uint64_t);
+  fuse_out_header header = {static_cast<uint32_t>(sizeof header + sizeof count + bytes), kNotifyPrune, 0};
+  const std::array<iovec, 3> parts = {
+      {{&header, sizeof header}, {&count, sizeof count}, {ids.data(), bytes}}};
+  std::ignore = writev(fuse_session_fd(session), parts.data(), parts.size());
 }
 
 }  // namespace
@@ -157,6 +172,8 @@ void KernelCache::limit_inodes(size_t limit) {
       batch.until = loop_.now() + kSweepPeriod;
       send(parent, batch);
     }
+    run_detached(loop_, loop_.now() + kSweepPeriod,
+                 [session = session_, ids = inodes_.childless()]() mutable { prune(session.get(), ids); });
     next_eviction_ = loop_.now() + kSweepPeriod / 5;
   });
 }
