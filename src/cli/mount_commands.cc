@@ -12,6 +12,7 @@
 #include "client/channels.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
+#include "node/usage.h"
 #include "platform/linux/descriptor.h"
 #include "wick/names.h"
 #include "wick/threads.h"
@@ -67,6 +68,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
       command.loop().wait_readable(signals.get());
       command.loop().offload([&] { std::ignore = detach_mount(wanted.folder, true); });
     });
+    threads.spawn([&] { tend_usage(command.loop(), kRelaxedTending); });
     if (root.st_dev != 0) threads.spawn([&] { leave_once_forsaken(command, client, *mount, root.st_dev); });
     mount->wait_until_unmounted();
     return mount->settle(true);

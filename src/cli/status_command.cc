@@ -1,4 +1,4 @@
-// `wick status`: prints a survey of the cluster.
+// `wick status`: prints a survey of the cluster, or what each node holds in memory.
 #include <fmt/format.h>
 
 #include "cli/command.h"
@@ -74,19 +74,47 @@ std::string text_of(const Survey& survey, bool all) {
                             short_files ? std::to_string(*short_files) : "unknown");
 }
 
+// A figure that never falls ends in `_total`; the rest say what a node holds now.
+Result<void> print_memory(Command& command, const Survey& survey, Duration patience) {
+  std::vector<ListedNode> asked;
+  for (const Survey::Node& node : survey.nodes) {
+    if (node.up && (node.here || node.role == Role::server)) asked.push_back(node);
+  }
+  const auto answers = WICK_TRY(Observer::open(command.loop(), command.folder())).counters(asked, patience);
+  Json nodes = Json::object();
+  std::string text;
+  for (size_t index = 0; index < asked.size(); ++index) {
+    Json& figures = nodes[asked[index].name];
+    text += printable(asked[index].name) + (answers[index] ? "\n" : " does not answer\n");
+    if (!answers[index]) continue;
+    for (const auto& counter : answers[index]->counters()) {
+      if (counter.name().ends_with("_total")) continue;
+      figures[counter.name()] = counter.value();
+      const bool is_size = counter.name().ends_with("_bytes");
+      text += fmt::format("  {:<28} {}\n", printable(counter.name()),
+                          is_size ? size_text(counter.value()) : std::to_string(counter.value()));
+    }
+  }
+  return command.json() ? print_json(nodes) : write_out(text);
+}
+
 }  // namespace
 
 Result<void> status_command(Command& command) {
   bool all = false;
   bool wait = false;
+  bool memory = false;
   command.flag("--wait", wait, "first wait until every server votes and every group has a leader");
   command.flag("--all", all, "list every node, however many there are");
+  command.flag("--memory", memory, "say instead what each node holds in memory");
   command.parse();
   return command.on_loop([&]() -> Result<void> {
     LinuxLoop& loop = command.loop();
-    const Survey survey = WICK_TRY(
-        wait ? survey_when_whole(loop, command.folder(), loop.now() + command.timeout())
-             : survey_cluster(loop, command.folder(), command.given_timeout().value_or(kUsualPatience)));
+    const Duration patience = command.given_timeout().value_or(kUsualPatience);
+    const Survey survey =
+        WICK_TRY(wait ? survey_when_whole(loop, command.folder(), loop.now() + command.timeout())
+                      : survey_cluster(loop, command.folder(), patience));
+    if (memory) return print_memory(command, survey, patience);
     return command.json() ? print_json(json_of(survey)) : write_out(text_of(survey, all));
   });
 }

@@ -83,6 +83,7 @@ void CachedDirectories::forget_group(GroupId group) {
     const auto directory = each++;
     if (group_of(directory->capability.object) == group) erase(directory);
   }
+  trim();
 }
 
 void CachedDirectories::erase(Recency::iterator directory) {
@@ -94,6 +95,7 @@ void CachedDirectories::erase(Recency::iterator directory) {
 
 void CachedDirectories::trim() {
   while (size_ > kMostNames) erase(std::prev(recency_.end()));
+  gauge_ = static_cast<int64_t>(size_);
 }
 
 }  // namespace wick

@@ -56,6 +56,8 @@ class CachedDirectory {
 
 class CachedDirectories {
  public:
+  explicit CachedDirectories(int64_t& gauge) : gauge_(gauge) {}
+
   // Null unless exactly this capability has been accepted. The pointer lasts until the next change.
   CachedDirectory* find(const Capability& capability);
 
@@ -83,6 +85,7 @@ class CachedDirectories {
   Recency recency_;  // Most recent first.
   std::unordered_multimap<uint64_t, Recency::iterator> by_object_;
   size_t size_ = 0;
+  int64_t& gauge_;  // Shows the size.
 };
 
 }  // namespace wick

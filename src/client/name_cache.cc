@@ -36,6 +36,7 @@ LeasedNames::LeasedNames(Session& session)
       leases_(session.leases()),
       hits_(session.loop().counter("name_cache_hits_total")),
       misses_(session.loop().counter("name_cache_misses_total")),
+      directories_(session.loop().counter("name_cache_names")),
       fetched_(session.loop()) {
   leases_.add_cache(*this);
 }

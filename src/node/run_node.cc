@@ -62,7 +62,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
   if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
-  if (config.role == Role::server) background.spawn([&] { tend_usage(loop); });
+  background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });
   serve_until_stopped(loop, *node, signals);
 }
 

@@ -5,7 +5,10 @@
 
 namespace wick {
 
-// Gives freed memory back to Linux, and sets the gauges. Never returns.
-void tend_usage(Loop& loop);
+// For a process that is mostly idle, and may be one of a thousand on its machine.
+inline constexpr Duration kRelaxedTending = 30s;
+
+// Once in each period, gives freed memory and spare stacks back to Linux, and sets the gauges.
+[[noreturn]] void tend_usage(Loop& loop, Duration period);
 
 }  // namespace wick

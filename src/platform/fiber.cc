@@ -62,12 +62,14 @@ void swap_record(void*&) {}
 
 constexpr size_t kGuardSize = 64 << 10;
 constexpr size_t kMostIdleFibers = 2048;
+constexpr size_t kAlwaysKept = 128;
 constexpr int kGuardInstall = 102;  // MADV_GUARD_INSTALL, from Linux 6.13.
 // On older kernels a guard costs two of a process's 65,530 mappings, so only this many stacks get one.
 constexpr int kMostProtectedStacks = 24'000;
 
 std::atomic<int> live_stacks = 0;
 thread_local std::vector<std::unique_ptr<Fiber>> idle_fibers;
+thread_local size_t fewest_idle = 0;  // Since the last `take_spare`.
 
 char* map_stack() {
   void* memory = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
@@ -100,10 +102,23 @@ Fiber& Fiber::take(Body body, void* argument) {
   if (idle_fibers.empty()) idle_fibers.push_back(std::make_unique<Fiber>());
   Fiber* fiber = idle_fibers.back().release();
   idle_fibers.pop_back();
+  fewest_idle = std::min(fewest_idle, idle_fibers.size());
   fiber->body_ = body;
   fiber->argument_ = argument;
   return *fiber;
 }
+
+std::vector<std::unique_ptr<Fiber>> Fiber::take_spare() {
+  const size_t unneeded = fewest_idle - std::min(fewest_idle, kAlwaysKept);
+  const auto end = idle_fibers.begin() + static_cast<ptrdiff_t>((unneeded + 1) / 2);
+  std::vector<std::unique_ptr<Fiber>> spare(std::make_move_iterator(idle_fibers.begin()),
+                                            std::make_move_iterator(end));
+  idle_fibers.erase(idle_fibers.begin(), end);
+  fewest_idle = idle_fibers.size();
+  return spare;
+}
+
+int Fiber::count() { return live_stacks; }
 
 bool Fiber::resume() {
   void* saved = nullptr;

@@ -4,6 +4,8 @@
 
 #include <boost/context/detail/fcontext.hpp>
 #include <cstddef>
+#include <memory>
+#include <vector>
 
 namespace wick {
 
@@ -13,6 +15,11 @@ class Fiber {
 
   // A fiber that will run `body` when first resumed.
   static Fiber& take(Body body, void* argument);
+  // Half of the finished fibers that this system thread has not needed since the last call. Any thread may
+  // destroy them.
+  static std::vector<std::unique_ptr<Fiber>> take_spare();
+  // In the whole process, finished ones too.
+  static int count();
 
   // Returns true if the body has returned, in which case the fiber must not be used again.
   bool resume();

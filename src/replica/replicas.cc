@@ -185,6 +185,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       host_.laggards =
           std::ranges::count_if(members_, [&](const auto& member) { return member->awaits_laggard(now); });
       for (const auto& member : members_) member->tick(now, running, syncing, reserve_.running_out());
+      int64_t& log_bytes = loop_.counter("replica_log_bytes") = 0;
+      for (const auto& member : members_) {
+        const Log& log = member->raft().log();
+        log_bytes += static_cast<int64_t>(log.bytes_after(log.base().index));
+      }
     }
     for (const auto& member : members_) {
       if (now < member->raft().election_due()) continue;

@@ -1,0 +1,77 @@
+"""What nodes and mounts hold stays within its bound."""
+
+import ctypes
+import os
+import platform
+import sys
+import unittest
+from pathlib import Path
+from typing import Any
+
+from cluster import SANITIZED, eventually
+from mounts import MountTest
+
+MIB = 1 << 20
+LINUX = tuple(int(part) for part in platform.release().split(".")[:2])
+
+# The second write doubles each draft's buffer.
+WRITE_IN_TWO_PARTS = """
+for number in $(seq 400); do { head -c 65536 /dev/urandom; echo; } > $number; done
+"""
+
+
+def handle_of(path: Path) -> bytes:
+    """It has the mount's id for the inode, which changes only if Linux has forgotten the inode meanwhile."""
+    handle = ctypes.create_string_buffer((128).to_bytes(4, sys.byteorder), 136)
+    if ctypes.CDLL(None).name_to_handle_at(-1, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) != 0:
+        raise OSError(f"Linux gives no handle for {path}")
+    return handle.raw
+
+
+class Memory(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def figures(self, node: str) -> Any:
+        return self.cluster.json("status", "--memory")[node]
+
+    def test_every_role_says_what_it_holds(self) -> None:
+        for node in ("s0", "p0", "w0"):
+            self.assertGreater(self.figures(node)["process_resident_bytes"], MIB)
+        self.assertGreater(self.figures("s0")["replica_log_bytes"], 0)
+        self.assertRegex(self.cluster.text("status", "--memory"), r"\np0\n(  .*\n)*  process_stacks +\d+\n")
+
+    def test_an_index_of_files_that_keep_changing_stays_small(self) -> None:
+        sizes = []
+        for _ in range(16):
+            for number in range(8):
+                (self.a / str(number)).write_bytes(os.urandom(250_000))
+            self.job("for _ in 1 2 3; do (exec -a cc1 cat ?); done > /dev/null")
+            sizes.append(self.figures("p0")["shared_index_bytes"])
+        self.assertGreater(max(sizes), 2 * MIB)
+        self.assertLess(max(sizes), 10 * MIB)
+
+    @unittest.skipIf(SANITIZED, "the sanitizers have an allocator of their own")
+    def test_the_file_cache_takes_no_more_than_its_setting(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        cluster.configure(file_cache="16M")
+        before = cluster.json("status", "--memory")["p0"]["process_heap_bytes"]
+        cluster.run("run", "--", "bash", "-euc", WRITE_IN_TWO_PARTS)
+
+        def growth() -> int:
+            return int(cluster.json("status", "--memory")["p0"]["process_heap_bytes"] - before)
+
+        eventually(lambda: growth() > 12 * MIB, 90, "a measure of the full cache")
+        self.assertLess(growth(), 19 * MIB)
+
+    @unittest.skipIf(LINUX < (6, 18), "only memory pressure makes this Linux forget a directory")
+    def test_a_mount_forgets_old_directories_but_not_one_in_use(self) -> None:
+        _, folder = self.new_mount("w1", "--cache", "2M")
+        (folder / "used").mkdir()
+        used = os.open(folder / "used", os.O_PATH)
+        self.addCleanup(os.close, used)
+        (first := folder / "first").mkdir()
+        before = handle_of(first)
+        for number in range(2000):
+            (folder / str(number)).mkdir()
+        self.assertNotEqual(handle_of(first), before)
+        self.assertEqual(os.readlink(f"/proc/self/fd/{used}"), str(folder / "used"))
