@@ -39,6 +39,9 @@ Result<void> user_add_command(Command& command) {
   WICK_TRY(check_user_name(name));
   const Path path = login_file ? std::filesystem::absolute(*login_file)
                                : command.folder().path / "logins" / (name + ".toml");
+  // A user's login can be made again, but not the founder's.
+  if (const auto earlier = read_toml<LoginFile>(path); earlier && earlier->login.admin_pass)
+    return fail(Code::exists, path.string() + " is an administrator's login; name another file with --login");
   const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
   WICK_TRY(make_folders(path.parent_path()));
 

@@ -62,6 +62,8 @@ Result<void> found_locally(LinuxLoop& loop, const Folder& folder, const LocalSha
     founders[index] = {name, Role::server, address, random_secret(loop)};
     founders[index].machine = name;
   }
+  // Before the faults file, which would mark somebody else's folder as made by `wick up`.
+  WICK_TRY(require_unused(folder, founders));
   WICK_TRY(reset_faults(folder.faults()));
   return found_cluster(loop, folder, founders, {.slots = shape.slots});
 }

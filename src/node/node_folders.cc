@@ -122,14 +122,21 @@ Result<void> forget_node(const Folder& folder, const std::string& name) {
   return {};
 }
 
+Result<void> require_unused(const Folder& folder, std::span<const NodeConfig> founders) {
+  for (const NodeConfig& founder : founders) WICK_TRY(require_no_data(folder, founder.name));
+  if (!is_present(folder.login())) return {};
+  return fail(Code::exists,
+              folder.login().string() + " is a login for another cluster; name an empty folder with --dir");
+}
+
 Result<void> found_cluster(LinuxLoop& loop, const Folder& folder, std::span<NodeConfig> founders,
                            Settings settings) {
+  WICK_TRY(require_unused(folder, founders));
   const Secret secret = random_secret(loop);
   const ClusterKeys keys(secret);
   ClusterAddress cluster{keys.cluster_key().port, {}};
   std::vector<proto::ServerRecord> records;
   for (NodeConfig& founder : founders) {
-    WICK_TRY(require_no_data(folder, founder.name));
     founder.id = records.size() + 1;
     founder.cluster_secret = secret;
     records.push_back(founder.server_record());

@@ -28,6 +28,8 @@ Result<void> write_identity(const Folder& folder, const NodeConfig& config);
 // The node can be started no more. Its folder stays.
 Result<void> forget_node(const Folder& folder, const std::string& name);
 
+// `exists` if founding a cluster would write over data or a login.
+Result<void> require_unused(const Folder& folder, std::span<const NodeConfig> founders);
 // Writes the founders' first state and their folders, the founder's login and, last, the settings: until
 // then the folder holds no cluster. Call it on the loop.
 Result<void> found_cluster(LinuxLoop& loop, const Folder& folder, std::span<NodeConfig> founders,

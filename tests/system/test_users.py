@@ -49,6 +49,16 @@ class Users(ClusterTest):
         self.assertEqual(cluster.text("cat", "/users/leaver/work"), "kept")
         self.assertIn("no user", cluster.error("user", "remove", "leaver"))
 
+    def test_no_login_is_lost_to_a_new_cluster_or_user(self):
+        cluster, desk = self.cluster, self.new_cluster()
+        cluster.run("user", "add", "rigger", "--login", desk.dir / "login.toml")
+        for founding in (["up"], ["found", "--address", "127.0.9.1:17447", "--no-start"]):
+            self.assertIn("another cluster", desk.error(*founding))
+            self.assertEqual(desk.text("ls"), "")
+        founders = cluster.dir / "login.toml"
+        self.assertIn("administrator's", cluster.error("user", "add", "usurper", "--login", founders))
+        self.assertNotIn("usurper", cluster.text("user", "list"))
+
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):
             self.assertIn("name", self.cluster.error("user", "add", "--", name))
