@@ -24,8 +24,9 @@ class OpenChanges {
     });
   }
 
+  // One that a fence refused counts too: the attempt was being given up, and its success must not undo that.
   void failed(std::string_view name, const Error& error) {
-    if (error.code != Code::outcome_unknown || doubt_) return;
+    if (doubt_ || (error.code != Code::outcome_unknown && error.code != Code::fenced)) return;
     doubt_ = {error.code, "a change to " + quoted_name(name) + " may not have been made: " + error.message};
   }
 
