@@ -34,6 +34,7 @@ struct Counters {
   int64_t& channels_evicted = loop.counter("kernel_channels_evicted_total");
   int64_t& client_channels = loop.counter("kernel_client_channels");
   int64_t& server_channels = loop.counter("kernel_server_channels");
+  int64_t& kept_reply_bytes = loop.counter("kernel_kept_reply_bytes");
 
  private:
   // `kernel_calls_under_Nus_total` counts the calls that took less than N microseconds but not less than the

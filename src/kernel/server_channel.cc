@@ -207,6 +207,7 @@ void ServerChannel::drop_assembly(Slot& slot) {
 void ServerChannel::account(int64_t bytes) {
   kept_bytes_ += bytes;
   acceptor_.usage().replies += bytes;
+  host().counters().kept_reply_bytes += bytes;
 }
 
 }  // namespace wick::kernel
