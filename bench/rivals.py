@@ -17,6 +17,8 @@ from pathlib import Path
 
 WICK = Path(os.environ.get("WICK_BUILD", Path(__file__).resolve().parents[1] / "build")) / "wick"
 HOSTS = ["10.0.0.1", "10.0.0.2", "10.0.0.3"]  # MooseFS refuses 127.0.0.1.
+# What Wick's mount takes when root makes it. Linux gives other users' mounts 128.
+READ_AHEAD_KIB = os.environ.get("READ_AHEAD_KIB", "4096")
 
 
 def run(*words: object, input: str | None = None) -> str:
@@ -93,6 +95,7 @@ class FileSystem(contextlib.ExitStack):
         point.mkdir()
         client = self.spawn(*command)
         wait_until(point.is_mount)
+        Path(f"/sys/class/bdi/0:{os.minor(point.stat().st_dev)}/read_ahead_kb").write_text(READ_AHEAD_KIB)
         try:
             yield point
         finally:

@@ -6,6 +6,7 @@ import contextlib
 import filecmp
 import functools
 import itertools
+import mmap
 import os
 import shutil
 import statistics
@@ -41,6 +42,12 @@ def milliseconds(*words: str | Path) -> float:
     start = time.perf_counter()
     run(*words)
     return 1000 * (time.perf_counter() - start)
+
+
+def touch_memory(mebibytes: int) -> None:
+    """A virtual machine's first use of a page can cost more than the transfer, and only some runs would pay."""
+    with mmap.mmap(-1, mebibytes << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+        pass
 
 
 class Times(NamedTuple):
@@ -176,6 +183,8 @@ class Bench:
     def stream(self, system: FileSystem) -> Figures:
         size = self.options.mebibytes
         folder = f"large{time.monotonic_ns()}"
+        if not self.options.untouched:
+            touch_memory(8 * size)
         with system.mount() as root:
             (root / folder).mkdir()
             yield "write, MiB/s", size / float(run(self.calls, "write", root / folder / "f", str(size)))
@@ -200,6 +209,7 @@ def main() -> None:
     parser.add_argument("--loss", type=int, default=2, help="percent of packets, each way")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--mebibytes", type=int, default=2048)
+    parser.add_argument("--untouched", action="store_true", help="do not use the memory once before a stream")
     options = parser.parse_args()
     enter_private_network()
 

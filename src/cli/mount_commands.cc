@@ -62,6 +62,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     // Until Linux has asked for the root's attributes, it takes the root to be user 0's, with mode 0.
     struct stat root = {};
     command.loop().offload([&] { stat(wanted.folder.c_str(), &root); });
+    widen_read_ahead(root.st_dev);
     if (ready) leave_caller(ready);
     Threads threads(command.loop());
     threads.spawn([&] {

@@ -78,6 +78,7 @@ Result<void> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
 Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const std::string& name) {
   if (name.size() > kMaxNameSize) return request.refuse(ENAMETOOLONG);
   const auto lock = tree.kernel_cache.lock_held(parent);
+  const auto yielding = tree.lock_holders.add(request);
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = {tree.inodes.unpublished(*parent, name)};
@@ -140,6 +141,7 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     const int refusal = refusal_by_rights(inode->parent ? *inode->parent : *inode);
     if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);
     const auto lock = tree.kernel_cache.lock_held(inode);
+    const auto yielding = tree.lock_holders.add(request);
     const auto open = tree.open_changes.begin();
     const Result<void> changed = change_attributes(tree, *inode, options);
     if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());

@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <ranges>
+
 #include "mount/proc_folder.h"
 #include "mount/processes.h"
 
@@ -37,11 +39,9 @@ pid_t own_number(const ProcFolder& proc, pid_t process) {
   const ProcFolder& own = ProcFolder::own();
   if (wanted.second == 0) return 0;
   if (identity(own, process) == wanted) return process;
-  const std::vector<std::string> names = own.list(".");
-  for (auto name = names.rbegin(); name != names.rend(); ++name) {
-    pid_t other = 0;
-    std::from_chars(name->data(), name->data() + name->size(), other);
-    if (other != 0 && identity(own, other) == wanted) return other;
+  const std::vector<pid_t> all = own.numbers(".");
+  for (const pid_t other : all | std::views::reverse) {
+    if (identity(own, other) == wanted) return other;
   }
   return 0;
 }

@@ -22,6 +22,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Linux's 128 leaves only two small reads in flight.
+constexpr int kReadAheadKiB = 4096;
+
 struct MountRecord {
   fs::path root;  // The part of its file system that it shows.
   fs::path folder;
@@ -123,6 +126,11 @@ Result<void> detach_mount(const fs::path& folder, bool lazily) {
   if (errno == EPERM && run_fusermount(real, lazily)) return {};
   return fail(Code::io,
               fmt::format("{} is in use; end the programs that use it, or add --lazy", folder.native()));
+}
+
+void widen_read_ahead(dev_t device) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
+      << kReadAheadKiB;
 }
 
 bool is_mounted_here(dev_t device) {

@@ -25,6 +25,9 @@ Result<void> detach_mount(const std::filesystem::path& folder, bool lazily);
 // Whether this process can still see the file system with that device number, in any folder.
 bool is_mounted_here(dev_t device);
 
+// Has Linux read further ahead in a mount's files. It lets only root do that, and otherwise nothing changes.
+void widen_read_ahead(dev_t device);
+
 struct PlaceInMount {
   std::string folder;  // Where the mount is on this machine.
   std::string root;    // What it shows of the name space.

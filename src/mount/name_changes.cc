@@ -23,6 +23,7 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
   {
     const auto first_lock = tree.kernel_cache.lock_held(first.parent);
     const auto second_lock = tree.kernel_cache.lock_held(second.parent);
+    const auto yielding = tree.lock_holders.add(request);
     const Result<bool> heard = change();
     if (heard && *heard) return {};
     if (!heard) {

@@ -88,8 +88,9 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   return true;
 }
 
-Result<InodeRef> new_file(Tree& tree, const Request& request, const Place& place, uint32_t mode, int flags) {
+Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
   const auto lock = tree.kernel_cache.lock_held(place.parent);
+  const auto yielding = tree.lock_holders.add(request);
   std::unique_ptr<Reservation> reservation;
   if ((flags & O_EXCL) != 0) reservation = WICK_TRY(tree.reserver.reserve(place.target().start, place.name));
 

@@ -64,6 +64,17 @@ class ProcFolder {
     return names;
   }
 
+  // The processes or threads in a folder.
+  std::vector<pid_t> numbers(const std::string& path) const {
+    std::vector<pid_t> found;
+    for (const std::string& name : list(path)) {
+      pid_t number = 0;
+      if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc())
+        found.push_back(number);
+    }
+    return found;
+  }
+
   std::vector<pid_t> children(pid_t thread) const {
     std::istringstream numbers(read(thread, fmt::format("task/{}/children", thread)));
     return {std::istream_iterator<pid_t>(numbers), {}};

@@ -67,8 +67,8 @@ bool seize(pid_t process) {
   if (ptrace(PTRACE_SEIZE, process, nullptr, kEvents) != 0) return false;
   // Any thread may fork, or start another meanwhile.
   for (bool found = true; std::exchange(found, false);) {
-    for (const std::string& thread : ProcFolder::own().list(process, "task"))
-      found = ptrace(PTRACE_SEIZE, std::stoi(thread), nullptr, kEvents) == 0 || found;
+    for (const pid_t thread : ProcFolder::own().numbers(fmt::format("{}/task", process)))
+      found = ptrace(PTRACE_SEIZE, thread, nullptr, kEvents) == 0 || found;
   }
   return true;
 }

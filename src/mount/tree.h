@@ -6,6 +6,7 @@
 #include "mount/index_feeder.h"
 #include "mount/inodes.h"
 #include "mount/kernel_cache.h"
+#include "mount/lock_holders.h"
 #include "mount/mount.h"
 #include "mount/open_changes.h"
 #include "mount/processes.h"
@@ -52,6 +53,7 @@ struct Tree {
 
   LinuxLoop& loop;
   Processes processes;
+  LockHolders lock_holders{processes};
   Inodes inodes;
   KernelCache kernel_cache;
   Client client;

@@ -153,6 +153,32 @@ class FreshnessTest(MountTest):
         eventually(lambda: os.access(folder / "f", os.R_OK))
         self.assertEqual([(folder / name).read_text() for name in ("f", "kept")], ["newer", "old\n"])
 
+    def test_a_process_queued_behind_anothers_call_can_be_killed(self) -> None:
+        _, folder = self.new_mount("w1", "--timeout", "10m")
+        (self.a / "f").touch()
+        inside = os.open(folder, os.O_PATH)
+        self.addCleanup(os.close, inside)
+        self.addCleanup(self.cluster.run, "fault", "heal")
+
+        def start(command: str, waits_for_mount: bool) -> "subprocess.Popen[bytes]":
+            process = subprocess.Popen(command.split(), cwd=f"/proc/{os.getpid()}/fd/{inside}",
+                                       stderr=subprocess.DEVNULL)
+            self.addCleanup(process.kill)
+            wchan = Path(f"/proc/{process.pid}/wchan")
+            eventually(lambda: "request" in wchan.read_text() if waits_for_mount
+                       else "State:\tD" in wchan.with_name("status").read_text())
+            return process
+
+        self.cluster.run("fault", "partition", "w1")
+        time.sleep(0.5)
+        for holding, queued in (("stat f", "stat f"), ("mkdir d", "mkdir e")):
+            holder, victim = start(holding, True), start(queued, False)
+            time.sleep(3)
+            self.assertIsNone(holder.poll())
+            victim.kill()
+            self.assertEqual(victim.wait(20), -signal.SIGKILL)
+            self.assertEqual(holder.wait(20), 1)
+
     def test_only_ending_signals_interrupt_a_call_that_waits(self) -> None:
         _, folder = self.new_mount("w1", "--timeout", "10m")
         self.addCleanup(self.cluster.run, "fault", "heal")
