@@ -99,13 +99,14 @@ class LeasedService final : public UserService {
   }
 
   Result<Message> guard(Call& call, const Server::Proceed& run) {
-    if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
-      return fail(Code::not_here);
-    }
+    // Those that wait for the lease count too, or closing the port would leave their outcome unknown.
     ++calls_;
     const Finally done([&] {
       if (--calls_ == 0 && outcome_) progress_.notify_all();
     });
+    if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
+      return fail(Code::not_here);
+    }
     return run(call);
   }
 

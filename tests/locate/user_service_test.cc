@@ -108,6 +108,26 @@ TEST_P(UserServices, APausedInstanceServesNothingOnceItsSuccessorHas) {
   });
 }
 
+TEST_P(UserServices, ACallThatWaitsAtAnInstanceForItsLostLeaseGoesToTheSuccessor) {
+  run([&] {
+    const Capability target = must(capability(1));
+    start("first", 1, a_);
+    EXPECT_EQ(must(ask(target, "before")), "first");
+    cluster_.world().network().loss = 0;
+    a_.pause();
+    Instance& second = start("second", 1, b_);
+    cluster_.eventually([&] { return second.service != nullptr && second.service->may_serve(); });
+    // It hears the call before it hears that it has been replaced.
+    for (const std::string& server : cluster_.names(Role::server)) cluster_.machine(server).pause();
+    a_.resume();
+    Threads caller(cluster_.loop());
+    caller.spawn([&] { EXPECT_EQ(ask(target, "waits").value_or("failed"), "second"); });
+    cluster_.loop().sleep_for(20ms);
+    for (const std::string& server : cluster_.names(Role::server)) cluster_.machine(server).resume();
+    caller.join();
+  });
+}
+
 TEST_P(UserServices, AnInstanceThatNeverServedDoesNotShortenTheWait) {
   run([&] {
     const Capability target = must(capability(1));
