@@ -35,6 +35,7 @@ class PortListener final : public Listener {
 Acceptor::Acceptor(Host& host, const KernelLimits& limits)
     : host_(host),
       limits_(limits),
+      cookies_(host.loop()),
       tidy_timer_(host.loop(), [this] { tidy(); }),
       greeter_(host, limits.strangers, std::bind_front(&Acceptor::open_channel, this)) {}
 
@@ -55,6 +56,11 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     host_.send_hint(from, PacketType::other_version, id);
     return false;
   }
+  std::optional<Cookie> cookie;
+  if (datagram.size() == kHelloSize + sizeof(Cookie)) {
+    cookie = Reader(datagram.substr(kHelloSize)).number<Cookie>();
+    datagram.remove_suffix(sizeof(Cookie));
+  }
   const std::optional<Port> port = port_of_hello(datagram);
   if (!port) return false;
   if (const auto known = channels_.find(id); known != channels_.end()) {
@@ -68,12 +74,23 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
     host_.send_hint(from, PacketType::no_such_port, id);
     return false;
   }
-  if (!host_.favours(from) && !hellos_.spend(from, host_.loop().now())) {
+  if (!host_.favours(from) && !afford_hello(from, id, cookie)) {
     ++host_.counters().hellos_dropped;
     return false;
   }
   return greeter_.answer(
       {from, id, std::string(datagram), *inbox->key(), {inbox->stamp(), limits_.channel_idle_life}});
+}
+
+// Senders that have shown their address to be real have a budget of their own, which no forger can touch.
+bool Acceptor::afford_hello(Address from, ChannelId id, std::optional<Cookie> cookie) {
+  const Instant now = host_.loop().now();
+  if (cookie && cookies_.proves(*cookie, from, id)) return proven_hellos_.spend(from, now);
+  if (unproven_hellos_.spend(from, now)) return true;
+  std::array<char, kCookiePacketSize> packet;
+  write_prefix(packet.data(), PacketType::cookie, id).number(cookies_.make(from, id));
+  host_.send(from, view_of(packet));
+  return false;
 }
 
 std::shared_ptr<Inbox> Acceptor::open_inbox(const Port& port) const {

@@ -10,6 +10,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "kernel/cookies.h"
 #include "kernel/greeter.h"
 #include "kernel/hello_budget.h"
 #include "kernel/inbox.h"
@@ -48,6 +49,7 @@ class Acceptor {
   bool reserve_assembly(size_t size);
 
  private:
+  bool afford_hello(Address from, ChannelId id, std::optional<Cookie> cookie);
   std::shared_ptr<Inbox> open_inbox(const Port& port) const;
   void open_channel(const Greeter::Hello& hello, Welcome welcome);
   void limit_strangers();
@@ -63,7 +65,9 @@ class Acceptor {
   std::unordered_map<ChannelId, std::unique_ptr<ServerChannel>> channels_;
   // The channels opened most recently, oldest first. All unconfirmed ones are among them.
   std::deque<ChannelId> newcomers_;
-  HelloBudget hellos_;
+  HelloBudget unproven_hellos_{2ms, 2048};
+  HelloBudget proven_hellos_;
+  Cookies cookies_;
   Instant last_tidied_;
   Timer tidy_timer_;
   Greeter greeter_;

@@ -58,6 +58,15 @@ bool ClientChannel::on_welcome(std::string_view datagram) {
   return true;
 }
 
+// Anyone on the path can forge one, so it is no sign of life, and only the first is answered at once.
+bool ClientChannel::on_cookie(std::string_view datagram) {
+  if (!greeting_ || closed_ || datagram.size() != kCookiePacketSize) return false;
+  if (greeting_->take_cookie(Reader(datagram.substr(kPrefixSize)).number<Cookie>())) {
+    host().send(peer(), greeting_->hello());
+  }
+  return true;
+}
+
 bool ClientChannel::spent(Instant now) const {
   return closed_ || disowned_ || now - last_heard() > idle_life_ - idle_life_ / 10 ||
          attempts_begun_ + packets_exchanged() > state_.packets_per_key / 2;

@@ -89,6 +89,7 @@ class ClientChannel final : public Link {
   void poke();
 
   bool on_welcome(std::string_view datagram);
+  bool on_cookie(std::string_view datagram);
   void on_hint(PacketType type, uint8_t version);
 
  private:

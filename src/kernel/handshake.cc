@@ -8,7 +8,6 @@
 namespace wick::kernel {
 namespace {
 
-constexpr size_t kHelloSize = 128;
 constexpr size_t kFirstMessageOffset = kHintSize + sizeof(Port);
 constexpr size_t kPadding = kHelloSize - kFirstMessageOffset - noise::kFirstOverhead;
 constexpr size_t kTermsSize = 12;
@@ -42,11 +41,12 @@ Greeting::Greeting(const PortKey& ephemeral, const Port& port)
       channel_(channel_of(port.wire() + initiator_.first_message())) {}
 
 std::string Greeting::hello() const {
-  std::string packet(kHelloSize, '\0');
+  std::string packet(kHelloSize + (cookie_ ? sizeof(Cookie) : 0), '\0');
   write_prefix(packet.data(), PacketType::hello, channel_)
       .number(kProtocolVersion)
       .bytes(view_of(port_.bytes))
       .bytes(initiator_.first_message());
+  if (cookie_) Writer(&packet[kHelloSize]).number(*cookie_);
   return packet;
 }
 

@@ -47,6 +47,8 @@ class Greeting {
 
   ChannelId channel() const { return channel_; }
   std::string hello() const;
+  // True for the first.
+  bool take_cookie(Cookie cookie) { return !std::exchange(cookie_, cookie); }
   // Nothing unless the welcome answers this hello and proves the port's key.
   std::optional<Accepted> accept(std::string_view welcome) const;
 
@@ -54,9 +56,10 @@ class Greeting {
   Port port_;
   noise::Initiator initiator_;
   ChannelId channel_;
+  std::optional<Cookie> cookie_;
 };
 
-// The port that an undamaged hello of this version asks for.
+// The port that an undamaged hello of this version, without its cookie, asks for.
 std::optional<Port> port_of_hello(std::string_view hello);
 
 struct Welcome {

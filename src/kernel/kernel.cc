@@ -77,6 +77,8 @@ class SocketKernel final : public Kernel {
         return channel.receive(datagram);
       case PacketType::welcome:
         return channel.on_welcome(view_of(datagram));
+      case PacketType::cookie:
+        return channel.on_cookie(view_of(datagram));
       case PacketType::other_version:
       case PacketType::no_such_port:
       case PacketType::no_such_channel:

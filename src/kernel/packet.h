@@ -15,6 +15,7 @@ namespace wick::kernel {
 inline constexpr uint8_t kProtocolVersion = 2;
 
 using ChannelId = uint64_t;
+using Cookie = uint64_t;
 
 // Every datagram begins with its type and its channel. In `hello` and the hints, the version comes next, and
 // that much stays the same in all versions.
@@ -27,10 +28,14 @@ enum class PacketType : uint8_t {
   other_version = 5,
   no_such_port = 6,
   no_such_channel = 7,
+  // From a server that is flooded with hellos: send yours again, with this after it.
+  cookie = 8,
 };
 
 inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);
 inline constexpr size_t kHintSize = kPrefixSize + 1;
+inline constexpr size_t kCookiePacketSize = kPrefixSize + sizeof(Cookie);
+inline constexpr size_t kHelloSize = 128;
 inline constexpr size_t kTagSize = 16;
 inline constexpr size_t kSealedHeaderSize = kPrefixSize + 8;
 // The frames follow the header and two timestamps.

@@ -1,4 +1,5 @@
 // More callers than a server can serve, and senders that mean to wear it out.
+#include "kernel/cookies.h"
 #include "kernel/hello_budget.h"
 #include "kernel/raw_peer.h"
 #include "kernel/rig.h"
@@ -87,6 +88,10 @@ TEST(Crowd, OfOneClientKeepsEveryThreadOfASlowServiceBusy) {
   rig.run();
 }
 
+bool is_welcome(const std::string& datagram) {
+  return kernel::read_prefix(datagram)->type == kernel::PacketType::welcome;
+}
+
 TEST(Hellos, AFloodGetsFewKeyExchangesAndDelaysNoReturningClient) {
   Rig rig;
   const Address server = address_of(rig.add_server());
@@ -102,9 +107,55 @@ TEST(Hellos, AFloodGetsFewKeyExchangesAndDelaysNoReturningClient) {
       stranger.send_datagram(
           server, kernel::Greeting(kernel::Ephemerals::make(rig.world->loop()), key_number(1).port).hello());
     }
-    EXPECT_LT(stranger.heard.size(), 200);
+    EXPECT_LT(std::ranges::count_if(stranger.heard, is_welcome), 200);
   });
   rig.check_promise();
+}
+
+// To the server, a forged sender is one that never answers what is sent to it.
+TEST(Hellos, AFloodFromForgedAddressesDelaysNoClient) {
+  Rig rig;
+  const Address server = address_of(rig.add_server());
+  for (int i = 0; i < 100; ++i) {
+    rig.add_client({server}, [&](Client& client) {
+      client.kernel->loop().sleep_for(1s);
+      EXPECT_TRUE(rig.logged_call(client, 10ms));
+    });
+  }
+  rig.run([&] {
+    Loop& loop = rig.world->loop();
+    const PortKey ephemeral = kernel::Ephemerals::make(loop);
+    for (int machine = 0; machine < 50; ++machine) {
+      sim::Machine& forger = rig.world->add_machine("forger" + std::to_string(machine));
+      forger.start([&forger, server, ephemeral] {
+        Loop& own = forger.loop();
+        for (int i = 0; i < 600; ++i, own.sleep_for(2ms)) {
+          PortKey fresh = ephemeral;
+          own.fill_random(fresh.public_key);
+          own.bind({}).value()->send(server, as_octets(kernel::Greeting(fresh, key_number(1).port).hello()));
+        }
+      });
+    }
+    rig.sleep(1300ms);
+    EXPECT_GT(rig.world->total("kernel_hellos_dropped_total"), 25'000);
+  });
+  rig.check_promise();
+}
+
+TEST(Hellos, ACookieIsGoodOnlyForItsAddressAndChannelAndForAWhile) {
+  Rig rig;
+  rig.run([&] {
+    kernel::Cookies cookies(rig.world->loop());
+    const kernel::Cookie cookie = cookies.make({1, 1}, 1);
+    EXPECT_FALSE(cookies.proves(cookie, {2, 1}, 1));
+    EXPECT_FALSE(cookies.proves(cookie, {1, 2}, 1));
+    EXPECT_FALSE(cookies.proves(cookie, {1, 1}, 2));
+    EXPECT_FALSE(kernel::Cookies(rig.world->loop()).proves(cookie, {1, 1}, 1));
+    rig.sleep(59s);
+    EXPECT_TRUE(cookies.proves(cookie, {1, 1}, 1));
+    rig.sleep(62s);
+    EXPECT_FALSE(cookies.proves(cookie, {1, 1}, 1));
+  });
 }
 
 TEST(Hellos, ManyAddressesOfOneMachineLeaveRoomForOthersAndAllHaveALimit) {
