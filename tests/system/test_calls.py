@@ -10,7 +10,7 @@ import unittest
 from collections import Counter
 from pathlib import Path
 
-from cluster import BUILD
+from cluster import BUILD, slow
 
 ADDRESS = "127.0.0.1:7000"
 IS_ROOT = os.geteuid() == 0
@@ -123,6 +123,39 @@ class Calls(unittest.TestCase):
         outcomes = self.outcomes()
         self.assertGreater(outcomes["ok"], 100)
         self.assertGreater(outcomes["outcome_unknown"], 0)
+
+    @slow
+    def test_nor_when_a_client_is_paused_for_minutes(self) -> None:
+        self.nft(BAD_NETWORK)
+        self.serve()
+        self.call("a", 245)
+        time.sleep(2)
+        self.clients["a"].send_signal(signal.SIGSTOP)
+        time.sleep(240)
+        before = (self.folder / "executions").stat().st_size
+        self.clients["a"].send_signal(signal.SIGCONT)
+        self.assertGreater(self.outcomes()["ok"], 100)
+        self.assertGreater((self.folder / "executions").stat().st_size, before + 1000)
+
+    def test_services_that_swap_addresses_never_get_each_others_calls(self) -> None:
+        self.nft(BAD_NETWORK)
+        addresses = [ADDRESS, "127.0.0.1:7001"]
+        witness = {name: ["env", f"WITNESS_KEY={key}", BUILD / "witness"] for key, name in enumerate("ab")}
+        for name in "ab":
+            self.clients[name] = self.start(name, *witness[name], "call", ",".join(addresses), name, 10)
+        for turn in range(4):
+            servers = [self.start("server", *witness[name], "serve", address, self.folder / f"{name}.{turn}")
+                       for name, address in zip("ab", addresses)]
+            time.sleep(2)
+            for server in servers:
+                server.kill()
+                server.wait()
+            addresses.reverse()
+        logs = {log.name: log.read_text() for log in self.folder.glob("[ab].?")}
+        for name, log in logs.items():
+            self.assertEqual({call[0] for call in log.split()}, {name[0]}, name)
+        (self.folder / "executions").write_text("".join(logs.values()))
+        self.assertGreater(self.outcomes()["ok"], 100)
 
     def test_an_overloaded_server_refuses_cleanly_and_recovers(self) -> None:
         self.serve(work_us=1000)

@@ -1,11 +1,23 @@
-"""The four operations that every kind of object answers."""
+"""The four operations that every kind of object answers, and the forgeries that each refuses."""
 
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ClusterTest
 
 import wick
+
+
+def forgeries(capability: wick.Capability, *others: wick.Capability) -> Iterator[str]:
+    """Every single-bit change of it, and every mix of its fields with another's."""
+    fields = str(capability).split(":")
+    for index, field in enumerate(fields):
+        for bit in range(4 * len(field)):
+            yield ":".join([*fields[:index], f"{int(field, 16) ^ 1 << bit:0{len(field)}x}", *fields[index + 1:]])
+    for other in map(str, others):
+        mixes = {":".join(mix) for mix in itertools.product(*zip(fields, other.split(":")))}
+        yield from mixes - {str(capability), other}
 
 
 class EveryKind(ClusterTest):
@@ -28,6 +40,11 @@ class EveryKind(ClusterTest):
         self.assertEqual((w.info(reader).kind, w.restrict(reader, "rwdo").rights), (kind, "r"))
         self.assert_fails({"denied"}, w.revoke, reader)
         self.assert_fails({"denied"}, w.destroy, reader)
+        # A port that nobody serves takes seconds to refuse, so all are tried at once.
+        with ThreadPoolExecutor(400) as pool:
+            refusals = {"bad_capability", "not_found", "unavailable"}
+            list(pool.map(lambda forged: self.assert_fails(refusals, w.info, forged),
+                          forgeries(owner, reader, w.restrict(w.create(b"another"), "rw"))))
         renewed = w.revoke(owner)
         for old in (owner, reader):
             self.assert_fails({"bad_capability"}, w.info, old)

@@ -4,9 +4,12 @@
 //   witness serve ADDRESS LOG [MICROSECONDS]    echoes; each call keeps the core busy for that long
 //   witness serve-forgetfully ADDRESS LOG       the same, with room for two channels, each kept for a second
 //   witness call ADDRESS NAME SECONDS [RATE]    eight threads, or an open loop; prints `CALL OUTCOME` lines
+//
+// A client may be given several addresses, with commas between. $WITNESS_KEY numbers the service's key.
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -18,7 +21,10 @@
 namespace wick {
 namespace {
 
-const PortKey kKey = PortKey::from_secret({0, 1});
+const PortKey kKey = [] {
+  const char* number = std::getenv("WITNESS_KEY");
+  return PortKey::from_secret({0, static_cast<uint8_t>(number == nullptr ? 1 : std::stoi(number))});
+}();
 
 void serve(Loop& loop, Address address, const std::string& log_path, Duration work,
            const KernelLimits& limits) {
@@ -43,9 +49,12 @@ void serve(Loop& loop, Address address, const std::string& log_path, Duration wo
   threads.join();
 }
 
-void call(Loop& loop, Address server, const std::string& name, Duration time, uint64_t rate) {
+void call(Loop& loop, const std::string& servers, const std::string& name, Duration time, uint64_t rate) {
   const auto kernel = Kernel::open(loop, {}).value();
-  kernel->hint(kKey.port, server);
+  std::istringstream addresses(servers);
+  for (std::string address; std::getline(addresses, address, ',');) {
+    kernel->hint(kKey.port, Address::parse(address).value());
+  }
   uint64_t calls = 0;
   const auto call_once = [&] {
     const std::string body = fmt::format("{}-{}", name, ++calls);
@@ -75,12 +84,12 @@ int main(int count, char** arguments) {
   using namespace wick;
   std::vector<std::string> words(arguments, arguments + count);
   words.resize(6, "0");
-  const Address address = Address::parse(words[2]).value();
+  const auto address = [&] { return Address::parse(words[2]).value(); };
   const auto loop = LinuxLoop::create();
   loop->run([&] {
-    if (words[1] == "serve") serve(*loop, address, words[3], std::stoi(words[4]) * 1us, {});
+    if (words[1] == "serve") serve(*loop, address(), words[3], std::stoi(words[4]) * 1us, {});
     if (words[1] == "serve-forgetfully")
-      serve(*loop, address, words[3], 0us, {.channels = 2, .channel_idle_life = 1s});
-    if (words[1] == "call") call(*loop, address, words[3], std::stoi(words[4]) * 1s, std::stoull(words[5]));
+      serve(*loop, address(), words[3], 0us, {.channels = 2, .channel_idle_life = 1s});
+    if (words[1] == "call") call(*loop, words[2], words[3], std::stoi(words[4]) * 1s, std::stoull(words[5]));
   });
 }
