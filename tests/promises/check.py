@@ -12,13 +12,15 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import judge
 from crew import KINDS
 from faults import FAULTS
 from ground import Ground
-from peak import begin_peak
+from judge_levels import THIRDS
+from peak import Peak
 from record import now
 from system import enter_namespaces, wait_until
 
@@ -32,7 +34,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--hold", type=float, default=12, help="the longest that a fault lasts")
     parser.add_argument("--crews", type=int, default=1, help=f"how many sets of {len(KINDS)} clients")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
-    parser.add_argument("--peak", type=int, default=0, help="seconds of the studio's peak, from half time")
+    parser.add_argument("--peak", type=int, default=0, help="seconds of the studio's peak, in each third")
     parser.add_argument("--names", type=int, default=0, help="names to make first, so that stores are large")
     parser.add_argument("--spare", nargs="+", default=[], help="nodes never to kill, so that a leak can show")
     return parser.parse_args()
@@ -44,20 +46,18 @@ def keep_sampling(ground: Ground) -> None:
         time.sleep(10)
 
 
-def break_things(ground: Ground, options: argparse.Namespace, deadline: float) -> None:
-    for lap in itertools.count():
-        for name in random.sample(options.faults, len(options.faults)):
-            if now() > deadline and (options.seconds or lap > 0):
-                return
-            with ground.log.call("fault", fault=name) as event:
-                with FAULTS[name](ground) as event["on"]:
-                    time.sleep(options.hold * random.choice([0.05, 0.2, 0.4, 1]))
-                event["undone"] = now()
-                ground.status()
-                if fallen := [name for name, node in ground.nodes.items() if not node["up"]]:
-                    ground.log.note("fell", nodes=fallen, fault=name)
-                    ground.start(fallen)
-                wait_until(ground.whole, f"recovery from {name} on {event['on']}")
+def break_things(ground: Ground, faults: Iterator[str], hold: float, enough: Callable[[], bool]) -> None:
+    while not enough() and (name := next(faults, None)):
+        ground.harmed = set()
+        with ground.log.call("fault", fault=name, groups=ground.groups) as event:
+            with FAULTS[name](ground) as event["on"]:
+                time.sleep(hold * random.choice([0.05, 0.2, 0.4, 1]))
+            event.update(undone=now(), harmed=sorted(ground.harmed))
+            ground.status()
+            if fallen := [name for name, node in ground.nodes.items() if not node["up"]]:
+                ground.log.note("fell", nodes=fallen, fault=name)
+                ground.start(fallen)
+            wait_until(ground.whole, f"recovery from {name} on {event['on']}")
 
 
 def run(ground: Ground, options: argparse.Namespace) -> None:
@@ -68,13 +68,18 @@ def run(ground: Ground, options: argparse.Namespace) -> None:
     ground.crew.prepare_cluster()
     ground.crew.start(options.crews)
     threading.Thread(target=keep_sampling, args=[ground], daemon=True).start()
-    deadline, peak = now() + options.seconds, None
-    if options.peak:
-        break_things(ground, options, deadline - options.seconds / 2)
-        peak = begin_peak(ground, options.peak)
-    break_things(ground, options, deadline)
-    if peak:
-        peak.join()
+    began = now()
+    faults = (name for _ in itertools.count() for name in random.sample(options.faults, len(options.faults)))
+    if not options.seconds:
+        break_things(ground, itertools.islice(faults, len(options.faults)), options.hold, lambda: False)
+    for third in range(THIRDS):
+        if options.peak:
+            peak = Peak(ground, options.peak)
+            break_things(ground, faults, options.hold, peak.over)
+            peak.clear()
+        deadline = began + options.seconds * (third + 1) / THIRDS
+        break_things(ground, faults, options.hold, lambda: now() > deadline)
+    ground.log.note("loaded", start=began)
     ground.crew.stop()
     ground.crew.inspect_cluster()
     if options.names:

@@ -8,15 +8,14 @@ import sys
 import time
 from pathlib import Path
 
+import load_heirs
 import load_ledger
 import load_names
 import load_objects
 import load_sharing
 import wick
-from doors import Command, Job, Mount, Python
-from record import Recorder
-
-BEAT = 0.03
+from doors import Command, Job, Mount, Python, Spawn
+from record import BEAT, Recorder
 
 
 def serve(folder: Path, log: Recorder, name: str, node: str) -> None:
@@ -41,17 +40,23 @@ def serve(folder: Path, log: Recorder, name: str, node: str) -> None:
 
 def main(folder: Path, kind: str, node: str, other_node: str) -> None:
     log = Recorder(folder, f"{kind}.{node}.{os.getpid()}")
+    log.note("client", nodes=[node, other_node])
     if kind.startswith("serve-"):
         return serve(folder, log, kind.removeprefix("serve-"), node)
     steps = {
         "python": lambda: load_names.names(log, Python(node)),
         "command": lambda: load_names.names(log, Command(node)),
         "pool": lambda: load_names.names(log, Job(node)),
+        "spawn": lambda: load_names.names(log, Spawn(node)),
         "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
         "batches": lambda: load_names.batches(log, Python(node)),
         "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),
         "ledger": lambda: load_ledger.ledger(log, Python(node), other_node),
         "mount-ledger": lambda: load_ledger.ledger(log, Mount(node, folder / log.who), other_node),
+        "spawn-ledger": lambda: load_ledger.ledger(log, Spawn(node), other_node),
+        "heirs": lambda: load_heirs.heirs(log, Python(node), other_node),
+        "edits": lambda: load_heirs.edits(log, Mount(node, folder / log.who), other_node),
+        "race": lambda: load_names.fill_or_remove(log, Python(node), Python(other_node)),
         "sharing": lambda: load_sharing.sharing(log, Mount(node, folder / log.who)),
         "crowd": lambda: load_sharing.crowd(log, Python(node)),
         "tree": lambda: load_names.crossed_moves(log, Python(node)),

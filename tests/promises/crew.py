@@ -11,7 +11,7 @@ from system import HERE, shell, wait_until
 
 KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "files", "ledger",
          "mount-ledger", "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing",
-         "sharing", "crowd", "batches", "tree", "tree"]
+         "sharing", "crowd", "batches", "tree", "tree", "spawn", "spawn-ledger", "heirs", "edits", "race"]
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]
 FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/ledgers", "/shared",

@@ -1,5 +1,6 @@
-"""The four ways in, behind one set of calls that either return or raise `Failed`."""
+"""The five ways in, behind one set of calls that either return or raise `Failed`."""
 
+import contextlib
 import errno
 import json
 import os
@@ -12,6 +13,7 @@ from typing import Any
 import wick
 from record import TIMEOUT, Failed
 
+DIES_WRITING = 'exec > "$0"; echo half; kill -9 $$'
 Reading = tuple[bytes, int | None]  # The bytes, and the name's version if this door shows it.
 
 
@@ -102,6 +104,9 @@ class Mount:
     def rename(self, old: str, new: str) -> None:
         self.do(os.rename, old, new)
 
+    def die_writing(self, path: str) -> None:
+        self.do(lambda file: subprocess.run(["bash", "-c", DIES_WRITING, file], capture_output=True), path)
+
 
 class Job:
     """Each call is a job, so it meets a processor's caches. One that fails may have done its work."""
@@ -109,12 +114,17 @@ class Job:
     def __init__(self, node: str) -> None:
         self.python = Python(node)
 
-    def run(self, script: str, *paths: str, data: bytes = b"") -> bytes:
-        job = self.python.submit(["bash", "-c", script, *(f"/wick{path}" for path in paths)], input=data)
+    def outcome(self, wait: Callable[..., Any], timeout: float | None = None) -> Any:
         try:
-            result = self.python.do(job.wait)
+            return self.python.do(wait, timeout=timeout)
         except Failed as failure:
             raise Failed("unknown", failure.args[1]) from None
+
+    def execute(self, words: list[str], data: bytes) -> Any:
+        return self.outcome(self.python.submit(words, input=data).wait)
+
+    def run(self, script: str, *paths: str, data: bytes = b"") -> bytes:
+        result = self.execute(["bash", "-c", script, *(f"/wick{path}" for path in paths)], data)
         if result.status != 0:
             said = result.stderr.decode() + result.reason
             raise Failed("not_found" if os.strerror(errno.ENOENT) in said else "unknown", said)
@@ -133,6 +143,26 @@ class Job:
 
     def rename(self, old: str, new: str) -> None:
         self.run('mv -T "$0" "$1"', old, new)
+
+    def die_writing(self, path: str) -> None:
+        with contextlib.suppress(Failed):
+            self.run(DIES_WRITING, path)
+
+
+class Spawn(Job):
+    """Each call is a process on the first processor, which is thus kept busy."""
+
+    def __init__(self, node: str) -> None:
+        super().__init__(node)
+        self.processor = min(each.name for each in self.python.processors())
+
+    def execute(self, words: list[str], data: bytes) -> Any:
+        process = self.python.spawn(self.processor, words, input=data)
+        try:
+            return self.outcome(process.wait, TIMEOUT)
+        finally:
+            with contextlib.suppress(Failed):
+                self.python.destroy(process.capability)
 
 
 Door = Python | Command | Mount | Job

@@ -16,6 +16,7 @@ from system import shell
 
 Fault = Callable[[Ground], AbstractContextManager[object]]
 FAULTS: dict[str, Fault] = {}
+ROOM_SECONDS = 10  # For a server to notice that its disk has room again. RocksDB looks every 5 s.
 
 
 def fault(steps: Callable[[Ground], Iterator[object]]) -> Fault:
@@ -46,6 +47,7 @@ def firewall(*rules: str, hook: str = "input") -> Iterator[None]:
 def side(ground: Ground) -> tuple[list[str], str]:
     busy = ground.crew.busy_workstations
     names = victims(ground) + some(busy, len(busy) // 2)
+    ground.harmed.update(names, ["addresses"])
     return names, "{" + ",".join(ground.nodes[name]["address"].partition(":")[0] for name in names) + "}"
 
 
@@ -141,6 +143,7 @@ def one_way_partition(ground: Ground) -> Iterator[object]:
 @fault
 def loss(ground: Ground) -> Iterator[object]:
     with firewall(f"numgen random mod 100 < {(percent := random.choice([2, 10, 30]))} drop"):
+        ground.harmed.update(["network"] if percent > 10 else [])
         yield percent
 
 
@@ -153,6 +156,7 @@ def duplication(ground: Ground) -> Iterator[object]:
 @fault
 def delay(ground: Ground) -> Iterator[object]:
     with resending(longest := random.choice([0.02, 0.1, 0.4])), firewall(f"ip ttl != {RESENT_TTL} drop"):
+        ground.harmed.add("network")
         yield longest
 
 
@@ -187,13 +191,15 @@ def slow_disk(ground: Ground) -> Iterator[object]:
 @fault
 def failing_disk(ground: Ground) -> Iterator[object]:
     """Writes and syncs give EIO, and then work again. The manual lets the server stop, if it says why."""
-    ground.skew(name := random.choice(ground.mortal(ground.servers)), disk_milliseconds=-1)
+    name = random.choice(ground.mortal(ground.servers))
+    earlier = len((log := ground.dir / "nodes" / name / "log").read_bytes())
+    ground.skew(name, disk_milliseconds=-1)
     yield name
     ground.log.note("spoiled_writes", count=ground.skew(name))
     time.sleep(0.5)
     ground.status()
-    last_words = (ground.dir / "nodes" / name / "log").read_text(errors="replace").splitlines()[-3:]
-    if not ground.nodes[name]["up"] and any(os.strerror(errno.EIO) in line for line in last_words):
+    last_words = log.read_bytes()[earlier:].strip().rpartition(b"\n")[2]
+    if not ground.nodes[name]["up"] and os.strerror(errno.EIO).encode() in last_words:
         ground.start([name])
 
 
@@ -201,9 +207,11 @@ def failing_disk(ground: Ground) -> Iterator[object]:
 def full_disk(ground: Ground) -> Iterator[object]:
     for name in (names := some(ground.servers, len(ground.servers))):
         ground.disks[name].fill()
+    ground.harmed.update(names, ["space"])
     yield names
     for name in names:
         ground.disks[name].make_room()
+    time.sleep(ROOM_SECONDS)
 
 
 @fault
@@ -254,6 +262,7 @@ def move_service(ground: Ground) -> Iterator[object]:
     instances = ground.crew.instances
     service = random.choice(sorted(instances))
     old, fate = instances[service], random.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT])
+    ground.harmed.add(service)
     old.send_signal(fate)
     instances[service] = ground.crew.client(f"serve-{service}")
     time.sleep(REACH_SECONDS + 1)

@@ -29,6 +29,8 @@ class Ground:
         self.crew = Crew(folder, self.workstations)
         self.log = Recorder(folder, "faults")
         self.spared: list[str] = []
+        self.harmed: set[str] = set()  # By the present fault: nodes, and words for what harms all of them.
+        self.groups: list[list[str]] = []
         # Without batches, so that a fault meets each packet on its own.
         shell("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
         shell("cc", "-O2", "-shared", "-fPIC", "-o", folder / "shim.so", HERE / "shim.c")
@@ -58,12 +60,14 @@ class Ground:
     def status(self) -> Any:
         status = json.loads(self.wick("status", "--json"))
         self.nodes = {node["name"]: node for node in status["nodes"]}
+        self.groups = [group["members"] for group in status["groups"]] or self.groups
         return status
 
     def mortal(self, names: list[str]) -> list[str]:
         return [name for name in names if name not in self.spared] or self.mortal(self.servers)[:1]
 
     def signal(self, names: list[str], number: int) -> None:
+        self.harmed.update(names)
         for name in names:
             os.kill(self.nodes[name]["pid"], number)
 
@@ -78,6 +82,8 @@ class Ground:
 
     def skew(self, name: str | None, clock_seconds: int = 0, disk_milliseconds: int = 0) -> int:
         """Sets the shim's row for a node, or for those yet to start. Gives the writes that it spoiled."""
+        if name and disk_milliseconds:
+            self.harmed.add(name)
         at = self.nodes[name]["pid"] * SHIM_ROW.size if name else 0
         spoiled = SHIM_ROW.unpack(os.pread(self.table, SHIM_ROW.size, at))[2]
         os.pwrite(self.table, SHIM_ROW.pack(clock_seconds, disk_milliseconds, 0), at)
@@ -94,9 +100,11 @@ class Ground:
         mounts = [("mount", int(pid)) for pid in shell("pgrep", "--full", "^wick .* mount ").split()]
         for name, pid in [*((name, node["pid"]) for name, node in self.nodes.items()), *mounts]:
             try:
-                pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+                stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+                pages, ticks = int(stat[21]), int(stat[11]) + int(stat[12])
                 disk = shutil.disk_usage(self.disks[name].folder).used if name in self.disks else 0
                 self.log.note("sample", node=name, pid=pid, memory=pages * os.sysconf("SC_PAGESIZE"),
-                              descriptors=len(os.listdir(f"/proc/{pid}/fd")), disk=disk)
+                              descriptors=len(os.listdir(f"/proc/{pid}/fd")), disk=disk,
+                              cpu=ticks / os.sysconf("SC_CLK_TCK"))
             except OSError:
                 pass

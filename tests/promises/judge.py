@@ -11,21 +11,18 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from clocks import merged
+from judge_failures import FAILURES, excuses, peaks, unnoticed
+from judge_levels import levels, table
 from judge_names import names
-from record import REACH_SECONDS, TIMEOUT, Event
+from record import REACH_SECONDS, TIMEOUT, Event, only
 
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
-ROOM_SECONDS = 10  # For a server to notice that its disk has room again. RocksDB looks every 5 s.
-ANY_CALL = {"ok", "unknown", "timeout", "unavailable", "no_space", "unreadable:timeout",
-            "unreadable:unavailable"}
+ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
         "put": {"version_conflict", "exists"}, "forbidden": {"denied", "bad_capability", "not_found"},
         "claim": {"exists"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
-        "move_directory": {"not_found", "invalid"}, "segment": {"not_found"}}
-
-
-def only(events: list[Event], *ops: str) -> list[Event]:
-    return [event for event in events if event["op"] in ops]
+        "move_directory": {"not_found", "invalid"}, "segment": {"not_found"},
+        "fill_folder": {"not_found"}, "remove_folder": {"not_empty"}, "peak_call": {"not_sent"}}
 
 
 def calls(events: list[Event]) -> Iterator[str]:
@@ -36,7 +33,7 @@ def calls(events: list[Event]) -> Iterator[str]:
             yield f"a call ran {runs[call['id']]} times: {call}"
     for call in only(events, "call", "forbidden", "put", "rename", "remove", "destroy"):
         door = call["who"].partition(".")[0]
-        many_calls = door in ("mount", "pool") or (door, call["op"]) == ("command", "put")  # From a pipe.
+        many_calls = door in ("mount", "pool", "spawn") or (door, call["op"]) == ("command", "put")
         if call["end"] - call["start"] > TIMEOUT + LATE_SECONDS and not many_calls:
             yield f"a call outlived its timeout: {call}"
     for event in events:
@@ -135,7 +132,10 @@ def jobs(events: list[Event]) -> Iterator[str]:
     for look in only(events, "job_left"):
         if look["outcome"] == "ok":
             looks[look["job"]].append((sorted(look["attempts"]), look["output"]))
+    children = {child["job"]: child for child in only(events, "child") if child.get("status") == 0}
     for job in only(events, "job"):
+        if "status" in job and children.get(job["job"], job)["stdout"] != job["stdout"]:
+            yield f"a job ran before the one that it depends on had succeeded: {children[job['job']]} {job}"
         refused = not job.get("queued") and job["outcome"] != "unknown"
         for attempts, output in looks[job["job"]]:
             if len(set(attempts)) < len(attempts) or len(attempts) > (0 if refused else job["retries"] + 1):
@@ -167,21 +167,6 @@ def sharing(events: list[Event]) -> Iterator[str]:
             yield f"a frame was missed or repeated, or read other bytes than were saved: {job}"
 
 
-def unnoticed(events: list[Event]) -> Iterator[str]:
-    """No call fails for a planned restart or a clock's jump, nor for want of room that there is."""
-    faults = only(events, "fault")
-    harmless = [fault for fault in faults if fault["fault"] in ("restart", "clock_jump")]
-    full = [(fault["start"], fault["undone"] + ROOM_SECONDS) for fault in faults
-            if fault["fault"] == "full_disk"]
-    for call in only(events, "get", "put", "rename", "remove", "create", "read", "enter") if faults else []:
-        if call["outcome"] == "no_space":
-            if not any(start < call["end"] and call["start"] < end for start, end in full):
-                yield f"a call found no space though no disk was full: {call}"
-        elif call["outcome"] != "ok" and call["outcome"] in ANY_CALL:
-            yield from (f"a call failed during {fault['fault']}: {call}" for fault in harmless
-                        if fault["start"] < call["start"] and call["end"] < fault["end"])
-
-
 def survival(events: list[Event]) -> Iterator[str]:
     """Nothing died unasked, and all works again in the end: else a cluster that refused all would pass."""
     yield from (f"the run could not go on: {event['said']}" for event in only(events, "stuck"))
@@ -195,7 +180,8 @@ def survival(events: list[Event]) -> Iterator[str]:
                 if event["outcome"] not in ("ok", "not_found"))
 
 
-RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, unnoticed, survival]
+RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, unnoticed, excuses,
+         peaks, survival, levels]
 
 
 def listed(tally: Counter[str]) -> str:
@@ -209,10 +195,11 @@ def summary(events: list[Event]) -> Iterator[str]:
     tallies: dict[str, Counter[str]] = defaultdict(Counter)
     for event in events:
         if "outcome" in event and event["op"] != "fault":
-            tallies[event["op"]][event["outcome"]] += 1
+            tallies[event["op"]][event["outcome"]] += event.get("failed", 1)
     for op, tally in sorted(tallies.items()):
         yield f"{tally.total():9} {op}: {listed(tally)}"
     yield from (peak["said"] for peak in only(events, "peak"))
+    yield from table(events)
     if times := [seconds for seconds, _ in reach_times(events)]:
         yield f"The slowest of {len(times)} callers reached a moved service in {max(times):.2f} s."
 

@@ -8,7 +8,7 @@ that span (Gibbons and Korach, "Testing shared memories", 1997). Absence is not 
 import bisect
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from record import Event
@@ -99,6 +99,10 @@ def by_name(events: list[Event]) -> dict[str, list[Event]]:
 def names(events: list[Event]) -> Iterator[str]:
     yield from (f"a directory was cut off or doubled: {event}" for event in events
                 if event["op"] == "tree" and event["found"] != event["made"])
+    winners = Counter(event["folder"] for event in events
+                      if event["op"] in ("fill_folder", "remove_folder") and event["outcome"] == "ok")
+    yield from (f"{folder} was removed though a file was saved in it" for folder, count in winners.items()
+                if count > 1)
     for history in by_name(events).values():
         calls = list(settled(history))
         yield from itertools.chain(renames(history), order(calls), versions(calls))

@@ -1,10 +1,11 @@
 """Clients that fight over a few names. No value is written twice, so a read tells which write it saw."""
 
 import random
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from doors import Door, Python
+from doors import Door, Job, Mount, Python
 from record import Event, Failed, Recorder, Steps, digest
 
 FOLDERS = ["/a", "/b", "/c/deep/er"]
@@ -61,6 +62,9 @@ def names(log: Recorder, door: Door) -> Steps:
         elif dice < 0.31:
             with log.call("remove", name=name):
                 door.unlink(name)
+        elif dice < 0.34 and isinstance(door, Mount | Job):
+            with log.call("die_writing"):
+                door.die_writing(name)
         yield 1
 
 
@@ -99,3 +103,20 @@ def crossed_moves(log: Recorder, door: Python) -> Steps:
                 moved, parent = random.choice(paths[1:]), random.choice(paths)
                 door.rename(moved, f"{parent}/{moved.rpartition('/')[2]}")
         yield 1
+
+
+def fill_or_remove(log: Recorder, filler: Python, remover: Python) -> Steps:
+    """One client saves a file in a new directory just as another removes that directory."""
+    def attempt(op: str, folder: str) -> None:
+        time.sleep(random.random() / 500)
+        with log.call(op, folder=folder):
+            filler.save(f"{folder}/f", b"f") if op == "fill_folder" else remover.unlink(folder)
+
+    with ThreadPoolExecutor(2) as threads:
+        while True:
+            with log.call("tidy"):
+                filler.mkdir(folder := f"{random.choice(FOLDERS)}/{uuid.uuid4().hex}")
+                list(threads.map(attempt, ["fill_folder", "remove_folder"], [folder] * 2))
+            with log.call("tidy"):
+                filler.remove_tree(folder)
+            yield 2

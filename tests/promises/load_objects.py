@@ -4,6 +4,7 @@ After it is told to stop, by `close`, a client looks once more at all that it ha
 """
 
 import random
+import time
 import uuid
 from pathlib import Path
 
@@ -12,8 +13,9 @@ from record import TIMEOUT, Event, Failed, Recorder, Steps, digest
 
 SIZES = [0, 1, 900, 900, 900, 32_768, 32_769, 100_000, 262_145, 3_000_000]
 KEPT_FILES = 120
-JOB = ('echo > ran.$WICK_ATTEMPT.$(head -c8 /dev/urandom | od -An -tx8 | tr -d " ") || exit 9; sleep "$0"; '
-       'echo $WICK_ATTEMPT > out; echo $WICK_ATTEMPT')
+MARK_START = 'echo > ran.$WICK_ATTEMPT.$(head -c8 /dev/urandom | od -An -tx8 | tr -d " ") || exit 9; '
+JOB = MARK_START + 'sleep "$0"; echo $WICK_ATTEMPT > out; echo $WICK_ATTEMPT'
+ENDLESS_JOB = MARK_START + 'while :; do echo $((n += 1)) > out; done'
 
 
 def files(log: Recorder, writer: Python, node: str) -> Steps:
@@ -100,9 +102,19 @@ def jobs(log: Recorder, door: Python) -> Steps:
             event["output"] = door.read(f"{folder}/out").decode() if "out" in names else None
 
     def run(folder: str, event: Event) -> None:
-        seconds = random.choice(["0", "0.3", "1.5"])
-        job = door.submit(["sh", "-c", JOB, seconds], cwd=folder, retries=event["retries"])
+        seconds, endless = random.choice(["0", "0.3", "1.5"]), random.random() < 0.2
+        job = door.submit(["sh", "-c", ENDLESS_JOB if endless else JOB, seconds], cwd=folder,
+                          retries=event["retries"], time_limit="500ms" if endless else None)
         event["queued"] = True
+        if endless and random.random() < 0.7:
+            time.sleep(random.random() / 5)
+            door.do(job.kill)
+            event["ended"] = True
+            return
+        if random.random() < 0.3:
+            with log.call("child", job=folder) as child:
+                result = door.do(door.submit(["cat", "out"], cwd=folder, after=job).wait, timeout=120)
+                child.update(ending=result.ending, stdout=result.stdout.decode(), status=result.status)
         for _ in range(15):
             try:
                 result = door.do(job.wait)

@@ -18,6 +18,7 @@ Steps = Generator[int, None, None]  # A client: between its steps, it yields how
 now = time.monotonic
 TIMEOUT = 8.0  # Of every call, but for those through a mount.
 REACH_SECONDS = 5  # Promise 5.
+BEAT = 0.03
 
 
 class Failed(Exception):
@@ -50,3 +51,7 @@ class Recorder:
 def load(folder: Path, kind: str = "") -> list[Event]:
     return [json.loads(line) for file in sorted(folder.glob(f"record/{kind}*.jsonl"))
             for line in file.read_text().split("\n")[:-1]]
+
+
+def only(events: list[Event], *ops: str) -> list[Event]:
+    return [event for event in events if event["op"] in ops]

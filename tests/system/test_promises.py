@@ -87,6 +87,7 @@ class Promises(unittest.TestCase):
         self.caught(judge.names, "left its source", at(0, "rename", "moved"), at(2, "remove_source", "moved"))
         self.caught(judge.names, "cut off", {**self.good("tree")[0], "found": ["0"]})
         self.caught(judge.names, "then its old", at(0, "get_source", "moved"))
+        self.caught(judge.names, "was removed though", {**self.good("fill_folder")[0], "op": "remove_folder"})
 
     def test_the_judge_catches_a_call_that_a_planned_restart_failed(self) -> None:
         restart = self.good("fault", fault="restart")[0]
@@ -114,6 +115,7 @@ class Promises(unittest.TestCase):
         self.caught(judge.jobs, "too often", {**look, "attempts": ["1", "1"]})
         self.caught(judge.jobs, "its output is", {**look, "output": None})
         self.caught(judge.jobs, "after its end", look, {**look, "output": "late"})
+        self.caught(judge.jobs, "ran before", {"op": "child", "job": job["job"], "status": 0, "stdout": ""})
 
     def test_the_judge_catches_a_lost_line_a_second_claim_or_a_missing_frame(self) -> None:
         append = self.good("append")[0]
@@ -142,6 +144,47 @@ class SeveralRecorders(unittest.TestCase):
         folders = [place.dir / "a", place.dir / "b"]
         self.assertEqual(judge.main(folders), 0)
         self.assertTrue(any(judge.names([event for folder in folders for event in load(folder)])))
+
+
+class Excuses(unittest.TestCase):
+    """The fault holds from 10 to 20 s. There is one group of five servers, and a sixth server."""
+
+    def excused(self, harmed: str, op: str, start: float = 12, end: float = 19, **facts: Any) -> bool:
+        fault = {"op": "fault", "start": 10, "undone": 20, "harmed": harmed.split(),
+                 "groups": [["s0", "s1", "s2", "s3", "s4"]]}
+        call = {"op": op, "who": "python", "outcome": "timeout", "start": start, "end": end, "nodes": ["w0"]}
+        return not any(judge.excuses([fault, {**call, **facts}]))
+
+    def test_a_name_needs_a_majority_a_file_one_of_two_servers_and_a_job_its_processor(self) -> None:
+        for op, borne, too_much in [("rename", "s0 s1 s5 p0", "s0 s1 s2"), ("read", "s0 p0", "s0 s5"),
+                                    ("job", "s0", "p0"), ("peak_call", "addresses w1", "addresses w0")]:
+            self.assertFalse(self.excused(borne, op), op)
+            self.assertTrue(self.excused(too_much, op), op)
+
+    def test_a_fault_excuses_nothing_before_it_or_long_after(self) -> None:
+        self.assertFalse(self.excused("network", "read", start=1, end=9))
+        self.assertTrue(self.excused("network", "read", end=24))
+        self.assertFalse(self.excused("network", "read", end=26))
+
+    def test_a_peak_must_list_each_failure_and_give_no_wrong_answer(self) -> None:
+        self.assertTrue(any(judge.peaks([{"op": "peak", "failed": 1}])))
+        self.assertTrue(any(judge.peaks([{"op": "peak", "said": "it crashed"}])))
+        self.assertTrue(any(judge.calls([{"op": "peak_job", "outcome": "corrupt"}])))
+
+
+class Levels(unittest.TestCase):
+    def breaches(self, memory: Callable[[int], int], cores: float = 1) -> list[str]:
+        samples = [{"op": "sample", "node": node, "pid": pid, "end": second, "memory": memory(second) << 20,
+                    "descriptors": 9, "disk": 0, "cpu": second * cores}
+                   for pid, node in enumerate(["s0", "p0", "w0", "mount"]) for second in range(0, 3600, 10)]
+        return list(judge.levels([{"op": "loaded", "start": 0, "end": 3600}, *samples]))
+
+    def test_a_cache_may_fill_but_nothing_may_keep_growing(self) -> None:
+        self.assertEqual(self.breaches(lambda second: min(second, 1200)), [])
+        self.assertEqual(len(self.breaches(lambda second: 40 + second // 180)), 4)
+
+    def test_an_idle_processor_proves_nothing(self) -> None:
+        self.assertRegex(*self.breaches(lambda _: 40, cores=0), "no busy processor")
 
 
 class Clocks(unittest.TestCase):

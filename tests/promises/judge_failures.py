@@ -1,0 +1,75 @@
+"""A call may fail only while a fault keeps it from what it needs. Else refusing all would keep every promise.
+
+These rules need the faults in the record, so they say nothing about a deployed cluster.
+"""
+
+from collections.abc import Iterator
+
+from record import REACH_SECONDS, Event, only
+
+FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable"}
+NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call"}
+ON_PROCESSORS = {"job", "child", "crowd", "segment", "peak_job", "pool", "spawn", "spawn-ledger"}
+
+
+def failures(events: list[Event]) -> list[Event]:
+    outcomes = {*FAILURES, "not_sent"}  # The benchmark holds calls back once too many are unanswered.
+    return [event for event in events if event.get("outcome") in outcomes]
+
+
+def on_processors(call: Event) -> bool:
+    return not ON_PROCESSORS.isdisjoint([call["op"], call["who"].partition(".")[0]])
+
+
+def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
+    """Whether the manual lets this fault fail that call, which was made on or to those nodes."""
+    harmed = set(fault["harmed"])
+    servers = {name for name in harmed if name[0] == "s" and name[1:].isdigit()}
+    if call["outcome"] == "no_space":
+        return "space" in harmed
+    if "network" in harmed or call.get("service") in harmed:
+        return True
+    if "addresses" in harmed and (not nodes or not harmed.isdisjoint(nodes)):
+        return True
+    if on_processors(call):
+        return len(servers) > 1 or any(name[0] == "p" for name in harmed)
+    if call["op"] not in NAMES_ONLY:
+        return len(servers) > 1  # They may hold both copies of a file.
+    return any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"])
+
+
+def excuses(events: list[Event]) -> Iterator[str]:
+    faults = only(events, "fault")
+    nodes_of = {client["who"]: client["nodes"] for client in only(events, "client")}
+    instances = sorted(only(events, "instance"), key=lambda instance: instance["end"])
+    for call in failures(events) if faults else []:
+        serving = [nodes_of[instance["who"]][0] for instance in instances
+                   if instance["service"] == call.get("service") and instance["end"] < call["end"]]
+        nodes = call.get("nodes", nodes_of.get(call["who"], [])) + serving[-2:]
+        # What was lost with a processor or a service can be reported long after. All else must try again.
+        since = call["start"] if on_processors(call) or serving else call["end"]
+        if not any(fault["start"] < call["end"] and since < fault["undone"] + REACH_SECONDS
+                   and hinders(fault, call, nodes) for fault in faults):
+            yield f"a call failed though no fault hindered it: {call}"
+
+
+def unnoticed(events: list[Event]) -> Iterator[str]:
+    """No call fails for a planned restart or a clock's jump, nor for want of room that there is."""
+    faults = only(events, "fault")
+    for call in failures(events) if faults else []:
+        met = [fault["fault"] for fault in faults
+               if fault["start"] < call["end"] and call["start"] < fault["undone"]]
+        if call["outcome"] == "no_space" and "full_disk" not in met:
+            yield f"a call found no space though no disk was full: {call}"
+        if call["op"] in ("get", "put", "rename", "remove", "create", "read", "enter"):
+            yield from (f"a call failed during {fault['fault']}: {call}" for fault in faults
+                        if fault["fault"] in ("restart", "clock_jump")
+                        and fault["start"] < call["start"] and call["end"] < fault["end"])
+
+
+def peaks(events: list[Event]) -> Iterator[str]:
+    """Each failure that the benchmark counted must have come before the other rules."""
+    listed = sum(event["failed"] for event in only(events, "peak_job", "peak_call"))
+    counted = [peak.get("failed") for peak in only(events, "peak")]
+    if None in counted or sum(filter(None, counted)) != listed:
+        yield f"the peaks counted {counted} failures, and listed {listed}"
