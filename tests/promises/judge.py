@@ -21,7 +21,8 @@ ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
         "put": {"version_conflict", "exists"}, "forbidden": {"denied", "bad_capability", "not_found"},
         "claim": {"exists"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
-        "move_directory": {"not_found", "invalid"}, "segment": {"not_found"},
+        "move_directory": {"not_found", "invalid"},
+        "segment": {"not_found"}, "free": {"not_found"},
         "fill_folder": {"not_found"}, "remove_folder": {"not_empty"}, "peak_call": {"not_sent"}}
 
 

@@ -9,7 +9,7 @@ from record import REACH_SECONDS, Event, only
 
 FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable"}
 NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call"}
-ON_PROCESSORS = {"job", "child", "crowd", "segment", "peak_job", "pool", "spawn", "spawn-ledger"}
+ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger"}
 
 
 def failures(events: list[Event]) -> list[Event]:

@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import tempfile
 import uuid
 from collections import deque
 from pathlib import Path
@@ -17,8 +18,10 @@ EDITED_BYTES_PER_SECOND = 2 << 20
 
 
 def read_back(log: Recorder, command: Command, path: str, file: str, last: bool = False) -> bool:
-    with log.call("read", file=file, last=last) as event:
-        event["value"] = digest(command.get(path)[0])
+    # A `cat` that fails after it has printed some of a file gives no code.
+    with tempfile.TemporaryDirectory() as folder, log.call("read", file=file, last=last) as event:
+        command.run("get", path, f"{folder}/copy")
+        event["value"] = digest(Path(folder, "copy").read_bytes())
     return bool(event["outcome"] == "ok")
 
 

@@ -161,7 +161,8 @@ def segments(log: Recorder, door: Python) -> Steps:
             if (result := door.do(process.wait, timeout=TIMEOUT)).status == 0:
                 event["reads"].append(digest(result.stdout))
         for capability in made:
-            with log.call("tidy"):
+            # Whatever fault has lost the object since it was made excuses this.
+            with log.call("free", start=event["start"]):
                 door.destroy(capability)
         yield 10
 
