@@ -45,7 +45,7 @@ def milliseconds(*words: str | Path) -> float:
 
 
 def touch_memory(mebibytes: int) -> None:
-    """A virtual machine's first use of a page can cost more than the transfer, and only some runs would pay."""
+    """A virtual machine's first use of a page can cost more than the transfer, and only some runs pay."""
     with mmap.mmap(-1, mebibytes << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
         pass
 

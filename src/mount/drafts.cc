@@ -11,8 +11,12 @@ void Writing::release_reservation() {
   if (const auto held = std::move(reservation)) std::ignore = held->release();
 }
 
-Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache)
-    : client_(client), processes_(processes), kernel_cache_(kernel_cache), released_(client.session.loop()) {}
+Drafts::Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache, bool for_job)
+    : client_(client),
+      processes_(processes),
+      kernel_cache_(kernel_cache),
+      released_(client.session.loop()),
+      for_job_(for_job) {}
 
 Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (!inode.writing) {
@@ -135,8 +139,8 @@ Error Drafts::discard(Inode& inode, Error cause) {
   if (const InodeRef parent = inode.parent) {
     if (!first_failure_) first_failure_ = cause;
     // On a workstation no call may be left to hear of it.
-    run_detached(processes_.loop(), Instant(),
-                 [said = cause.message] { syslog(LOG_WARNING, "%s", said.c_str()); });
+    const auto log = [said = cause.message] { syslog(LOG_WARNING, "%s", said.c_str()); };
+    if (!for_job_) run_detached(processes_.loop(), Instant(), log);
     kernel_cache_.drop(*parent, std::string(inode.entry.name));
   }
   writing.release_reservation();

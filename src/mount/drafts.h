@@ -43,7 +43,7 @@ struct Writing {
 
 class Drafts {
  public:
-  Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache);
+  Drafts(const Client& client, const Processes& processes, KernelCache& kernel_cache, bool for_job);
 
   // Counts a handle for writing, which `release` ends.
   Writing& open(Inode& inode, pid_t thread, int flags);
@@ -81,6 +81,7 @@ class Drafts {
   std::map<uint64_t, InodeRef> open_;  // By id: those with handles for writing.
   Signal released_;
   std::optional<Error> first_failure_;
+  bool for_job_;
   bool abandoned_ = false;
   bool connected_ = true;
 };

@@ -22,7 +22,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options,
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(loop, inodes, processes, std::move(session), options.uid != 0 || options.for_job),
       client{user.session, user.login, user.timeout, &kernel_cache},
-      drafts(client, processes, kernel_cache),
+      drafts(client, processes, kernel_cache, options.for_job),
       index(client, options.indexes == nullptr ? nullptr : options.indexes->for_root(user.login.root)),
       for_job(options.for_job) {}
 

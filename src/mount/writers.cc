@@ -14,19 +14,26 @@ namespace {
 constexpr size_t kMaxWriters = 64;
 constexpr size_t kMaxWatched = 1024;
 constexpr size_t kMostDescriptorsOnLoop = 256;
-// Only a process that is in `execve` keeps a search waiting this long.
-constexpr Duration kSearchLimit = 1s;
-// Giving up on a mapper costs the draft, so that must not happen to a machine that is only busy.
-constexpr Duration kMapperLimit = 20s;
+constexpr Duration kFirstSearchLimit = 1s;
+constexpr Duration kLastSearchLimit = 16s;
 
-// Runs `search(proc)` where it may be left behind, and then gives an empty value.
+// Runs `search(proc)` over these processes and their descendants, where it may be left behind, and then gives
+// an empty value. That happens soon only if one is in `execve`, which may be waiting for us. Otherwise the
+// machine is only busy, and a guess could publish half a file or drop a whole one.
 template <typename Search>
-auto search_aside(const Processes& processes, const Search& search, Duration limit = kSearchLimit) {
+auto search_aside(const Processes& processes, const std::vector<pid_t>& searched, const Search& search) {
   using Value = std::invoke_result_t<Search, const ProcFolder&>;
-  auto found = std::make_shared<Value>();
-  const bool ended = run_detached(processes.loop(), processes.loop().now() + limit,
-                                  [=, folder = processes.folder()] { *found = search(*folder); });
-  return ended ? std::move(*found) : Value();
+  const std::shared_ptr<const ProcFolder>& proc = processes.folder();
+  const auto in_execve = [&](pid_t process) { return is_in_execve(proc->read(process, "status")); };
+  for (Duration limit = kFirstSearchLimit; limit <= kLastSearchLimit; limit *= 2) {
+    auto found = std::make_shared<Value>();
+    if (run_detached(processes.loop(), processes.loop().now() + limit, [=] { *found = search(*proc); }))
+      return std::move(*found);
+    if (std::ranges::any_of(searched, in_execve) ||
+        std::ranges::any_of(proc->descendants(searched), in_execve))
+      break;
+  }
+  return Value();
 }
 
 bool writes_through(const ProcFolder& proc, pid_t process, std::string_view descriptor, uint64_t number) {
@@ -136,9 +143,10 @@ bool Writers::last_close(pid_t thread, bool empty) {
 // Its own descriptors have gone by now, so its parent's tell what the file was to it.
 void Writers::heir_died(const Death& death, bool empty) {
   if (death.signal == SIGPIPE) return;
-  const Stream stream = search_aside(processes_, [parent = death.parent, number = number_](const auto& proc) {
-    return stream_of(proc, parent, number);
-  });
+  const Stream stream =
+      search_aside(processes_, {death.parent}, [parent = death.parent, number = number_](const auto& proc) {
+        return stream_of(proc, parent, number);
+      });
   if (stream == Stream::error) return;
   if (is_dismissal(death.signal)) {
     // A parent that wrote beside its child was not waiting for that child's output. What remains is a command
@@ -154,19 +162,20 @@ void Writers::heir_died(const Death& death, bool empty) {
 }
 
 bool Writers::can_write(bool empty) const {
-  return search_aside(processes_, [=, writers = all(), number = number_,
-                                   mappable = mappable_](const auto& proc) {
-    const auto holds = [&](pid_t writer) {
-      return has_descriptor(proc, writer, number) ||
-             (mappable && mapping_of(proc, writer, number) == Mapping::writable);
-    };
-    // Any other descriptor of a file that has been written was probably inherited by accident, and may stay
-    // open for days.
-    const auto was_given = [&](pid_t heir) {
-      return empty ? has_descriptor(proc, heir, number) : stream_of(proc, heir, number) != Stream::other;
-    };
-    return std::ranges::any_of(writers, holds) || std::ranges::any_of(proc.descendants(writers), was_given);
-  });
+  return search_aside(
+      processes_, all(), [=, writers = all(), number = number_, mappable = mappable_](const auto& proc) {
+        const auto holds = [&](pid_t writer) {
+          return has_descriptor(proc, writer, number) ||
+                 (mappable && mapping_of(proc, writer, number) == Mapping::writable);
+        };
+        // Any other descriptor of a file that has been written was probably inherited by accident, and may
+        // stay open for days.
+        const auto was_given = [&](pid_t heir) {
+          return empty ? has_descriptor(proc, heir, number) : stream_of(proc, heir, number) != Stream::other;
+        };
+        return std::ranges::any_of(writers, holds) ||
+               std::ranges::any_of(proc.descendants(writers), was_given);
+      });
 }
 
 void Writers::watch_if_mapping(pid_t thread) {
@@ -184,7 +193,7 @@ void Writers::watch_if_mapping(pid_t thread) {
       return {true};
     return {true, Mapper(proc, process)};
   };
-  Found found = search_aside(processes_, search, kMapperLimit);
+  Found found = search_aside(processes_, {process}, search);
   if (!found.searched || (found.mapper && mappers_.size() == kMaxWatched)) {
     mapper_lost_ = true;
   } else if (found.mapper) {
@@ -199,7 +208,7 @@ void Writers::forget_former_mappers() {
     const auto unmapped = [process, number = number_](const auto& proc) {
       return mapping_of(proc, process, number) == Mapping::none;
     };
-    if (search_aside(processes_, unmapped)) former.push_back(process);
+    if (search_aside(processes_, {process}, unmapped)) former.push_back(process);
   }
   check_mappers();
   for (const pid_t process : former) mappers_.erase(process);

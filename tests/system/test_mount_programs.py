@@ -58,11 +58,13 @@ END
     def test_python_mmap_and_sqlite(self) -> None:
         self.job("""python3 -c "if 1:
                         import mmap
-                        with open('mapped', 'w+b') as file: file.truncate(5); view = mmap.mmap(file.fileno(), 5)
+                        with open('mapped', 'w+b') as file:
+                            file.truncate(5); view = mmap.mmap(file.fileno(), 5)
                         view[:] = b'whole'"
                     sqlite3 -vfs unix-dotfile db 'pragma mmap_size = 1000000; create table t(x);
                                                   insert into t values (7); select * from t'""")
-        self.assertEqual(shell("cat mapped; sqlite3 -vfs unix-dotfile db 'select x from t'", self.b), "whole7\n")
+        said = shell("cat mapped; sqlite3 -vfs unix-dotfile db 'select x from t'", self.b)
+        self.assertEqual(said, "whole7\n")
 
     def test_git(self) -> None:
         git = 'git() { command git -c user.name=test -c user.email=test@localhost "$@"; }; '
