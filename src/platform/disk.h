@@ -53,6 +53,8 @@ class StoreReader {
 // includes all those before the last `flush`. Closing it does not flush, so counts as a crash.
 class Store : public StoreReader {
  public:
+  // Like `get` for each key, but in one trip off the loop.
+  virtual Result<std::vector<std::optional<std::string>>> get_all(std::span<const std::string> keys) = 0;
   // Atomic, and visible once it returns. Blocks if the batch is large, or the store is behind with flushing.
   virtual Result<void> write(std::span<const StoreChange> batch) = 0;
   virtual Result<void> flush() = 0;

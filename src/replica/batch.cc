@@ -26,7 +26,7 @@ std::optional<std::string> Batch::get(char space, std::string_view key) {
   const std::string whole = whole_key(space, key);
   const HashedKey hashed(whole);
   const Changes::Value* changed = changes.find(hashed);
-  return changed != nullptr ? *changed : store_.get(hashed);
+  return changed != nullptr ? *changed : store_.get(hashed, gathered_gets_-- > 0);
 }
 
 void Batch::scan(char space, std::string_view begin, std::string_view end,

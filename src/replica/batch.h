@@ -24,9 +24,10 @@ inline constexpr char kReplySpace = 'r';
 // Readers get one too, as a `View`.
 class Batch final : public Transaction {
  public:
-  // `prefix` is the `state_prefix`. It and `applied` must outlive the batch.
-  Batch(SharedStore& store, std::string_view prefix, const Applied& applied)
-      : store_(store), prefix_(prefix), applied_(applied) {}
+  // `prefix` is the `state_prefix`. It and `applied` must outlive the batch. The first
+  // `gathered_gets` reads may wait for other readers.
+  Batch(SharedStore& store, std::string_view prefix, const Applied& applied, int gathered_gets = 0)
+      : store_(store), prefix_(prefix), applied_(applied), gathered_gets_(gathered_gets) {}
 
   std::optional<std::string> get(std::string_view key) override { return get(kMachineSpace, key); }
   void scan(std::string_view begin, std::string_view end, const StoreReader::Visitor& visit) override {
@@ -58,6 +59,7 @@ class Batch final : public Transaction {
   SharedStore& store_;
   std::string_view prefix_;
   const Applied& applied_;
+  int gathered_gets_;
   int64_t wall_time_ = 0;
   // To undo the present command: how many changes came before it, and what it did to those.
   size_t command_start_ = 0;

@@ -45,8 +45,8 @@ class GroupState {
   // The entries that follow those applied.
   std::vector<Outcome> apply(std::span<const LogEntry> entries);
 
-  // Needs a share of the lock.
-  Batch view() { return {store_, prefix_, applied_}; }
+  // Needs a share of the lock. Only a short read waits for others, since it holds up the group's changes.
+  Batch view() { return {store_, prefix_, applied_, /*gathered_gets=*/4}; }
   // Until the next `load`.
   void withdraw() { applied_.Clear(); }
 

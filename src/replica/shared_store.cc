@@ -32,6 +32,7 @@ SharedStore::SharedStore(Loop& loop, Disk& disk, Reserve& reserve, size_t cache_
       consent_(std::move(consent)),
       users_(loop, kAllUsers),
       cache_(cache_bytes),
+      gathered_(loop),
       work_(loop),
       progress_(loop),
       threads_(loop) {}
@@ -90,16 +91,18 @@ void SharedStore::scan_from(StoreReader& reader, std::string_view begin, std::st
   });
 }
 
-std::optional<std::string> SharedStore::get(const HashedKey& key) {
+std::optional<std::string> SharedStore::get(const HashedKey& key, bool gather) {
   check();
   Changes::Value value;
   if (cache_.get(key, value)) return value;
   const Changes::Value* changed = waiting_.find(key);
   if (changed == nullptr) changed = writing_.find(key);
   const uint64_t held = held_;
-  value = changed != nullptr ? *changed : get_from(*store_, key.text);
+  value = changed != nullptr
+              ? *changed
+              : insist([&] { return gather ? gathered_.get(*store_, key.text) : store_->get(key.text); });
   // A write while this was waiting for the disk may have been to the same key.
-  if (held == held_) cache_.add(key, value);
+  if (gather || held == held_) cache_.add(key, value);
   return value;
 }
 

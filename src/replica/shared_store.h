@@ -16,6 +16,7 @@
 #include "platform/bad_sectors.h"
 #include "platform/disk.h"
 #include "replica/changes.h"
+#include "replica/gathered_gets.h"
 #include "replica/key_cache.h"
 #include "replica/reserve.h"
 #include "wick/threads.h"
@@ -47,7 +48,8 @@ class SharedStore {
   // A store too damaged to open is set aside for an empty one.
   Result<void> open();
 
-  std::optional<std::string> get(const HashedKey& key);
+  // With `gather` it may wait for other readers, and the key must not change meanwhile.
+  std::optional<std::string> get(const HashedKey& key, bool gather = false);
   // Nothing in the range may change meanwhile.
   void scan(std::string_view begin, std::string_view end, const StoreReader::Visitor& visit);
   // Atomic. Takes the keys and values.
@@ -89,6 +91,7 @@ class SharedStore {
   bool scrubbed_ = false;
 
   KeyCache cache_;
+  GatheredGets gathered_;
   Changes waiting_;
   Changes writing_;  // Older than those waiting.
   size_t waiting_bytes_ = 0;

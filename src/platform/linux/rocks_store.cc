@@ -4,6 +4,7 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
 #include <thread>
@@ -51,6 +52,8 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   options.max_write_buffer_number = 3;
   options.write_buffer_manager = memory->write_buffers();
   options.listeners = {memory};
+  // Without hints each insertion searches from the top, however near it is to the last one.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.01;
   options.level_compaction_dynamic_level_bytes = true;
@@ -193,6 +196,21 @@ class RocksStore final : public Store {
 
   Result<void> scan(std::string_view begin, std::string_view end, const Visitor& visit) override {
     return RocksSnapshot(loop_, *db_).scan(begin, end, visit);
+  }
+
+  Result<std::vector<std::optional<std::string>>> get_all(std::span<const std::string> keys) override {
+    return offloaded(loop_, [&]() -> Result<std::vector<std::optional<std::string>>> {
+      std::vector<std::optional<std::string>> values(keys.size());
+      for (size_t i = 0; i < keys.size(); ++i) {
+        const rocksdb::Status status = db_->Get({}, keys[i], &values[i].emplace());
+        if (status.IsNotFound()) {
+          values[i].reset();
+        } else {
+          WICK_TRY(check(status));
+        }
+      }
+      return values;
+    });
   }
 
   Result<void> write(std::span<const StoreChange> changes) override {

@@ -111,6 +111,13 @@ class MemoryDisk::OpenStore final : public Store {
     return reader().scan(begin, end, visit);
   }
 
+  Result<std::vector<std::optional<std::string>>> get_all(std::span<const std::string> keys) override {
+    disk_.take_time(kAccessTime);
+    std::vector<std::optional<std::string>> values;
+    for (const std::string& key : keys) values.push_back(WICK_TRY(get(key)));
+    return values;
+  }
+
   Result<void> write(std::span<const StoreChange> batch) override {
     if (batch.size() > kLargeBatch) disk_.take_time(kAccessTime);
     image_->write(batch);
