@@ -62,6 +62,24 @@ void commit_after_wiping_a_holder(bool holder_stays) {
   });
 }
 
+TEST(Repair, NoSaveFailsJustAfterServersStartWithTheirClocksSetBack) {
+  SimCluster cluster(9);
+  cluster.run([&] {
+    save(cluster.client(), 1, kChunk);
+    cluster.loop().sleep_for(1min);
+    for (const std::string& name : cluster.names(Role::server)) {
+      cluster.kill(name);
+      cluster.machine(name).jump_wall_clock(-48h);
+      cluster.start(name);
+    }
+    EXPECT_OK(parallel_for(cluster.loop(), 200, 200, [&](size_t index) -> Result<void> {
+      cluster.loop().sleep_for(static_cast<int>(index) * 10ms);
+      WICK_TRY(Files(cluster.client()).create(Bytes(random_bytes(index, 40'000))));
+      return {};
+    }));
+  });
+}
+
 TEST(Repair, AHolderWipedAfterItsReceiptHasTheBytesAgainBeforeTheCommit) {
   commit_after_wiping_a_holder(true);
 }

@@ -8,6 +8,7 @@
 //   r FILE GROUP NUMBER    a reference
 //   s SERVER SERVER        PairTotal
 //   t SERVER               the server's horizon (8)
+//   t SERVER i             what that was when its run began (8)
 //   u FILE                 the UploadProof, with the bytes, of a file that is still carried
 //   v SERVER               the server's run (8)
 //   w, x                   see debts.h
@@ -42,6 +43,7 @@ inline std::string run_key(ServerId server) { return "v" + big_endian(server); }
 inline std::string payments_key(GroupId debtor) { return "y" + big_endian(debtor); }
 inline std::string hold_key(uint64_t file) { return "z" + big_endian(file); }
 inline std::string horizon_key(ServerId server) { return "t" + big_endian(server); }
+inline std::string inherited_horizon_key(ServerId server) { return horizon_key(server) + "i"; }
 
 inline uint64_t file_ending(std::string_view key) {
   return get_big_endian<uint64_t>(&key[key.size() - sizeof(uint64_t)]);

@@ -279,8 +279,11 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       for (const auto& settled : command.settle().files()) settle(transaction, settled);
       return "";
     case Command::kStartRun:
-      if (const proto::NewRun& run = command.start_run(); run.after() == run_of(transaction, run.server()))
+      if (const proto::NewRun& run = command.start_run(); run.after() == run_of(transaction, run.server())) {
         transaction.put(run_key(run.server()), big_endian(run.run()));
+        transaction.put(inherited_horizon_key(run.server()),
+                        big_endian(number_at(transaction, horizon_key(run.server()))));
+      }
       return "";
     case Command::kRestartGrace:
       WICK_TRY(restart_grace(transaction, command.restart_grace()));

@@ -1,6 +1,7 @@
 #include "servers/file/renewal.h"
 
 #include "client/locator.h"
+#include "servers/file/catalogue_keys.h"
 #include "servers/file/file_table.h"
 #include "servers/file/records.wick.h"
 #include "servers/file/usage_survey.h"
@@ -12,14 +13,20 @@ constexpr Duration kTakeTime = 15s;
 constexpr Duration kTakeTimePerByte = 500ns;
 constexpr Duration kSilentTakerTime = 2s;
 
-Result<uint64_t> known_run(Group& group, ServerId server) {
-  return group.query([&](View& view) -> Result<uint64_t> { return run_of(view, server); });
+// Of an earlier run, or stamped before the server had set its clock past that run's horizon.
+Result<bool> is_outdated(Group& group, const proto::Receipt& receipt) {
+  return group.query([&](View& view) -> Result<bool> {
+    const uint64_t run = run_of(view, receipt.server());
+    return (run != 0 && run != receipt.run()) ||
+           receipt.stamp() < number_at(view, inherited_horizon_key(receipt.server()));
+  });
 }
 
 // The taker may have started so lately that the group has not heard.
 Result<proto::Receipt> current_receipt(ServerContext& context, Group& group,
                                        const proto::ServerRecord& server, const proto::FileRecord& record) {
-  const uint64_t known = WICK_TRY(known_run(group, server.id()));
+  const uint64_t known =
+      WICK_TRY(group.query([&](View& view) -> Result<uint64_t> { return run_of(view, server.id()); }));
   proto::Receipt receipt = WICK_TRY(request_copy(context, server, record));
   receipt.clear_signature();
   if (receipt.run() == known) return receipt;
@@ -78,9 +85,10 @@ Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerR
 
 Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof) {
   for (int index = 0; index < proof.receipts_size(); ++index) {
-    const uint64_t known = WICK_TRY(known_run(group, proof.receipts(index).server()));
-    if (known == 0 || known == proof.receipts(index).run()) continue;
+    if (!WICK_TRY(is_outdated(group, proof.receipts(index)))) continue;
     *proof.mutable_receipts(index) = WICK_TRY(replacement(context, group, proof, index));
+    if (WICK_TRY(is_outdated(group, proof.receipts(index))))
+      return fail(Code::busy, "a server that holds the upload is still starting");
     ++context.loop().counter("file_receipts_renewed_total");
   }
   return {};

@@ -14,7 +14,8 @@ namespace wick::files {
 Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerRecord& server,
                                     const proto::FileRecord& record);
 
-// On the leader: replaces the receipts of earlier runs. Their signatures have been checked.
+// On the leader: replaces the receipts of earlier runs, and of clocks that were set back. Their signatures
+// have been checked.
 Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof);
 
 }  // namespace wick::files
