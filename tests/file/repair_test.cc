@@ -70,8 +70,12 @@ TEST(Repair, NoSaveFailsJustAfterServersStartWithTheirClocksSetBack) {
     for (const std::string& name : cluster.names(Role::server)) {
       cluster.kill(name);
       cluster.machine(name).jump_wall_clock(-48h);
-      cluster.start(name);
     }
+    // Its first audit fails for want of leaders, and the saves come before its second.
+    cluster.start("s0");
+    cluster.loop().sleep_for(5s);
+    cluster.start("s1");
+    cluster.start("s2");
     EXPECT_OK(parallel_for(cluster.loop(), 200, 200, [&](size_t index) -> Result<void> {
       cluster.loop().sleep_for(static_cast<int>(index) * 10ms);
       WICK_TRY(Files(cluster.client()).create(Bytes(random_bytes(index, 40'000))));
