@@ -1,13 +1,22 @@
 #!/usr/bin/env python3
 """Adds up the reports that `wick bench studio --json` gave on several machines for one run.
 
-Percentiles cannot be added, so each is given as the median machine's and the worst machine's.
+Percentiles are of all the machines' samples together, rounded up to two digits.
 """
 
 import argparse
 import json
+import math
+from bisect import bisect_left
+from collections import Counter
+from itertools import accumulate
 from pathlib import Path
-from statistics import median
+
+
+def percentile_ms(counts: Counter[int], percent: int) -> float:
+    times = sorted(counts)
+    ranks = list(accumulate(counts[time] for time in times))
+    return times[bisect_left(ranks, math.ceil(ranks[-1] * percent / 100))] / 1000
 
 
 def main() -> None:
@@ -21,10 +30,12 @@ def main() -> None:
     spreads = [{**report, **report["steps"]} for report in reports]
     for name in ("overhead", "compile_overhead", "render_overhead", "control", "call_latency",
                  *reports[0]["steps"]):
-        if counted := [spread[name] for spread in spreads if spread[name]["count"] > 0]:
-            figures = {key: [each[key] for each in counted] for key in ("p50", "p99", "max")}
-            print(f"{name} ms, median and worst of {len(counted)}:",
-                  *(f"{key} {median(values):.1f} {max(values):.1f}" for key, values in figures.items()))
+        counts: Counter[int] = Counter()
+        for spread in spreads:
+            counts.update({int(time): count for time, count in spread[name]["counts_by_us"].items()})
+        if counts:
+            print(f"{name} ms:", *(f"{label} {percentile_ms(counts, percent):g}"
+                                   for label, percent in (("p50", 50), ("p99", 99), ("max", 100))))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "cli/bench/times.h"
 
@@ -16,12 +17,26 @@ constexpr size_t kSlowestShown = 10;
 
 double milliseconds(Duration time) { return std::round(time / 1.0us) / 1000; }
 
+// Unlike percentiles, these add up over machines. Rounding up means that the sum never flatters.
+Json counts_by_microseconds(const std::vector<Duration>& times) {
+  std::map<int64_t, size_t> counts;
+  for (const Duration time : times) {
+    const double exact = time / 1.0us;
+    const double step = std::pow(10, std::floor(std::log10(std::max(std::abs(exact), 10.0))) - 1);
+    ++counts[std::llround(std::ceil(exact / step) * step)];
+  }
+  Json listed = Json::object();
+  for (const auto& [time, count] : counts) listed[std::to_string(time)] = count;
+  return listed;
+}
+
 Json spread(const std::vector<Duration>& times) {
   const cli::SortedTimes sorted({&times, 1});
   Json figures = {{"count", times.size()}};
   for (const auto& [name, percent] : {std::pair{"p50", 50U}, {"p90", 90U}, {"p99", 99U}, {"max", 100U}}) {
     figures[name] = times.empty() ? Json() : Json(std::round(sorted.percentile_ms(percent) * 1000) / 1000);
   }
+  figures["counts_by_us"] = counts_by_microseconds(times);
   return figures;
 }
 
