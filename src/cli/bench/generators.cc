@@ -127,9 +127,11 @@ Result<Measurements> generate_load(const Senders& senders, const StudioOptions& 
   const bool late = wait < lead;
   if (late) line.failed = true;
   const auto start = Clock::now() + wait;
+  const auto started_at = std::chrono::system_clock::now() + wait;
   line.announce.set_value(start);
 
   Measurements all = line.failed ? Measurements() : local.run_control(workload, options, start);
+  all.started_at = started_at;
   for (auto& share : shares) add(all, WICK_TRY(share.get()));
   if (late) return fail(Code::timeout, "the inputs were not ready by --start-at; give a later time");
   return all;

@@ -75,12 +75,14 @@ Measurements launch_jobs(const Share& share, const Workload& workload, const Sta
     if (job.workstation % share.stride != share.index) continue;
     loop.sleep_until(share.start + job.at - kSaveAhead);
     if (threads.size() >= kMaxUnfinished) {
-      measured.failed_jobs.add("too many earlier jobs were unfinished");
+      measured.failed_jobs.add({kNotSent, "too many earlier jobs were unfinished", "", job.at, job.at});
       continue;
     }
     threads.spawn([&, number] {
-      auto sample = run_job(share.clients[job.workstation / share.stride], stage, job, share.start + job.at);
-      if (!sample) return measured.failed_jobs.add(sample.error().message);
+      const size_t node = job.workstation / share.stride;
+      auto sample = run_job(share.clients[node], stage, job, share.start + job.at);
+      if (!sample)
+        return measured.failed_jobs.add(sample.error(), share.names[node], job.at, loop.now() - share.start);
       sample->number = number;
       measured.jobs.push_back(*std::move(sample));
       measured.last_job_end = loop.now() - share.start;
@@ -108,14 +110,17 @@ Measurements make_calls(const Share& share, const StudioOptions& options, double
       loop.yield();
     }
     if (threads.size() >= kMaxUnfinishedCalls) {
-      measured.failed_calls.add("too many earlier calls were unanswered");
+      measured.failed_calls.add(
+          {kNotSent, "too many earlier calls were unanswered", "", at - share.start, at - share.start});
       continue;
     }
     const size_t node = random.below(share.clients.size());
     threads.spawn([&, at, node, file = &stage.files[files.choose(random)]] {
-      if (const auto asked = ask_size(share.clients[node], *file); !asked)
-        return measured.failed_calls.add(asked.error().message);
+      const auto asked = ask_size(share.clients[node], *file);
       const Instant now = loop.now();
+      if (!asked)
+        return measured.failed_calls.add(asked.error(), share.names[node], at - share.start,
+                                         now - share.start);
       measured.calls.push_back(now - at);
       if (SlowCall& longest = measured.longest_calls[node]; now - at > longest.took) {
         longest.at = at - share.start;

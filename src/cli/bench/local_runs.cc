@@ -149,8 +149,9 @@ Measurements LocalCopy::run_control(const Workload& workload, const StudioOption
     const Duration taken = Clock::now() - launch;
     const bool right = output && hash_of(*output) == job.output_hash;
     const std::scoped_lock locked(lock);
-    if (right) measured.control.push_back(taken - job.local_time);
-    if (!right) measured.failed_control.add(output ? "a local job's output varies" : output.error().message);
+    if (right) return measured.control.push_back(taken - job.local_time);
+    const Error why = output ? Error{Code::corrupt, "a local job's output varies"} : output.error();
+    measured.failed_control.add(why, "", launch - start, Clock::now() - start);
   });
   return measured;
 }
@@ -178,10 +179,12 @@ Measurements LocalCopy::run_all(const Workload& workload) const {
   };
   std::mutex lock;
   Measurements measured;
+  measured.started_at = std::chrono::system_clock::now() + (start - Clock::now());
   on_system_threads(workload.jobs.size(), kRivalThreads, [&](size_t number) {
     const Result<JobSample> sample = measure(number);
     const std::scoped_lock locked(lock);
-    if (!sample) return measured.failed_jobs.add(sample.error().message);
+    if (!sample)
+      return measured.failed_jobs.add(sample.error(), "", workload.jobs[number].at, Clock::now() - start);
     measured.jobs.push_back(*sample);
     measured.last_job_end = Clock::now() - start;
   });

@@ -1,10 +1,14 @@
 // What the benchmark's loads measure. Each system thread fills its own, and they are added up at the end.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <map>
 #include <string>
+#include <tuple>
 #include <vector>
 
+#include "wick/error.h"
 #include "wick/time.h"
 
 namespace wick::bench {
@@ -27,20 +31,44 @@ struct SlowCall {
   Duration took = {};
 };
 
+struct Failure {
+  std::string_view code;  // A `code_name`, or `kNotSent`.
+  std::string message;
+  std::string node;  // The sender.
+  Duration at = {};  // When it was due, from the start of the run.
+  Duration until = {};
+  uint64_t count = 1;
+};
+
+inline constexpr std::string_view kNotSent = "not_sent";
+
+// Like failures of one node in one second share a row, so a collapse takes little memory.
 struct Failures {
-  void add(const std::string& reason) {
-    if (count++ == 0) first = reason;
+  void add(const Failure& failure) {
+    if (count == 0) first = failure.message;
+    count += failure.count;
+    const auto [found, added] = rows.try_emplace({failure.at / 1s, failure.node, failure.code}, failure);
+    if (added) return;
+    Failure& row = found->second;
+    row.at = std::min(row.at, failure.at);
+    row.until = std::max(row.until, failure.until);
+    row.count += failure.count;
+  }
+  void add(const Error& error, const std::string& node, Duration at, Duration until) {
+    add({code_name(error.code), error.message, node, at, until});
   }
   void add(const Failures& others) {
-    if (count == 0) first = others.first;
-    count += others.count;
+    for (const auto& [key, row] : others.rows) add(row);
   }
 
   uint64_t count = 0;
   std::string first;
+  std::map<std::tuple<int64_t, std::string, std::string_view>, Failure> rows;
 };
 
 struct Measurements {
+  std::chrono::system_clock::time_point started_at;
+
   std::vector<JobSample> jobs;
   Failures failed_jobs;
   Duration last_job_end = {};  // From the start of the run.

@@ -84,6 +84,23 @@ Json slowest_callers(std::vector<SlowCall> calls) {
   return list;
 }
 
+Json failures(const Measurements& measured) {
+  Json list = Json::array();
+  for (const auto& [what, failed] :
+       {std::pair{"job", &measured.failed_jobs}, {"call", &measured.failed_calls}}) {
+    for (const auto& [key, row] : failed->rows) {
+      list.push_back({{"what", what},
+                      {"code", row.code},
+                      {"message", row.message},
+                      {"node", row.node},
+                      {"at", milliseconds(row.at)},
+                      {"until", milliseconds(row.until)},
+                      {"count", row.count}});
+    }
+  }
+  return list;
+}
+
 std::string spread_line(std::string_view label, const Json& figures) {
   std::string line = fmt::format("{:<24}{:>9}", label, figures["count"].get<size_t>());
   for (const char* name : {"p50", "p99", "max"}) {
@@ -110,6 +127,7 @@ Json report(const StudioOptions& options, const Workload& workload, const Measur
   return {
       {"seconds", options.duration / 1.0s},
       {"seed", options.seed},
+      {"started_at", measured.started_at.time_since_epoch() / 1.0s},
       {"jobs_per_minute", rate(options.jobs_per_minute, jobs.size(), measured.failed_jobs,
                                std::max(options.duration, measured.last_job_end), 1min)},
       {"calls_per_second", rate(options.calls_per_second, calls, measured.failed_calls,
@@ -127,6 +145,7 @@ Json report(const StudioOptions& options, const Workload& workload, const Measur
         {"read", job_spread(jobs, &JobSample::read, any)}}},
       {"slowest", slowest(jobs, workload)},
       {"slowest_callers", slowest_callers(measured.longest_calls)},
+      {"failures", failures(measured)},
   };
 }
 
