@@ -180,6 +180,25 @@ TEST(Queue, SimilarJobsReturnToAWarmProcessorUnlessAnotherIsIdler) {
   });
 }
 
+TEST(Queue, WorkSpreadsOverMachinesBeforeItSharesOne) {
+  Studio::test({.processors = 12, .processors_per_machine = 4}, [](Studio& studio) {
+    const auto running_on_each = [&] {
+      std::array<uint32_t, 3> running{};
+      const proto::PoolStatus pool = must(studio.jobs().pool());
+      for (const auto& processor : pool.processors())
+        running.at(std::stoi(processor.name().substr(1)) / 4) += processor.running();
+      return running;
+    };
+    const Command command = studio.command(lasting(10s));
+    EXPECT_OK(studio.jobs().wait(must(studio.jobs().submit(command, {.frames = "1-12"}))));
+    // Every processor is now warm, and that must not crowd one machine.
+    for (uint32_t each = 1; each <= 5; ++each) {
+      EXPECT_OK(studio.jobs().submit(command, {.frames = "1-3"}));
+      EXPECT_EQ(running_on_each(), (std::array{each, each, each}));
+    }
+  });
+}
+
 TEST(Queue, AJobIsAnObjectWithRights) {
   Studio::test({.processors = 1}, [](Studio& studio) {
     Kernel& kernel = studio.cluster.client().session.kernel();

@@ -30,10 +30,12 @@ std::string SimCluster::add(Role role) {
   const size_t index = names(role).size();
   std::string name = role_name(role).front() + std::to_string(index);
   Member& member = members_[name];
-  member.machine = &world_->add_machine(name);
+  const size_t place = role == Role::processor ? index % shape_.processors_per_machine : 0;
+  member.machine =
+      place == 0 ? &world_->add_machine(name) : members_.at(name.front() + std::to_string(index - 1)).machine;
   member.config = {.name = name,
                    .role = role,
-                   .address = {member.machine->ip(), kUdpPort},
+                   .address = {member.machine->ip(), static_cast<uint16_t>(kUdpPort + place)},
                    .secret = random_secret(loop()),
                    .settings = shape_.settings,
                    .slots = shape_.slots};

@@ -30,6 +30,7 @@ struct Shape {
   size_t processors = 0;
   size_t workstations = 1;
   uint32_t slots = 2;
+  size_t processors_per_machine = 1;  // Those that share one are killed and cut off together.
   ServerSettings settings = {};
 };
 

@@ -1,6 +1,7 @@
 #include "servers/run/pool.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "servers/run/keys.h"
 
@@ -57,13 +58,48 @@ Processor& Pool::add(const std::string& name) {
   return enter(std::move(record));
 }
 
+void Pool::change_machine(uint32_t ip, const std::function<void(Machine&)>& change) {
+  Machine& machine = machines_[ip];
+  if (!machine.open.empty()) open_.erase(machine.rank(ip));
+  change(machine);
+  if (!machine.open.empty()) open_.emplace(machine.rank(ip), &machine);
+  if (machine.slots == 0) machines_.erase(ip);
+}
+
 void Pool::update(Processor& processor) {
-  if (const auto rank = ranks_.extract(processor.id())) open_.erase(rank.mapped());
-  if (!processor.has_room({})) return;
-  const uint64_t load = (processor.epochs.size() << 16) / processor.boot().slots();
-  const Rank rank(load, processor.last_used, processor.id());
-  ranks_.emplace(processor.id(), rank);
-  open_.emplace(rank, &processor);
+  if (const auto old = parts_.extract(processor.id())) {
+    change_machine(old.mapped().ip, [&, &part = old.mapped()](Machine& machine) {
+      machine.tasks -= part.tasks;
+      machine.slots -= part.slots;
+      machine.open.erase(part.rank);
+    });
+  }
+  if (processor.record.down() || processor.boot().slots() == 0) return;
+  Part& part = parts_[processor.id()];
+  part.ip = Address::unpack(processor.record.address()).ip;
+  part.tasks = processor.epochs.size();
+  part.slots = processor.boot().slots();
+  part.rank = {(part.tasks << 16) / part.slots, processor.last_used, processor.id()};
+  change_machine(part.ip, [&](Machine& machine) {
+    machine.tasks += part.tasks;
+    machine.slots += part.slots;
+    machine.last_used = std::max(machine.last_used, processor.last_used);
+    if (processor.has_room({})) machine.open.emplace(part.rank, &processor);
+  });
+}
+
+Processor* Pool::idlest(const Filter& passes) const {
+  for (const Machine* machine : open_ | std::views::values) {
+    for (Processor* processor : machine->open | std::views::values) {
+      if (passes(*processor)) return processor;
+    }
+  }
+  return nullptr;
+}
+
+bool Pool::is_busier(const Processor& one, const Processor& other) const {
+  const auto on_machine = [&](const Processor& each) { return machines_.at(parts_.at(each.id()).ip).tasks; };
+  return one.epochs.size() > other.epochs.size() || on_machine(one) > on_machine(other);
 }
 
 void Pool::save(Processor& processor) {

@@ -1,4 +1,5 @@
-// The processors, what each has free, and which of them may be given work.
+// The processors, what each has free, and which of them may be given work. Processors that call from one IP
+// address share a machine, and so its cores and its link: load is spread over machines first.
 #pragma once
 
 #include <functional>
@@ -48,7 +49,6 @@ struct Processor {
 class Pool {
  public:
   using Filter = std::function<bool(const Processor&)>;
-  using Rank = std::tuple<uint64_t, uint64_t, uint64_t>;
 
   explicit Pool(Journal& journal) : journal_(journal) {}
 
@@ -68,8 +68,12 @@ class Pool {
                   std::optional<uint32_t> slot = std::nullopt);
   void release(Processor& processor, uint32_t slot, Need need);
 
-  // Those that are up and have a free slot, the least loaded first.
-  const std::map<Rank, Processor*>& open() const { return open_; }
+  // Whether any is up and has a free slot.
+  bool any_open() const { return !open_.empty(); }
+  // Of those that do and pass the filter, the least loaded on the least loaded machine.
+  Processor* idlest(const Filter& passes) const;
+  // Whether it or its machine runs more tasks than the other's.
+  bool is_busier(const Processor& one, const Processor& other) const;
   // Whether any that is up, busy or not, passes the filter.
   bool any_up(const Filter& passes) const;
 
@@ -79,13 +83,34 @@ class Pool {
   void strike(Processor& processor);
 
  private:
+  using Rank = std::tuple<uint64_t, uint64_t, uint64_t>;  // Load, last use, and who.
+
+  struct Machine {
+    Rank rank(uint32_t ip) const { return {(tasks << 16) / slots, last_used, ip}; }
+
+    uint64_t tasks = 0;
+    uint64_t slots = 0;
+    uint64_t last_used = 0;
+    std::map<Rank, Processor*> open;
+  };
+
+  // What a processor adds to its machine.
+  struct Part {
+    uint32_t ip = 0;
+    uint64_t tasks = 0;
+    uint64_t slots = 0;
+    Rank rank;
+  };
+
+  void change_machine(uint32_t ip, const std::function<void(Machine&)>& change);
   Processor& enter(stored::Processor record);
 
   Journal& journal_;
   std::map<uint64_t, Processor> processors_;
   std::map<std::string, uint64_t> ids_;
-  std::map<Rank, Processor*> open_;
-  std::map<uint64_t, Rank> ranks_;
+  std::map<uint64_t, Part> parts_;  // By processor.
+  std::map<uint32_t, Machine> machines_;
+  std::map<Rank, const Machine*> open_;
   uint64_t uses_ = 0;
 };
 

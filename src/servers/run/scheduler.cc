@@ -17,16 +17,15 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   const auto fits = [&](const Processor& processor) {
     return processor.has_room(need_of(job)) && suits(processor);
   };
-  const auto idlest =
-      std::ranges::find_if(pool_.open(), [&](const auto& open) { return fits(*open.second); });
-  if (idlest == pool_.open().end()) return nullptr;
+  Processor* idlest = pool_.idlest(fits);
+  if (idlest == nullptr) return nullptr;
   if (const auto warm = warm_.find(job.record.similarity()); warm != warm_.end()) {
     for (const uint64_t id : warm->second) {
       Processor& processor = pool_.at(id);
-      if (processor.epochs.size() <= idlest->second->epochs.size() && fits(processor)) return &processor;
+      if (fits(processor) && !pool_.is_busier(processor, *idlest)) return &processor;
     }
   }
-  return idlest->second;
+  return idlest;
 }
 
 // Newcomers go last, so that the work keeps to the few processors that have read most of its inputs.
@@ -112,7 +111,7 @@ std::optional<Scheduler::Choice> Scheduler::next() {
     if (wanted == 0) backlog_.park(job);
     return wanted == 0;
   };
-  while (!choice && !pool_.open().empty()) {
+  while (!choice && pool_.any_open()) {
     held = 0;
     if (!backlog_.offer(take)) break;
   }

@@ -25,7 +25,7 @@ std::string why_waiting(Farm& farm, const Job& job) {
   if (!farm.pool.any_up([&](const Processor& each) { return each.is_large_enough(need_of(job)); })) {
     return "no processor that is taking work has enough cores and memory";
   }
-  if (farm.pool.open().empty()) return "waiting for a free slot";
+  if (!farm.pool.any_open()) return "waiting for a free slot";
   return job.failed_on.empty() ? "waiting for cores or memory" : "waiting to retry on another processor";
 }
 
