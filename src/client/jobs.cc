@@ -99,7 +99,7 @@ Result<void> Jobs::tasks(const Capability& job, bool with_attempts,
   range.set_limit(UINT32_MAX);
   range.set_attempts(with_attempts);
   for (;;) {
-    const proto::TaskPage page = WICK_TRY(run_service(client_).list_tasks(job, range, {client_.deadline()}));
+    const proto::TaskPage page = WICK_TRY(list_tasks(client_, job, range));
     if (page.tasks().empty()) return {};
     WICK_TRY(visit(page));
     range.set_first(page.tasks().rbegin()->index() + 1);
@@ -165,6 +165,7 @@ Result<std::vector<proto::JobStatus>> Jobs::list(size_t limit, bool unfinished, 
   while (jobs.size() < limit) {
     query.set_limit(static_cast<uint32_t>(std::min<size_t>(limit - jobs.size(), UINT32_MAX)));
     const auto page = WICK_TRY(run_service(client_).list_jobs(pass, query, WICK_TRY(via_run_group(client_))));
+    for (const proto::JobStatus& job : page.jobs()) WICK_TRY(check_status(job));
     jobs.insert(jobs.end(), page.jobs().begin(), page.jobs().end());
     if (page.next() == 0) break;
     query.set_before(page.next());

@@ -17,11 +17,31 @@ constexpr int kWickFailed = 125;
 constexpr int kKilled = 128 + SIGKILL;
 constexpr uint32_t kOutputPollMs = 10'000;
 
+std::unexpected<Error> malformed() { return fail(Code::corrupt, "the run service's reply is malformed"); }
+
 }  // namespace
 
 Result<Via> via_run_group(const Client& client) {
   const Instant deadline = client.deadline();
   return Via{deadline, WICK_TRY(client.session.locator().group_port(kRunGroup, deadline))};
+}
+
+Result<void> check_status(const proto::JobStatus& status) {
+  if (status.counts_size() < proto::Progress_ARRAYSIZE || status.tasks() > kMaxFrames) return malformed();
+  return {};
+}
+
+Result<proto::TaskPage> list_tasks(const Client& client, const Capability& job,
+                                   const proto::TaskRange& range) {
+  auto page = WICK_TRY(proto::RunStub(client.session.kernel()).list_tasks(job, range, {client.deadline()}));
+  uint32_t end = range.first();
+  for (const proto::TaskStatus& task : page.tasks()) {
+    if (task.index() != end++) return malformed();
+  }
+  for (const proto::Attempt& attempt : page.attempts()) {
+    if (attempt.task() < range.first() || attempt.task() >= end) return malformed();
+  }
+  return page;
 }
 
 Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job, uint64_t seen,
@@ -37,6 +57,7 @@ Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job
   const Instant give_up =
       deadline == kNever ? client.deadline() + hold : std::max(deadline, loop.now()) + kTimeToAnswer;
   proto::JobNews news = WICK_TRY(proto::RunStub(client.session.kernel()).wait(job, request, {give_up}));
+  WICK_TRY(check_status(news.status()));
   if (!is_final(news) && loop.now() >= deadline) {
     return fail(Code::timeout,
                 fmt::format("job {} has not ended yet; wait for it again", news.status().id()));

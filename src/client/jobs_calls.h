@@ -11,6 +11,11 @@ namespace wick {
 // For a call that presents a pass to the run group.
 Result<Via> via_run_group(const Client& client);
 
+// These two refuse what no sound server sends, so that callers may use a reply's numbers as indexes.
+Result<void> check_status(const proto::JobStatus& status);
+Result<proto::TaskPage> list_tasks(const Client& client, const Capability& job,
+                                   const proto::TaskRange& range);
+
 // One long poll, short enough to keep showing the run service that it is not cut off.
 // `seen` is as in `WaitRequest`; `timeout` if the deadline passes with the job unfinished.
 Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job, uint64_t seen,

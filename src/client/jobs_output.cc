@@ -170,7 +170,13 @@ Result<proto::TaskPage> Reader::list(uint32_t first, uint32_t limit, bool attemp
   range.set_first(first);
   range.set_limit(limit);
   range.set_attempts(attempts);
-  return proto::RunStub(client_.session.kernel()).list_tasks(job_, range, {client_.deadline()});
+  proto::TaskPage page = WICK_TRY(list_tasks(client_, job_, range));
+  // A reader that follows a job has a place for each of its tasks.
+  const size_t tasks = attempts_read_.empty() ? SIZE_MAX : attempts_read_.size();
+  if (page.tasks().empty() || page.tasks().rbegin()->index() >= tasks) {
+    return fail(Code::corrupt, "the job's tasks differ from what its status says");
+  }
+  return page;
 }
 
 bool Reader::has_news(const proto::TaskStatus& task) const {

@@ -84,9 +84,11 @@ class Sealer {
     }
     const std::vector<Entry> copies = WICK_TRY(names_.change(into, batch));
     const auto is_directory = [](const Entry& entry) { return entry.kind == EntryKind::directory; };
-    return walk_.descend(copies, source.depth, is_directory, [&](const Entry& copy) {
-      const Entry& original = *std::ranges::lower_bound(page, copy.name, {}, &Entry::name);
-      return fill_and_seal({original.capability, &source, source.depth + 1}, into, copy);
+    return walk_.descend(copies, source.depth, is_directory, [&](const Entry& copy) -> Result<void> {
+      const auto original = std::ranges::lower_bound(page, copy.name, {}, &Entry::name);
+      if (original == page.end() || original->name != copy.name)
+        return fail(Code::corrupt, "the reply is malformed");
+      return fill_and_seal({original->capability, &source, source.depth + 1}, into, copy);
     });
   }
 

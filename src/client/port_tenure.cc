@@ -70,7 +70,9 @@ Result<proto::GenerationPage> PortTenure::page(uint64_t first_object, uint32_t l
   *query.mutable_proof() = tenure_.proof();
   query.set_first_object(first_object);
   query.set_limit(limit);
-  return locate_.get_generations(client_.login.run_pass, query, {client_.deadline()});
+  auto found = WICK_TRY(locate_.get_generations(client_.login.run_pass, query, {client_.deadline()}));
+  if (found.objects_size() != found.generations_size()) return fail(Code::corrupt, "the reply is malformed");
+  return found;
 }
 
 Result<uint64_t> PortTenure::fetch(uint64_t object) {

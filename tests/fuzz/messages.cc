@@ -112,15 +112,24 @@ std::string Messages::bytes_for(const Schema::Field& field, Dice& dice) const {
 }
 
 std::string Messages::make(const std::string& type, Dice& dice, int depth) const {
-  // Of two values for a field the later counts, so fields that follow a sound message spoil only themselves.
   const auto sound = bytes_.find(type);
   const bool spoiling = sound != bytes_.end() && !dice.one_in(4);
-  std::string message = spoiling ? dice.among(sound->second) : "";
+  return spoiling ? spoil(type, dice.among(sound->second), dice, depth)
+                  : add_fields(type, "", false, dice, depth);
+}
+
+// Of two values for a field the later counts, so fields that follow a sound message spoil only themselves.
+std::string Messages::spoil(const std::string& type, std::string message, Dice& dice, int depth) const {
+  return add_fields(type, std::move(message), true, dice, depth);
+}
+
+std::string Messages::add_fields(const std::string& type, std::string message, bool only_some, Dice& dice,
+                                 int depth) const {
   const auto& fields = catalogue().types.at(type).fields();
   io::StringOutputStream stream(&message);
   io::CodedOutputStream out(&stream);
   for (const Schema::Field& field : fields) {
-    if (spoiling && !dice.one_in(fields.size() / 2 + 1)) continue;
+    if (only_some && !dice.one_in(fields.size() / 2 + 1)) continue;
     for (uint64_t count = how_many(field, dice, depth); count > 0; --count) {
       out.WriteTag(field.number() << 3 | wire_type(field));
       if (wire_type(field) == kVarint) out.WriteVarint64(number_for(field, dice));

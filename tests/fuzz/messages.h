@@ -40,6 +40,8 @@ class Messages {
  public:
   // `type` is a full name, such as ".wick.proto.Info".
   std::string make(const std::string& type, Dice& dice, int depth = 0) const;
+  // The message with some of its fields replaced or added to.
+  std::string spoil(const std::string& type, std::string message, Dice& dice, int depth = 0) const;
 
   // Keeps a message and all the values in it, for use in later ones.
   void learn(const std::string& type, std::string_view message);
@@ -47,6 +49,8 @@ class Messages {
   const std::vector<std::string>& seen(const std::string& field) { return bytes_[field]; }
 
  private:
+  std::string add_fields(const std::string& type, std::string message, bool only_some, Dice& dice,
+                         int depth) const;
   uint64_t number_for(const Schema::Field& field, Dice& dice) const;
   std::string bytes_for(const Schema::Field& field, Dice& dice) const;
 

@@ -18,6 +18,7 @@ const std::map<std::string, Function>& targets() {
       {"archives", check_archives},
       {"histories", check_histories},
       {"requests", check_requests},
+      {"replies", check_replies},
       {"index", check_index},
       {"log", check_log},
       {"volume", check_volume},

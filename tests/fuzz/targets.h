@@ -29,6 +29,7 @@ void check_archives(std::string_view input);
 void check_histories(std::string_view input);
 
 void check_requests(std::string_view input);
+void check_replies(std::string_view input);
 void check_index(std::string_view input);
 
 void check_log(std::string_view input);
