@@ -65,7 +65,7 @@ class Acceptor {
   std::unordered_map<ChannelId, std::unique_ptr<ServerChannel>> channels_;
   // The channels opened most recently, oldest first. All unconfirmed ones are among them.
   std::deque<ChannelId> newcomers_;
-  HelloBudget unproven_hellos_{2ms, 2048};
+  HelloBudget unproven_hellos_;
   HelloBudget proven_hellos_;
   Cookies cookies_;
   Instant last_tidied_;

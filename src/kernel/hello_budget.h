@@ -16,9 +16,6 @@ namespace wick::kernel {
 
 class HelloBudget {
  public:
-  // For all senders together: one hello in each `price`, after a first `burst`.
-  explicit HelloBudget(Duration price = 400us, int burst = 8192) : total_(price, burst) {}
-
   bool spend(Address from, Instant now) {
     if (!total_.has_credit(0, now) || !by_address_.has_credit(from.packed(), now) ||
         !by_machine_.has_credit(from.ip, now)) {
@@ -57,7 +54,7 @@ class HelloBudget {
     std::unordered_map<uint64_t, Instant> repaid_at_;
   };
 
-  Accounts total_;
+  Accounts total_{400us, 8192};
   Accounts by_address_{20ms, 64};
   Accounts by_machine_{1ms, 4096};
 };

@@ -137,7 +137,7 @@ TEST(Hellos, AFloodFromForgedAddressesDelaysNoClient) {
       });
     }
     rig.sleep(1300ms);
-    EXPECT_GT(rig.world->total("kernel_hellos_dropped_total"), 25'000);
+    EXPECT_GT(rig.world->total("kernel_hellos_dropped_total"), 15'000);
   });
   rig.check_promise();
 }
