@@ -57,5 +57,44 @@ TEST_F(Leaders, AServerWithoutAMajorityNamesNobody) {
   });
 }
 
+class Flaps : public testing::TestWithParam<uint64_t> {};
+
+// Groups are handed back a second or two after each heal, so searches overlap with changes of leader.
+TEST_P(Flaps, NoCallStallsOnceShortPartitionsHaveHealed) {
+  SimCluster cluster(GetParam(), {.workstations = 4});
+  cluster.run([&] {
+    Loop& loop = cluster.loop();
+    cluster.world().network().loss = 0.02;
+    Instant healed = loop.now();
+    bool done = false;
+    Threads callers(loop);
+    for (const std::string& name : cluster.names(Role::workstation)) {
+      callers.spawn([&, name] {
+        cluster.on(name, [&](Client& client) {
+          for (; !done; client.session.loop().sleep_for(Duration(loop.random_below(Duration(300ms).count())))) {
+            const Instant began = loop.now();
+            EXPECT_OK(object::info(client.session.kernel(), client.login.root, client.deadline()));
+            EXPECT_LT((loop.now() - std::clamp(healed, began, loop.now())) / 1ms, 1500);
+          }
+        });
+      });
+    }
+    for (int flap = 0; flap < 60; ++flap) {
+      std::vector<std::string> side{"s" + std::to_string(loop.random_below(3))};
+      if (loop.random_below(2) == 0) side.push_back("w" + std::to_string(loop.random_below(4)));
+      cluster.partition(side, loop.random_below(2) == 0);
+      healed = kNever;
+      loop.sleep_for(200ms + Duration(loop.random_below(Duration(300ms).count())));
+      cluster.world().heal();
+      healed = loop.now();
+      loop.sleep_for(Duration(loop.random_below(Duration(flap % 3 == 0 ? 8s : 1s).count())));
+    }
+    done = true;
+    callers.join();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Flaps, testing::ValuesIn(seeds(4)));
+
 }  // namespace
 }  // namespace wick::test
