@@ -32,6 +32,17 @@ the same moment. The only cure is to hold none when the machine stops, so a scri
 mounts give no more timeouts, and waits for the earlier ones. The test runs that script, and then stops the mount's
 process to see who answers; no test suspends a machine.
 
+Linux offers no way without such a script. A cached name is answered with no request, so there is nothing to check on,
+and its timeout is counted in jiffies, which no setting ties to `CLOCK_BOOTTIME`. A timer on that clock does fire at
+the wake, as ours does, but all processes thaw together. The kernel tells no process before it freezes them; logind's
+inhibitors are notices from systemd, like the script, and miss a suspend that does not go through logind.
+
+**A process queued behind another's call cannot be killed.** It sleeps on a lock of Linux's, and sends no request to
+interrupt. So while a call on a name has been stalled for 2 s, the mount searches `/proc` for a killed process that
+still sleeps, and then fails the stalled calls. Answering a lookup with `ESTALE` was tried first, since Linux repeats
+the call by itself and the innocent caller would lose nothing. But in the test the killed process was still queued
+after the repeat, and the caller got the second `ESTALE`.
+
 ## Wrong guesses
 
 - *tar was slow because of its commits.* `strace -c` put 1.5 of 5.2 s in `utimensat`. Setting a directory's time was

@@ -45,10 +45,29 @@ header if the render died with its output still in stdio's buffer. Counting ever
 helpers that share their output, and Python ends its pools with `SIGTERM`. A dying process's descriptors have gone by
 the time of its flush, so the mount goes by its signal, its flags and its parent's descriptors. The manual has the table.
 
-A process that has kept only a mapping sends no flush, and is usually reaped before the release is read. A pidfd taken
-at its last close keeps the exit status, from Linux 6.15. Looking for dying processes whenever mapped pages arrive was
-expected to cover older kernels, but it failed on 6.1, where the process does not wait for those writes. There a job's
-own exit status decides.
+`SIGTERM` to a silent child first counted as ending a helper whenever its parent had written, which published the header
+of `{ echo header; render; }` again. Linux does not say who sent a signal, but the order tells: a parent that writes
+while its child is alive is not waiting for that child's output. So each write notes the writer's children.
+
+## A writer that has only a mapping
+
+It sends no flush as it dies, and is usually reaped before the release is read. That release looks just like the one
+after `munmap`.
+
+| Tried or considered | Result |
+| --- | --- |
+| Look for dying processes whenever mapped pages arrive | Failed on 6.1. Its `fuse_vma_close` copies the pages and does not wait for the writes; and one that dies before it changes a page sends none |
+| A pidfd taken at the last close | Keeps the exit status only from Linux 6.15, and says nothing of forks |
+| Let a job's exit status decide | Missed a death that the job's script ignored, and did nothing for a workstation |
+| Drop every draft whose mapper has gone unseen | Not built: open, map, close, fill and exit is an ordinary program |
+| The process connector, taskstats, process accounting | Not built: on 6.1 all need the machine's root |
+| `PTRACE_SEIZE` at the last close (kept) | A tracer hears of an end before the parent may reap, on every kernel, and follows forks |
+
+The tracer is a thread that ends when the file is released, which detaches without stopping anybody. The pidfd remains
+for a process that cannot be traced, and where that fails too the draft is dropped.
+
+The new tests also failed on the newest kernel: a mapping that `mprotect` made writable was never watched, nor a fork
+that died before changing a page. All pass on Debian's 6.1.0-61 in QEMU.
 
 ## A cold compile on a slow network
 

@@ -184,7 +184,7 @@ class Bench:
         size = self.options.mebibytes
         folder = f"large{time.monotonic_ns()}"
         if not self.options.untouched:
-            touch_memory(8 * size)
+            touch_memory(5 * size)
         with system.mount() as root:
             (root / folder).mkdir()
             yield "write, MiB/s", size / float(run(self.calls, "write", root / folder / "f", str(size)))

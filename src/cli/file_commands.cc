@@ -1,4 +1,5 @@
 // The commands that copy files in and out.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kShowEvery = 250ms;
 constexpr Duration kReleaseTime = 300ms;
+constexpr int kPipeSize = 1 << 20;
 // A command reads nothing twice, so its cache only has to cover what is read ahead.
 constexpr SessionOptions kTransferOptions{.file_cache_bytes = 64 << 20, .draft_bytes = 48 << 20};
 
@@ -36,7 +38,11 @@ Result<void> print_file(Command& command, const Client& client, const File& file
     return write_out(bytes);
   };
   size = std::min(size, file.size - std::min(offset, file.size));
-  if (size > kShortTransfer) return copy_out(in_steps(client), file, offset, size, copied, print);
+  if (size > kShortTransfer) {
+    // A usual pipe is smaller than a chunk, so both its ends would sleep several times for each.
+    if (fcntl(STDOUT_FILENO, F_GETPIPE_SZ) < kPipeSize) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeSize);
+    return copy_out(in_steps(client), file, offset, size, copied, print);
+  }
   // Read first, so that a slow reader of the output does not use the timeout up.
   std::vector<Bytes> pieces;
   WICK_TRY(Files(client).stream(file, offset, size, [&](const Bytes& piece) -> Result<void> {

@@ -165,7 +165,7 @@ class FreshnessTest(MountTest):
                                        stderr=subprocess.DEVNULL)
             self.addCleanup(process.kill)
             wchan = Path(f"/proc/{process.pid}/wchan")
-            eventually(lambda: "request" in wchan.read_text() if waits_for_mount
+            eventually(lambda: "request_wait" in wchan.read_text() if waits_for_mount
                        else "State:\tD" in wchan.with_name("status").read_text())
             return process
 
