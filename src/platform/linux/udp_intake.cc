@@ -71,7 +71,11 @@ class UdpIntake::Lane final : public Pollable {
 
  private:
   std::span<const Arrival> receive(int most) {
-    return ahead_ ? ahead_->take() : intake_.arrivals_.receive(socket_, most);
+    intake_.arrived_after_ = emptied_at_;
+    if (ahead_) return ahead_->take();
+    const std::span<const Arrival> batch = intake_.arrivals_.receive(socket_, most);
+    if (std::ssize(batch) < most) emptied_at_ = intake_.loop_.now();
+    return batch;
   }
 
   void on_behind(const Arrival& latest) {
@@ -101,6 +105,7 @@ class UdpIntake::Lane final : public Pollable {
   bool was_empty_ = false;
   int turns_behind_ = 0;
   Instant behind_since_;
+  Instant emptied_at_ = intake_.loop_.now();
   std::unique_ptr<ReadAhead> ahead_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };
@@ -120,7 +125,9 @@ UdpIntake::~UdpIntake() {
 Duration UdpIntake::waited() {
   // Only from the first question on, so that those who never ask pay nothing.
   if (!std::exchange(stamping_, true)) set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  return arrived_ == 0ns ? 0ns : std::max(read_clock(CLOCK_REALTIME) - arrived_, 0ns);
+  if (arrived_ == 0ns) return 0ns;
+  return clock_.waited(read_clock(CLOCK_REALTIME) - arrived_,
+                       [this] { return loop_.now() - arrived_after_; });
 }
 
 void UdpIntake::favour(std::span<const Address> senders) {

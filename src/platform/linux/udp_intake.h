@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "platform/linux/arrival_clock.h"
 #include "platform/linux/arrivals.h"
 #include "platform/linux/descriptor.h"
 #include "platform/linux/hot_socket.h"
@@ -43,7 +44,9 @@ class UdpIntake {
   Socket::Receiver receiver_;
   bool* destroyed_ = nullptr;
   bool stamping_ = false;
-  Duration arrived_{};  // On the wall clock; zero if not known.
+  Duration arrived_{};     // On the wall clock; zero if not known.
+  Instant arrived_after_;  // When its socket was last seen empty.
+  ArrivalClock clock_;
   Arrivals arrivals_;
   std::unique_ptr<Lane> common_;
   std::map<Address, std::pair<Descriptor, std::unique_ptr<Lane>>> favoured_;
