@@ -81,7 +81,7 @@ class Mount:
     def __init__(self, node: str, folder: Path) -> None:
         self.folder = folder
         folder.mkdir()
-        Command(node).run("mount", "--cache", "16M", str(folder))
+        Command(node).run("mount", "--cache", "4M", str(folder))
 
     def do(self, call: Callable[..., Any], *paths: str) -> Any:
         try:

@@ -204,6 +204,20 @@ def failing_disk(ground: Ground) -> Iterator[object]:
 
 
 @fault
+def bad_sector(ground: Ground) -> Iterator[object]:
+    """One place in one file gives EIO to every read. A long hold makes it count as damage."""
+    ground.kill([name := random.choice(ground.mortal(ground.servers))])
+    path = random.choice(ground.disks[name].files())
+    with open(path, "rb") as held:  # So that no other file gets its inode.
+        status = os.fstat(held.fileno())
+        offset = random.choice([0, random.randrange(status.st_size)])
+        ground.spoil_sector(status.st_dev, status.st_ino, offset)
+        ground.start([name])
+        yield name, str(path.relative_to(ground.disks[name].folder))
+        ground.spoil_sector(0, 0, 0)
+
+
+@fault
 def full_disk(ground: Ground) -> Iterator[object]:
     for name in (names := some(ground.servers, len(ground.servers))):
         ground.disks[name].fill()

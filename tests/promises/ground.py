@@ -16,7 +16,9 @@ from record import Recorder
 from system import HERE, shell, wait_until
 
 SETTINGS = 'retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
-SHIM_ROW = struct.Struct("iii")
+SHIM_ROW, SHIM_ROWS = struct.Struct("iii"), 1 << 22
+CACHES = ["store_cache_bytes", "store_write_buffer_bytes", "replica_key_cache_bytes", "replica_log_bytes",
+          "file_cache_bytes", "shared_index_bytes"]
 
 
 class Ground:
@@ -35,7 +37,7 @@ class Ground:
         shell("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
         shell("cc", "-O2", "-shared", "-fPIC", "-o", folder / "shim.so", HERE / "shim.c")
         self.table = os.open(folder / "shim.table", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(self.table, SHIM_ROW.size << 22)
+        os.ftruncate(self.table, SHIM_ROW.size * SHIM_ROWS)
         self.wick("up", "--servers", servers, "--processors", 0, "--workstations", 1)
         self.wick("down")
         with open(self.dir / "wick.toml", "a") as file:
@@ -89,6 +91,9 @@ class Ground:
         os.pwrite(self.table, SHIM_ROW.pack(clock_seconds, disk_milliseconds, 0), at)
         return int(spoiled)
 
+    def spoil_sector(self, device: int, inode: int, offset: int) -> None:
+        os.pwrite(self.table, SHIM_ROW.pack(device, inode, offset), SHIM_ROW.size * (SHIM_ROWS - 1))
+
     def whole(self) -> bool:
         """Whether the manual lets an operator take the next disk away."""
         status = self.status()
@@ -97,6 +102,8 @@ class Ground:
 
     def sample(self) -> None:
         """Records what each node and mount holds. One that is being restarted is left out."""
+        figures = json.loads(shell("wick", "status", "--memory", "--json"))
+        cached = {name: sum(held.get(cache, 0) for cache in CACHES) for name, held in figures.items() if held}
         mounts = [("mount", int(pid)) for pid in shell("pgrep", "--full", "^wick .* mount ").split()]
         for name, pid in [*((name, node["pid"]) for name, node in self.nodes.items()), *mounts]:
             try:
@@ -105,6 +112,6 @@ class Ground:
                 disk = shutil.disk_usage(self.disks[name].folder).used if name in self.disks else 0
                 self.log.note("sample", node=name, pid=pid, memory=pages * os.sysconf("SC_PAGESIZE"),
                               descriptors=len(os.listdir(f"/proc/{pid}/fd")), disk=disk,
-                              cpu=ticks / os.sysconf("SC_CLK_TCK"))
+                              cpu=ticks / os.sysconf("SC_CLK_TCK"), cached=cached.get(name))
             except OSError:
                 pass

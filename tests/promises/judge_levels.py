@@ -1,6 +1,8 @@
 """Memory, descriptors and disk must level off, in every process that lived through the whole run.
 
 Each third of a run has the same load. The first fills the caches, so the last is compared with the middle.
+A node's caches have bounds, and swell while a shared machine lets the load run faster. So memory that grew is
+forgiven if all the growth is in the caches that the node reports.
 """
 
 import statistics
@@ -42,6 +44,18 @@ def medians(life: Life, what: str) -> list[float]:
     return [statistics.median(sample[what] for sample in third) for third in life]
 
 
+def grew(life: Life, what: str) -> bool:
+    factor, more = GROWTH[what]
+    *_, middle, last = medians(life, what)
+    return last > middle * factor + more
+
+
+def less_caches(life: Life) -> Life:
+    """A mount reports none, and a node none while it is cut off."""
+    return [[{"memory": sample["memory"] - sample["cached"]} for sample in third if sample.get("cached")]
+            or third for third in life]
+
+
 def levels(events: list[Event]) -> Iterator[str]:
     if not any(run["end"] - run["start"] >= SHORTEST_RUN for run in only(events, "loaded")):
         return
@@ -51,9 +65,9 @@ def levels(events: list[Event]) -> Iterator[str]:
             yield f"no {role} lived through the run; give --spare"
     for role, each in found.items():
         for life in each:
-            for what, (factor, more) in GROWTH.items():
-                if (held := medians(life, what))[-1] > held[-2] * factor + more:
-                    yield f"a {role}'s {what} still grew, as {held}: {life[-1][-1]}"
+            for what in GROWTH:
+                if grew(life, what) and (what != "memory" or grew(less_caches(life), what)):
+                    yield f"a {role}'s {what} still grew, as {medians(life, what)}: {life[-1][-1]}"
 
 
 def table(events: list[Event]) -> Iterator[str]:

@@ -1,12 +1,13 @@
 // Preloaded into the nodes, to give one process a wrong wall clock or a bad disk, and not the whole machine.
 // $SHIM_TABLE names a file with one `struct row` for each process id, which the check writes while they run.
-// A process starts with a copy of row 0.
+// A process starts with a copy of row 0. The last row is a `struct sector`, which no process can read.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -17,6 +18,9 @@ struct row {
   int clock_seconds;
   int disk_milliseconds;  // Each write or sync takes this long, or fails if it is negative.
   int spoiled_writes;
+};
+struct sector {
+  int device, inode, offset;
 };
 static volatile struct row* table;
 
@@ -77,3 +81,26 @@ SLOW(int, fdatasync, (int file), (file))
 SLOW(ssize_t, pwrite, (int file, const void* data, size_t size, off_t at), (file, data, size, at))
 SLOW(ssize_t, pwritev, (int file, const struct iovec* parts, int count, off_t at), (file, parts, count, at))
 SLOW(ssize_t, pwrite64, (int file, const void* data, size_t size, off64_t at), (file, data, size, at))
+
+// An offset of -1 means the file's position.
+static int readable(int file, off_t at, size_t size) {
+  volatile struct sector* bad = table ? (volatile struct sector*)&table[rows - 1] : NULL;
+  struct stat status;
+  if (!bad || !bad->inode || fstat(file, &status) != 0) return 1;
+  if ((int)status.st_dev != bad->device || (int)status.st_ino != bad->inode) return 1;
+  if (at < 0) at = lseek(file, 0, SEEK_CUR);
+  if (bad->offset < at || bad->offset >= at + (off_t)size) return 1;
+  errno = EIO;
+  return 0;
+}
+
+#define READ(name, parameters, arguments, at, size)        \
+  ssize_t name parameters {                                \
+    REAL(name);                                            \
+    return readable(file, at, size) ? real arguments : -1; \
+  }
+READ(read, (int file, void* data, size_t size), (file, data, size), -1, size)
+READ(pread, (int file, void* data, size_t size, off_t at), (file, data, size, at), at, size)
+READ(pread64, (int file, void* data, size_t size, off64_t at), (file, data, size, at), at, size)
+READ(preadv2, (int file, const struct iovec* parts, int count, off_t at, int flags),
+     (file, parts, count, at, flags), at, parts->iov_len)
