@@ -67,6 +67,10 @@ Result<void> Fields::parse(std::string text, const std::string& origin) const {
     return wrong(error.source(), error.description().substr(0, error.description().find(", saw")));
   }
 
+  // Format 1 leaves the key out, so that the first release can read it.
+  if (const toml::node* format = table.get("format"); format != nullptr && format->value<int64_t>() != 1)
+    return wrong(format->source(), "this release of Wick reads only format 1: upgrade it");
+  table.erase("format");
   for (const auto& [key, node] : table) {
     const auto field = std::ranges::find(fields_, key.str(), &Field::key);
     if (field == fields_.end()) {

@@ -191,7 +191,7 @@ class BadInput(ClusterTest):
         for line, cause in [("slotz = 4", "unknown key 'slotz'"), ("slots = 0", "slots must be 1 to"),
                             ('slots = "4"', "whole number"), ('retention = "soon"', "a time such as"),
                             ('seeds = ["a b"]', "HOST"), ("retention = 24h", ""), ("[table]", "unknown key"),
-                            ("[=", "expected"), ("café = 1", "expected")]:
+                            ("[=", "expected"), ("café = 1", "expected"), ("format = 2", "upgrade")]:
             (other / "wick.toml").write_text(f'cluster = "{"0" * 32}"\n\n{line}\n')
             self.assertRegex(self.cluster.error("ls", "/", "--dir", other), f"wick.toml, line 3: .*{cause}")
 
