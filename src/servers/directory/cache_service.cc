@@ -47,7 +47,8 @@ Result<std::string> CacheService::read_whole(View& view, const Capability& capab
                                              std::vector<Capability>& subdirectories) {
   view.observe({capability.object});
   const Listing* listing = listings_.find(capability, directory.SerializeAsString());
-  if (listing == nullptr) listing = &listings_.keep(capability, WICK_TRY(list(view, capability, directory)));
+  if (listing == nullptr)
+    listing = &listings_.keep(capability, WICK_TRY(list(view, capability, directory)), view.time());
   std::ranges::copy(listing->subdirectories, std::back_inserter(subdirectories));
   proto::FetchedDirectory head;
   head.set_capability(capability.wire());

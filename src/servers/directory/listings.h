@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "wick/capability.h"
+#include "wick/time.h"
 
 namespace wick::directory {
 
@@ -25,9 +26,10 @@ class Listings {
   }
 
   // The result lasts until the next call.
-  const Listing& keep(const Capability& directory, Listing listing) {
-    if (bytes_ > kMostBytes) {
+  const Listing& keep(const Capability& directory, Listing listing, Duration log_time) {
+    if (bytes_ > kMostBytes || log_time > cleared_at_ + kLongestKept) {
       kept_.clear();
+      cleared_at_ = log_time;
       bytes_ = 0;
     }
     bytes_ += sizeof listing + listing.record.size() + listing.entries.size();
@@ -36,8 +38,11 @@ class Listings {
 
  private:
   static constexpr size_t kMostBytes = 4 << 20;
+  // Or those of removed directories would pile up for hours.
+  static constexpr Duration kLongestKept = 1min;
 
   std::map<std::pair<uint64_t, Rights>, Listing> kept_;
+  Duration cleared_at_{};
   size_t bytes_ = 0;  // Counts replaced listings too, which only brings the next clearing nearer.
 };
 
