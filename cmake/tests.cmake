@@ -64,6 +64,7 @@ foreach(file ${system_tests})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 PROCESSORS 2 LABELS system
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
+set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
 
 file(GLOB demo_project examples/demo/project/*.cc)
 add_library(demo_project OBJECT ${demo_project})

@@ -25,7 +25,7 @@ class LyingKernel final : public Kernel {
     if (dice.one_in(12))
       return fail(static_cast<Code>(1 + dice.below(std::to_underlying(Code::busy) - 1)), "a lie");
     Message lie = reply.value_or(Message());
-    if (dice.one_in(lie.bulk.size() > 0 ? 2 : 12)) {
+    if (dice.one_in(lie.bulk.empty() ? 12 : 2)) {
       lie.bulk = Bytes(spoilt(std::string(lie.bulk.view())));
     } else if (dice.one_in(4)) {
       lie.body = spoilt(std::move(lie.body));

@@ -71,7 +71,8 @@ TEST_P(Flaps, NoCallStallsOnceShortPartitionsHaveHealed) {
     for (const std::string& name : cluster.names(Role::workstation)) {
       callers.spawn([&, name] {
         cluster.on(name, [&](Client& client) {
-          for (; !done; client.session.loop().sleep_for(Duration(loop.random_below(Duration(300ms).count())))) {
+          while (!done) {
+            client.session.loop().sleep_for(Duration(loop.random_below(Duration(300ms).count())));
             const Instant began = loop.now();
             EXPECT_OK(object::info(client.session.kernel(), client.login.root, client.deadline()));
             EXPECT_LT((loop.now() - std::clamp(healed, began, loop.now())) / 1ms, 1500);

@@ -14,7 +14,8 @@ def forgeries(capability: wick.Capability, *others: wick.Capability) -> Iterator
     fields = str(capability).split(":")
     for index, field in enumerate(fields):
         for bit in range(4 * len(field)):
-            yield ":".join([*fields[:index], f"{int(field, 16) ^ 1 << bit:0{len(field)}x}", *fields[index + 1:]])
+            changed = f"{int(field, 16) ^ 1 << bit:0{len(field)}x}"
+            yield ":".join([*fields[:index], changed, *fields[index + 1:]])
     for other in map(str, others):
         mixes = {":".join(mix) for mix in itertools.product(*zip(fields, other.split(":")))}
         yield from mixes - {str(capability), other}

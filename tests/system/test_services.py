@@ -1,4 +1,4 @@
-"""A user's service that moves between real processes, judged by the log that they keep of their executions."""
+"""A user's service that moves between real processes, judged by their log of executions."""
 
 import itertools
 import signal
@@ -48,8 +48,8 @@ class Moving(ClusterTest):
 
     def instance(self, node: str) -> "subprocess.Popen[bytes]":
         command = [sys.executable, "-c", INSTANCE, node, self.log.with_suffix(".key"), self.log]
-        process = subprocess.Popen(command, env=self.cluster.env, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                   stderr=subprocess.DEVNULL, bufsize=0)
+        process = subprocess.Popen(command, env=self.cluster.env, bufsize=0, stdin=subprocess.PIPE,
+                                   stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.enterContext(process)
         self.addCleanup(process.kill)
         self.capability = wick.Capability(process.stdout.readline().decode().strip())
