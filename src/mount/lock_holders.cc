@@ -14,7 +14,7 @@ constexpr Duration kStalled = 2s;
 constexpr Duration kSearchPeriod = 250ms;
 // Nothing shows whose lock a sleeper wants. One that all this giving way has not freed wants another file
 // system's.
-constexpr Duration kNotOurs = 5s;
+constexpr int kMostSightings = 20;
 
 // Only `status` and `wchan` are read, which take no lock.
 std::vector<pid_t> killed_sleepers(const ProcFolder& proc) {
@@ -37,18 +37,17 @@ std::vector<pid_t> killed_sleepers(const ProcFolder& proc) {
 
 void LockHolders::watch() {
   LinuxLoop& loop = processes_.loop();
-  std::map<pid_t, Instant> first_seen;
+  std::map<pid_t, int> sightings;
   do {
     loop.sleep_for(kSearchPeriod);
     if (holders_.empty() || loop.now() < holders_.front().since + kStalled) continue;
     std::vector<pid_t> sleepers;
     loop.offload([&] { sleepers = killed_sleepers(*processes_.folder()); });
-    const auto before = std::exchange(first_seen, {});
+    auto before = std::exchange(sightings, {});
     bool stuck = false;
     for (const pid_t thread : sleepers) {
-      const auto earlier = before.find(thread);
-      first_seen[thread] = earlier == before.end() ? loop.now() : earlier->second;
-      stuck = stuck || (earlier != before.end() && loop.now() < earlier->second + kNotOurs);
+      const int seen = sightings[thread] = before[thread] + 1;
+      stuck = stuck || (seen > 1 && seen <= kMostSightings);
     }
     for (const Holder& holder : holders_) {
       if (stuck && loop.now() >= holder.since + kSearchPeriod) std::ignore = holder.request->refuse(EIO);

@@ -40,6 +40,7 @@ class Interrupter {
     sigset_t others;
     sigfillset(&others);
     sigdelset(&others, event.sigev_signo);
+    sigdelset(&others, SIGCHLD);  // Blocked, it would not be discarded, and would wake the other threads.
     works_ = sigaction(event.sigev_signo, &action, nullptr) == 0 &&
              pthread_sigmask(SIG_SETMASK, &others, nullptr) == 0 &&
              timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0;
