@@ -1,4 +1,4 @@
-# Why a server's memory kept rising
+# Why memory kept rising
 
 **The problem.** In 38 minutes of `tests/promises`, a server that was never restarted went from 52 to 147 MiB and was
 still rising, although what it stored did not. jemalloc's heap profile of the same load:
@@ -26,6 +26,47 @@ the same work itself every 10 s.
 **Afterwards,** under a heavier load than the first, the medians of each three minutes were 90, 152, 168, 161, 158,
 211, 235, 245 and 198 MiB. The block cache, following the tables, made nearly all of that swing. In a later run the
 only table that piled up was that of files waiting to be reclaimed: a new leader waits 35 s before it reclaims, and the
-faults changed a group's leader every 22 s. It shrank in calmer spells, and was left so.
+faults changed a group's leader every 22 s. It shrank in calmer spells, and was left so. That was a mistake.
+
+## The second search
+
+An hour at 1,012 nodes still ended with a server at 274 MiB and a busy processor rising. So the check ran on 5 servers,
+3 processors and 3 workstations at twice its rate, beside `wick bench studio` at 150 jobs a minute with fresh inputs every
+40 s. Each minute every process wrote a heap profile and its `smaps`. Nothing was leaked in the strict sense. These grew:
+
+| What | After 9 minutes | Why | Now |
+| --- | --- | --- | --- |
+| Files waiting to be reclaimed | 107,000 of 118,000, with their disk, tables and both caches | Hardly any leader lasted 35 s | The grace is counted in the log |
+| A server's idle stacks | 36 MiB, and never falling | Up to 2,048 were kept. No heap profile shows them | Half of the unused ones go every 10 s |
+| A processor's shared index | 33 MiB, rising by 4 a minute | Each change of leader wipes part of it, and wiped room is never reused | It is replaced once half is wiped |
+| A 16 MiB file cache | 20 to 24 MiB, and 33 in a test made for it | A chunk is just too large for its size class, and a draft's buffer may be half empty | Rounding is counted, and loose buffers are copied |
+| Listings kept for crowds | 1.7 MiB, on the way to 48 | Those of removed directories stayed | They last a minute |
+
+Reading the code found one more. A mount kept only files to its limit on inodes, since invalidating a directory breaks
+`getcwd`. It now asks Linux 6.18 or later to prune them, which spares those in use.
+
+**The grace.** A shorter wait for a new leader would have been simpler, but a node that has the file open and is briefly
+cut off would lose it. Instead the leader logs a mark every 5 s while any file waits, and logs holds, which are rare.
+
+**Wrong guesses.** The groups' logs, which may hold 32 MiB each, were the first suspect. They held under 2 MiB in all.
+jemalloc's slack was the second: it is about 30 MiB, and level.
+
+**Not done: dropping files' bytes for age.** It would level any node in a fixed time, where a quiet one now takes hours
+to fill its cache. But a processor at the studio's peak meets the same image about twice an hour, and would fetch it
+again to save memory that its owner has already given it. `wick status --memory` shows the cache instead.
+
+**Afterwards,** in 30 minutes and 166 faults, as means over five minutes. The machine was shared, so the load varied.
+
+| MiB | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A server | 120 | 157 | 160 | 172 | 168 | 169 |
+| Its disk | 405 | 412 | 449 | 541 | 513 | 491 |
+| A processor | 44 | 45 | 47 | 47 | 47 | 46 |
+| A workstation | 20 | 20 | 20 | 20 | 20 | 20 |
+| Six mounts, two still filling their caches | 23 | 28 | 29 | 30 | 31 | 32 |
+
+Before, the server was at 200 to 258 MiB from its third minute, and the processor at 77 by its ninth. In three pairs of
+runs at the studio's peak on a quiet machine, p99 job overhead was 37, 39 and 61 ms before and 37, 42 and 48 after.
+The change to listings came after these measurements.
 
 The long runs also found [stores that never recovered from a full disk](full-disks.md).
