@@ -13,7 +13,16 @@ from typing import Any
 import wick
 from record import TIMEOUT, Failed
 
-DIES_WRITING = 'exec > "$0"; echo half; kill -9 $$'
+# The second keeps only a mapping. Python's own `mmap` would keep a descriptor too.
+DEATHS = ['exec > "$0"; echo half; kill -9 $$', """exec /usr/bin/python3 -Sc '
+import ctypes, os, sys
+sys.excepthook = lambda *_: os.kill(os.getpid(), 9)
+(mmap := ctypes.CDLL(None).mmap).restype = ctypes.c_void_p
+os.ftruncate(file := os.open(sys.argv[1], os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644), 8)
+if (mapped := mmap(None, ctypes.c_size_t(8), 3, 1, file, ctypes.c_size_t(0))) < 1 << 63:
+    os.close(file)
+    ctypes.memmove(mapped, b"half", 4)
+os.kill(os.getpid(), 9)' "$0" """]
 Reading = tuple[bytes, int | None]  # The bytes, and the name's version if this door shows it.
 
 
@@ -105,7 +114,8 @@ class Mount:
         self.do(os.rename, old, new)
 
     def die_writing(self, path: str) -> None:
-        self.do(lambda file: subprocess.run(["bash", "-c", DIES_WRITING, file], capture_output=True), path)
+        script = random.choice(DEATHS)
+        self.do(lambda file: subprocess.run(["bash", "-c", script, file], capture_output=True), path)
 
 
 class Job:
@@ -146,7 +156,7 @@ class Job:
 
     def die_writing(self, path: str) -> None:
         with contextlib.suppress(Failed):
-            self.run(DIES_WRITING, path)
+            self.run(random.choice(DEATHS), path)
 
 
 class Spawn(Job):

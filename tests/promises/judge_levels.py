@@ -17,7 +17,7 @@ MIB = 1 << 20
 # What each may grow by: a factor, and then some more.
 GROWTH = {"memory": (1.05, 2 * MIB), "descriptors": (1, 2), "disk": (1.1, 32 * MIB)}
 ROLES = {"s": "server", "p": "processor", "w": "workstation", "m": "mount"}
-BUSY_CORES = 0.05
+BUSY_CORES = 0.02  # Of the node alone, without its jobs. An idle one uses a fortieth of that.
 
 Life = list[list[Event]]  # One process's samples, in each third.
 
