@@ -210,6 +210,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--mebibytes", type=int, default=2048)
     parser.add_argument("--untouched", action="store_true", help="do not use the memory once before a stream")
+    parser.add_argument("--each", action="store_true", help="also print every run's figure as it comes")
     options = parser.parse_args()
     enter_private_network()
 
@@ -227,6 +228,8 @@ def main() -> None:
                 set_loss(0 if name == "delay" else options.loss)
                 for label, figure in work(system):
                     figures[label, system.name].append(figure)
+                    if options.each:
+                        print(f"{label}: {system.name} {figure:.1f}", flush=True)
             for (label, system_name), runs in sorted(figures.items()):
                 print(f"{label:26}{system_name:10}{statistics.median(runs):8.1f}",
                       f"({min(runs):.1f} to {max(runs):.1f})")

@@ -13,6 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
 
 FILES_EACH = 20
+SPAN = 8  # Seconds, in which all must finish.
 
 
 def count_packets_of(names: list[str]) -> None:
@@ -24,28 +25,31 @@ def count_packets_of(names: list[str]) -> None:
                                 f"type filter hook output priority 0\n{rules}}}\n}}\n")
 
 
-def write_together(scratch: Path, count: int, loss: int) -> None:
-    folder, names = f"/frames{count}", [f"p{number}" for number in range(count)]
+def write_together(scratch: Path, count: int, loss: int, apart: bool) -> None:
+    """With `apart` each has a directory of its own, which shows what the load alone costs."""
+    folder, names = f"/frames{count}{apart}", [f"p{number}" for number in range(count)]
     run(WICK, "mkdir", folder)
+    for name in names if apart else ():
+        run(WICK, "mkdir", f"{folder}/{name}")
+    file = f"/wick{folder}/{'$0/' if apart else ''}$0.$n"
     set_loss(loss)
     count_packets_of(names)
     start = int(time.time()) + 3 + count // 25
     script = (f"sleep $(({start * 1000} - $(date +%s%3N)))e-3 && for n in $(seq {FILES_EACH}); do "
-              f"[ ! -e /wick{folder}/$0.$n ] && echo $0.$n > /wick{folder}/$0.$n && sleep .2 || exit 1; done")
-    jobs = [run(WICK, "spawn", "--on", name, "--", "sh", "-c", script, name).strip() for name in names]
+              f"[ ! -e {file} ] && echo $0.$n > {file} && sleep .2 || exit 1; done")
+    for name in names:
+        run(WICK, "spawn", "--on", name, "--", "sh", "-c", script, name)
     time.sleep(start - time.time())
     run("nft", "reset", "counter", "ip", "sent", "writers")
-    run(WICK, "wait", jobs[-1])
-    while len(run(WICK, "ls", folder).splitlines()) < count * FILES_EACH and time.time() < start + 120:
-        time.sleep(0.2)
+    # Not by asking the processors, whose answers would be counted.
+    time.sleep(SPAN)
     said = json.loads(run("nft", "--json", "list", "counter", "ip", "sent", "writers"))
-    seconds = time.time() - start
     run(WICK, "get", "-r", folder, scratch / folder[1:])
-    files = list((scratch / folder[1:]).iterdir())
-    if len(files) != count * FILES_EACH or any(file.read_text() != file.name + "\n" for file in files):
+    files = list((scratch / folder[1:]).rglob("p*.*"))
+    if len(files) != count * FILES_EACH or any(each.read_text() != each.name + "\n" for each in files):
         raise ValueError("a file is missing or wrong")
-    each = said["nftables"][-1]["counter"]["packets"] / len(files)
-    print(f"{count} writers: {seconds:.1f} s, {each:.1f} packets for each file", flush=True)
+    packets = said["nftables"][-1]["counter"]["packets"] / len(files)
+    print(f"{count} writers{', apart' if apart else ''}: {packets:.1f} packets for each file", flush=True)
 
 
 def main() -> None:
@@ -59,7 +63,8 @@ def main() -> None:
         run(WICK, "up", "--processors", max(options.writers), "--slots", "1", "--timeout", "100s")
         try:
             for count in options.writers:
-                write_together(Path(scratch), count, options.loss)
+                for apart in (False, True):
+                    write_together(Path(scratch), count, options.loss, apart)
         finally:
             run(WICK, "down")
 
