@@ -27,3 +27,17 @@ The first rule took the processor that had run such a job last
 the peak, 91 renders fell 32, 21, 19 and 19 on four processors, and each fetched the popular plates for itself. With the
 earliest first they fall about 61, 15 and 3. The rare job that overflows now meets a colder cache, so this helps the
 median and not the tail. The two were not timed against each other on a quiet machine.
+
+## Machines first
+
+With 700 processors on 40 machines, 487 jobs fell 126, 78, 75 and 58 on four machines, and 27 machines ran none. Each
+processor had one slot and so was idle when chosen, but it shared two cores and a link with its neighbours. Processors
+that call from one IP address now count as one machine, whose load is weighed first. That needed nothing new on the wire.
+[placement-by-processor.patch](placement-by-processor.patch) goes back. Job overhead in milliseconds, p50 and p99:
+
+| | The peak | Five times the jobs and the calls |
+| --- | --- | --- |
+| By processor | 48, 190; 41, 150 | 160, 1,400 |
+| By machine (kept) | 46, 150; 49, 150 | 170, 530 |
+
+It buys the tail under load. The median gains nothing, since more processors must now warm their caches.

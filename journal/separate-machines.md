@@ -42,9 +42,35 @@ node was restarted for that upgrade too, and no rate tried was beyond it, so thi
 
 It was not gone. [The cause](collapse.md) was found later, on one machine.
 
-## The trial that could not be repeated
+## On 62 machines
 
-After that fix we asked for 62 machines, then 24, then 22, and none could be had. So
-[the present figures](../docs/performance/machines.md) come from one machine with a delay added. Counting round trips that
-way showed 13 for a compile and 19 for a render at first, processor time included. It cannot show what tunnels, real
-network cards or small machines cost.
+Twelve servers had 4 cores each. Ten machines held the 300 workstations and forty the 700 processors, with 2 cores each.
+The collapse was gone: nothing failed at five times the jobs and the calls together, nor at 900,000 calls a second. The
+first runs of the peak gave job overheads of 48 and 41 ms at p50, and 190 and 150 at p99.
+
+We logged every call and FUSE request on all 50 machines, and read single jobs from start to end. A median render spent
+about 45 of its 87 ms storing its megabyte twice, since the tunnel gave a processor's machine about 40 MB/s. A median
+compile spent 17 of its 42 fetching its source and headers, and 7 saving. The log also showed that
+[a few machines ran most of the jobs](placement.md#machines-first), which no run on one machine could have.
+
+So the processor's link seemed the thing to spare. We had the holders relay a short file's chunks, as they do a long
+one's, and sent the last chunk without waiting for the others
+([patch](separate-machines-relayed-frames.patch)). One run of 15 s each, in milliseconds:
+
+| | Renders' p50 | Renders' p99 | Overhead p99 at five times both |
+| --- | --- | --- | --- |
+| Both copies from the writer (kept) | 87 | 160 | 530 |
+| Relayed | 91 | 160 | |
+| The last chunk at once | 85 | 160 | |
+| Both changes | 82 | 140 | 780, with the log on |
+
+The guess was wrong: the second hop costs what the first saves. Under load a relayed chunk also outlasted the writer's
+patience, which then sent it to other servers too.
+
+At five times the load the tunnels are the limit. They took 120% of a core on a server where Wick took 80%, an empty
+call took 5 ms in place of 1.8, and a job that never left its workstation had a p99 of 160 to 230 ms.
+
+**Measuring went wrong three times.** Percentiles were first taken for each machine, with 100 jobs in each, so reports now
+carry counts that add up. Fifty generators staging their inputs on three servers were late for their common start, and
+overlapped the next step. And the first rates after three servers were retired were poor (66,000 of 100,000 calls a second,
+against 98,000 two minutes later); we put that down to the copies being evened out, but did not confirm it.
