@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
+// Orders sent in a burst delay each other's answers, which lengthens the retry timers just when a few of so
+// many are sure to be lost. So an unanswered order is also sent afresh.
+constexpr std::array kCopiesAfter = {4ms, 16ms};
 // A command that never ran costs no retry, until it has failed on this many processors.
 constexpr size_t kFalseStarts = 8;
 
@@ -235,10 +238,15 @@ void Attempts::withdraw(Attempt& attempt) {
 
 void Attempts::deliver(Attempt& attempt,
                        const std::function<Result<proto::Nothing>(const Capability&, Via)>& send) {
-  while (!attempt.ending &&
-         !send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime})) {
-    loop_.sleep_for(kPauseAfterFailure);
+  const auto send_once = [&] { return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime}); };
+  Threads copies(loop_);
+  for (const Duration delay : kCopiesAfter) {
+    copies.spawn([&, at = loop_.now() + delay] {
+      loop_.sleep_until(at);
+      if (!attempt.ending) std::ignore = send_once();
+    });
   }
+  while (!attempt.ending && !send_once()) loop_.sleep_for(kPauseAfterFailure);
 }
 
 void Attempts::stop(const std::shared_ptr<Attempt>& attempt, Progress as) {
