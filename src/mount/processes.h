@@ -30,6 +30,9 @@ std::optional<Death> death_of(const ProcFolder& proc, pid_t thread);
 // Programs end their helpers with these, and a pipeline ends its earlier commands with SIGPIPE.
 bool is_dismissal(int signal);
 
+// It has run no program of its own.
+bool has_only_forked(const ProcFolder& proc, pid_t process);
+
 class Processes {
  public:
   Processes(LinuxLoop& loop, int proc_descriptor);

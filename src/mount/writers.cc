@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxWriters = 64;
 constexpr size_t kMaxWatched = 1024;
 constexpr size_t kMostDescriptorsOnLoop = 256;
+constexpr size_t kMostPageTablesOnLoop = 512;  // In KiB. A stand-in for the number of its mappings.
 constexpr Duration kFirstSearchLimit = 1s;
 constexpr Duration kLastSearchLimit = 16s;
 
@@ -61,6 +62,11 @@ Mapping mapping_of(const ProcFolder& proc, pid_t process, uint64_t number) {
       found = std::max(found, rights.starts_with("r-") ? Mapping::read_only : Mapping::writable);
   }
   return found;
+}
+
+bool holds(const ProcFolder& proc, pid_t writer, uint64_t number, bool mappable) {
+  return has_descriptor(proc, writer, number) ||
+         (mappable && mapping_of(proc, writer, number) == Mapping::writable);
 }
 
 enum class Stream : uint8_t { other, output, error };
@@ -121,6 +127,15 @@ std::vector<pid_t> Writers::all() const {
 
 bool Writers::includes(pid_t process) const { return std::ranges::binary_search(all(), process); }
 
+// A lone thread that is waiting here cannot enter `execve`, so it needs no search aside. Nor can anything
+// lock its memory, unless that is still its parent's, as after `vfork`.
+bool Writers::is_alone(pid_t process, std::string_view status) const {
+  const ProcFolder& proc = *processes_.folder();
+  return field(status, "Threads") == 1 && field(status, "FDSize") <= kMostDescriptorsOnLoop &&
+         !is_in_execve(status) && all() == std::vector{process} && proc.descendants({process}).empty() &&
+         (!mappable_ || (field(status, "VmPTE") <= kMostPageTablesOnLoop && !has_only_forked(proc, process)));
+}
+
 bool Writers::last_close(pid_t thread, bool empty) {
   const ProcFolder& proc = *processes_.folder();
   const std::string status = proc.read(thread, "status");
@@ -131,11 +146,7 @@ bool Writers::last_close(pid_t thread, bool empty) {
     if (!is_writer) heir_died(*death, empty);
     return false;
   }
-  // A lone thread that is waiting here cannot enter `execve`, so it needs no search aside.
-  const bool alone = field(status, "Threads") == 1 && field(status, "FDSize") <= kMostDescriptorsOnLoop &&
-                     !is_in_execve(status) && !mappable_ && all() == std::vector{process} &&
-                     proc.descendants({process}).empty();
-  if (alone) return !has_descriptor(proc, process, number_);
+  if (is_alone(process, status)) return !holds(proc, process, number_, mappable_);
   // An heir knows nothing of the others that inherited the file.
   return is_writer && !can_write(empty);
 }
@@ -164,16 +175,13 @@ void Writers::heir_died(const Death& death, bool empty) {
 bool Writers::can_write(bool empty) const {
   return search_aside(
       processes_, all(), [=, writers = all(), number = number_, mappable = mappable_](const auto& proc) {
-        const auto holds = [&](pid_t writer) {
-          return has_descriptor(proc, writer, number) ||
-                 (mappable && mapping_of(proc, writer, number) == Mapping::writable);
-        };
+        const auto is_holder = [&](pid_t writer) { return holds(proc, writer, number, mappable); };
         // Any other descriptor of a file that has been written was probably inherited by accident, and may
         // stay open for days.
         const auto was_given = [&](pid_t heir) {
           return empty ? has_descriptor(proc, heir, number) : stream_of(proc, heir, number) != Stream::other;
         };
-        return std::ranges::any_of(writers, holds) ||
+        return std::ranges::any_of(writers, is_holder) ||
                std::ranges::any_of(proc.descendants(writers), was_given);
       });
 }
@@ -183,6 +191,8 @@ void Writers::watch_if_mapping(pid_t thread) {
   const std::string status = processes_.folder()->read(thread, "status");
   const auto process = static_cast<pid_t>(field(status, "Tgid"));
   if (is_exiting(status) || is_in_execve(status) || mappers_.contains(process)) return;
+  if (is_alone(process, status) && mapping_of(*processes_.folder(), process, number_) == Mapping::none)
+    return;
   if (mappers_.size() == kMaxWatched) forget_former_mappers();
   struct Found {
     bool searched = false;

@@ -42,6 +42,7 @@ class Writers {
   bool unfinished() const { return killed_ || awaits_more_; }
 
  private:
+  bool is_alone(pid_t process, std::string_view status) const;
   void note(pid_t thread);
   std::vector<pid_t> all() const;
   bool includes(pid_t process) const;
