@@ -14,6 +14,7 @@ each wait for the network stands out.
 | 16% of the sandboxes' time in one `kill` | `kill(-1)` walks every process of the machine, not only of its namespace | Skipped if no child is left | Sandboxes took 0.9 cores at five times the jobs, from 1.25 |
 | 9 lookups as the compiler starts | It checks each include folder | The index answers | 37 FUSE requests a compile to 28 |
 | 16 writes a frame | A 64 KiB stdio buffer | 256 KiB | Renders' p50 26.1, 30.1, 24.5 against 25.6, 30.2, 24.8, 28.1, 22.3, 21.0: within the noise |
+| 1.1 ms from a compile's `close` to its commit | `as` opens its output for reading too, so two threads were started to search its mappings | A lone writer's are read on the loop | The close: 3.2 to 2.4 ms |
 | Servers waited longer for a core than they ran, at load 140 | Linux lets a running task finish its slice | Loops ask for the shortest slice | Waiting fell from 48 and 65 s to 39 and 15 s. On a quiet machine, no difference could be seen |
 
 ## At a 10 ms round trip
@@ -44,9 +45,14 @@ any lease that reaches past its own start, and the leader reuses a listing until
 These changes made the start of a large job later: the last of 240 frames started after 97 to 154 ms in five runs, where
 0.1.0 took 69 to 95 on the same machine. The trace showed the run leader doing 240 key exchanges, then all the orders going
 out together, and then the first frames filling the cores. Opening the leader's channels ahead brought the median order
-forward from 84 and 101 ms to 63 and 59 on a busy machine. The usual time slice made no difference. What is left is the last
-few orders, which came 100 ms or more after the rest. We take them for lost packets whose retry timers had learnt from the
-burst, but did not confirm it.
+forward from 84 and 101 ms to 63 and 59 on a busy machine. The usual time slice made no difference. What was left was the
+last few orders, which came up to 100 ms after the rest.
+
+A second trace gave the cause. The answers to 240 `Prepare`s wait 13 ms while the leader is still sending, so each channel
+takes that for its round trip, and a lost `Start` waits three times as long. An unanswered `Start` now goes again as a new call
+after 4 and 16 ms. In turns, the last frame started after 90, 96 and 106 ms with that, and 132, 173 and 126 without. The
+copies still leave late, at about 55 ms: on one machine the leader has had its share of a core by then, and waits behind
+the frames that it has just started.
 
 ## Wrong guesses
 
@@ -55,6 +61,8 @@ burst, but did not confirm it.
   the second was also simply later. The benchmark
   does not do that, so a new machine's first run is its worst.
 - **Huge pages** for the nodes' heaps, for the same faults: p50 36.9 and 21.9 against 24.5 and 21.6. No gain.
+- **Sending a frame's last chunk at once**, without waiting for the others, should have saved a transfer. Its close took
+  5.8 ms against 5.4 to 7.2.
 - **Waits of 3 to 4 ms** looked like the scheduler's slice. But they match the first retry of a lost handshake just as
   well, and the shorter slice did nothing on a quiet machine.
 
