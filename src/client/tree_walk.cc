@@ -1,8 +1,22 @@
 #include "client/tree_walk.h"
 
+#include <fmt/format.h>
+
 #include "client/name_calls.h"
 
 namespace wick {
+namespace {
+
+// A server knows a directory only by its capability, so it cannot say which one in a tree was refused.
+Result<void> with_name(Result<void> visited, const Entry& directory) {
+  if (visited || !std::ranges::count(std::array{Code::bad_capability, Code::denied, Code::not_found},
+                                     visited.error().code))
+    return visited;
+  return fail(visited.error().code,
+              fmt::format("in {}: {}", quoted_name(directory.name), visited.error().message));
+}
+
+}  // namespace
 
 Result<void> TreeWalk::each_page(const Capability& directory,
                                  const std::function<Result<void>(std::span<const Entry>)>& visit) {
@@ -30,7 +44,7 @@ Result<void> TreeWalk::descend(std::span<const Entry> entries, size_t depth,
     if (!outcome) break;
     if (running++ > 0) --spare_threads_;
     threads.spawn([&, child = &entry] {
-      const Result<void> visited = visit(*child);
+      const Result<void> visited = with_name(visit(*child), *child);
       if (outcome) outcome = visited;
       if (--running > 0) ++spare_threads_;
       one_ended.notify_all();

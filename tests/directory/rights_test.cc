@@ -60,6 +60,20 @@ TEST(Rights, ASymlinkCannotBeReadByMovingItOutWithoutRead) {
   });
 }
 
+TEST(Rights, ATreeThatHoldsARevokedDirectorySaysWhere) {
+  with_names([](SimCluster&, NameSpace& names) {
+    names.make("/top");
+    names.make("/top/a");
+    must(names.revoke({names.make("/top/a/b")}));
+    const Result<void> removed = names.remove_tree(names.at("/top"));
+    const Result<Entry> sealed = names.seal(names.at("/top"), names.at("/copy"));
+    const std::string where = "in " + quoted_name("a") + ": in " + quoted_name("b") + ": ";
+    ASSERT_FALSE(removed || sealed);
+    EXPECT_TRUE(removed.error().message.starts_with(where)) << removed.error().message;
+    EXPECT_TRUE(sealed.error().message.starts_with(where)) << sealed.error().message;
+  });
+}
+
 TEST(Rights, AnAlteredCapabilityIsRefusedAndCannotBeLinked) {
   with_names([](SimCluster&, NameSpace& names) {
     const Capability top = names.make("/top");
