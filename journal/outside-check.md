@@ -61,8 +61,29 @@ source, and then found the same directory at its destination, where another clie
 breaches, since the files of the writers had been read seconds before those of their readers.
 
 The rule that a planned restart or a clock's jump fails no call was wrong at first. It blamed them for `no_space`
-answers that came up to 4 s after the full disk before them had been emptied. Space now has a rule of its own,
-which allows 10 s for that, and no such answer at any other time.
+answers that came up to 4 s after the full disk before them had been emptied. Excusing that answer for 10 s made the
+rule looser, so now the next fault waits those 10 s instead.
+
+## Judging failures
+
+Until then any call could fail at any time, outside a planned restart, and the peak's failures were only counted.
+A cluster that was slow to recover passed. Now each fault records whom it harmed, and a failure needs one that took
+what that call depends on.
+
+| Bug | How it showed | Fix |
+| --- | --- | --- |
+| With a server's wall clock ahead of Linux's stamps on packets, it took every resend for one that it had answered | Lone calls stalled for 4 to 8 s after a partition of 0.2 s, in the first `make test` with the new rule. We first blamed a busy machine, and then the search for a leader; both were wrong | A wait that cannot be true is taken for a change of the clock |
+| A server that restarted with its clock set back gave receipts that looked expired | Two saves said "not committed in time" after 0.1 s | The leader renews such a receipt |
+
+The rule's first form was wrong once: it called it a breach that a segment could not be destroyed long after its
+processor had died. That call is now judged together with the segment's use.
+
+Levelling off was a table that someone had to read. It is now a rule, whose limits were chosen before the hour was run.
+A single peak in the middle left a step that looked like growth, so each third of a run now has one.
+
+A rehearsal at 1,012 nodes on ten cores never got past a power cut to all servers. While no server answers, each
+idle node sends 160 packets a second and uses 0.9% of a core, and the check's own unmounts starved. It needs the
+whole machine.
 
 ## Reading against the documentation
 
@@ -75,3 +96,4 @@ which allows 10 s for that, and no such answer at any other time.
 | The Noise specification, revision 34 | The `dissononce` library opened a channel to a real server. Replayed, reflected and altered packets, and keys of low order, got no answer. The specification advises against using a static key outside Noise, as the proof of a port does; we found no way to use the one against the other |
 | The sandbox, from inside, under root and under a plain user | A job's closed TCP connections stayed in the reused network namespace, so the next job could not listen on that port. The keeper's memory and descriptors, and writes to the shared index, were all refused |
 | The check field; UDP's errors | Nothing |
+| The cookies that answer a flood of hellos | Nothing. The reply is smaller than the hello, the server keeps nothing for it, and a forged one needs the channel's number |
