@@ -36,10 +36,8 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   rocksdb::BlockBasedTableOptions tables;
   tables.block_cache = memory->cache();
   tables.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  tables.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  tables.partition_filters = true;
-  tables.cache_index_and_filter_blocks = true;
-  tables.pin_l0_filter_and_index_blocks_in_cache = true;
+  // Indexes and filters stay whole and outside the cache, where finding their parts was half of a read.
+  tables.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
   tables.checksum = rocksdb::kXXH3;
   // Otherwise what was written most recently would leave memory as it is flushed.
   tables.prepopulate_block_cache = rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;

@@ -21,10 +21,14 @@ StoreMemory::StoreMemory()
 
 void StoreMemory::fit_cache_to(rocksdb::DB& store) {
   const std::lock_guard alone(mutex_);
-  store.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes_[store.GetName()]);
-  uint64_t all = 0;
-  for (const auto& [folder, bytes] : table_bytes_) all += bytes;
-  cache_->SetCapacity(std::clamp(all * kCachePerTableByte, kLeastCacheBytes, kMostCacheBytes));
+  Sizes& own = sizes_[store.GetName()];
+  store.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &own.tables);
+  store.GetIntProperty(rocksdb::DB::Properties::kEstimateTableReadersMem, &own.indexes);
+  Sizes all;
+  for (const auto& [folder, sizes] : sizes_) all = {all.tables + sizes.tables, all.indexes + sizes.indexes};
+  index_bytes_ = all.indexes;
+  const uint64_t room = kMostCacheBytes - std::min(all.indexes, kMostCacheBytes - kLeastCacheBytes);
+  cache_->SetCapacity(std::clamp(all.tables * kCachePerTableByte, kLeastCacheBytes, room));
 }
 
 void StoreMemory::show(Loop& loop) {
@@ -32,6 +36,7 @@ void StoreMemory::show(Loop& loop) {
   shown_ = loop.now();
   loop.counter("store_cache_bytes") = static_cast<int64_t>(cache_->GetUsage());
   loop.counter("store_cache_limit_bytes") = static_cast<int64_t>(cache_->GetCapacity());
+  loop.counter("store_index_bytes") = static_cast<int64_t>(index_bytes_);
   loop.counter("store_write_buffer_bytes") = static_cast<int64_t>(write_buffers_->memory_usage());
 }
 

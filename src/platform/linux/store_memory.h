@@ -1,13 +1,15 @@
 // The memory that the stores of one disk share.
 //
 // RocksDB leaves the blocks of deleted tables in its cache until they are pushed out, so a cache of fixed
-// size fills with them however little is stored. This one's size follows that of the tables.
+// size fills with them however little is stored. This one's size follows that of the tables. Their
+// indexes and filters are always in memory, and the cache gives way to them.
 #pragma once
 
 #include <rocksdb/cache.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/write_buffer_manager.h>
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -21,7 +23,6 @@ class StoreMemory final : public rocksdb::EventListener {
  public:
   StoreMemory();
 
-  // For data, indexes and filters together.
   const std::shared_ptr<rocksdb::Cache>& cache() const { return cache_; }
   const std::shared_ptr<rocksdb::WriteBufferManager>& write_buffers() const { return write_buffers_; }
 
@@ -38,10 +39,16 @@ class StoreMemory final : public rocksdb::EventListener {
   }
 
  private:
+  struct Sizes {
+    uint64_t tables = 0;
+    uint64_t indexes = 0;
+  };
+
   std::shared_ptr<rocksdb::Cache> cache_;
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffers_;
   std::mutex mutex_;
-  std::map<std::string, uint64_t> table_bytes_;  // By folder.
+  std::map<std::string, Sizes> sizes_;  // By folder.
+  std::atomic<uint64_t> index_bytes_ = 0;
   Instant shown_{};
 };
 
