@@ -50,6 +50,7 @@ Result<void> SharedStore::open() {
     opened = try_to_open();
   }
   if (!opened && opened.error().code == Code::corrupt) {
+    spdlog::error("the replicas' store cannot be opened: {}", opened.error().message);
     ++loop_.counter("replica_damaged_stores_total");
     WICK_TRY(set_aside(disk_, kStoreFolder));
     opened = try_to_open();

@@ -1,10 +1,14 @@
-// This program's own `write` and `fdatasync` stand in for the C library's, so that a store's disk can fail.
+// This program's own `write`, `fdatasync`, `open`, `stat` and `pread` stand in for the C library's, so that a
+// store's disk can fail.
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdarg>
 
+#include "platform/bad_sectors.h"
 #include "platform/both_forms.h"
 
 namespace {
@@ -13,6 +17,14 @@ namespace {
 constexpr int kAll = INT32_MAX;
 std::atomic<int> good_writes = kAll;
 std::atomic<bool> syncs_fail = false;
+// How many more opens, stats and reads succeed before one fails. Negative once it has.
+std::atomic<int> good_reads = -1;
+
+bool read_fails() {
+  if (good_reads < 0 || good_reads-- > 0) return false;
+  errno = EIO;
+  return true;
+}
 
 }  // namespace
 
@@ -33,6 +45,23 @@ extern "C" [[gnu::visibility("default")]] int fdatasync(int descriptor) {
   if (!syncs_fail) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
+}
+
+extern "C" [[gnu::visibility("default")]] int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  return (flags & O_ACCMODE) == O_RDONLY && read_fails() ? -1 : openat(AT_FDCWD, path, flags, mode);
+}
+
+extern "C" [[gnu::visibility("default")]] int stat(const char* path, struct stat* status) noexcept {
+  return read_fails() ? -1 : fstatat(AT_FDCWD, path, status, 0);
+}
+
+extern "C" [[gnu::visibility("default")]] ssize_t pread(int descriptor, void* out, size_t size,
+                                                        off_t offset) {
+  return read_fails() ? -1 : syscall(SYS_pread64, descriptor, out, size, offset);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
@@ -99,6 +128,27 @@ TEST(FailingDisk, AStoreWhoseBuffersAreFullRefusesWritesAndCanStillClose) {
   });
   good_writes = kAll;
   EXPECT_EQ(batches_kept(folder.path()), 1);
+}
+
+TEST(FailingDisk, NoSingleFailedReadPassesForDamage) {
+  const ScratchFolder folder;
+  with_store(folder.path(), [](Loop&, Store& store) {
+    for (int batch = 0; batch < 3; ++batch) ASSERT_TRUE(save(store, batch));
+  });
+  const auto loop = LinuxLoop::create();
+  loop->run([&] {
+    const auto disk = open_linux_disk(*loop, folder.path()).value();
+    for (int first = 0; good_reads < 0; ++first) {
+      const std::string copy = std::to_string(first);
+      std::filesystem::copy(folder.path() / "store", folder.path() / copy);
+      good_reads = first;
+      const auto store = disk->open_store(copy);
+      const Result<void> read = store ? (*store)->verify() : fail(store.error());
+      EXPECT_TRUE(read || (read.error().code == Code::io && is_disk_failure(read.error().message)))
+          << read.error().message;
+    }
+    good_reads = -1;
+  });
 }
 
 TEST(FailingDisk, AFailedSyncEndsTheProcessAndWhatWasFlushedIsKept) {

@@ -242,7 +242,9 @@ class RocksStore final : public Store {
     rocksdb::ReadOptions options;
     options.fill_cache = false;
     WICK_TRY(reread());
-    return offloaded(loop_, [&] { return check(db_->VerifyChecksum(options)); });
+    return offloaded(loop_, [&] {
+      return check(TableReads::blaming_reads([&] { return db_->VerifyChecksum(options); }));
+    });
   }
 
   Result<void> reread() override {
@@ -313,7 +315,8 @@ Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& fo
   options.env = env.get();
   options.listeners.push_back(reads);
   options.listeners.push_back(writes);
-  const rocksdb::Status status = rocksdb::DB::Open(options, folder, &db);
+  const rocksdb::Status status =
+      TableReads::blaming_reads([&] { return rocksdb::DB::Open(options, folder, &db); });
   // The options are fixed, so it is the stored files that it cannot make sense of.
   if (status.IsInvalidArgument() || status.IsNotSupported())
     return fail(Code::corrupt, "the store failed: " + status.ToString());

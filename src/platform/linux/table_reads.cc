@@ -1,6 +1,7 @@
 #include "platform/linux/table_reads.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <cstring>
@@ -18,6 +19,7 @@ using rocksdb::IOStatus;
 enum class Waiting : uint8_t { allowed, forbidden, was_needed };
 thread_local Waiting waiting = Waiting::allowed;
 thread_local bool in_background = false;
+thread_local IOStatus last_failure;
 
 // Short only at the end of the file. A read that ends early otherwise has an error after it.
 ssize_t read_fully(int file, char* buffer, size_t size, uint64_t offset) {
@@ -72,10 +74,18 @@ IOStatus TableReads::attempt(const Range& range, const std::function<int64_t()>&
     const int error = errno;
     if (error == ENOENT) return IOStatus::PathNotFound(range.path, std::strerror(error));
     if (const std::lock_guard lock(mutex_); !failed_) failed_ = range;
-    if (!in_background || !may_wait_) return IOStatus::IOError(range.path, std::strerror(error));
+    if (!in_background || !may_wait_)
+      return last_failure = IOStatus::IOError(range.path, std::strerror(error));
     std::this_thread::sleep_for(200ms);
   }
   return IOStatus::OK();
+}
+
+rocksdb::Status TableReads::blaming_reads(const std::function<rocksdb::Status()>& work) {
+  last_failure = IOStatus::OK();
+  const rocksdb::Status status = work();
+  if (status.ok() || last_failure.ok()) return status;
+  return last_failure;
 }
 
 bool TableReads::has_failure() const {
@@ -106,6 +116,14 @@ IOStatus TableReads::NewRandomAccessFile(const std::string& path, const rocksdb:
   int file = -1;
   IOStatus status = attempt({path}, [&] { return file = open(path.c_str(), O_RDONLY | O_CLOEXEC); });
   if (status.ok()) *result = std::make_unique<Table>(*this, path, Descriptor(file));
+  return status;
+}
+
+IOStatus TableReads::GetFileSize(const std::string& path, const rocksdb::IOOptions& /*options*/,
+                                 uint64_t* size, rocksdb::IODebugContext* /*context*/) {
+  struct stat file = {};
+  IOStatus status = attempt({path}, [&] { return stat(path.c_str(), &file); });
+  *size = file.st_size;
   return status;
 }
 

@@ -28,12 +28,18 @@ class TableReads final : public rocksdb::FileSystemWrapper, public rocksdb::Even
   bool has_failure() const;
   // Repeats the read that is remembered, and forgets it if it works. Waits for the disk.
   Result<void> reread();
+  // Runs `work`. If that and a read both fail, gives the read's error, which RocksDB may have called damage.
+  static rocksdb::Status blaming_reads(const std::function<rocksdb::Status()>& work);
   void stop_waiting() { may_wait_ = false; }
 
   const char* Name() const override { return "WickTables"; }
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
                                         std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                         rocksdb::IODebugContext* context) override;
+  rocksdb::IOStatus GetFileSize(const std::string& path, const rocksdb::IOOptions& options, uint64_t* size,
+                                rocksdb::IODebugContext* context) override;
+  // The store's folder exists. RocksDB would check, and leave the cause out of its error.
+  rocksdb::IOStatus CreateDirIfMissing(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/, rocksdb::IODebugContext* /*context*/) override { return rocksdb::IOStatus::OK(); }
   void OnFlushBegin(rocksdb::DB* db, const rocksdb::FlushJobInfo& job) override;
   void OnCompactionBegin(rocksdb::DB* db, const rocksdb::CompactionJobInfo& job) override;
 

@@ -92,9 +92,8 @@ fuse_operations operations() {
   all.truncate = [](const char* path, off_t size, fuse_file_info*) {
     return unless_failing(path, [&] { return truncate_file(path, size); });
   };
-  all.statfs = [](const char* path, struct statvfs* space) {
-    return unless_failing(path, [&] { return statvfs(".", space); });
-  };
+  // A real file system answers this from memory.
+  all.statfs = [](const char*, struct statvfs* space) { return result_of(statvfs(".", space)); };
   all.readdir = [](const char* path, void* out, fuse_fill_dir_t fill, off_t, fuse_file_info*,
                    fuse_readdir_flags) {
     return unless_failing(path, [&] { return list(path, out, fill); });
