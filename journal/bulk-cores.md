@@ -30,4 +30,14 @@ sittings. TCP BBR made 311 and 340. `bulk-one-core.patch` turns the helpers off.
   most of the work, and Wick encrypts as well.
 
 **The queue allowance.** With 1.5 ms, small calls' p99 was 3.2 ms beside one stream and 6.3 beside four, at 1,085 and
-1,417 MB/s. With 0.8 ms it was 2.1 and 2.3, at 979 and 1,258. It is now 1 ms.
+1,417 MB/s. With 0.8 ms it was 2.1 and 2.3, at 979 and 1,258. It was then set to 1 ms, and small calls still missed
+5 ms now and then. Three rounds on a quiet machine, at 2% loss; the median and the worst p99 in ms, and MB/s:
+
+| Allowance | One stream | Four streams | One, with 1 ms of delay |
+| --- | --- | --- | --- |
+| 1 ms, or three times the jitter | 2.8, 5.5; 1,008 | 3.0, 5.7; 1,439 | 4.0, 4.5; 258 |
+| 0.8 ms, or three times | 2.2, 2.2; 890 | 2.0, 2.0; 1,338 | 5.0, 9.8; 268 |
+| 0.6 ms, or three times (chosen) | 2.0, 2.1; 1,100 | 2.0, 2.9; 1,601 | 3.6, 5.2; 284 |
+| 0.6 ms, or twice | 1.9, 2.0; 928 | 2.0, 2.3; 1,461 | 6.2, 8.3; 267 |
+
+The rates differ by less than their noise. With delay, no allowance removes the bad rounds.

@@ -1,7 +1,7 @@
 # Rate control for bulk
 
 Random loss must not slow a transfer, and 100 senders must share a link. Each round trip, the window becomes what
-was delivered, scaled so that the queue would be 1.5 ms (since then, [1 ms](bulk-cores.md)), plus two chunks.
+was delivered, scaled so that the queue would be 1.5 ms (since then, [0.6 ms](bulk-cores.md)), plus two chunks.
 
 The alternative was the classic rule: shrink the window to 70% on loss, and otherwise add two chunks
 (`rate-control-by-loss.patch`). One round each, between real processes:

@@ -45,6 +45,10 @@ Wick's own code adds 1.8 µs to a round trip, timed from each receive to the nex
 
 The connected socket gained nothing on the machine that misses the target, and would have had to follow its peer.
 
+A last try read with plain `recvfrom` once 64 small datagrams in a row had each ended a spin (`waiting-bare-reads.patch`).
+Over nine rounds on Zen 3 it took 13.6 µs against 14.3, and bare UDP 9.9. That is still 1.38×. It must also switch the
+joining of bursts off and on, and loses a burst that arrives just then, so it was left out.
+
 ## The cost of a timeout
 
 A sleeping call took 78 µs against bare UDP's 56, and nearly all the extra processor time was the client's. Only the client

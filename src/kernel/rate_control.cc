@@ -6,7 +6,7 @@
 namespace wick::kernel {
 namespace {
 
-constexpr Duration kQueueAllowance = 1ms;
+constexpr Duration kQueueAllowance = 600us;
 // Delay that comes and goes from one packet to the next is no queue.
 constexpr int kJitters = 3;
 constexpr int kJitterMemory = 32;
