@@ -28,3 +28,12 @@ four keys more than a symlink does.
 **What the tests showed.** With the calling-in removed, two of the four tests of links fail. The one that races links
 against the reclaiming does not, because a debt is paid in 50 ms and the grace is 35 s. It takes a debtor that is down for
 minutes, on twelve servers so that the file's group stays up.
+
+**Wrong guess: that loss slows links.** They had made 4.7 times etcd's rate without loss and 3.5 times with it. But those
+runs came one after the other. Alternating on one cluster, four times over, links made 48,000 a second with loss and 50,000
+without, while the VM itself drifted between 38,000 and 64,000.
+
+A profile showed a second bottleneck beside the loop: the one thread that inserts into RocksDB's skip list took a third
+of the process's time. Batches were sorted so that each insertion would start where the last had ended, but RocksDB does that
+only with insertion hints, which were off. Turning them on saved about a tenth of a server's processor time. It gave no gain
+in links beyond the drift, since the loop is as full as before.
