@@ -21,7 +21,8 @@ std::atomic<bool> syncs_fail = false;
 std::atomic<int> good_reads = -1;
 
 bool read_fails() {
-  if (good_reads < 0 || good_reads-- > 0) return false;
+  if (good_reads < 0) return false;
+  if (good_reads-- > 0) return false;
   errno = EIO;
   return true;
 }

@@ -83,7 +83,7 @@ IOStatus TableReads::attempt(const Range& range, const std::function<int64_t()>&
 
 rocksdb::Status TableReads::blaming_reads(const std::function<rocksdb::Status()>& work) {
   last_failure = IOStatus::OK();
-  const rocksdb::Status status = work();
+  rocksdb::Status status = work();
   if (status.ok() || last_failure.ok()) return status;
   return last_failure;
 }
