@@ -39,7 +39,10 @@ class TableReads final : public rocksdb::FileSystemWrapper, public rocksdb::Even
   rocksdb::IOStatus GetFileSize(const std::string& path, const rocksdb::IOOptions& options, uint64_t* size,
                                 rocksdb::IODebugContext* context) override;
   // The store's folder exists. RocksDB would check, and leave the cause out of its error.
-  rocksdb::IOStatus CreateDirIfMissing(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/, rocksdb::IODebugContext* /*context*/) override { return rocksdb::IOStatus::OK(); }
+  rocksdb::IOStatus CreateDirIfMissing(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/,
+                                       rocksdb::IODebugContext* /*context*/) override {
+    return rocksdb::IOStatus::OK();
+  }
   void OnFlushBegin(rocksdb::DB* db, const rocksdb::FlushJobInfo& job) override;
   void OnCompactionBegin(rocksdb::DB* db, const rocksdb::CompactionJobInfo& job) override;
 

@@ -238,7 +238,9 @@ void Attempts::withdraw(Attempt& attempt) {
 
 void Attempts::deliver(Attempt& attempt,
                        const std::function<Result<proto::Nothing>(const Capability&, Via)>& send) {
-  const auto send_once = [&] { return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime}); };
+  const auto send_once = [&] {
+    return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime});
+  };
   Threads copies(loop_);
   for (const Duration delay : kCopiesAfter) {
     copies.spawn([&, at = loop_.now() + delay] {
