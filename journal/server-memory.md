@@ -70,3 +70,8 @@ runs at the studio's peak on a quiet machine, p99 job overhead was 37, 39 and 61
 The change to listings came after these measurements.
 
 The long runs also found [stores that never recovered from a full disk](full-disks.md).
+
+With 12 servers, 200 processors and 100 workstations, in 23 minutes and 136 faults, a server's means for each sixth
+were 75, 110, 119, 124, 125 and 123 MiB. At 18 minutes its 121 MiB were 19 of program, 12 of stacks, 22 of the stores'
+caches and buffers, about 22 of channels and their replies, 22 of other heap, and 24 of the allocator's slack. A
+processor stayed between 38 and 46 MiB once its cache was full, as its index filled and was replaced.
