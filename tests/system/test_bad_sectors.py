@@ -42,8 +42,8 @@ class BadSectorTest(ClusterTest):
             (self.tree / f"file{number}").write_bytes(os.urandom(700_000))
         for copy in range(3):
             cluster.run("put", "-r", self.tree, f"/tree{copy}")
-        eventually(lambda: all(sum(table.stat().st_size for table in cluster.data(name).glob("replica/store/*.sst"))
-                               > 2 << 20 for name in SERVERS), what="tables")
+        for store in (cluster.data(name) / "replica/store" for name in SERVERS):
+            eventually(lambda: sum(table.stat().st_size for table in store.glob("*.sst")) > 2 << 20)
         cluster.run("down")
         for name in SERVERS:
             cluster.data(name).rename(self.disk(name))
@@ -71,7 +71,8 @@ class BadSectorTest(ClusterTest):
             self.own.run("node", "start", name, "--timeout", "50ms", status=None)
 
     def set_aside(self) -> list[str]:
-        return [f"{name}/{path.name}" for name in SERVERS for path in self.disk(name).glob("replica/*.damaged")]
+        return [f"{name}/{path.name}" for name in SERVERS
+                for path in self.disk(name).glob("replica/*.damaged")]
 
     def await_health(self) -> None:
         def healthy() -> bool:
