@@ -6,6 +6,7 @@ can. They need root, Debian's moosefs-master, moosefs-chunkserver and moosefs-cl
 """
 
 import contextlib
+import mmap
 import os
 import signal
 import socket
@@ -17,8 +18,6 @@ from pathlib import Path
 
 WICK = Path(os.environ.get("WICK_BUILD", Path(__file__).resolve().parents[1] / "build")) / "wick"
 HOSTS = ["10.0.0.1", "10.0.0.2", "10.0.0.3"]  # MooseFS refuses 127.0.0.1.
-# What Wick's mount takes when root makes it. Linux gives other users' mounts 128.
-READ_AHEAD_KIB = os.environ.get("READ_AHEAD_KIB", "4096")
 
 
 def run(*words: object, input: str | None = None) -> str:
@@ -46,6 +45,12 @@ def set_loss(percent: int) -> None:
                                 f"type filter hook prerouting priority -300\n{rule}\n}}\n}}\n")
 
 
+def touch_memory(mebibytes: int) -> None:
+    """A virtual machine's first use of a page can cost more than the transfer, and only some runs pay."""
+    with mmap.mmap(-1, mebibytes << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+        pass
+
+
 def wait_until(holds: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 90
     while not holds():
@@ -63,6 +68,7 @@ class FileSystem(contextlib.ExitStack):
     """Its servers run from `start` until it is closed. This base class is the local disk."""
 
     name = "local"
+    read_ahead_kib = ""  # Where the default is not its best.
 
     def __init__(self, scratch: Path) -> None:
         super().__init__()
@@ -95,7 +101,8 @@ class FileSystem(contextlib.ExitStack):
         point.mkdir()
         client = self.spawn(*command)
         wait_until(point.is_mount)
-        Path(f"/sys/class/bdi/0:{os.minor(point.stat().st_dev)}/read_ahead_kb").write_text(READ_AHEAD_KIB)
+        if read_ahead := os.environ.get("READ_AHEAD_KIB", self.read_ahead_kib):
+            Path(f"/sys/class/bdi/0:{os.minor(point.stat().st_dev)}/read_ahead_kb").write_text(read_ahead)
         try:
             yield point
         finally:
@@ -121,6 +128,7 @@ class MooseFs(FileSystem):
     """On its defaults, it acknowledges writes that it has not synced."""
 
     name = "moosefs"
+    read_ahead_kib = "4096"
 
     def serve(self, program: str, name: str, **settings: str | Path) -> None:
         (self.folder / name).mkdir(exist_ok=True)

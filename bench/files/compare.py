@@ -21,6 +21,7 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import FileSystem, MooseFs, SeaweedFs, Wick, enter_private_network, set_loss  # noqa: E402
+from rivals import touch_memory  # noqa: E402
 
 Figures = Iterator[tuple[str, float]]
 
@@ -71,6 +72,7 @@ def small_files(system: FileSystem, writers: list[int]) -> Figures:
 
 
 def large_file(system: FileSystem, mebibytes: int) -> Figures:
+    touch_memory(5 * mebibytes)
     if isinstance(system, Wick):
         said = bench(system, f"--size={mebibytes}M", "--duration=0")
         yield "large file saved, MB/s", said["save"]["mb_per_second"]

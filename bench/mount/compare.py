@@ -6,7 +6,6 @@ import contextlib
 import filecmp
 import functools
 import itertools
-import mmap
 import os
 import shutil
 import statistics
@@ -21,6 +20,7 @@ from typing import NamedTuple
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import SYSTEMS, WICK, FileSystem, Wick, enter_private_network, run, set_loss  # noqa: E402
+from rivals import touch_memory  # noqa: E402
 
 Figures = Iterator[tuple[str, float]]
 
@@ -42,12 +42,6 @@ def milliseconds(*words: str | Path) -> float:
     start = time.perf_counter()
     run(*words)
     return 1000 * (time.perf_counter() - start)
-
-
-def touch_memory(mebibytes: int) -> None:
-    """A virtual machine's first use of a page can cost more than the transfer, and only some runs pay."""
-    with mmap.mmap(-1, mebibytes << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
-        pass
 
 
 class Times(NamedTuple):
