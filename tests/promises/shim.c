@@ -5,6 +5,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -104,3 +105,12 @@ READ(pread, (int file, void* data, size_t size, off_t at), (file, data, size, at
 READ(pread64, (int file, void* data, size_t size, off64_t at), (file, data, size, at), at, size)
 READ(preadv2, (int file, const struct iovec* parts, int count, off_t at, int flags),
      (file, parts, count, at, flags), at, parts->iov_len)
+
+// Linux compares a deadline with its own wall clock, so one from a wrong clock must be put right, or the
+// waiter spins or oversleeps. A deadline by the monotonic clock is far smaller.
+int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const struct timespec* until) {
+  REAL(pthread_cond_timedwait);
+  struct timespec right = *until;
+  if (table && right.tv_sec > 1000000000) right.tv_sec -= table[getpid()].clock_seconds;
+  return real(condition, mutex, &right);
+}
