@@ -65,6 +65,9 @@ foreach(file ${system_tests})
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
+# These mostly wait, so they start first.
+set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
+                     PROPERTIES COST 100)
 
 file(GLOB demo_project examples/demo/project/*.cc)
 add_library(demo_project OBJECT ${demo_project})
