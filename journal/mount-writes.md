@@ -82,3 +82,32 @@ A cold read of 1 GiB took 0.9 s by `wick cat` and 1.6 s through the mount. The l
 it into Linux's pages, and joined the two chunks that a read can span. Replies now go in parts, and from another core:
 1.25 s against 1.40 s (medians of four, in turns, on a busy machine). Raising Linux's read-ahead from 128 KiB to 1 MiB
 added nothing to that, and only root may do it.
+
+The first read after a write then stayed at half the speed of later ones, and the guess was that the servers were still
+busy. Their loops were a third used. `perf` showed the kernel's `memcpy` into the file's new pages at 3,458 samples,
+against 199 in the second read: a new virtual machine pays about 13 µs for its first use of a page, and the second read
+got the pages that the first had freed. With 128 KiB of read-ahead only two requests are in flight, so those costs add
+up. MiB/s for 1 GiB at 2% loss, two runs each:
+
+| | Untouched memory | Used before |
+| --- | --- | --- |
+| Before | 279, 230 | 544, 552 |
+| Replies written by the loop | 175, 172 | 565, 557 |
+| Requests of 64 KiB, so that four are in flight | 300, 261 | 526, 538 |
+| Read-ahead of 1 MiB | 323, 313 | 767, 804 |
+| Read-ahead of 4 MiB (kept, for root's mounts) | 455, 425 | 753, 784 |
+
+Pushing pages ahead with `FUSE_NOTIFY_STORE` would need no root, and was not built: it waits for a page's lock, which an
+unanswered read holds, so a node that was killed then could never end.
+
+## Large writes
+
+The same cost showed in the servers' copies into their page caches. Eight volume writers instead of three gave 250 to
+328 MiB/s against 244 and 271 on untouched memory, and nothing otherwise. Twice as many chunks in flight gave 481
+against 490. The mount's own two copies are about a seventh of its loop, and the rest is sending.
+
+The benchmarks now touch the memory first, for every system, and that overturned an earlier result. SeaweedFS had been
+slowed far more than Wick: it writes about 400 MiB/s, where it had been timed at 134 and 194.
+
+`wick cat` of 300 MB into a Python program's pipe took 1.1 s, against 0.46 s to `/dev/null`. Most of that is the reader,
+since `cat` of a local file took 0.7 s. Widening the pipe to 1 MiB gave 0.71 and 0.86 s, and is kept.
