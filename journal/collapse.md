@@ -61,3 +61,13 @@ load needs, calls queued for up to 24 s, but nothing failed and only the silence
 
 Every run, good or bad, had shown calls of over 3 s. They were the benchmark's own, sent from the address of the server
 that it had cut off. It now names the nodes whose calls took longest.
+
+## A full port
+
+In a check at 1,012 nodes, one group stayed seconds behind for over a minute after an outage, with 131,000 calls waiting
+for it. A port takes 32,768 at once, and it refused the rest with a plain `busy`. That slows only the refused call, and
+the channel even took the quick answer for a sign of health. A full port now refuses as a backlog does, which pauses the channel.
+
+In the simulator, 20,000 calls to a port with room for 2,000 took 1,234,000 packets and 574,000 refusals before, and take
+17,700 and 40,000 now, in the same time. Smaller trials with real processes did not collapse either way, since their
+clients could not ask fast enough.

@@ -118,8 +118,9 @@ void ServerChannel::admit(Ticket ticket, std::string_view bytes, const Bytes* ow
   slots_[ticket.slot].state = State::queued;
   slots_[ticket.slot].since = arrival();
   const bool favoured = host().favours(peer());
+  // A plain `busy` slows only its own call, and refusing a crowd's again and again would take the whole core.
+  if (!favoured && (inbox_->swamped(last_heard()) || inbox_->full())) return refuse(ticket, kSwamped);
   if (!acceptor_.has_room(bytes.size()) || inbox_->full()) return refuse(ticket, Code::busy);
-  if (!favoured && inbox_->swamped(last_heard())) return refuse(ticket, kSwamped);
   Request request{.from = peer()};
   Result<void> admitted = decode_request(bytes, owner, request);
   const Origin origin{serial_, ticket, bytes.size(), arrival(), favoured};

@@ -72,6 +72,28 @@ TEST(Crowd, SendsAStalledServerOnlyAFewPacketsEachAndGivesUpForCertain) {
   EXPECT_LT(rig.errors[Code::outcome_unknown], 50 * 6);
 }
 
+// As after an outage. The handlers block, so the calls are in progress and no queue shows.
+TEST(Crowd, ThatFillsAPortWaitsAtItsClients) {
+  Rig rig;
+  rig.world->network().loss = 0.02;
+  Serving serving = one_at_a_time(1s);
+  serving.threads = serving.limits.calls_in_progress = 2000;
+  const Address server = address_of(rig.add_server(serving));
+  for (int i = 0; i < 100; ++i) {
+    rig.add_client({server}, [&](Client& client) {
+      EXPECT_TRUE(parallel_for(client.kernel->loop(), 200, 200, [&](size_t) -> Result<void> {
+        WICK_TRY(rig.logged_call(client));
+        return {};
+      }));
+    });
+  }
+  const Instant start = rig.now();
+  rig.run();
+  rig.check_promise();
+  EXPECT_LT(rig.now() - start, 10s / 0.8);
+  EXPECT_LT(rig.world->total("kernel_packets_sent_total"), 3 * 20'000);
+}
+
 TEST(Crowd, OfOneClientKeepsEveryThreadOfASlowServiceBusy) {
   Rig rig;
   Serving serving = one_at_a_time(30ms);
