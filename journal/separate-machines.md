@@ -70,6 +70,11 @@ patience, which then sent it to other servers too.
 At five times the load the tunnels are the limit. They took 120% of a core on a server where Wick took 80%, an empty
 call took 5 ms in place of 1.8, and a job that never left its workstation had a p99 of 160 to 230 ms.
 
+We then gave the 50 other machines 4 cores each, expecting that to meet the target. The control's p99 did fall to 30 ms,
+but the servers' loops were now full, and five times both was far worse: a p99 of 5 to 21 s. We suspected the commits made
+in between, and ran an earlier build on the same machines. It gave about 4 s too, so those hosts were slower or busier. A profile of a
+full loop was flat: 30% in system calls, and no handler above 7%. A second loop for each server is the step that remains.
+
 **Measuring went wrong three times.** Percentiles were first taken for each machine, with 100 jobs in each, so reports now
 carry counts that add up. Fifty generators staging their inputs on three servers were late for their common start, and
 overlapped the next step. And the first rates after three servers were retired were poor (66,000 of 100,000 calls a second,
