@@ -13,7 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
 
 FILES_EACH = 20
-SPAN = 8  # Seconds, in which all must finish.
+SPAN = 20  # Seconds, in which all must finish.
 
 
 def count_packets_of(names: list[str]) -> None:
@@ -37,19 +37,24 @@ def write_together(scratch: Path, count: int, loss: int, apart: bool) -> None:
     start = int(time.time()) + 3 + count // 25
     script = (f"sleep $(({start * 1000} - $(date +%s%3N)))e-3 && for n in $(seq {FILES_EACH}); do "
               f"[ ! -e {file} ] && echo $0.$n > {file} && sleep .2 || exit 1; done")
-    for name in names:
-        run(WICK, "spawn", "--on", name, "--", "sh", "-c", script, name)
+    jobs = [run(WICK, "spawn", "--on", name, "--", "sh", "-c", script, name).strip() for name in names]
     time.sleep(start - time.time())
     run("nft", "reset", "counter", "ip", "sent", "writers")
     # Not by asking the processors, whose answers would be counted.
     time.sleep(SPAN)
     said = json.loads(run("nft", "--json", "list", "counter", "ip", "sent", "writers"))
+    for job in jobs:
+        run(WICK, "wait", job)
     run(WICK, "get", "-r", folder, scratch / folder[1:])
     files = list((scratch / folder[1:]).rglob("p*.*"))
     if len(files) != count * FILES_EACH or any(each.read_text() != each.name + "\n" for each in files):
         raise ValueError("a file is missing or wrong")
+    seconds = max(each.stat().st_mtime for each in files) - start
+    if seconds > SPAN:
+        raise ValueError(f"the writers took {seconds:.0f} s, so some packets were not counted")
     packets = said["nftables"][-1]["counter"]["packets"] / len(files)
-    print(f"{count} writers{', apart' if apart else ''}: {packets:.1f} packets for each file", flush=True)
+    print(f"{count} writers{', apart' if apart else ''}: {seconds:.1f} s,",
+          f"{packets:.1f} packets for each file", flush=True)
 
 
 def main() -> None:
