@@ -71,3 +71,9 @@ the channel even took the quick answer for a sign of health. A full port now ref
 In the simulator, 20,000 calls to a port with room for 2,000 took 1,234,000 packets and 574,000 refusals before, and take
 17,700 and 40,000 now, in the same time. Smaller trials with real processes did not collapse either way, since their
 clients could not ask fast enough.
+
+That was not the whole of it. In the next such spell the slow servers had under 3,000 stacks, took in 20,000 to 40,000
+packets a second, and served only 3,000 to 9,000 calls. Handlers got 0.5 ms in each turn of the loop, however long its 256
+packets had taken. They now get as long as the rest of the turn took, up to 8 ms. With 2,100 real clients of ten calls each, 2%
+loss and half a busy core for the server, the medians of three rounds went from 10,600 to 17,700 calls a second, and from 4.2 to
+1.7 packets a call.

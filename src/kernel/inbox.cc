@@ -1,5 +1,7 @@
 #include "kernel/inbox.h"
 
+#include <algorithm>
+
 #include "kernel/acceptor.h"
 
 namespace wick::kernel {
@@ -8,12 +10,16 @@ namespace {
 // Handlers that never block give way to the loop this often. Otherwise their replies would wait, and a
 // backlog would build up unseen in the socket.
 constexpr Duration kSlice = 500us;
+// Up to this, they then get as long as the loop took. Otherwise a flood of packets would leave them almost no
+// time.
+constexpr Duration kLongestSlice = 8ms;
 
 }  // namespace
 
 Inbox::Inbox(Acceptor& acceptor)
     : acceptor_(acceptor), arrived_(acceptor.host().loop()), next_slice_(acceptor.host().loop(), [this] {
-        slice_started_ = acceptor_.host().loop().now();
+        const Instant now = acceptor_.host().loop().now();
+        slice_ends_ = now + std::clamp<Duration>(now - gave_way_at_, kSlice, kLongestSlice);
         arrived_.notify_all();
       }) {}
 
@@ -48,7 +54,7 @@ Result<void> Inbox::push(Request&& request, const Origin& origin, Instant now) {
   origins_[request.reply_handle] = origin;
   acceptor_.usage().requests += origin.size;
   clock_ = now;
-  if (queue_.empty()) slice_started_ = now;
+  if (queue_.empty()) slice_ends_ = now + kSlice;
   if (origin.favoured) {
     queue_.insert(queue_.begin() + favoured_++, std::move(request));
   } else {
@@ -84,7 +90,7 @@ void Inbox::reply(uint64_t handle, const Result<Message>& result) {
   const Instant now = clock_ = acceptor_.host().loop().now();
   if (ServerChannel* channel = acceptor_.find(origin))
     channel->reply(origin.ticket, result, {origin.queued, now - origin.arrived - origin.queued}, now);
-  if (!queue_.empty() && now - slice_started_ > kSlice) next_slice_.start(now);
+  if (!queue_.empty() && now > slice_ends_) next_slice_.start(gave_way_at_ = now);
 }
 
 }  // namespace wick::kernel

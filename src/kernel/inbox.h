@@ -59,7 +59,8 @@ class Inbox {
   std::vector<uint64_t> free_handles_;
   Signal arrived_;
   Instant clock_;  // When it last had reason to look, which under load is a moment ago.
-  Instant slice_started_;
+  Instant slice_ends_;
+  Instant gave_way_at_;
   Timer next_slice_;  // No request is handed out while it runs.
 };
 
