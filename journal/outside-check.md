@@ -85,6 +85,12 @@ A rehearsal at 1,012 nodes on ten cores never got past a power cut to all server
 idle node sends 160 packets a second and uses 0.9% of a core, and the check's own unmounts starved. It needs the
 whole machine.
 
+The hour then found [a collapse under the peak](collapse.md#a-full-port), in its first ten minutes: 547 jobs and 11,511 calls
+failed after ten servers restarted with a wrong clock. We blamed the check, with some reason. Its wrong clock left
+RocksDB's timer a deadline that Linux saw as past, so each of those servers spun on 88% of a core. That run was stopped, the
+deadlines were put right, and the hour was begun again. Its first peak collapsed worse. Four smaller trials with calls
+alone, on 3 and 12 servers, never did; the servers' counters during the second peak showed the cause.
+
 ## Reading against the documentation
 
 | Read against | Found |
