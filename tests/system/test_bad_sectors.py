@@ -8,9 +8,22 @@ from failing_disks import SERVERS, VICTIM, FailingDiskTest, spoil
 
 
 class BadSectorTest(FailingDiskTest):
+    def tables_are_at_rest(self) -> bool:
+        def sizes() -> dict[str, int]:
+            return {table.name: table.stat().st_size
+                    for table in self.disk(VICTIM).glob("replica/store/*.sst")}
+        try:
+            before = sizes()
+            time.sleep(3)
+            return sizes() == before
+        except FileNotFoundError:
+            return False
+
     def test_that_a_compaction_meets(self) -> None:
         self.own.run("up")
         pid = self.own.nodes()[VICTIM]["pid"]
+        # A compaction that began at the start may have read the sector already, and then removes the table.
+        eventually(self.tables_are_at_rest, what="the end of the first compaction")
         spoil(self.table(VICTIM))
         for copy in range(3, 15):
             self.own.run("put", "-r", self.tree, f"/tree{copy}")
