@@ -7,7 +7,7 @@ CMAKE_OPTIONS ?=
 .NOTPARALLEL:
 
 all: configure
-	cmake --build $(BUILD) --parallel $(JOBS) --target wick wick-web wick_python
+	cmake --build $(BUILD) --parallel $(JOBS) --target programs
 
 configure:
 	@scripts/install-packages build

@@ -12,25 +12,30 @@ ROWS = [
     ["platform"],
     ["capability"],
     ["kernel"],
-    ["protocol"],
-    ["replica"],
-    ["client"],
+    ["protocol", "shards"],
+    ["replica", "client"],
     ["servers/common", "preload"],
-    ["servers/locate", "servers/directory", "servers/file", "servers/process", "servers/run", "mount"],
+    ["servers/storage"],
+    ["servers/locate", "servers/directory", "servers/catalogue", "servers/process", "servers/run", "mount"],
     ["node"],
-    ["verify", "watch"],
+    ["admin"],
+    ["watch"],
     ["cli", "python"],
-    ["web"],
+    ["web", "tools"],
 ]
 ROW_OF = {layer: number for number, row in enumerate(ROWS) for layer in row}
 
+# What programs link must not use what only servers need, even from an earlier row.
+CLIENT_SIDE = {"client", "preload", "mount", "python"}
+SERVER_SIDE = {"shards", "replica"}
+
 # The layers of the headers in include/wick. The rest are the client's.
 PUBLIC = {
-    "platform": ["address", "bytes", "detail", "error", "linux_loop", "loop", "threads", "time", "version"],
+    "platform": ["address", "bytes", "detail", "error", "linux_loop", "loop", "threads", "time", "urgency",
+                 "version"],
     "capability": ["capability"],
     "kernel": ["kernel"],
     "protocol": ["object", "options", "service"],
-    "node": ["connection", "service_key"],
 }
 
 
@@ -56,13 +61,15 @@ def problems(path: Path, name: str) -> Iterator[str]:
             yield f"{path}:{number}: name {found[1]} from the top of src"
         elif used and used != layer and ROW_OF[used] >= ROW_OF[layer]:
             yield f"{path}:{number}: {layer} may not use {used}"
+        elif layer in CLIENT_SIDE and used in SERVER_SIDE:
+            yield f"{path}:{number}: {layer} may not use {used}, which only servers link"
         elif used and name.startswith("wick/") and not found[1].startswith("wick/") and not generated:
             yield f"{path}:{number}: a public header may not include {found[1]}, which is not installed"
 
 
 def main() -> int:
     found: list[str] = []
-    for folder, base in (("include", "include"), ("src", "src"), ("python", "")):
+    for folder, base in (("include", "include"), ("src", "src"), ("tools", ""), ("python", "")):
         for path in sorted((ROOT / folder).rglob("*")):
             if path.suffix in (".h", ".cc", ".proto"):
                 found += problems(path, str(path.relative_to(ROOT / base)))

@@ -11,7 +11,7 @@ list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 wick_generate(generated ${CMAKE_SOURCE_DIR}/tests fuzz/schema.proto)
 add_library(wick_fuzz STATIC ${sources} ${generated} schema.pb)
 target_compile_definitions(wick_fuzz PRIVATE WICK_SCHEMA="${CMAKE_BINARY_DIR}/schema.pb")
-target_link_libraries(wick_fuzz PUBLIC wick_cli wick_test_support)
+target_link_libraries(wick_fuzz PUBLIC wick_tools wick_test_support)
 # `Kernel::open`, for tests/fuzz/lying_kernel.cc.
 set(kernel_open _ZN4wick6Kernel4openERNS_4LoopENS_7AddressERKNS_12KernelLimitsE)
 set_source_files_properties(tests/fuzz/lying_kernel.cc PROPERTIES COMPILE_DEFINITIONS WICK_KERNEL_OPEN="${kernel_open}")

@@ -4,19 +4,18 @@ include(CMakePackageConfigHelpers)
 # The library for users' programs. A program that links it takes only the client's part.
 add_library(wick_library STATIC EXCLUDE_FROM_ALL)
 set_property(TARGET wick_library PROPERTY OUTPUT_NAME wick)
-foreach(layer logging platform capability kernel protocol replica client node)
+foreach(layer logging platform capability kernel protocol client)
   target_sources(wick_library PRIVATE $<TARGET_OBJECTS:wick_${layer}>)
 endforeach()
-target_sources(wick_library PRIVATE "$<FILTER:$<TARGET_OBJECTS:wick_process>,INCLUDE,shown_path>")
-add_dependencies(wick_library wick_node)
+add_dependencies(wick_library wick_client)
 
 add_custom_command(
   OUTPUT wick.1.gz
   COMMAND ${Python3_EXECUTABLE} ${CMAKE_SOURCE_DIR}/packaging/manual.py $<TARGET_FILE:wick> wick.1.gz
-  DEPENDS wick packaging/manual.py packaging/wick.1.in)
-add_custom_target(installable ALL DEPENDS wick wick-web wick_python wick_library wick.1.gz)
+  DEPENDS wick wick-tools packaging/manual.py packaging/wick.1.in)
+add_custom_target(installable ALL DEPENDS wick wick-tools wick-web wick_python wick_library wick.1.gz)
 
-install(TARGETS wick wick-web protoc-gen-wick DESTINATION bin)
+install(TARGETS wick wick-tools wick-web protoc-gen-wick DESTINATION bin)
 install(TARGETS wick_library DESTINATION lib)
 install(DIRECTORY include/wick src/protocol/wick ${WICK_GENERATED}/wick DESTINATION include
         FILES_MATCHING PATTERN *.h PATTERN *.proto)
@@ -24,7 +23,7 @@ install(DIRECTORY ${WICK_GENERATED}/protocol DESTINATION include/wick/generated 
 write_basic_package_version_file(WickConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 set(library_needs protobuf::libprotobuf-lite sodium crypto xxhash boost_context Threads::Threads)
 set(suggested python3 libprotobuf-dev protobuf-compiler libsodium-dev libssl-dev libxxhash-dev libboost-context-dev)
-if(WICK_VECTOR_AES)
+if(WICK_IPSEC_MB)
   list(APPEND library_needs -l:libIPSec_MB.a)
   list(APPEND suggested libipsec-mb-dev)
 endif()

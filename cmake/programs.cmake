@@ -1,4 +1,4 @@
-file(GLOB_RECURSE layered CONFIGURE_DEPENDS include/*.h src/*.h src/*.cc src/*.proto python/*.h python/*.cc)
+file(GLOB_RECURSE layered CONFIGURE_DEPENDS include/*.h src/*.h src/*.cc src/*.proto tools/*.h tools/*.cc python/*.h python/*.cc)
 add_custom_command(
   OUTPUT layers.checked
   COMMAND python3 ${CMAKE_SOURCE_DIR}/cmake/check_layers.py
@@ -8,11 +8,15 @@ add_custom_command(
 
 add_executable(wick src/cli/main.cc layers.checked)
 target_link_libraries(wick wick_cli)
+add_executable(wick-tools tools/main.cc)
+target_link_libraries(wick-tools wick_tools)
 
 # Loading shared libraries would take longer than all else that a short command does.
 if(NOT WICK_SANITIZE AND NOT WICK_RACES)
-  set_property(TARGET wick PROPERTY WICK_STATIC ON)
-  target_link_options(wick PRIVATE -static-libstdc++ -static-libgcc -no-pie -Wl,--as-needed)
-  # The C library's allocator takes over a third of a busy server's loop.
-  target_link_libraries(wick -l:libjemalloc.a)
+  foreach(program wick wick-tools)
+    set_property(TARGET ${program} PROPERTY WICK_STATIC ON)
+    target_link_options(${program} PRIVATE -static-libstdc++ -static-libgcc -no-pie -Wl,--as-needed)
+    # The C library's allocator takes over a third of a busy server's loop.
+    target_link_libraries(${program} -l:libjemalloc.a)
+  endforeach()
 endif()

@@ -10,8 +10,7 @@ file(GLOB binding CONFIGURE_DEPENDS python/binding/*.cc)
 Python3_add_library(wick_python MODULE WITH_SOABI ${binding})
 set_target_properties(wick_python PROPERTIES OUTPUT_NAME _wick LIBRARY_OUTPUT_DIRECTORY ${package})
 target_include_directories(wick_python SYSTEM PRIVATE ${PYBIND11_INCLUDE})
-target_link_libraries(wick_python PRIVATE wick_node)
-# The servers and their libraries stay out of it.
+target_link_libraries(wick_python PRIVATE wick_client)
 target_link_options(wick_python PRIVATE -Wl,--as-needed -Wl,--exclude-libs,ALL)
 
 file(GLOB python_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR}/python/wick python/wick/*.py*)

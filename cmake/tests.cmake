@@ -17,21 +17,22 @@ function(wick_test folder)
   gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
 endfunction()
 
-wick_layer(test_support tests/support wick_node GTest::gtest)
+wick_layer(test_support tests/support wick_admin GTest::gtest)
 target_include_directories(wick_test_support PUBLIC tests)
 
 wick_test(platform wick_platform)
 wick_test(capability wick_capability)
-wick_test(kernel wick_kernel)
+wick_test(kernel wick_shards)
 wick_test(protocol wick_protocol)
 wick_test(replica wick_replica)
 wick_test(watch wick_watch)
 foreach(folder locate directory file process run cache mount node)
   wick_test(${folder} wick_test_support)
 endforeach()
-wick_test(cluster wick_test_support wick_verify)
+wick_test(cluster wick_test_support wick_tools)
 if(NOT WICK_SANITIZE)
-  target_link_libraries(cluster_test -l:libjemalloc.a)
+  # Only `malloc` is to come from jemalloc, since the tests have an `operator new` of their own.
+  target_link_libraries(cluster_test stdc++ -l:libjemalloc.a)
 endif()
 
 set(python ${Python3_EXECUTABLE})
@@ -48,7 +49,7 @@ endif()
 add_executable(witness tests/kernel/witness/main.cc)
 target_link_libraries(witness wick_kernel)
 add_executable(follower tests/locate/follower/main.cc)
-target_link_libraries(follower wick_node)
+target_link_libraries(follower wick_admin)
 
 add_executable(failing_disk tests/system/failing_disk/main.cc)
 target_link_libraries(failing_disk PkgConfig::fuse)
@@ -65,6 +66,7 @@ foreach(file ${system_tests})
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
+set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 32 faults in turn.
 # These mostly wait, so they start first.
 set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
                      PROPERTIES COST 100)

@@ -29,4 +29,4 @@ against 2 ms in a small pool. `perf` showed part of the reason: mounting FUSE se
 namespace that the machine's own user namespace owns, and each processor had some. They are now owned by a child user
 namespace. On a quiet machine release 0.1.0 was only 83% busy, with commits of 87 ms, where the present code in the same run was 99.5%; which
 change made the difference was not looked into. Staggering the first round, so that tasks do not end together, gave 99.7%.
-The present figures are in [the manual](../docs/performance/jobs.md).
+The release's figures are in [their own entry](figures-of-the-first-release.md#the-pool).

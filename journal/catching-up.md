@@ -1,7 +1,7 @@
 # Members that never caught up
 
 A wiped server among three, each with 40 million names, was refilled under changes as fast as the cluster would take
-them. Nothing of that size had been tried. Figures are in [the names' page](../docs/performance/names.md).
+them. Nothing of that size had been tried. Figures are in [the names' page](figures-of-the-first-release.md#names).
 
 | Step | What happened |
 | --- | --- |

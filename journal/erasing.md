@@ -38,3 +38,12 @@ receipt instead, from that server or another.
 
 **Planted bugs.** The tests caught a skipped sync, an ignored horizon in the catalogue and an unchecked tag. They missed
 an audit that ignores the horizon, and compaction that does not flush the index first, so a test and a check were added.
+
+**Servers that keep restarting erased nothing.** The outside check saw `no_space` on disks that nobody had filled. Its
+load keeps about 1.1 GB on each 3 GB disk on 8 cores, nearly all of it waiting to be erased. A server erased nothing in its
+first 40 s: it had forgotten its horizon, did not trust its clock to raise one, and waited 35 s for drafts that might still
+read from any blob. In the simulator, with a restart every 15 s, no byte ever came back. Now the listing brings the horizon,
+the clock counts on from the newest stamp on the disk, and the index remembers which blobs their writers have released.
+The first attempt used the newest stamp without counting on. With the wall clock set back it still erased nothing, since
+stamps then advanced only while files were being saved. Unsealed uploads whose writers died still need five minutes of
+one run.

@@ -1,5 +1,7 @@
 # Exclusive creates for tar
 
+[Claims](claims.md) have since replaced these reservations.
+
 ## The problem
 
 `tar` creates every file with `O_EXCL`, and reserving a name is a commit. Unpacking 1,613 names on a mount took

@@ -15,7 +15,7 @@ follows that would show their loss. Simulated, 300 new channels each, 2% loss, i
 | 1 Gbit/s, 2.5 ms | 22.6 | 37 to 44 | 14.0 | 14 to 22 |
 
 It costs 3% more bytes. Parity packets would save the round trip of repairs, but one for every 16 leaves a double loss
-somewhere in nearly every megabyte, by arithmetic, so they were not built.
+somewhere in nearly every megabyte, by arithmetic, so they were not built. [Smaller messages have them now](parity.md).
 
 **The danger** is a crowd that opens at once. 100 senders of 1 MiB into one link of 50 MB/s with 2 MB of queue:
 

@@ -27,7 +27,7 @@ many servers it went to.
 
 Liveness is left to the kernel, which pings anyway and now repeats its report while a silence lasts. A watch sleeps through
 a roster that only stores known addresses. A vacated address is replaced from the map. A server that has just heard of a
-return keeps the question about a leader open for up to 2 s. [The figures](../docs/performance/calls.md#700-clients-follow-a-move)
+return keeps the question about a leader open for up to 2 s. [The figures](figures-of-the-first-release.md#700-clients-follow-a-move)
 are no query, and one renewal of each watch for each server that moved.
 
 We did not build a question that stays open for a whole outage. The server that holds it may be the one that is cut off,

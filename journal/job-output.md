@@ -12,3 +12,18 @@ the maker knows of the file. Naming logs in a directory would, at the price of a
 and a day of history for each. Instead the file is born as one that has lost its last name, which the catalogue already
 reclaims after 35 s unless someone holds it. The run service writes it down, and only then keeps it. That adds two commits to an attempt
 whose log is over 8 KiB. `NoLogLeaksWheneverTheProcessorOrTheLeaderDies` crashes at 60 moments of that exchange.
+
+## The log of a processor that dies
+
+**The problem.** A log was saved only with its attempt's ending, so the output that explains a crash died with the
+processor.
+
+**The options.** Sending it to another processor would cost the servers nothing, but fails in a pool of one and when a rack
+loses power. Keeping it in the leader's memory loses it when both die together. Neither was built. Pieces are stored by the
+run group instead: one call from each printing processor every 1.4 s, with anything above 8 KiB going to the file servers.
+
+**A wrong guess.** The pieces' calls wait up to 50 ms to share a commit, which should have meant 20 commits a second. With
+100 simulated processors there were 37, because each pulse committed whatever was staged. Pulses now wait in the same way.
+
+**The cost.** With 256 tasks printing five lines a second, three servers together used 7.3% of a core, against 5.0% with the
+tasks quiet. The first release used 5.0% and 3.8%. The machine was busy, so these are rough.

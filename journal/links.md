@@ -22,7 +22,7 @@ been called in already, so the check itself commits and starts its grace again.
 **The price.** Space is reclaimed only while all twelve name groups answer. So is the history of linked names ended,
 since a reference must not be dropped before it has been added.
 
-**Result.** See [the figures](../docs/performance/names.md). A link still makes a call to the file's group, and writes
+**Result.** See [the figures](figures-of-the-first-release.md#names). A link still makes a call to the file's group, and writes
 four keys more than a symlink does.
 
 **What the tests showed.** With the calling-in removed, two of the four tests of links fail. The one that races links

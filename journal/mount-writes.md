@@ -27,6 +27,8 @@ which the rule for killed writers needs. `st_blksize` was the first guess, but g
 
 ## Which close is the last
 
+This section and the next two describe a design that [the five rules](five-rules.md) have replaced.
+
 FUSE sends a flush for every close of every copy of a descriptor, and the release that follows the last is not waited
 for. So the mount looks in `/proc` at a writer's flush.
 

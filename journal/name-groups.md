@@ -23,3 +23,38 @@ Twelve servers make only about twice the changes of three, since each change is 
 [three members to a group](name-groups-of-three.patch) they made 213,000 a second against 147,000, which is 2.8 times three
 servers' rate against 2.1. We keep five: a group of three stalls if one member restarts while another is down, and on
 twelve servers that would be an everyday event.
+
+## Adding groups
+
+A cluster of more than 12 servers had no more leaders. The options were weighed on paper, and the gain from more groups has
+not been measured on more than 12 servers.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| How a client learns a new group's port | The map has all 48 from the start, which costs 650 bytes in each map | Fetching the map on an unknown port. A server whose own map is behind would have to choose between a false `bad_capability` and letting forgeries wait |
+| How a group gets its first members | The `locate` leader tells its founders, only while the group is not open | Founding when the command is applied. A wiped server replays that log months later, and would come back as a trusted member with an empty history |
+| | | One founder that then adds the others. If it dies first, the group's number needs a second incarnation |
+| How a fence reaches a group that its sender has not heard of | After visiting `names-0`, ask it for the count; new groups copy its fences before they open | The count in every kind of reply, which saves a round trip on a kill, but which each new kind of call could forget |
+
+The price is that every server has idle objects for the groups that do not exist. The loops that run for every commit pass
+over them.
+
+### A change of versions within one format
+
+More groups needed six bits of each version instead of four. That changed what commands of format 3 do, which seemed safe
+because no release had written that format. A large test cluster was then upgraded from one development build to the next,
+and lost about 25 recent files. The explanation below fits that, but was not reproduced. Its servers replayed their logs with
+other versions than before, so commands that were planned for a version failed, and later files got other numbers. Each
+member replays a different stretch, so the members disagreed from then on, and the audits erased by the leader's list. A clean
+stop does not help, since it does not flush the store.
+
+So any change to what a command does needs a new format, and a cluster of a development build must not be kept across one.
+Commands that change a file's holders now name its blob too, and do nothing to a file with another. That limits the harm, but
+nothing yet detects members that disagree.
+
+Two checks showed that releases are not affected.
+
+| Check | Result |
+| --- | --- |
+| 0.1.0 ran 37,855 operations and was killed, and this release replayed its logs | All 3,235 names had the same capabilities, versions, bytes and histories, also after groups were added and the servers killed again |
+| One build, 53 faults of the outside check; each application of an entry logged a hash of its result and of the group's counters | 1,315,909 applications of 149,392 entries, on five servers and in their replays, and none differed |

@@ -1,5 +1,7 @@
 # Overload
 
+The window described here has since been replaced by [pacing](pacing.md).
+
 The first design refused calls once a port's queue was 64 long and 50 ms old. It passed in the simulator, where
 handlers sleep. A test with real processes saw no refusals at all: a handler that keeps the core busy never blocks,
 so the loop emptied its queue before it read more, and the backlog sat in the socket. Almost every call ran after

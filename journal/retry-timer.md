@@ -37,3 +37,43 @@ On a quieter machine a margin of 120 µs again lost to 400: p99 1.04 ms against 
   starts. The next two runs had p99 of 0.68 and 0.84 ms.
 - **Hellos were repeated every 5 ms at first.** When 700 processors started together, two servers spent 45% of
   their time sending welcomes again, and 13% on key exchange. The gap now triples.
+
+## Quiet and new channels
+
+A job's calls go on channels that have mostly been idle. There the first sample set the deviation to half the round trip, as in RFC 6298,
+so a loss cost three more round trips. Simulated at 2% loss and a round trip of 1 ms, p99 in ms:
+
+| Call | Before | After |
+| --- | --- | --- |
+| Small, idle channel | 4.1 | 2.5 |
+| Small, new kernel | 5.1 | 4.0 |
+| Small, just after a burst of 40 ms round trips | 178 | 2.5 |
+| 64 KiB, new kernel | 7.3 | 5.6 |
+| 1 MiB, idle channel (p50) | 3.6 | 3.0 |
+| 4 MiB (p50; 3.7 on the wire) | 6.5 | 5.9 |
+| 30 MiB (p50; 27.8 on the wire) | 30.6 | 30.0 |
+
+These went in together: a first deviation of a sixteenth, a sample from the handshake at both ends, forgetting a burst at the first
+quick sample, and an opening at 10 Gbit/s in place of 5. The burst's worst part was not the timer but a hold of 40 ms that outlived it.
+We expected large replies to crawl through slow start, and they did not. At 25 Gbit/s, though, growth overflows a 2 MB queue, and
+40% more bytes are sent than at 10.
+
+Later, the probe for a lost tail was changed from the oldest chunk to the newest. The p98 of a reply of two chunks went from 3.4 ms to under 2.6.
+
+## Smaller datagrams
+
+Datagrams of 1,472 bytes were fragmented on a tunnel, and under loss that filled Linux's reassembly memory. All now fit an MTU of 1,280.
+By arithmetic that costs 1.4% of a link, and 18% more packets; a burst is still one system call of 64 KB. Discovering each path's MTU
+was passed over for that reason. The smaller size exposed a message's last few chunks waiting for room for a whole burst.
+
+## Channels that are seldom used
+
+At the studio's peak, 29% of the requests that servers received were copies, on one machine and on separate ones. A channel
+there carries five calls a second, and forgets a queue in less time than that. So each call was timed as on an idle network.
+
+A kernel now follows the delay of its replies over all its channels. It follows a quantile, so that one slow server does not
+slow the repair of losses at the others. The first version counted a run of replies from one server too, and three tests of
+quick repair after a burst caught it.
+
+With fewer copies there were also fewer signs of life, and in the simulator an overloaded server's clients suspected it more
+often: 37 handshakes, against a limit of 25. A server whose last answer was slow is now allowed a longer silence, which gave 1.

@@ -79,3 +79,45 @@ full loop was flat: 30% in system calls, and no handler above 7%. A second loop 
 carry counts that add up. Fifty generators staging their inputs on three servers were late for their common start, and
 overlapped the next step. And the first rates after three servers were retired were poor (66,000 of 100,000 calls a second,
 against 98,000 two minutes later); we put that down to the copies being evened out, but did not confirm it.
+
+## 40 million files, 5,000 nodes and five times the peak
+
+These used the real programs' mix, at 2% loss, with one run of 15 or 20 s each. The machines were virtual, their hosts took up to
+half of some machines' time, and every packet went through a tunnel. So compare the rows with each other, not with one machine's.
+The last column is a server's whole processor time divided by its calls. It includes files' bytes, spinning and upkeep.
+
+| Servers | Load | Jobs' overhead: p50, p99 ms | Calls' p50, ms | µs a call |
+| --- | --- | --- | --- | --- |
+| 12 of 4 cores, holding 40 million files | The peak, 1,000 nodes | 355, 1,557 | 7 to 17 | 130 to 410 |
+| | With inputs and calls drawn from all the files | 433, 1,694 | 13 to 33 | 200 to 270 |
+| | 5,005 nodes, with no long tasks | 220, 852 | 2.5 to 6 | 110 to 350 |
+| | 5,005 nodes, with 4,000 long tasks | 482, 9,841 | 2 to 8, but seconds from two machines | 110 to 320 |
+| 12 of 8 cores, new | The peak, with no long tasks | 160, 920 | 3.6 | 110 to 200 |
+| | Five times the calls: all served | 320, 1,400 | 8.1 | 37 to 83 |
+| | Five times both: 64% of the jobs and 82% of the calls | 9,400, 18,000 | 48 | 53 to 118 |
+
+At five times both, no server's first loop was above 64%, no server asked for a gap, and no leader changed. Each received 50,000
+to 82,000 packets a second, and the machines were a quarter to a half idle. We take the tunnel, which has one thread, for the limit,
+but did not measure it. Jobs ran slowly, filled all 700 slots, and then spent 6 s in the queue. One of 2,500 failed.
+
+With 4,000 long tasks, the slow jobs all ran on two machines that had 523 processors each and were saturated.
+
+**An idle node costs the same in a larger pool.** A processor used 0.35 to 1.0 ms a second and sent 2.7 to 4.0 packets among 1,000
+nodes, and 0.27 to 0.81 ms and 3.1 to 3.7 packets among 5,000. The run group's leader gets a pulse from each.
+
+**The files** had 32 bytes each, and loaded in 15 minutes. A server then had 3.7 to 5.6 GB on disk and 650 to 720 MiB in memory.
+
+- Loading first ran at 8,000 files a second, and we blamed pacing. The benchmark dropped each draft at once, so its node saw no other
+  saves in progress and left every file to the leader. Keeping the drafts gave 45,000 to 50,000.
+- The scrub slept half a millisecond for each file, which kept a server's first loop spinning. It now works in bursts.
+- Once the map named the ports of groups that might be added, each node kept channels to all fifty. Servers had 50,000 to 76,000.
+
+**Files were lost, by an upgrade between two unreleased builds.** The second computed versions differently within one format. Each
+member replayed a different stretch of its log, so the members came to number their files differently. Settlements name carried files
+by number, and so gave them other files' holders. Whenever such a member led, even for a second, audits erased what it did not
+list. Some dozens of small files lost both copies. We first took the audit's "missing" for a harmless race with carried files, which
+are in fact not listed. Logging each erasure showed that all came in the seconds after a restart. Nothing in Wick noticed that the
+members differed, and while a file cannot be restored the audit runs without pause, at about half a core.
+
+**A starved machine.** One run on a single machine whose host gave it little time reached latencies of 17 s. Its 660 jobs made 10,585
+calls to ask where files had gone, one for each late chunk. A file's chunks now share one such question.

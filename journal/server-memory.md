@@ -75,3 +75,26 @@ With 12 servers, 200 processors and 100 workstations, in 23 minutes and 136 faul
 were 75, 110, 119, 124, 125 and 123 MiB. At 18 minutes its 121 MiB were 19 of program, 12 of stacks, 22 of the stores'
 caches and buffers, about 22 of channels and their replies, 22 of other heap, and 24 of the allocator's slack. A
 processor stayed between 38 and 46 MiB once its cache was full, as its index filled and was replaced.
+
+## The third search
+
+We expected stacks and the allocator's slack. In an hour of `tests/promises` with 3 servers and 229 faults, both were level. These
+are one server's means for each third, in MiB:
+
+| | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Resident | 301 | 345 | 347 |
+| Outside the heap | 96 | 103 | 105 |
+| Stacks, of that | 20 | 21 | 21 |
+| Kept replies | 55 | 84 | 85 |
+| The cache of keys | 25 | 34 | 39 |
+
+Kept replies moved in steps of 10 to 45 MiB, and peaked at 132. We took those for large replies to clients that had crashed, which
+stayed for their channel's ten minutes. A cluster's server now forgets such a channel once it has been silent for 20 s. Its large
+replies are all to reads, which can be made again. A user's service keeps the ten minutes.
+
+Afterwards, in 24 minutes and 121 faults, kept replies were 14, 9, 23, 13, 21 and 10 MiB by sixths. But the server still went from
+228 to 267 and 283 MiB by thirds, while its disk went from 714 to 913. That run is too short to tell filling caches from a leak.
+
+A busy processor went from 72 to 85 and 93 MiB in the first run, and from 67 to 73 and 80 in the second.
+[The hour on separate machines](outside-check.md#the-hour-on-separate-machines) found the probable cause.

@@ -1,5 +1,7 @@
 # Answering path calls from shared memory
 
+This was the first design. [A later entry](path-calls.md) made it general, and removed the copies for GCC.
+
 With names cached on the node, a compile at the peak still took about 75 ms longer than on a local disk. Each
 header costs about 3.5 failed lookups along the search path, one that succeeds and an open. A job's FUSE
 connection is new, so Linux has cached none of them, and each is a round trip that wakes two cores.

@@ -8,7 +8,7 @@ second and already sends about 1, so a sampler that called every node would use 
 - Call every node's monitor service, as `wick status` does under `wick up`. On a deployed cluster that cannot be done:
   the pool lists a processor's address but not its monitor's port, and nothing lists workstations.
 - Call the servers, and take every processor's state and load from the run service. That is 39 calls in each sample at
-  12 servers, whatever the size of the pool. The [figures](../docs/performance/watching.md) show no cost to processors.
+  12 servers, whatever the size of the pool. The [figures](figures-of-the-first-release.md#the-cost-of-watching) show no cost to processors.
 
 **What it gives up.** Calls between two processors, such as reads from a peer's cache, are in no plot. Latency is that
 of the calls that servers make. A client's retransmission shows only if its first copy arrived too.

@@ -28,7 +28,7 @@ def main() -> None:
                                      for key in ("achieved", "offered", "failed"))
         print(f"{name}: {achieved:.0f} of {offered:.0f}, {failed} failed")
     spreads = [{**report, **report["steps"]} for report in reports]
-    for name in ("overhead", "compile_overhead", "render_overhead", "control", "call_latency",
+    for name in ("overhead", "cold_overhead", "warm_overhead", "control", "call_latency",
                  *reports[0]["steps"]):
         counts: Counter[int] = Counter()
         for spread in spreads:

@@ -1,142 +1,228 @@
 #!/usr/bin/env python3
-"""The studio at its peak: 1,012 nodes on this machine, with loss applied from outside. Run it as root.
+"""The studio at its peak: 1,012 nodes on this machine, or fewer with the rates in proportion. Run it as root.
 
-Each scenario gets a new cluster, so every cache starts cold.
+Each scenario gets a new cluster, so every cache starts cold. Other options go to `wick bench studio`, as in
+`run.py peak --processors 16 --seconds 6 --kinds python --jobs-per-minute 240`.
 """
 
 import argparse
 import contextlib
 import json
+import math
 import os
-import signal
+import re
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
+from rivals import WICK, enter_private_network, run  # noqa: E402
 
 SERVERS, PROCESSORS, WORKSTATIONS = 12, 700, 300
 JOBS, CALLS = 2000, 60_000
+Figures = dict[str, Any]
+Fault = Callable[[Figures], AbstractContextManager[None]]
 
 
-def nodes() -> list[dict[str, Any]]:
+@dataclass
+class Trial:
+    seconds: int
+    servers: int
+    processors: int
+    slots: int
+    options: list[str]  # For `wick bench studio`.
+
+    @property
+    def share(self) -> float:
+        return self.processors / PROCESSORS
+
+
+def nodes() -> list[Figures]:
     return list(json.loads(run(WICK, "status", "--json"))["nodes"])
 
 
 @contextlib.contextmanager
-def cluster(loss: int, servers: int = SERVERS) -> Iterator[float]:
+def cluster(trial: Trial) -> Iterator[float]:
     """Gives the seconds that it took to come up."""
     with tempfile.TemporaryDirectory(prefix="wick-studio-") as folder:
         os.environ["WICK_DIR"] = folder
-        set_loss(0)
         began = time.monotonic()
-        run(WICK, "up", "--servers", str(servers), "--processors", str(PROCESSORS), "--workstations",
-            str(WORKSTATIONS), "--slots", "1", "--timeout", "2m")
-        took = time.monotonic() - began
-        time.sleep(3)  # Processors build their first sandboxes.
-        set_loss(loss)
         try:
+            run(WICK, "up", "--servers", trial.servers, "--processors", trial.processors, "--workstations",
+                math.ceil(WORKSTATIONS * trial.share), "--slots", trial.slots, "--timeout", "2m")
+            took = time.monotonic() - began
+            time.sleep(3 * trial.share)  # Processors build their first sandboxes.
             yield took
         finally:
             run(WICK, "down")
 
 
-def measure(seconds: int, jobs: int, calls: int, *options: str) -> dict[str, Any]:
-    command = [str(WICK), "bench", "studio", "--json", f"--duration={seconds}s", f"--jobs-per-minute={jobs}",
-               f"--calls-per-second={calls}", f"--seed={time.time_ns() % 1_000_000}", *options]
-    return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout))
+def bench(trial: Trial, jobs: float, calls: float, *options: str) -> list[str]:
+    return [str(WICK), "bench", "studio", f"--duration={trial.seconds}s", f"--jobs-per-minute={jobs:.0f}",
+            f"--calls-per-second={calls:.0f}", f"--seed={time.time_ns() % 1_000_000}", *options]
 
 
-def studio(seconds: int, jobs: int = JOBS, calls: int = CALLS) -> dict[str, Any]:
-    figures = measure(seconds, jobs, calls)
-    for name in ("jobs_per_minute", "calls_per_second"):
-        print(f"  {name}: {figures[name]['achieved']:.0f} of {figures[name]['offered']:.0f}, "
-              f"{figures[name]['failed']} failed")
-    names = ("overhead", "compile_overhead", "render_overhead", "control", "call_latency")
-    for name, spread in {**{name: figures[name] for name in names}, **figures["steps"]}.items():
-        print(f"  {name} ms:", *(f"{key} {spread[key] or 0:.2f}" for key in ("p50", "p99", "max")))
+def measure(command: list[str], beside: Callable[[], object] = lambda: None) -> Figures:
+    """Calls `beside` as the load starts."""
+    with tempfile.TemporaryFile() as output, ThreadPoolExecutor() as threads:
+        besides = []
+        with subprocess.Popen([*command, "--json", "--progress"], stdout=output, stderr=subprocess.PIPE,
+                              text=True) as process:
+            for line in process.stderr or ():
+                if wait := re.search(r"the load starts in (\S+) s", line):
+                    time.sleep(float(wait[1]))
+                    besides.append(threads.submit(beside))
+                elif not re.match("wick: (making|timing|starting|running|the load)", line):
+                    sys.stderr.write(line)
+        for each in besides:
+            each.result()
+        output.seek(0)
+        figures = dict(json.load(output))
+    if "error" in figures:
+        sys.exit(1)
     return figures
 
 
-def under_faults(seconds: int) -> None:
-    """Pauses, cuts off and kills the leader of a different group, each for a sixth of the run."""
-    def silence(pid: int, address: str) -> dict[str, tuple[Callable[[], object], Callable[[], object]]]:
-        cut = (f"table ip cut {{ chain in {{ type filter hook prerouting priority 0; "
-               f"ip saddr {address} drop; ip daddr {address} drop; }}; }}")
-        return {"run": (lambda: os.kill(pid, signal.SIGSTOP), lambda: os.kill(pid, signal.SIGCONT)),
-                "names-0": (lambda: run("nft", cut), lambda: run("nft", "delete table ip cut")),
-                "locate": (lambda: os.kill(pid, signal.SIGKILL), lambda: None)}
+def summary(trial: Trial, beside: Callable[[], object], *options: str) -> Figures:
+    figures = measure(bench(trial, JOBS * trial.share, CALLS * trial.share, *trial.options, *options), beside)
+    for name in ("jobs_per_minute", "calls_per_second"):
+        print(f"  {name}: {figures[name]['achieved']:.0f} of {figures[name]['offered']:.0f}, "
+              f"{figures[name]['failed']} failed")
+    for name in ("overhead", "control", "call_latency"):
+        print(f"  {name} ms:", *(f"{key} {figures[name][key] or 0:.1f}" for key in ("p50", "p99", "max")))
+    return figures
 
-    def leader_of(group: str) -> dict[str, Any]:
+
+def studio(trial: Trial, *options: str, jobs: int = 1, calls: int = 1) -> None:
+    """The rates are multiples of the peak's."""
+    command = bench(trial, jobs * JOBS * trial.share, calls * CALLS * trial.share, *options, *trial.options)
+    if status := subprocess.run(command).returncode:
+        sys.exit(status)
+
+
+@contextlib.contextmanager
+def paused(node: Figures) -> Iterator[None]:
+    run(WICK, "fault", "pause", node["name"])
+    yield
+    run(WICK, "fault", "resume", node["name"])
+
+
+@contextlib.contextmanager
+def cut_off(node: Figures) -> Iterator[None]:
+    address = node["address"].split(":")[0]
+    run("nft", "table ip cut { chain in { type filter hook prerouting priority 0; "
+               f"ip saddr {address} drop; ip daddr {address} drop; }}; }}")
+    yield
+    run("nft", "delete table ip cut")
+
+
+@contextlib.contextmanager
+def killed(node: Figures) -> Iterator[None]:
+    run(WICK, "fault", "kill", node["name"])
+    yield
+    run(WICK, "node", "start", node["name"])
+
+
+def silencing(faults: dict[str, Fault]) -> Callable[[Trial], None]:
+    """A scenario that silences the leader of each group in turn, for a sixth of the run."""
+    def leader_of(group: str) -> Figures:
         while not (found := [node for node in nodes() if group in node["leads"]]):
             time.sleep(0.1)
         return found[0]
 
-    def cause_faults() -> None:
-        while not json.loads(run(WICK, "jobs", "--json"))["jobs"]:
-            time.sleep(0.5)
-        for group in ("run", "names-0", "locate"):
-            time.sleep(seconds / 9)
-            leader = leaders[group] = leader_of(group)
-            begin, end = silence(leader["pid"], leader["address"].split(":")[0])[group]
-            begin()
-            time.sleep(seconds / 6)
-            end()
-            print(f"  {leader['name']}, the leader of {group}, was silenced")
+    def scenario(trial: Trial) -> None:
+        def cause_faults() -> None:
+            began = time.monotonic()
+            for group, fault in faults.items():
+                time.sleep(trial.seconds / 9)
+                leader = leader_of(group)
+                with fault(leader):
+                    print(f"  {leader['name']}, the leader of {group}, was {fault.__name__} "
+                          f"at {time.monotonic() - began:.1f} s")
+                    time.sleep(trial.seconds / 6)
+                if fault is cut_off:
+                    unreachable.append(leader["name"])
 
-    leaders: dict[str, dict[str, Any]] = {}
-    threading.Thread(target=cause_faults, daemon=True).start()
-    callers = studio(seconds)["slowest_callers"]
-    if len(leaders) < 3:
-        sys.exit("the load ended before the last fault")
-    # The load comes from every node's address, and no call can leave the one that is cut off.
-    cut_off = leaders["names-0"]["name"]
-    longest = next(caller for caller in callers if caller["node"] != cut_off)
-    print(f"  the longest call from any address but {cut_off}'s took {longest['took']:.0f} ms, "
-          f"at {longest['at'] / 1000:.1f} s")
+        # The load comes from every node's address, and no call can leave one that is cut off.
+        unreachable: list[str] = []
+        callers = summary(trial, cause_faults)["slowest_callers"]
+        longest = next(caller for caller in callers if caller["node"] not in unreachable)
+        print(f"  the longest call from an address that was not cut off took {longest['took']:.0f} ms, "
+              f"at {longest['at'] / 1000:.1f} s")
+
+    return scenario
 
 
-def round_trips(seconds: int) -> None:
+def restart(trial: Trial) -> None:
+    """Kills two thirds of the servers together, and starts them again a second later."""
+    def cause_it() -> None:
+        servers = [node["name"] for node in nodes() if node["role"] == "server"]
+        most = servers[:math.ceil(len(servers) * 2 / 3)]
+        time.sleep(trial.seconds / 4)
+        run(WICK, "fault", "kill", *most)
+        time.sleep(1)
+        restarted.append(time.time())
+        run(WICK, "node", "start", *most)
+
+    restarted: list[float] = []
+    figures = summary(trial, cause_it)
+    at = (restarted[0] - figures["started_at"]) * 1000
+    ends = [figures["last_slow_call_end"], *(failure["until"] for failure in figures["failures"])]
+    print(f"  the last failure, or call of over 350 ms, ended {(max(ends) - at) / 1000:.2f} s after the "
+          "servers were started again")
+
+
+def overload(trial: Trial) -> None:
+    """The peak's jobs, with other calls offered at twice the rate that the servers were found to bear."""
+    capacity = greatest_rate(replace(trial, seconds=3), longest_p99=math.inf)
+    print(f"  offering {2 * capacity:.0f} calls a second")
+    summary(trial, lambda: None, f"--calls-per-second={2 * capacity:.0f}")
+
+
+def round_trips(trial: Trial) -> None:
     """A job's sequential round trips are how much its overhead grows with the round trip."""
-    figures = []
-    for one_way in ("1ms", "6ms"):
-        run(WICK, "fault", "net", "--delay", one_way)
-        figures.append(studio(seconds, calls=0))
-    near, far = ({**each, **each["steps"]} for each in figures)
-    for name in ("compile_overhead", "render_overhead", "submit", "read"):
-        print(f"  {name} in round trips: p50 {(far[name]['p50'] - near[name]['p50']) / 10:.1f}")
+    def at(round_trip: str) -> Figures:
+        return measure(bench(trial, JOBS * trial.share, 0, "--loss=0", "--control=0", "--seed=1",
+                             *trial.options, f"--round-trip={round_trip}"))
+
+    near, far = at("2ms"), at("12ms")
+    print(f"  {'round trips':12}{'cold':>8}{'warm':>8}{'all':>8}")
+    for name in (*near["kinds"], "first"):
+        one, other = ({**each["kinds"], "first": each["first"]}[name] for each in (near, far))
+        medians = [(one[key]["p50"], other[key]["p50"])
+                   for key in ("cold_overhead", "warm_overhead", "overhead")]
+        print(f"  {name:12}", *(f"{'-':>7}" if None in pair else f"{(pair[1] - pair[0]) / 10:7.1f}"
+                                for pair in medians))
 
 
-def distant(seconds: int) -> None:
-    run(WICK, "fault", "net", "--delay", "1ms")
-    studio(seconds)
-
-
-def greatest_rate(seconds: int) -> None:
-    """Gives each server one core, and raises the calls until some fail, 5% are left or the p99 is 100 ms."""
-    cores = os.sched_getaffinity(0)
+def greatest_rate(trial: Trial, longest_p99: float = 100) -> float:
+    """Gives each server one core, and raises the calls until some fail, 5% are left or they are slow."""
+    cores = sorted(os.sched_getaffinity(0))
     servers = [node["pid"] for node in nodes() if node["role"] == "server"]
-    for pid, core in zip(servers, sorted(cores)):
+    for pid, core in zip(servers, cores):
         run("taskset", "--all-tasks", "--cpu-list", "--pid", core, pid)
-    os.sched_setaffinity(0, sorted(cores)[len(servers):])
-    offered, kept_up = 15_000 * len(servers), True
-    while kept_up:
-        figures = measure(seconds, 0, offered, "--headers=400", "--images=3")
+    os.sched_setaffinity(0, cores[len(servers):])
+    offered, best = 15_000.0 * len(servers), 0.0
+    while True:
+        figures = measure(bench(trial, 0, offered))
         rate, p99 = figures["calls_per_second"], figures["call_latency"]["p99"]
-        print(f"  {rate['achieved']:.0f} of {offered} calls a second, {rate['failed']} failed, "
+        print(f"  {rate['achieved']:.0f} of {offered:.0f} calls a second, {rate['failed']} failed, "
               f"p99 {p99:.1f} ms")
-        kept_up = rate["failed"] == 0 and rate["achieved"] >= 0.95 * offered and p99 <= 100
-        offered += 10_000 * len(servers)
-    os.sched_setaffinity(0, cores)
+        best = max(best, rate["achieved"])
+        if rate["failed"] or rate["achieved"] < 0.95 * offered or p99 > longest_p99:
+            return best
+        offered *= 1.4
 
 
-def scene(_: int) -> None:
+def scene(_: Trial) -> None:
+    run(WICK, "fault", "net", "--loss", "2", "--delay", "500us")
     with tempfile.NamedTemporaryFile() as local:
         local.write(os.urandom(100_000_000))
         local.flush()
@@ -162,12 +248,12 @@ def private_kilobytes(pid: int) -> int:
     return sum(int(line.split()[1]) for line in lines if line.startswith("Private_"))
 
 
-def idle(seconds: int) -> None:
+def idle(trial: Trial) -> None:
     def processor_seconds() -> float:
         return sum(int(task.read_text().split()[0]) for pids in families.values() for pid in pids
                    for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
-    everyone = nodes()
+    everyone, seconds = nodes(), trial.seconds
     families = {node["name"]: family(node["pid"]) for node in everyone}
     addresses = ", ".join(node["address"].split(":")[0] for node in everyone if node["role"] == "processor")
     run("nft", "-f", "-", input="table ip idle {\ncounter sent {}\nchain leaving {\n"
@@ -178,27 +264,30 @@ def idle(seconds: int) -> None:
     cores = (processor_seconds() - before) / seconds
     counter = json.loads(run("nft", "--json", "list counter ip idle sent"))["nftables"][-1]["counter"]
     private = max(sum(map(private_kilobytes, pids)) for name, pids in families.items() if name[0] == "p")
-    print(f"  {cores:.2f} cores in all; each processor sends {counter['packets'] / seconds / PROCESSORS:.2f} "
+    sent = counter["packets"] / seconds / trial.processors
+    print(f"  {cores:.2f} cores in all; each processor sends {sent:.2f} "
           f"packets a second, and has at most {private / 1000:.1f} MB of private memory with its sandboxes")
 
 
-def with_names(seconds: int) -> None:
-    set_loss(0)
+def with_names(trial: Trial) -> None:
     run(WICK, "bench", "names", "--names", "40000000", "--tree", "/many", "--work", "lookups",
         "--duration", "1s", "--threads", "8")
-    set_loss(2)
-    studio(seconds)
+    studio(trial)
 
 
-SCENARIOS: dict[str, Callable[[int], object]] = {
+SCENARIOS: dict[str, Callable[[Trial], object]] = {
     "peak": studio,
-    "lossless": studio,
-    "faults": under_faults,
-    "five-times-jobs": lambda seconds: studio(seconds, jobs=5 * JOBS),
-    "five-times-calls": lambda seconds: studio(seconds, calls=5 * CALLS),
-    "five-times-both": lambda seconds: studio(seconds, jobs=5 * JOBS, calls=5 * CALLS),
+    "lossless": lambda trial: studio(trial, "--loss=0", "--round-trip=0s"),
+    "five-times-jobs": lambda trial: studio(trial, "--control=20", jobs=5),
+    "five-times-calls": lambda trial: studio(trial, calls=5),
+    "five-times-both": lambda trial: studio(trial, "--control=20", jobs=5, calls=5),
+    "overload": overload,
+    "leader-killed": silencing({"run": killed, "names-0": killed}),
+    "leader-paused": silencing({"run": paused, "names-0": paused}),
+    "leader-cut-off": silencing({"run": cut_off, "names-0": cut_off}),
+    "faults": silencing({"run": paused, "names-0": cut_off, "locate": killed}),
+    "restart": restart,
     "names": with_names,
-    "distant": distant,
     "greatest-rate": greatest_rate,
     "round-trips": round_trips,
     "scene": scene,
@@ -207,16 +296,22 @@ SCENARIOS: dict[str, Callable[[int], object]] = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("scenario", nargs="+", choices=SCENARIOS)
     parser.add_argument("--seconds", type=int, default=30)
-    parser.add_argument("--servers", type=int, default=SERVERS)
-    options = parser.parse_args()
+    parser.add_argument("--processors", type=int, default=PROCESSORS)
+    parser.add_argument("--servers", type=int, help="12, or 3 for under 100 processors")
+    parser.add_argument("--slots", type=int, default=1)
+    given, options = parser.parse_known_args()
+    servers = given.servers or (SERVERS if given.processors >= 100 else 3)
+    trial = Trial(given.seconds, servers, given.processors, given.slots, options)
     enter_private_network()
-    for name in options.scenario:
-        with cluster(0 if name in ("lossless", "round-trips", "idle") else 2, options.servers) as took:
+    cores = os.sched_getaffinity(0)
+    for name in given.scenario:
+        with cluster(trial) as took:
             print(f"{name} (up in {took:.1f} s)", flush=True)
-            SCENARIOS[name](options.seconds)
+            SCENARIOS[name](trial)
+        os.sched_setaffinity(0, cores)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "client/name_cache.h"
+#include "client/names/name_cache.h"
 #include "support/sim_cluster.h"
 #include "wick/jobs.h"
 #include "wick/names.h"

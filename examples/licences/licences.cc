@@ -4,12 +4,13 @@
 //   licences take|give-back CAPABILITY HOLDER
 //   licences count CAPABILITY
 #include <wick/connection.h>
+#include <wick/files.h>
+#include <wick/names.h>
 #include <wick/service_key.h>
 #include <wick/user_service.h>
 
 #include <algorithm>
 #include <iostream>
-#include <map>
 
 #include "licences.wick.h"
 
@@ -21,42 +22,78 @@ using wick::Call;
 using wick::Code;
 using wick::Result;
 
-// Handlers run one at a time between waits, so the counts need no lock.
+// Who holds the seats is kept in the name space, so the service can move. Each change names the version that
+// it read, so not even an old instance's last call can undo a newer one's.
 class Counter final : public licences::LicencesService {
  public:
-  Counter(const wick::Mint& mint, uint32_t seats) : LicencesService(mint), seats_(seats) {}
+  Counter(const wick::Mint& mint, const wick::Client& client, uint32_t seats)
+      : LicencesService(mint),
+        names_(client),
+        files_(client),
+        turn_(client.session.loop(), 1),
+        seats_(seats) {}
 
  private:
+  struct Ledger {
+    wick::Target target;
+    uint64_t version = 0;
+    Usage usage = {};
+  };
+
   Result<Usage> take(Call& call, const Seat& seat) override {
-    auto& holders = holders_[call.object()];
-    if (holders.size() >= seats_) return wick::fail(Code::no_space, "every seat is taken");
-    holders.push_back(seat.holder());
-    return count(call, {});
+    const wick::Semaphore::Held alone = turn_.acquire();
+    Ledger ledger = WICK_TRY(load(call));
+    if (std::cmp_greater_equal(ledger.usage.holders_size(), seats_))
+      return wick::fail(Code::no_space, "every seat is taken");
+    ledger.usage.add_holders(seat.holder());
+    return save(ledger);
   }
 
   Result<Usage> give_back(Call& call, const Seat& seat) override {
-    auto& holders = holders_[call.object()];
+    const wick::Semaphore::Held alone = turn_.acquire();
+    Ledger ledger = WICK_TRY(load(call));
+    auto& holders = *ledger.usage.mutable_holders();
     const auto held = std::ranges::find(holders, seat.holder());
     if (held == holders.end()) return wick::fail(Code::not_found, "that holder has no seat");
     holders.erase(held);
-    return count(call, {});
+    return save(ledger);
   }
 
   Result<Usage> count(Call& call, const licences::Query& /*query*/) override {
-    Usage usage;
-    usage.set_seats(seats_);
-    for (const std::string& holder : holders_[call.object()]) usage.add_holders(holder);
-    return usage;
+    return WICK_TRY(load(call)).usage;
   }
 
+  Result<Ledger> load(const Call& call) {
+    const std::string name = "/seats-" + call.capability.port.text() + "-" + std::to_string(call.object());
+    Ledger ledger{WICK_TRY(names_.target(name))};
+    if (const Result<wick::Entry> entry = names_.lookup(ledger.target);
+        entry || entry.error().code != Code::not_found) {
+      const wick::File file = WICK_TRY(files_.open(WICK_TRY(entry).capability));
+      if (!ledger.usage.ParseFromString(std::string(WICK_TRY(files_.read(file, 0, entry->size)).view())))
+        return wick::fail(Code::corrupt, name + " is not a list of seats");
+      ledger.version = entry->version;
+    }
+    ledger.usage.set_seats(seats_);
+    return ledger;
+  }
+
+  Result<Usage> save(const Ledger& ledger) {
+    const auto draft = files_.draft();
+    WICK_TRY(draft->write(0, ledger.usage.SerializeAsString()));
+    WICK_TRY(names_.save(ledger.target, WICK_TRY(draft->upload()), {.if_version = ledger.version}));
+    return ledger.usage;
+  }
+
+  wick::Names names_;
+  wick::Files files_;
+  wick::Semaphore turn_;
   uint32_t seats_;
-  std::map<uint64_t, std::vector<std::string>> holders_;
 };
 
 Result<void> serve(wick::Client& client, const std::string& key_file, uint32_t seats) {
   const auto service = WICK_TRY(wick::UserService::open(client, WICK_TRY(wick::read_service_key(key_file))));
   std::cout << WICK_TRY(service->capability(1)).text() << '\n' << std::flush;
-  Counter counter(service->mint(), seats);
+  Counter counter(service->mint(), client, seats);
   return service->serve(counter);
 }
 

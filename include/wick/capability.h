@@ -75,8 +75,9 @@ struct Capability {
   bool allows(Rights needed) const { return (rights & needed) == needed; }
   bool same_object(const Capability& other) const { return object == other.object && port == other.port; }
 
-  // Keeps only the rights that are also in `keep`, with no call. Rights drop in the order o, d, w, r, so
-  // this is empty if one that is to go comes before one already gone; the object's server can do that.
+  // Keeps only the rights that are also in `keep`, with no call. Rights can be dropped only in the order o,
+  // d, w, r. The result is empty if that order forbids this restriction, which the object's server can still
+  // make.
   std::optional<Capability> restricted(Rights keep) const;
 
   // Takes the same time wherever the checks differ.

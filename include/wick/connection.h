@@ -45,10 +45,12 @@ class BackgroundLoop {
 };
 
 struct ConnectOptions {
-  std::optional<std::string> dir = std::nullopt;   // Or $WICK_DIR, or ~/.wick.
-  std::optional<std::string> node = std::nullopt;  // Or $WICK_NODE, or the folder's usual node.
+  std::optional<std::string> dir = std::nullopt;  // The default is $WICK_DIR, or else ~/.wick.
+  // The default is $WICK_NODE, or else the node that wick.toml names.
+  std::optional<std::string> node = std::nullopt;
   Duration timeout = 30s;
-  std::shared_ptr<BackgroundLoop> loop = nullptr;  // For several connections to share one.
+  // Several connections may share one loop. By default each has its own.
+  std::shared_ptr<BackgroundLoop> loop = nullptr;
 };
 
 class Connection {
@@ -69,7 +71,7 @@ class Connection {
   BackgroundLoop& background() { return *loop_; }
   // Only for use on the loop.
   Client& client() { return *client_; }
-  // Empty on a machine that is no node.
+  // The node that the connection runs on. It is empty on a machine that is not a node.
   const std::string& node() const { return node_; }
 
  private:

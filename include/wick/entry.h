@@ -33,11 +33,13 @@ struct Entry {
   uint64_t size = 0;
   uint32_t mode = 0;     // Permission bits.
   int64_t modified = 0;  // Nanoseconds since 1970. A directory keeps its own: see `Names::directory_time`.
-  std::string content;   // Of a file, `File::content`; of a symlink, where it points.
+  std::string content;   // A file's `File::content`, or the path that a symlink points to.
   bool home = false;     // A directory's one home entry, as opposed to a link to it.
   bool sealed = false;   // It is, or is in, a tree that never changes.
   uint64_t serial = 0;   // Chosen when the entry is made, and kept by renames: the mount's inode number.
   int64_t changed = 0;   // When it last changed in any way, in nanoseconds since 1970.
+  // The link count of a file that a mount has hard-linked, and otherwise 0. See docs/internals/drafts.md.
+  uint32_t links = 0;
 
   File file() const { return {capability, size, content}; }
 };

@@ -1,5 +1,5 @@
-// Errors are values. Every code but `outcome_unknown` and `handler_failed` means that the call did not
-// take effect and never will.
+// Errors are values. Every code but `outcome_unknown`, `handler_failed` and `incomplete` means that the call
+// did not take effect and never will.
 #pragma once
 
 #include <cstdint>
@@ -33,8 +33,9 @@ enum class Code : uint8_t {
   not_empty = 15,
   name_too_long = 16,
   too_large = 17,
-  fenced = 18,  // The job attempt that made the call has been replaced.
-  io = 19,      // The local machine refused something.
+  fenced = 18,      // The job attempt that made the call has been replaced.
+  io = 19,          // The local machine refused something.
+  incomplete = 20,  // An operation on a whole tree stopped partway. What it had done stays done.
 
   // A server's answers to the calling kernel, which acts on them. `trans` never returns these.
   busy = 64,       // Not executed; try again soon.

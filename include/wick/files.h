@@ -24,6 +24,9 @@ struct File {
 struct Upload {
   std::string proof;
   Bytes bulk = {};
+  // Puts the same bytes on servers again, and gives a new proof. A commit calls it if the first servers have
+  // left or have dropped them meanwhile. It works for as long as the draft has not been uploaded again.
+  std::function<Result<std::string>()> renew = {};
 };
 
 // A file being written: seekable, private, and in bounded memory however large it grows. Calls may come

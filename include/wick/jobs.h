@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +15,12 @@
 #include "wick/session.h"
 
 namespace wick {
+
+// A path of the submitter's machine, at which a job sees the directory `shows` of its root.
+struct MountedFolder {
+  std::string folder;
+  std::string shows = "/";
+};
 
 // What to run, and within what bounds.
 struct Command {
@@ -23,15 +31,19 @@ struct Command {
   uint32_t cores = 0;                             // Reserved and enforced, unless 0.
   uint64_t memory = 0;
   Duration time_limit = {};
+  Duration grace = 10s;  // From the SIGTERM of a time limit or a kill until the SIGKILL.
   bool network = false;
   std::string input = {};   // The start of its standard input.
-  bool input_open = false;  // More will come through its process.
+  bool input_open = false;  // More input will be written to its process after it has started.
   std::vector<std::string> outputs = {};
-  // For one who will `follow` it with `whole`. Past the log's limit the command then waits for that reader.
+  // Set this if the caller will `follow` the job with `whole`. Past the log's limit, the command then waits
+  // for that reader.
   bool whole_output = false;
-  // A local path, such as a mount's, at which it also sees the directory `alias_of` of its root.
-  std::string alias = {};
-  std::string alias_of = "/";
+  std::vector<MountedFolder> mounts = {};  // It starts in the first that shows `cwd`.
+  uint32_t umask = 022;
+  // The program's path on the submitter's machine. A processor that lacks it says so in the log.
+  std::string intended_program = {};
+  std::vector<Capability> callable = {};  // Users' services that it may call, through its gateway.
 
   Result<proto::Descriptor> describe(const Login& login) const;
 };
@@ -49,15 +61,32 @@ struct JobOptions {
   // the result, and of a success as soon as that is certain, which may be before the run service has stored
   // it.
   bool foreground = false;
+  std::vector<std::string> tags = {};         // Its processor must have all of these.
+  std::map<std::string, uint32_t> uses = {};  // The units of each counted limit that a running task holds.
+  bool service = false;  // It takes no slot, may serve ports, and is started again whenever it ends.
 };
+
+struct RetryOptions {
+  bool succeeded = false;  // Also retries the tasks that succeeded or were skipped.
+  bool dependants =
+      false;  // Also retries the tasks that depend on them: the owner's, or anyone's for an administrator.
+  // These replace the job's own, for every attempt that starts afterwards. 0 means no limit.
+  std::optional<uint32_t> cores = {};
+  std::optional<uint64_t> memory = {};
+  std::optional<Duration> time_limit = {};
+};
+
+enum class Rush : uint8_t { off, ahead, preempting };
 
 struct JobResult {
   proto::Ending::Cause cause = proto::Ending::UNKNOWN;
   int status = 0;      // As a shell would give it; 125 if Wick failed a command that did not fail itself.
-  std::string reason;  // One line, unless the command simply exited.
+  std::string reason;  // One line. If the command simply exited, a warning or nothing.
   std::string node;
   std::string out = {};
   std::string err = {};
+  uint64_t input_read = 0;      // Bytes of its standard input.
+  std::string unfinished = {};  // The part of `reason` that names files left unfinished in the history.
 
   static JobResult of(const proto::Ending& ending, std::string node);
 };
@@ -65,7 +94,8 @@ struct JobResult {
 enum class Stream : uint8_t { out, err };
 using OutputSink = std::function<Result<void>(const proto::Attempt&, Stream, std::string_view)>;
 
-// Blocks until it has the bytes at that offset of a standard input. Empty at the end.
+// Blocks until it has the bytes at that offset of a standard input. Empty at the end. It is asked for a
+// second piece only once the command has read the first.
 using InputSource = std::function<Result<std::string>(uint64_t offset)>;
 
 class Jobs {
@@ -93,6 +123,9 @@ class Jobs {
   // Every task in order, a page at a time.
   Result<void> tasks(const Capability& job, bool with_attempts,
                      const std::function<Result<void>(const proto::TaskPage&)>& visit);
+  // The same, with where each last ran, and why it is waiting or did not succeed.
+  Result<void> outcomes(const Capability& job,
+                        const std::function<Result<void>(const proto::TaskPage&)>& visit);
   // Of the attempts that are running now.
   Result<std::vector<Capability>> processes(const Capability& job);
 
@@ -102,19 +135,33 @@ class Jobs {
   Result<void> resume(const Capability& job);
   Result<void> set_priority(const Capability& job, int32_t priority);
   // Both return the number of tasks changed. No frames means all.
-  Result<uint32_t> retry(const Capability& job, std::string_view frames = {});
+  Result<uint32_t> retry(const Capability& job, std::string_view frames = {},
+                         const RetryOptions& options = {});
   Result<uint32_t> skip(const Capability& job, std::string_view frames);
 
   // Newest first. `everyone` needs the login's admin pass, as does `drain`.
   Result<std::vector<proto::JobStatus>> list(size_t limit, bool unfinished = false, bool everyone = false);
+  // One page of a search, which may be short or empty and yet not the last. Its `next` is the query's
+  // `before` for the one after.
+  Result<proto::JobPage> search(const proto::JobQuery& query, bool everyone);
+  // The newest `limit` that the query finds.
+  Result<std::vector<proto::JobStatus>> list(size_t limit, proto::JobQuery query, bool everyone);
   // The capability of the job with that id: one of the login's own, or any for an administrator.
   Result<Capability> find(uint64_t id);
   Result<proto::PoolStatus> pool();
   Result<void> drain(std::string_view processor, bool drain = true);
 
+  // For an administrator or a wrangler. The job is anyone's.
+  Result<void> rush(uint64_t id, Rush how);
+  // These calls need the admin pass. Setting a limit with no count lifts it.
+  Result<void> tag(std::string_view tag, std::span<const std::string> processors, bool present = true);
+  Result<void> set_limit(std::string_view name, std::optional<uint32_t> count);
+  Result<void> set_wrangler(std::string_view user, bool granted = true);
+  Result<uint64_t> account_of(std::string_view user);
+
  private:
   Result<uint32_t> change(const Capability& job, proto::JobChange::Action action,
-                          std::string_view frames = {}, int32_t priority = 0);
+                          proto::JobChange change = {});
 
   Client client_;
 };

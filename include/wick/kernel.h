@@ -17,8 +17,13 @@
 #include "wick/capability.h"
 #include "wick/error.h"
 #include "wick/loop.h"
+#include "wick/urgency.h"
 
 namespace wick {
+
+namespace kernel {
+struct Warrant;
+}  // namespace kernel
 
 // The service's number in the high half, and the operation's within that service in the low half.
 using Operation = uint32_t;
@@ -60,12 +65,21 @@ struct CallId {
 };
 
 struct Request {
+  // Whether one of a server's other loops may keep the reply, and give it to the same request again.
+  enum class Reuse : uint8_t { no, wanted, allowed };
+
   Capability capability;  // Well formed, but not yet verified.
   Operation operation = 0;
   Message message;
   Address from;
   std::optional<CallId> id;
-  uint64_t reply_handle = 0;  // The kernel's own.
+  std::optional<Capability> pass;  // Says who is calling. Not yet verified either.
+  uint64_t reply_handle = 0;       // The kernel's own.
+  // Since then, this machine's clock has kept pace with the caller's. See `Kernel::settle_clock`.
+  Instant clock_level_since = {};
+  Urgency urgency = Urgency::background;
+  Reuse reuse = Reuse::no;
+  std::shared_ptr<const kernel::Warrant> warrant = nullptr;  // Says for how long. It goes with the reply.
 };
 
 // Serves a port until destroyed.
@@ -79,7 +93,7 @@ class Listener {
   virtual void put_reply(const Request& request, Result<Message> reply) = 0;
 
   // Declares that this port has durable replies, and sets the stamp that handshakes and replies carry to
-  // clients: the log index, which only rises. A call whose stamp is too old is answered `forgotten`; the
+  // clients: a number that only rises. A call whose stamp is too old is answered `forgotten`; the
   // client's kernel then makes a fresh call if no copy can have run, and reports `outcome_unknown` if one
   // can.
   virtual void set_stamp(uint64_t stamp) = 0;
@@ -88,6 +102,8 @@ class Listener {
 // Where the kernel's port cache turns when it has no address that works.
 class Resolver {
  public:
+  enum class Failure : uint8_t { silence, refusal };
+
   virtual ~Resolver() = default;
 
   // Addresses to try, best first. With `stale`, those given before have failed. The kernel makes one such
@@ -97,10 +113,21 @@ class Resolver {
   virtual Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) = 0;
   // The port's server is silent or has restarted. Said again while calls wait, so it must not block.
   virtual void on_silence(const Port& /*port*/) {}
-  // Whether `find_leader` knows which of the port's addresses serves it. The kernel then tries no others.
-  virtual bool follows_leader(const Port& /*port*/) const { return false; }
-  // The server at `doubted` is silent or refuses. Blocks for a while, or until another has taken its place.
-  virtual Result<Address> find_leader(const Port& /*port*/, Address doubted) { return doubted; }
+  // What calls to the port show as `Request::pass`; null for nothing. It must not block.
+  virtual const Capability* pass_for(const Port& /*port*/) const { return nullptr; }
+  // Whether the resolver itself finds which of the port's addresses serves it, and says so by `Kernel::hint`.
+  // The kernel then tries no others.
+  virtual bool steers(const Port& /*port*/) const { return false; }
+  // Where the port will probably be served next. `Kernel::warm` keeps a channel to that server too.
+  virtual std::optional<Address> standby(const Port& /*port*/) const { return std::nullopt; }
+  // For a port that it steers: calls to that server fail. Said again while calls wait, so it must not block.
+  virtual void on_failure(const Port& /*port*/, Address /*server*/, Failure /*how*/) {}
+  // The highest class that a call may have, if there is a limit. The kernel asks for the calls that it makes
+  // and those that it takes.
+  virtual std::optional<Urgency> class_of(const Capability& /*capability*/, Operation /*operation*/,
+                                          const Capability* /*pass*/) const {
+    return std::nullopt;
+  }
 };
 
 // What a kernel holds for its callers at most. Past these it answers `busy`, or forgets the quietest
@@ -109,6 +136,9 @@ struct KernelLimits {
   size_t channels = 32768;
   size_t strangers = 4096;  // Channels whose client has sent only a hello.
   Duration channel_idle_life = 10min;
+  // A channel whose client has been silent this long is forgotten if it keeps large replies. That suits a
+  // server whose large replies can all be asked for again.
+  Duration large_reply_life = 10min;
   size_t calls_in_progress = 32768;   // For each port.
   size_t assembly_bytes = 256 << 20;  // Requests that are still arriving.
   size_t request_bytes = 1 << 30;     // Requests that await their reply.
@@ -141,6 +171,14 @@ class Kernel {
   // Names the few kernels that this one works with, in place of those named before. However many others
   // call, packets and calls from these do not wait behind theirs, and calls to these are never held back.
   virtual void favour(std::vector<Address> peers) = 0;
+
+  // A paused virtual machine's clock stops, so its leases seem to last. Servers' packets reveal that.
+  // This says that a lease from `witness`, which was asked for at `asked`, is believed until `until`.
+  virtual void rely_on_clock(const Port& witness, Instant asked, Instant until) = 0;
+  // Blocks until it is safe to answer the request under a lease. Seldom at all, and at most for one lease.
+  virtual void settle_clock(const Request& request) = 0;
+  // Blocks until any stop so far that may have stretched a lease has been noticed. False at the deadline.
+  virtual bool verify_clock(Instant deadline) = 0;
 };
 
 }  // namespace wick

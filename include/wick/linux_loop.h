@@ -32,6 +32,9 @@ class LinuxLoop : public Loop {
   };
   virtual std::unique_ptr<Watch> watch(int descriptor, Task on_readable) = 0;
 
+  // As `bind`, for a UDP socket that is bound to `address` already. It takes the descriptor over.
+  virtual std::unique_ptr<Socket> adopt(int descriptor, Address address) = 0;
+
   // Passes every socket bound from now on through `wrapper`, which may put something in its way.
   using SocketWrapper = std::function<std::unique_ptr<Socket>(std::unique_ptr<Socket>)>;
   virtual void wrap_sockets(SocketWrapper wrapper) = 0;

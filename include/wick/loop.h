@@ -34,6 +34,9 @@ class Loop {
   // Nanoseconds since 1970. It can jump, so it is for display and file times only.
   virtual int64_t wall_time() const = 0;
 
+  // How much processor time the loop has used, apart from waiting. It costs a system call.
+  virtual Duration time_worked() const = 0;
+
   // Fit for keys on Linux; seeded in the simulator.
   virtual void fill_random(std::span<uint8_t> out) = 0;
   // Cheap and not secret: for jitter and choices. `bound` must not be 0.
@@ -88,7 +91,8 @@ class Timer : private detail::Link {
 
   Scheduler& scheduler_;
   Task callback_;
-  size_t position_ = kNowhere;  // In the heap of timers. The link is for the list of idle ones.
+  // The timer's place in the loop's heap. An idle timer is in a list instead, by its link.
+  size_t position_ = kNowhere;
 };
 
 }  // namespace wick

@@ -1,5 +1,6 @@
 // The name space. Each change is atomic and versioned, and once it has returned, every lookup anywhere sees
 // it or something newer. Symlinks are entries like any other: only the mount follows them.
+// An operation on a whole tree is many changes, and gives `incomplete` if it stops partway.
 #pragma once
 
 #include <cstdint>
@@ -16,8 +17,8 @@
 
 namespace wick {
 
-// Holds a name for an exclusive create, unseen by lookups, until it is destroyed or used. If its node is cut
-// off for long, another may take the name, and the change that uses this one then fails with `exists`.
+// Holds a name for an exclusive create, unseen by lookups, until it is destroyed or used. Another that wants
+// the name while this node is cut off takes it, and the change that uses this one then fails with `exists`.
 class Reservation {
  public:
   virtual ~Reservation() = default;
@@ -36,6 +37,16 @@ struct NameOptions {
   std::optional<int64_t> modified = std::nullopt;
   const Reservation* reservation = nullptr;
   std::optional<uint64_t> serial = std::nullopt;  // Random unless given.
+  std::optional<uint32_t> links = std::nullopt;   // `Entry::links`.
+  // The time of a change that a program was told had succeeded before it was sent. The servers ignore a time
+  // that is far from their own.
+  std::optional<int64_t> changed = std::nullopt;
+
+  // The rest are for saves and links.
+  bool unfinished = false;  // It goes only into the name's history, and the name stays as it is.
+  bool interim = false;     // It is a log that is still being written.
+  // The version of a growing log that this one extends. The history need not keep that version.
+  uint64_t outgrows = 0;
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.
@@ -69,8 +80,9 @@ inline constexpr size_t kMaxBatchSize = 1024;
 // What a name used to stand for.
 struct PastEntry {
   Entry entry;
-  int64_t ended = 0;     // Nanoseconds since 1970.
-  bool removed = false;  // As opposed to replaced.
+  int64_t ended = 0;        // Nanoseconds since 1970.
+  bool removed = false;     // The name was removed, and not replaced.
+  bool unfinished = false;  // Its writer failed, so the name never stood for it.
 };
 
 class Names {

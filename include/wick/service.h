@@ -20,7 +20,7 @@ class Server;
 
 // A request while it is being served.
 struct Call : Request {
-  Server* server = nullptr;  // Of the port that was called.
+  Server* server = nullptr;  // The server of the port that was called.
   // What `verify` accepted the capability for. A change that happens later, such as one that goes through a
   // log, compares this with the object's generation again.
   uint64_t generation = 0;
@@ -28,6 +28,11 @@ struct Call : Request {
   bool replied = false;  // The wrapper has put a reply already, so the handler's is dropped.
 
   uint64_t object() const { return capability.object; }
+  // For a handler in a replicated group that changes nothing, and whose answer follows from the request and
+  // from what its own thread reads in that group.
+  void allow_reuse() {
+    if (reuse == Reuse::wanted) reuse = Reuse::allowed;
+  }
 };
 
 // The operations that every object answers.
@@ -108,6 +113,10 @@ class Server {
 
   // The service must outlive the server, or at least `stop`.
   void add(Service& service) { services_.push_back(&service); }
+  // Surrounds every call too, within the wrapper.
+  void set_gate(Wrapper gate);
+  // Only for a port whose answers rest on no lease. Its calls need not wait for `Kernel::settle_clock`.
+  void trust_no_lease() { trusts_leases_ = false; }
   // Cancels the calls in progress and takes no more.
   void stop() { threads_.cancel(); }
 
@@ -122,8 +131,10 @@ class Server {
   Result<Message> route(Call& call);
   Result<Service*> owner_of(const Capability& capability) const;
 
+  Kernel& kernel_;
   Port port_;
   std::unique_ptr<Listener> listener_;
+  bool trusts_leases_ = true;
   Wrapper wrapper_;
   Proceed route_;
   std::vector<Service*> services_;

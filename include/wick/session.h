@@ -1,5 +1,5 @@
 // One node's connection to a cluster: its kernel, and the caches that all its logins share. It holds no
-// authority of its own, and no cache answers a capability that the object's server would refuse.
+// authority over any object, and no cache answers a capability that the object's server would refuse.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +11,8 @@
 
 namespace wick {
 
+class Claimant;
+class Claims;
 class FileCache;
 class Leases;
 class Locator;
@@ -21,9 +23,15 @@ class Trails;
 
 struct SessionOptions {
   Address address = {};  // To send from.
+  // Says whose session it is: a login's file pass. Servers refuse calls without one, or once its user is
+  // removed.
+  std::optional<Capability> pass = std::nullopt;
   size_t file_cache_bytes = 256 << 20;
-  size_t draft_bytes = 64 << 20;  // For all the unsaved files together; more goes to the servers.
-  bool serve_peers = false;       // Whether other nodes may fetch from this one's file cache.
+  size_t name_cache_bytes = 40 << 20;  // At most; it takes memory only as it fills.
+  // For all the unsaved files together; more goes to the servers. Each may also keep the 256 KiB that it is
+  // appending to, up to `file_cache_bytes` in all.
+  size_t draft_bytes = 64 << 20;
+  bool serve_peers = false;  // Whether other nodes may fetch from this one's file cache.
 };
 
 class Session {
@@ -31,6 +39,9 @@ class Session {
   // Sends nothing yet.
   static Result<std::unique_ptr<Session>> open(Loop& loop, const ClusterAddress& cluster,
                                                const SessionOptions& options);
+  // The same on a kernel that is open already, so `options.address` is not used.
+  static std::unique_ptr<Session> open(std::unique_ptr<Kernel> kernel, const ClusterAddress& cluster,
+                                       const SessionOptions& options);
   ~Session();
 
   // Gives back any cache leases, so that no change waits for this node once it has gone. Blocks briefly.
@@ -44,6 +55,7 @@ class Session {
 
   Locator& locator() { return *locator_; }
   Leases& leases() { return *leases_; }
+  Claims& claims() { return *claims_; }
   Permits& permits() { return *permits_; }
   NameCache& name_cache() { return *name_cache_; }
   Trails& trails() { return *trails_; }
@@ -56,6 +68,7 @@ class Session {
   std::unique_ptr<Kernel> kernel_;
   std::unique_ptr<Locator> locator_;
   std::shared_ptr<Leases> leases_;
+  std::shared_ptr<Claims> claims_;
   std::unique_ptr<Permits> permits_;
   std::shared_ptr<NameCache> name_cache_;
   std::shared_ptr<Trails> trails_;
@@ -71,8 +84,8 @@ struct Client {
   Duration timeout = 30s;
   // Keeps names of its own, and updates them itself for changes made through this client.
   NameWatcher* watcher = nullptr;
-  // Its changes do not wait for the directories that are reserved whole under this number.
-  uint64_t reserver = 0;
+  // Calls through this client do not recall the claims that this claimant holds.
+  std::shared_ptr<Claimant> claimant = nullptr;
 
   Instant finish_by = kNever;
 

@@ -39,6 +39,8 @@ class UserService {
   // Whether a handler may start now; safe from any system thread. `serve` checks this itself, but a handler
   // that first waits for a lock checks it again, and answers `busy` if it fails.
   virtual bool may_serve() const = 0;
+  // How much longer `may_serve` is sure to stay true.
+  virtual Duration lease_left() const = 0;
 };
 
 // Calls an operation of a `Handler`.

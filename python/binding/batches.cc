@@ -52,19 +52,20 @@ Result<std::vector<Entry>> send(const Client& client, const std::string& target,
   return Names(client).change(directory, batch.changes);
 }
 
-std::vector<Entry> change(Link& link, const py::object& directory, const py::object& changes,
+std::vector<Entry> change(PyConnection& connection, const py::object& directory, const py::object& changes,
                           const py::object& versions) {
   Batch batch = batch_from(py::dict(changes), versions.is_none() ? py::dict() : py::dict(versions));
-  return link.call([&, target = text_from(directory)](Client& client) {
+  return connection.call([&, target = text_from(directory)](Client& client) {
     return send(for_transfer(client, batch.bytes), target, batch);
   });
 }
 
 }  // namespace
 
-void bind_batches(LinkClass& link) {
-  link.def("change", change, "directory"_a, "changes"_a, "if_versions"_a = py::none(),
-           "Changes names of one directory, all or none: links a Capability, saves bytes, removes for None.");
+void bind_batches(ConnectionClass& connection) {
+  connection.def(
+      "change", change, "directory"_a, "changes"_a, "if_versions"_a = py::none(),
+      "Changes names of one directory, all or none: links a Capability, saves bytes, removes for None.");
 }
 
 }  // namespace wick::python

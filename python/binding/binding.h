@@ -11,8 +11,8 @@
 
 #include <span>
 
-#include "client/target_text.h"
-#include "client/transfers.h"
+#include "client/connect/target_text.h"
+#include "client/connect/transfers.h"
 #include "wick/connection.h"
 #include "wick/entry.h"
 
@@ -29,7 +29,7 @@ T value_or_raise(Result<T> result) {
   return std::move(result).value();
 }
 
-// For these three, `work` must not throw.
+// In these three functions, `work` must not throw.
 void without_gil(const std::function<void()>& work);
 // On a thread that Python did not start.
 void with_gil(const std::function<void()>& work);
@@ -38,19 +38,19 @@ void with_gil(const std::function<void()>& work);
 // ends.
 void unless_python_ends(const std::function<void()>& work);
 
-// For what a fork has left without the loop that would have to destroy it.
+// Leaks an object in the child of a fork, where the loop that would have to destroy it does not exist.
 template <typename T>
 void abandon(T orphan) {
   std::ignore = new T(std::move(orphan));
 }
 
 // wick.Connection. Objects that make calls of their own keep a `std::shared_ptr` to it.
-class Link {
+class PyConnection {
  public:
-  explicit Link(ConnectOptions options);
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
-  ~Link() { close(); }
+  explicit PyConnection(ConnectOptions options);
+  PyConnection(const PyConnection&) = delete;
+  PyConnection& operator=(const PyConnection&) = delete;
+  ~PyConnection() { close(); }
 
   // Runs `body(client)` on the loop, and returns its value or raises its error. Ctrl-C cancels it. All
   // the client's calls share one timeout, unless the body takes it `in_steps`.
@@ -68,7 +68,7 @@ class Link {
   std::shared_ptr<Connection> connection();
   // Calls in progress go on to their end.
   void close();
-  // For the program's end: gives its leases back, so that nobody waits for them.
+  // Gives the connection's leases back when the program ends, so that no change waits for them.
   void leave();
 
  private:
@@ -80,7 +80,7 @@ class Link {
   pid_t process_ = 0;
 };
 
-using LinkClass = py::class_<Link, std::shared_ptr<Link>>;
+using ConnectionClass = py::class_<PyConnection, std::shared_ptr<PyConnection>>;
 
 // From a str, bytes or path, as `os.fsencode` gives it; from a Capability, its text.
 std::string text_from(py::handle object);
@@ -91,11 +91,11 @@ Bytes bytes_from(py::handle object);
 py::bytes joined(std::span<const Bytes> pieces);
 Duration duration_from(double seconds);
 
-void bind_capabilities(py::module_& module, LinkClass& link);
-void bind_names(py::module_& module, LinkClass& link);
-void bind_batches(LinkClass& link);
-void bind_files(py::module_& module, LinkClass& link);
-void bind_jobs(py::module_& module, LinkClass& link);
-void bind_services(py::module_& module, LinkClass& link);
+void bind_capabilities(py::module_& module, ConnectionClass& connection);
+void bind_names(py::module_& module, ConnectionClass& connection);
+void bind_batches(ConnectionClass& connection);
+void bind_files(py::module_& module, ConnectionClass& connection);
+void bind_jobs(py::module_& module, ConnectionClass& connection);
+void bind_services(py::module_& module, ConnectionClass& connection);
 
 }  // namespace wick::python

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "binding.h"
+#include "client/connect/text.h"
 #include "wick/service.h"
 
 namespace wick::python {
@@ -9,7 +10,9 @@ namespace {
 
 using namespace py::literals;
 
-Capability parse(const py::object& text) { return value_or_raise(Capability::parse(text_from(text))); }
+Capability parse(const py::object& text) {
+  return value_or_raise(Capability::parse(tidy_text(text_from(text))));
+}
 
 // Leaves the check out, because a repr ends up in logs and tracebacks.
 std::string repr(const Capability& capability) {
@@ -17,33 +20,33 @@ std::string repr(const Capability& capability) {
                      rights_text(capability.rights));
 }
 
-proto::Info info(Link& link, const py::object& target) {
-  return link.call([text = text_from(target)](Client& client) -> Result<proto::Info> {
+proto::Info info(PyConnection& connection, const py::object& target) {
+  return connection.call([text = text_from(target)](Client& client) -> Result<proto::Info> {
     return object::info(client.session.kernel(), WICK_TRY(capability_at(client, text)), client.deadline());
   });
 }
 
-Capability restrict(Link& link, const py::object& target, std::string_view letters) {
+Capability restrict(PyConnection& connection, const py::object& target, std::string_view letters) {
   const Rights keep = value_or_raise(parse_rights(letters));
-  return link.call([keep, text = text_from(target)](Client& client) -> Result<Capability> {
+  return connection.call([keep, text = text_from(target)](Client& client) -> Result<Capability> {
     return object::restrict(client.session.kernel(), WICK_TRY(capability_at(client, text)), keep,
                             client.deadline());
   });
 }
 
-Capability revoke(Link& link, const py::object& target) {
-  return link.call([text = text_from(target)](Client& client) { return revoke_at(client, text); });
+Capability revoke(PyConnection& connection, const py::object& target) {
+  return connection.call([text = text_from(target)](Client& client) { return revoke_at(client, text); });
 }
 
-void destroy(Link& link, const py::object& target) {
-  link.call([text = text_from(target)](Client& client) -> Result<void> {
+void destroy(PyConnection& connection, const py::object& target) {
+  connection.call([text = text_from(target)](Client& client) -> Result<void> {
     return object::destroy(client.session.kernel(), WICK_TRY(capability_at(client, text)), client.deadline());
   });
 }
 
 }  // namespace
 
-void bind_capabilities(py::module_& module, LinkClass& link) {
+void bind_capabilities(py::module_& module, ConnectionClass& connection) {
   py::class_<Capability>(module, "Capability", "Names an object, and allows what its rights say.")
       .def(py::init(&parse), "text"_a)
       .def("__str__", &Capability::text)
@@ -65,7 +68,8 @@ void bind_capabilities(py::module_& module, LinkClass& link) {
         return str_from(fmt::format("Info(kind='{}', size={})", self.kind(), self.size()));
       });
 
-  link.def("info", info, "cap"_a, "Asks the object's server what it is. Never cached, and needs no right.")
+  connection
+      .def("info", info, "cap"_a, "Asks the object's server what it is. Never cached, and needs no right.")
       .def("restrict", restrict, "cap"_a, "rights"_a,
            "A capability with only those of its rights that are named.")
       .def("revoke", revoke, "cap"_a, "Ends every earlier capability for the object, and returns a new one.")

@@ -2,10 +2,10 @@
 #include "wick/jobs.h"
 
 #include <algorithm>
-#include <csignal>
 
 #include "binding.h"
-#include "node/text.h"
+#include "client/connect/text.h"
+#include "client/jobs/request.h"
 #include "protocol/cluster.h"
 #include "wick/processes.h"
 
@@ -13,138 +13,101 @@ namespace wick::python {
 namespace {
 
 using namespace py::literals;
+using namespace std::string_literals;
 
 // What wick.Job and wick.Process both are: a capability, and the connection on which to use it.
 struct Handle {
-  std::shared_ptr<Link> link;
+  std::shared_ptr<PyConnection> connection;
   Capability capability;
 };
 struct Job : Handle {};
 struct Process : Handle {};
 
-// The keywords of `submit` or `spawn`. Each is taken once; None counts as not given.
-class Keywords {
- public:
-  explicit Keywords(const py::kwargs& given) : left_(given.attr("copy")()) {}
+// A keyword's value, as the command line would have it.
+std::string option_text(const py::handle& value) {
+  if (py::isinstance<Job>(value)) return value.cast<const Job&>().capability.text();
+  if (py::isinstance<py::float_>(value)) return text_from(py::str("{:f}").format(value));
+  return text_from(py::isinstance<py::int_>(value) ? py::str(value) : value);
+}
 
-  py::object take(const char* name) { return left_.attr("pop")(name, py::none()); }
-  template <typename T>
-  void read(const char* name, T& value) {
-    const py::object given = take(name);
-    py::detail::make_caster<T> caster;
-    if (given.is_none()) return;
-    if (!caster.load(given, false))
-      raise({Code::invalid, std::string(name) + " has the wrong type or is out of range"});
-    value = py::detail::cast_op<T>(caster);
+std::vector<std::string> option_texts(const JobOption& option, const py::object& value) {
+  if (value.is_none()) return {};
+  if (option.arity == JobOption::Arity::flag) {
+    if (!py::isinstance<py::bool_>(value)) raise({Code::invalid, option.keyword + " is True or False"s});
+    return std::vector<std::string>(value.cast<bool>() ? 1 : 0);
   }
-  std::string text(const char* name) {
-    const py::object given = take(name);
-    if (given.is_none()) return {};
-    const bool number = py::isinstance<py::int_>(given) || py::isinstance<py::float_>(given);
-    return text_from(number ? py::str(given) : given);
-  }
-  // An empty one is kept, to be refused: it must not pass for one that was left out.
-  std::optional<std::string> target(const char* name) {
-    const py::object given = take(name);
-    return given.is_none() ? std::nullopt : std::optional(text_from(given));
-  }
-
-  // One target or job, or a list of them.
-  std::vector<std::string> texts(const char* name) {
-    const py::object given = take(name);
-    std::vector<std::string> all;
-    const bool many = py::isinstance<py::list>(given) || py::isinstance<py::tuple>(given);
-    for (const py::handle each : many ? py::tuple(given) : py::make_tuple(given)) {
-      if (each.is_none()) continue;
-      all.push_back(py::isinstance<Job>(each) ? each.cast<const Job&>().capability.text() : text_from(each));
+  std::vector<std::string> texts;
+  if (option.arity == JobOption::Arity::many && py::hasattr(value, "keys")) {
+    for (const auto& [name, each] : py::dict(value)) {
+      if (text_from(name).contains('='))
+        raise({Code::invalid, "a name in "s + option.keyword + " cannot hold `=`"});
+      texts.push_back(text_from(name) + "=" + option_text(each));
     }
-    return all;
+  } else if (option.arity == JobOption::Arity::many &&
+             (py::isinstance<py::list>(value) || py::isinstance<py::tuple>(value))) {
+    for (const py::handle each : value) {
+      if (!each.is_none()) texts.push_back(option_text(each));
+    }
+  } else {
+    texts.push_back(option_text(value));
   }
-  void finish() const {
-    if (!left_.empty())
-      throw py::type_error("unknown keyword: " + py::str(left_.begin()->first).cast<std::string>());
-  }
-
- private:
-  py::dict left_;
-};
-
-Result<std::vector<Capability>> resolve_each(const Client& client, std::span<const std::string> targets) {
-  std::vector<Capability> found;
-  for (const std::string& target : targets) found.push_back(WICK_TRY(capability_at(client, target)));
-  return found;
+  return texts;
 }
 
-Result<Command> with_root(const Client& client, Command command, const std::optional<std::string>& root) {
-  if (root) command.root = WICK_TRY(capability_at(client, *root));
-  return command;
-}
-
-Command command_from(const py::object& argv, const py::object& cwd, const py::object& env,
-                     Keywords& keywords) {
+// `keywords` is used up. None counts as not given.
+JobRequest read_request(const py::object& argv, py::dict& keywords, JobOption::Scope scope) {
   if (py::isinstance<py::str>(argv) || py::isinstance<py::bytes>(argv)) {
     throw py::type_error("argv is a list of arguments, not one string");
   }
-  Command command{.cwd = text_from(cwd)};
-  for (const py::handle argument : argv) command.arguments.push_back(text_from(argument));
-  for (const auto& [name, value] : env.is_none() ? py::dict() : py::dict(env)) {
-    if (text_from(name).contains('=')) raise({Code::invalid, "the name of a variable cannot hold `=`"});
-    command.environment.push_back(text_from(name) + "=" + text_from(value));
+  const auto take = [&](const char* keyword) -> py::object {
+    return keywords.attr("pop")(keyword, py::none());
+  };
+  JobRequest request;
+  for (const py::handle argument : argv) request.process.arguments.push_back(text_from(argument));
+  if (const py::object input = take("input"); !input.is_none())
+    request.process.input = bytes_from(input).view();
+  for (const JobOption& option : job_options()) {
+    if (option.scope > scope) continue;
+    for (const std::string& text : option_texts(option, take(option.keyword))) {
+      const Result<void> read = option.read(request, text);
+      if (!read) raise({read.error().code, option.keyword + ": "s + read.error().message});
+    }
   }
-  if (const std::string size = keywords.text("memory"); !size.empty())
-    command.memory = value_or_raise(parse_size(size));
-  if (const std::string time = keywords.text("time_limit"); !time.empty()) {
-    command.time_limit = value_or_raise(parse_duration(time));
+  if (!keywords.empty()) {
+    throw py::type_error("unknown keyword: " + py::str(keywords.begin()->first).cast<std::string>());
   }
-  if (const py::object input = keywords.take("input"); !input.is_none())
-    command.input = bytes_from(input).view();
-  keywords.read("cores", command.cores);
-  keywords.read("network", command.network);
-  command.outputs = keywords.texts("outputs");
-  return command;
+  if (const Result<void> checked = request.check(); !checked) raise(checked.error());
+  return request;
 }
 
-Job submit(const std::shared_ptr<Link>& link, const py::object& argv, const py::object& cwd,
-           const py::object& env, int64_t retries, const py::kwargs& more) {
-  if (retries < 0) raise({Code::invalid, "retries must not be negative"});
-  Keywords keywords(more);
-  const Command command = command_from(argv, cwd, env, keywords);
-  const std::optional<std::string> root = keywords.target("root");
-  JobOptions options{.frames = keywords.text("frames"),
-                     .retries = static_cast<uint32_t>(std::min<int64_t>(retries, UINT32_MAX)),
-                     .name = keywords.text("name")};
-  keywords.read("chunk", options.chunk);
-  keywords.read("priority", options.priority);
-  keywords.read("paused", options.paused);
-  const std::vector<std::string> after = keywords.texts("after");
-  const std::vector<std::string> after_frames = keywords.texts("after_frames");
-  keywords.finish();
+Job submit(const std::shared_ptr<PyConnection>& connection, const py::object& argv, const py::object& cwd,
+           const py::object& env, const py::object& retries, const py::kwargs& more) {
+  py::dict keywords("cwd"_a = cwd, "env"_a = env, "retries"_a = retries, **more);
+  JobRequest request = read_request(argv, keywords, JobOption::Scope::queued_job);
   const auto queue = [&](Client& client) -> Result<Capability> {
-    options.after = WICK_TRY(resolve_each(client, after));
-    options.after_frames = WICK_TRY(resolve_each(client, after_frames));
-    return Jobs(client).submit(WICK_TRY(with_root(client, command, root)), options);
+    WICK_TRY(request.resolve(client));
+    return Jobs(client).submit(request.process, request.options);
   };
-  return {{link, link->call(queue)}};
+  return {{connection, connection->call(queue)}};
 }
 
-Process spawn(const std::shared_ptr<Link>& link, const std::string& node, const py::object& argv,
-              const py::object& cwd, const py::object& env, const py::kwargs& more) {
-  Keywords keywords(more);
-  const Command command = command_from(argv, cwd, env, keywords);
-  const std::optional<std::string> root = keywords.target("root");
-  std::map<std::string, Capability> segments;
-  keywords.read("segments", segments);
-  keywords.finish();
+Process spawn(const std::shared_ptr<PyConnection>& connection, const std::string& node,
+              const py::object& argv, const py::object& cwd, const py::object& env,
+              const std::optional<std::map<std::string, Capability>>& segments, const py::kwargs& more) {
+  py::dict keywords("cwd"_a = cwd, "env"_a = env, **more);
+  JobRequest request = read_request(argv, keywords, JobOption::Scope::process);
   const auto start = [&](Client& client) -> Result<Capability> {
-    return Processes(client).spawn(node, WICK_TRY(with_root(client, command, root)), segments);
+    WICK_TRY(request.resolve(client));
+    return Processes(client).spawn(node, request.process,
+                                   segments.value_or(std::map<std::string, Capability>()));
   };
-  return {{link, link->call(start)}};
+  return {{connection, connection->call(start)}};
 }
 
 template <typename Kind>
 JobResult wait(const Handle& self, std::optional<double> timeout) {
-  return self.link->call([&, time = timeout.transform(duration_from)](Client& client) {
-    // The output may be long, and even a wait of no time should bring it.
+  return self.connection->call([&, time = timeout.transform(duration_from)](Client& client) {
+    // Fetching a long output takes time, so even a wait with a timeout of 0 is given a second for it.
     if (time) client.timeout = std::min(client.timeout, std::max<Duration>(*time, 1s));
     return Kind(in_steps(client)).wait(self.capability, time ? client.session.loop().now() + *time : kNever);
   });
@@ -154,7 +117,7 @@ JobResult wait(const Handle& self, std::optional<double> timeout) {
 template <typename Self, typename Kind, typename Value, typename... Arguments>
 auto method(Result<Value> (Kind::*function)(const Capability&, Arguments...)) {
   return [function](const Self& self, Arguments... arguments) {
-    return self.link->call(
+    return self.connection->call(
         [&](Client& client) { return (Kind(client).*function)(self.capability, arguments...); });
   };
 }
@@ -163,7 +126,7 @@ py::str word(const std::string& enumerator) { return py::str(enumerator).attr("l
 
 py::bytes logs(const Job& self, bool error, const std::string& frames) {
   std::string text;
-  self.link->call([&](Client& client) {
+  self.connection->call([&](Client& client) {
     return Jobs(in_steps(client))
         .logs(
             self.capability,
@@ -178,13 +141,25 @@ py::bytes logs(const Job& self, bool error, const std::string& frames) {
 
 std::vector<proto::TaskStatus> tasks(const Job& self) {
   std::vector<proto::TaskStatus> all;
-  self.link->call([&](Client& client) {
-    return Jobs(client).tasks(self.capability, false, [&](const proto::TaskPage& page) {
+  self.connection->call([&](Client& client) {
+    return Jobs(client).outcomes(self.capability, [&](const proto::TaskPage& page) {
       all.insert(all.end(), page.tasks().begin(), page.tasks().end());
       return Result<void>();
     });
   });
   return all;
+}
+
+std::optional<std::string> text_if_given(const py::object& value) {
+  return value.is_none() ? std::nullopt : std::optional(option_text(value));
+}
+
+uint32_t retry(const Job& self, const py::object& frames, bool failed, bool dependants,
+               const py::object& cores, const py::object& memory, const py::object& time_limit) {
+  const RetryRequest request{
+      text_if_given(frames).value_or(""), failed, dependants, text_if_given(cores), text_if_given(memory),
+      text_if_given(time_limit)};
+  return self.connection->call([&](Client& client) { return request.send(client, self.capability); });
 }
 
 uint32_t skip(const Job& self, std::string_view frames) {
@@ -215,6 +190,8 @@ void bind_reports(py::module_& module) {
       .def_property_readonly("why", [](const Status& self) { return str_from(self.why()); })
       .def_property_readonly("paused", &Status::paused)
       .def_property_readonly("priority", &Status::priority)
+      .def_property_readonly("rushed", &Status::rushed)
+      .def_property_readonly("service", &Status::service)
       .def_property_readonly("tasks", &Status::tasks)
       .def_property_readonly("counts", [](const Status& self) {
         py::dict counts;
@@ -231,6 +208,7 @@ void bind_reports(py::module_& module) {
       .def_property_readonly("state",
                              [](const Task& self) { return word(proto::Progress_Name(self.state())); })
       .def_property_readonly("attempts", &Task::attempts)
+      .def_property_readonly("why", [](const Task& self) { return str_from(self.why()); })
       .def_property_readonly("node", [](const Task& self) { return str_from(self.node()); });
 
   using Processor = proto::ProcessorStatus;
@@ -238,6 +216,8 @@ void bind_reports(py::module_& module) {
       .def_property_readonly("name", [](const Processor& self) { return str_from(self.name()); })
       .def_property_readonly("state",
                              [](const Processor& self) { return word(Processor::State_Name(self.state())); })
+      .def_property_readonly(
+          "tags", [](const Processor& self) { return std::vector(self.tags().begin(), self.tags().end()); })
       .def_property_readonly("slots", &Processor::slots)
       .def_property_readonly("running", &Processor::running)
       .def_property_readonly("cores", &Processor::cores)
@@ -258,8 +238,9 @@ void bind_handles(py::module_& module) {
       .def("pause", method<Job>(&Jobs::pause), "No more tasks start; those running go on.")
       .def("resume", method<Job>(&Jobs::resume))
       .def("set_priority", method<Job>(&Jobs::set_priority), "priority"_a)
-      .def("retry", method<Job>(&Jobs::retry), "frames"_a = "",
-           "Runs failed frames again, and returns how many tasks.")
+      .def("retry", retry, "frames"_a = "", py::kw_only(), "failed"_a = false, "dependants"_a = false,
+           "cores"_a = py::none(), "memory"_a = py::none(), "time_limit"_a = py::none(),
+           "Runs the failed frames again, or those named, or \"all\". Returns how many tasks.")
       .def("skip", skip, "frames"_a, "Counts frames, or \"all\", as done, and returns how many tasks.");
 
   py::class_<Process>(module, "Process", "A process on a named processor.")
@@ -269,60 +250,106 @@ void bind_handles(py::module_& module) {
           [](const Process& self, std::optional<double> timeout) { return wait<Processes>(self, timeout); },
           "timeout"_a = py::none())
       .def("signal", method<Process>(&Processes::signal), "number"_a)
-      .def("kill", [](const Process& self) { method<Process> (&Processes::signal)(self, SIGKILL); })
+      .def("kill", method<Process>(&Processes::kill))
       .def("pause", method<Process>(&Processes::pause))
       .def("resume", method<Process>(&Processes::resume));
 }
 
-std::vector<Job> jobs(const std::shared_ptr<Link>& link, size_t limit, bool unfinished) {
+std::vector<Job> jobs(const std::shared_ptr<PyConnection>& connection, size_t limit, bool unfinished,
+                      const std::optional<std::string>& name, const std::optional<std::string>& state,
+                      const std::optional<std::string>& user, bool everyone) {
+  JobSearch search{unfinished, everyone, name.value_or(""), user};
+  if (state) search.states = {*state};
   std::vector<Job> found;
   for (const proto::JobStatus& job :
-       link->call([&](Client& client) { return Jobs(in_steps(client)).list(limit, unfinished); })) {
-    found.push_back({{link, value_or_raise(Capability::from_wire(job.capability()))}});
+       connection->call([&](Client& client) { return search.find(in_steps(client), limit); })) {
+    found.push_back({{connection, value_or_raise(Capability::from_wire(job.capability()))}});
   }
   return found;
 }
 
-std::vector<proto::ProcessorStatus> processors(Link& link) {
-  const proto::PoolStatus pool = link.call([](Client& client) { return Jobs(client).pool(); });
+std::vector<proto::ProcessorStatus> processors(PyConnection& connection) {
+  const proto::PoolStatus pool = connection.call([](Client& client) { return Jobs(client).pool(); });
   return {pool.processors().begin(), pool.processors().end()};
 }
 
-void drain(Link& link, const std::string& node, bool undo) {
-  link.call([&](Client& client) { return Jobs(client).drain(node, !undo); });
+void drain(PyConnection& connection, const std::string& node, bool undo) {
+  connection.call([&](Client& client) { return Jobs(client).drain(node, !undo); });
 }
 
-Capability create_segment(Link& link, int64_t size, const std::string& node) {
+Capability create_segment(PyConnection& connection, int64_t size, const std::string& node) {
   if (size < 0) raise({Code::invalid, "the size must not be negative"});
-  return link.call([&](Client& client) { return Processes(client).create_segment(node, size); });
+  return connection.call([&](Client& client) { return Processes(client).create_segment(node, size); });
 }
 
-void write(Link& link, const py::object& segment, int64_t offset, const py::object& data) {
+void write(PyConnection& connection, const py::object& segment, int64_t offset, const py::object& data) {
   if (offset < 0) raise({Code::invalid, "the offset must not be negative"});
-  link.call([&, text = text_from(segment), bytes = bytes_from(data)](Client& client) -> Result<void> {
+  connection.call([&, text = text_from(segment), bytes = bytes_from(data)](Client& client) -> Result<void> {
     return Processes(for_transfer(client, bytes.size()))
         .write(WICK_TRY(capability_at(client, text)), offset, bytes);
   });
 }
 
+void rush(PyConnection& connection, const py::object& job, bool preempt, bool undo) {
+  if (preempt && undo) raise({Code::invalid, "preempt and undo do not go together"});
+  const uint64_t id =
+      py::isinstance<Job>(job) ? sequence_of(job.cast<const Job&>().capability.object) : job.cast<uint64_t>();
+  const Rush how = undo ? Rush::off : preempt ? Rush::preempting : Rush::ahead;
+  connection.call([&](Client& client) { return Jobs(client).rush(id, how); });
+}
+
+void bind_wrangling(py::module_& module, ConnectionClass& connection) {
+  using Limit = proto::LimitStatus;
+  py::class_<Limit>(module, "Limit", "A counted limit at one moment.")
+      .def_property_readonly("name", [](const Limit& self) { return str_from(self.name()); })
+      .def_property_readonly("count", &Limit::count)
+      .def_property_readonly("in_use", &Limit::in_use)
+      .def_property_readonly("withheld", &Limit::withheld);
+  const auto tag = [](PyConnection& self, const std::string& name, const std::vector<std::string>& nodes,
+                      bool undo) {
+    self.call([&](Client& client) { return Jobs(client).tag(name, nodes, !undo); });
+  };
+  const auto limits = [](PyConnection& self) {
+    const proto::PoolStatus pool = self.call([](Client& client) { return Jobs(client).pool(); });
+    return std::vector(pool.limits().begin(), pool.limits().end());
+  };
+  const auto set_limit = [](PyConnection& self, const std::string& name, std::optional<uint32_t> count) {
+    self.call([&](Client& client) { return Jobs(client).set_limit(name, count); });
+  };
+  const auto set_wrangler = [](PyConnection& self, const std::string& user, bool undo) {
+    self.call([&](Client& client) { return Jobs(client).set_wrangler(user, !undo); });
+  };
+  connection
+      .def("tag", tag, "tag"_a, "nodes"_a, "undo"_a = false, "Gives processors a tag, or takes it away.")
+      .def("limits", limits)
+      .def("set_limit", set_limit, "name"_a, "count"_a, "Sets a counted limit; None lifts it.")
+      .def("set_wrangler", set_wrangler, "user"_a, "undo"_a = false, "Lets a user rush anyone's job.")
+      .def("rush", rush, "job"_a, "preempt"_a = false, "undo"_a = false,
+           "Puts a job, or the one with that id, ahead of every user's.");
+}
+
 template <typename Kind>
-Kind handle(const std::shared_ptr<Link>& link, const py::object& target) {
+Kind handle(const std::shared_ptr<PyConnection>& connection, const py::object& target) {
   const auto resolve = [text = text_from(target)](Client& client) { return capability_at(client, text); };
-  return {{link, link->call(resolve)}};
+  return {{connection, connection->call(resolve)}};
 }
 
 }  // namespace
 
-void bind_jobs(py::module_& module, LinkClass& link) {
+void bind_jobs(py::module_& module, ConnectionClass& connection) {
+  bind_wrangling(module, connection);
   bind_reports(module);
   bind_handles(module);
-  link.def("submit", submit, "argv"_a, "cwd"_a = "/", "env"_a = py::none(), "retries"_a = 0,
+  connection
+      .def("submit", submit, "argv"_a, "cwd"_a = "/", "env"_a = py::none(), "retries"_a = 0,
            "Queues a job durably. More keywords are the options of `wick submit`.")
       .def("job", handle<Job>, "cap"_a, "The job with that capability.")
-      .def("jobs", jobs, "limit"_a = 1000, "unfinished"_a = false, "This login's jobs, the newest first.")
+      .def("jobs", jobs, "limit"_a = 1000, "unfinished"_a = false, py::kw_only(), "name"_a = py::none(),
+           "state"_a = py::none(), "user"_a = py::none(), "all"_a = false,
+           "This login's jobs, the newest first.")
       .def("processors", processors)
       .def("drain", drain, "node"_a, "undo"_a = false, "Gives a processor no more work, or takes it back.")
-      .def("spawn", spawn, "node"_a, "argv"_a, "cwd"_a = "/", "env"_a = py::none(),
+      .def("spawn", spawn, "node"_a, "argv"_a, "cwd"_a = "/", "env"_a = py::none(), "segments"_a = py::none(),
            "Starts a process on that processor, with no queue.")
       .def("process", handle<Process>, "cap"_a, "The process with that capability.")
       .def("create_segment", create_segment, "size"_a, "node"_a = "p0",

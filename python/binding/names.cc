@@ -11,8 +11,8 @@ using Version = std::optional<uint64_t>;
 
 // Runs `body(names, target)` on the loop. Only a walk of a whole tree has the timeout for each of its steps.
 template <typename Body>
-auto at(Link& link, const py::object& target, Body body, bool walks_tree = false) {
-  return link.call(
+auto at(PyConnection& connection, const py::object& target, Body body, bool walks_tree = false) {
+  return connection.call(
       [&, text = text_from(target)](Client& client) -> std::invoke_result_t<Body, Names&, Target> {
         Names names(walks_tree ? in_steps(client) : client);
         return body(names, WICK_TRY(names.target(text)));
@@ -22,8 +22,9 @@ auto at(Link& link, const py::object& target, Body body, bool walks_tree = false
 // Fetches a page whenever it has run out.
 class Listing {
  public:
-  Listing(std::shared_ptr<Link> link, const py::object& target) : link_(std::move(link)) {
-    link_->call([&, text = text_from(target)](Client& client) -> Result<void> {
+  Listing(std::shared_ptr<PyConnection> connection, const py::object& target)
+      : connection_(std::move(connection)) {
+    connection_->call([&, text = text_from(target)](Client& client) -> Result<void> {
       directory_ = WICK_TRY(capability_at(client, text));
       page_ = WICK_TRY(Names(client).list_page(directory_, ""));
       return {};
@@ -32,7 +33,7 @@ class Listing {
 
   Entry next() {
     if (taken_ == page_.size() && !page_.empty()) {
-      page_ = link_->call([&, after = page_.back().name](Client& client) {
+      page_ = connection_->call([&, after = page_.back().name](Client& client) {
         return Names(client).list_page(directory_, after);
       });
       taken_ = 0;
@@ -42,83 +43,94 @@ class Listing {
   }
 
  private:
-  std::shared_ptr<Link> link_;
+  std::shared_ptr<PyConnection> connection_;
   Capability directory_;
   std::vector<Entry> page_;
   size_t taken_ = 0;
 };
 
-Entry lookup(Link& link, const py::object& target) {
-  return at(link, target, [](Names& names, const Target& place) { return names.lookup(place); });
+Entry lookup(PyConnection& connection, const py::object& target) {
+  return at(connection, target, [](Names& names, const Target& place) { return names.lookup(place); });
 }
 
-Capability mkdir(Link& link, const py::object& target, bool parents) {
+Capability mkdir(PyConnection& connection, const py::object& target, bool parents) {
   const auto make = [&](Names& names, const Target& place) {
     return parents ? names.mkdir_with_parents(place) : names.mkdir(place);
   };
-  return at(link, target, make).capability;
+  return at(connection, target, make).capability;
 }
 
-uint64_t link_to(Link& link, const py::object& target, const py::object& object, Version if_version) {
+uint64_t link_to(PyConnection& connection, const py::object& target, const py::object& object,
+                 Version if_version) {
   const Capability capability = value_or_raise(Capability::parse(text_from(object)));
   const auto enter = [&](Names& names, const Target& place) {
     return names.link(place, capability, {if_version});
   };
-  return at(link, target, enter).version;
+  return at(connection, target, enter).version;
 }
 
-Entry symlink(Link& link, const py::object& target, const py::object& points_to) {
+Entry symlink(PyConnection& connection, const py::object& target, const py::object& points_to) {
   const std::string text = text_from(points_to);
-  return at(link, target, [&](Names& names, const Target& place) { return names.symlink(place, text); });
+  return at(connection, target,
+            [&](Names& names, const Target& place) { return names.symlink(place, text); });
 }
 
-void unlink(Link& link, const py::object& target, Version if_version) {
-  at(link, target, [&](Names& names, const Target& place) { return names.unlink(place, if_version); });
+void unlink(PyConnection& connection, const py::object& target, Version if_version) {
+  at(connection, target, [&](Names& names, const Target& place) { return names.unlink(place, if_version); });
 }
 
-void remove_tree(Link& link, const py::object& target) {
+void remove_tree(PyConnection& connection, const py::object& target) {
   at(
-      link, target, [](Names& names, const Target& place) { return names.remove_tree(place); },
+      connection, target, [](Names& names, const Target& place) { return names.remove_tree(place); },
       /*walks_tree=*/true);
 }
 
-uint64_t rename(Link& link, const py::object& from, const py::object& to) {
+uint64_t rename(PyConnection& connection, const py::object& from, const py::object& to) {
   const auto move = [text = text_from(to)](Names& names, const Target& place) -> Result<Entry> {
     return names.rename(place, WICK_TRY(names.target(text)));
   };
-  return at(link, from, move).version;
+  return at(connection, from, move).version;
 }
 
-Capability seal(Link& link, const py::object& tree, const py::object& copy) {
+Capability seal(PyConnection& connection, const py::object& tree, const py::object& copy) {
   const auto make = [text = text_from(copy)](Names& names, const Target& place) -> Result<Entry> {
     return names.seal(place, WICK_TRY(names.target(text)));
   };
-  return at(link, tree, make, /*walks_tree=*/true).capability;
+  return at(connection, tree, make, /*walks_tree=*/true).capability;
 }
 
-std::vector<Entry> history(Link& link, const py::object& target) {
-  const auto past = at(link, target, [](Names& names, const Target& place) { return names.history(place); });
-  std::vector<Entry> entries;
-  std::ranges::transform(past, std::back_inserter(entries), &PastEntry::entry);
-  return entries;
+// Python's `PastEntry` is an `Entry` with more fields.
+struct EarlierVersion : Entry {
+  bool removed = false;
+  bool unfinished = false;
+};
+
+std::vector<EarlierVersion> history(PyConnection& connection, const py::object& target) {
+  const auto past =
+      at(connection, target, [](Names& names, const Target& place) { return names.history(place); });
+  std::vector<EarlierVersion> versions;
+  versions.reserve(past.size());
+  for (const PastEntry& each : past) versions.push_back({each.entry, each.removed, each.unfinished});
+  return versions;
 }
 
-Entry restore(Link& link, const py::object& target, Version version) {
-  return at(link, target, [&](Names& names, const Target& place) { return names.restore(place, version); });
+Entry restore(PyConnection& connection, const py::object& target, Version version) {
+  return at(connection, target,
+            [&](Names& names, const Target& place) { return names.restore(place, version); });
 }
 
-uint64_t restore_tree(Link& link, const py::object& target, std::optional<double> within) {
+uint64_t restore_tree(PyConnection& connection, const py::object& target, std::optional<double> within) {
   const auto time = within.transform(duration_from);
-  return link.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
+  return connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
     Names names(in_steps(client));
     const int64_t since = time ? client.session.loop().wall_time() - time->count() : 0;
     return names.restore_tree(WICK_TRY(names.target(text)), since);
   });
 }
 
-void forget(Link& link, const py::object& target, bool recursive) {
+void forget(PyConnection& connection, const py::object& target, bool recursive) {
   at(
-      link, target, [&](Names& names, const Target& place) { return names.forget(place, recursive); },
+      connection, target, [&](Names& names, const Target& place) { return names.forget(place, recursive); },
       recursive);
 }
 
@@ -141,20 +153,23 @@ void bind_entry(py::module_& module) {
         return py::str("Entry(name={!r}, kind={!r}, size={}, version={})")
             .format(str_from(self.name), kind_name(self.kind), self.size, self.version);
       });
+  py::class_<EarlierVersion, Entry>(module, "PastEntry", "A version in a name's history.")
+      .def_readonly("removed", &EarlierVersion::removed)
+      .def_readonly("unfinished", &EarlierVersion::unfinished);
 }
 
 }  // namespace
 
-void bind_names(py::module_& module, LinkClass& link) {
+void bind_names(py::module_& module, ConnectionClass& connection) {
   bind_entry(module);
   py::class_<Listing>(module, "Listing")
       .def("__iter__", [](const py::object& self) { return self; })
       .def("__next__", &Listing::next);
 
-  const auto list = [](std::shared_ptr<Link> self, const py::object& target) {
+  const auto list = [](std::shared_ptr<PyConnection> self, const py::object& target) {
     return Listing(std::move(self), target);
   };
-  link.def("lookup", lookup, "target"_a, "The entry that the target names now.")
+  connection.def("lookup", lookup, "target"_a, "The entry that the target names now.")
       .def("list", list, "target"_a, "The directory's entries, in byte order.")
       .def("mkdir", mkdir, "target"_a, "parents"_a = false, "Makes a directory. With `parents` it may exist.")
       .def("link", link_to, "target"_a, "cap"_a, "if_version"_a = py::none(),

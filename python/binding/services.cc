@@ -1,5 +1,6 @@
 // The native half of wick.Service, and calls to such a service.
 #include "binding.h"
+#include "platform/encoding.h"
 #include "wick/service_key.h"
 #include "wick/user_service.h"
 
@@ -10,10 +11,10 @@ using namespace py::literals;
 
 class NativeService {
  public:
-  NativeService(std::shared_ptr<Link> link, const py::object& key_file)
-      : link_(std::move(link)), connection_(link_->connection()) {
+  NativeService(std::shared_ptr<PyConnection> owner, const py::object& key_file)
+      : owner_(std::move(owner)), connection_(owner_->connection()) {
     const Secret secret = value_or_raise(read_service_key(text_from(key_file)));
-    service_ = link_->call([&](Client& client) { return UserService::open(in_steps(client), secret); });
+    service_ = owner_->call([&](Client& client) { return UserService::open(in_steps(client), secret); });
   }
   NativeService(const NativeService&) = delete;
   NativeService& operator=(const NativeService&) = delete;
@@ -24,12 +25,12 @@ class NativeService {
 
   Capability capability(uint64_t object) {
     require_own_process();
-    return link_->call([&](Client&) { return service_->capability(object); });
+    return owner_->call([&](Client&) { return service_->capability(object); });
   }
 
   void serve(const py::handle handler) {
     require_own_process();
-    link_->call([&](Client&) {
+    owner_->call([&](Client&) {
       return service_->serve([&](uint64_t object, Rights rights, uint16_t operation, const Bytes& payload) {
         Result<Bytes> reply = fail(Code::busy);
         if (service_->may_serve())
@@ -73,18 +74,18 @@ class NativeService {
       raise({Code::invalid, "a service does not survive a fork; make it in the child"});
   }
 
-  std::shared_ptr<Link> link_;
-  std::shared_ptr<Connection> connection_;  // Outlives the service, even if the link is closed.
+  std::shared_ptr<PyConnection> owner_;
+  std::shared_ptr<Connection> connection_;  // Outlives the service, even if the owner is closed.
   std::unique_ptr<UserService> service_;
   pid_t process_ = ::getpid();
 };
 
-py::bytes call(Link& link, const py::object& target, int64_t operation, const py::object& payload,
+py::bytes call(PyConnection& owner, const py::object& target, int64_t operation, const py::object& payload,
                std::optional<double> timeout) {
   if (!std::in_range<uint16_t>(operation)) raise({Code::invalid, "an operation is 0 to 65535"});
   const auto patience = timeout ? std::optional(duration_from(*timeout)) : std::nullopt;
   const Bytes reply =
-      link.call([&, text = text_from(target), bytes = bytes_from(payload)](Client& client) -> Result<Bytes> {
+      owner.call([&, text = text_from(target), bytes = bytes_from(payload)](Client& client) -> Result<Bytes> {
         if (patience) {
           client.timeout = *patience;
           client.finish_by = client.session.loop().now() + *patience;
@@ -97,14 +98,17 @@ py::bytes call(Link& link, const py::object& target, int64_t operation, const py
 
 }  // namespace
 
-void bind_services(py::module_& module, LinkClass& link) {
+void bind_services(py::module_& module, ConnectionClass& owner) {
   py::class_<NativeService>(module, "NativeService")
-      .def(py::init<std::shared_ptr<Link>, const py::object&>())
+      .def(py::init<std::shared_ptr<PyConnection>, const py::object&>())
       .def("capability", &NativeService::capability)
       .def("serve", &NativeService::serve)
       .def("stop", &NativeService::stop);
-  link.def("call", call, "cap"_a, "op"_a, "payload"_a = py::bytes(), "timeout"_a = py::none(),
-           "Calls a user's service, at most once, and returns its reply.");
+  module.def("read_service_key", [](const py::object& key_file) {
+    return to_hex(view_of(value_or_raise(read_service_key(text_from(key_file)))));
+  });
+  owner.def("call", call, "cap"_a, "op"_a, "payload"_a = py::bytes(), "timeout"_a = py::none(),
+            "Calls a user's service, at most once, and returns its reply.");
 }
 
 }  // namespace wick::python

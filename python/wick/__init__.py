@@ -7,8 +7,8 @@
 Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 """
 
-from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Process, Processor, Result,
-                    Task, __version__)
+from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
+                    Processor, Result, Task, __version__)
 from .connecting import connect
 from .errors import Error, OutcomeUnknown
 from .service import Service
@@ -21,7 +21,9 @@ __all__ = [
     "Info",
     "Job",
     "JobStatus",
+    "Limit",
     "OutcomeUnknown",
+    "PastEntry",
     "Process",
     "Processor",
     "Result",

@@ -2,7 +2,10 @@
 
 
 class Error(Exception):
-    """A definite answer. Unless `code` is "handler_failed", the call did not take effect and never will."""
+    """A definite answer.
+
+    Unless `code` is "handler_failed" or "incomplete", the call did not take effect and never will.
+    """
 
     def __init__(self, code: str, message: str = "") -> None:
         super().__init__(code, message)

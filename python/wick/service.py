@@ -3,12 +3,10 @@
 import atexit
 import os
 import threading
-from collections.abc import Callable
 from concurrent.futures import Future, wait
 
 from ._wick import Capability, Connection, NativeService
-
-Handler = Callable[[int, str, int, bytes], bytes]
+from .gateway import Handler, JobConnection, JobService
 
 _SECONDS_TO_STOP = 2.0
 
@@ -19,8 +17,9 @@ class Service:
     Start it elsewhere with the same file and the service has moved: the older instance never serves again.
     """
 
-    def __init__(self, w: Connection, key_file: str | os.PathLike[str]) -> None:
-        self._native = NativeService(w, key_file)
+    def __init__(self, w: Connection | JobConnection, key_file: str | os.PathLike[str]) -> None:
+        self._native: JobService | NativeService = (
+            JobService(w, key_file) if isinstance(w, JobConnection) else NativeService(w, key_file))
 
     def capability(self, object: int = 1) -> Capability:
         """A capability for the object, with all rights."""

@@ -1,7 +1,7 @@
 // `wick cap`: showing, restricting and revoking capabilities.
 #include "cli/output.h"
 #include "cli/with_target.h"
-#include "client/target_text.h"
+#include "client/connect/target_text.h"
 #include "wick/service.h"
 
 namespace wick::cli {

@@ -8,12 +8,13 @@
 #include <CLI/Formatter.hpp>
 
 #include "cli/output.h"
-#include "node/connect.h"
+#include "client/connect/connect.h"
 
 namespace wick::cli {
 namespace {
 
-// CLI11 splits `[a,b]` into two values and swallows `++`. No real word holds a NUL, so one hides them.
+// CLI11 splits `[a,b]` into two values and swallows `++`. Adding a NUL, which no real argument can hold,
+// hides such words from it.
 constexpr char kShield = '\0';
 
 std::string shielded(const std::string& word) {
@@ -25,7 +26,7 @@ std::string unshielded(std::string text) {
   return text;
 }
 
-// A wait that is answered at its very end still has the result to fetch.
+// A wait may be answered just before its deadline, and fetching the result then takes this much longer.
 constexpr Duration kTimeForResult = 250ms;
 
 std::string timeout_help(Timing timing) {
@@ -72,6 +73,13 @@ void Command::flag(const std::string& names, bool& value, const std::string& hel
   parser_->add_flag_callback(names, [&value] { value = true; }, help);
 }
 
+void Command::add_flag(const std::string& names, ValueReader reader, const std::string& help) {
+  const auto set = [this, names, reader = std::move(reader)] {
+    if (const auto read = reader(""); !read) wrong_usage(names + ": " + read.error().message);
+  };
+  parser_->add_flag_callback(names, set, help);
+}
+
 void Command::rest(const std::string& name, std::vector<std::string>& words, const std::string& help) {
   argument(name, words, help);
   parser_->positionals_at_end();
@@ -96,7 +104,7 @@ void Command::parse() {
 
 void Command::wrong_usage(std::string_view problem) const {
   print_error(fmt::format("{}; see `{} --help`", problem, name_));
-  // Not `exit`: this may be on a Wick thread, whose stack is not the one that exit handlers expect.
+  // This may run on a Wick thread, whose stack the exit handlers do not expect, so it must not call `exit`.
   std::_Exit(kExitUsage);
 }
 

@@ -20,7 +20,7 @@
 #include <vector>
 
 #include "cli/values.h"
-#include "node/folder.h"
+#include "client/connect/folder.h"
 #include "wick/linux_loop.h"
 #include "wick/session.h"
 
@@ -40,7 +40,7 @@ inline constexpr int kExitJobError = 125;
 enum class Timing : uint8_t {
   whole,     // All its calls together.
   steps,     // Each call, because the work has no bound.
-  if_given,  // All its calls together if the option was given, and else each.
+  if_given,  // All its calls together if --timeout was given, and otherwise each call.
 };
 
 class Command {
@@ -60,6 +60,10 @@ class Command {
     add_option(names, value_name<T>(), reader_for(value), kIsVector<T>, help);
   }
   void flag(const std::string& names, bool& value, const std::string& help);
+  // For options that are listed in a table. A flag's reader is given no text.
+  void add_option(const std::string& names, std::string_view value_name, ValueReader reader, bool many,
+                  const std::string& help);
+  void add_flag(const std::string& names, ValueReader reader, const std::string& help);
   // The rest of the line, from the first word that is no option or from `--`, exactly as it was given.
   void rest(const std::string& name, std::vector<std::string>& words, const std::string& help);
 
@@ -75,7 +79,8 @@ class Command {
   Duration timeout() const { return timeout_.value_or(30s); }
   const std::optional<Duration>& given_timeout() const { return timeout_; }
 
-  // For an option, such as -r, that takes the bound off the work.
+  // Makes the timeout cover each call. This is for options such as -r, which make the amount of work
+  // unbounded.
   void time_each_step() { timing_ = Timing::steps; }
 
   // Runs `body` as a thread on `loop()`.
@@ -88,7 +93,7 @@ class Command {
   // The exit status after success, and after a definite error.
   void exit_with(int status) { success_status_ = status; }
   void fail_with(int status) { error_status_ = status; }
-  // From now on stdout holds data, to which no error may be added.
+  // Says that stdout now holds data, so that a later error must not be printed there.
   void begin_data() { data_begun_ = true; }
   // Prints the error, if any, and gives the exit status. With --json the error also goes to stdout.
   int finish(const Result<void>& outcome) const;
@@ -96,8 +101,6 @@ class Command {
  private:
   void add_argument(const std::string& name, ValueReader reader, bool optional, bool many,
                     const std::string& help);
-  void add_option(const std::string& names, std::string_view value_name, ValueReader reader, bool many,
-                  const std::string& help);
   CLI::Option* add(const std::string& names, ValueReader reader, const std::string& help);
 
   std::string name_;

@@ -1,16 +1,17 @@
 // A cluster on separate machines: found, ticket, join, node expel and server retire.
 #include <fmt/format.h>
 
+#include "admin/membership.h"
+#include "admin/supervise.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/locator.h"
-#include "client/permits.h"
-#include "node/connect.h"
-#include "node/deployed.h"
+#include "client/connect/admin.h"
+#include "client/connect/connect.h"
+#include "client/connect/seeds.h"
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
 #include "node/founding.h"
-#include "node/membership.h"
-#include "node/seeds.h"
-#include "node/supervise.h"
+#include "node/local/deployed.h"
 #include "servers/process/sandbox/launcher.h"
 
 namespace wick::cli {
@@ -167,6 +168,14 @@ Result<void> node_expel_command(Command& command) {
   command.argument("NAME", name, "a processor, or a server that is lost for good");
   command.parse();
   return command.with_client([&](Client& client) { return expel_node(client, command.folder(), name); });
+}
+
+Result<void> server_groups_command(Command& command) {
+  uint32_t count = 0;
+  command.argument("COUNT", count, "how many name groups the cluster is to have");
+  command.parse();
+  return command.with_client(
+      [&](Client& client) -> Result<void> { return WICK_TRY(Admin::of(client)).grow_to(count); });
 }
 
 Result<void> server_retire_command(Command& command) {

@@ -1,5 +1,5 @@
-// `wick doctor`: checks this machine, and its way to each server. Every check says what it found or what to
-// do.
+// `wick doctor`: checks this machine, and its way to each server and to one processor. Every check says what
+// it found or what to do.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -7,12 +7,17 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/locator.h"
-#include "node/connect.h"
-#include "node/deployed.h"
+#include "client/connect/connect.h"
+#include "client/jobs/jobs_calls.h"
+#include "client/locate/locator.h"
+#include "node/local/deployed.h"
+#include "node/local/node_folders.h"
 #include "node/monitor.h"
-#include "node/node_folders.h"
+#include "platform/socket.h"
+#include "protocol/outage.h"
+#include "protocol/run.wick.h"
 #include "servers/process/sandbox/launcher.h"
+#include "wick/jobs.h"
 #include "wick/names.h"
 
 namespace wick::cli {
@@ -21,7 +26,7 @@ namespace {
 using Finding = Result<std::string>;
 
 constexpr int kWantedBuffer = 4 << 20;
-constexpr int kWantedMtu = 1500;
+constexpr int kWantedMtu = kMaxDatagram + 28;  // The IPv4 and UDP headers.
 constexpr size_t kLargeRequest = 16 << 10;
 
 class Report {
@@ -121,13 +126,38 @@ Finding check_login(Session& session, const Result<ClientSettings>& settings, Du
   return "the cluster accepts it";
 }
 
+// Clients call processors themselves, for a job's input and live output.
+Finding check_processor(const Client& client) {
+  const proto::PoolStatus pool = WICK_TRY(Jobs(client).pool());
+  const auto chosen = std::ranges::find_if(pool.processors(), [](const proto::ProcessorStatus& each) {
+    return each.state() != proto::ProcessorStatus::DOWN && each.state() != proto::ProcessorStatus::SILENT;
+  });
+  if (chosen == pool.processors().end()) return "none is up to be called";
+  Kernel& kernel = client.session.kernel();
+  proto::ProcessorName name;
+  name.set_name(chosen->name());
+  const auto access = WICK_TRY(
+      proto::RunStub(kernel).find_processor(client.login.run_pass, name, WICK_TRY(via_run_group(client))));
+  const Capability server = WICK_TRY(Capability::from_wire(access.capability()));
+  const Address address = Address::unpack(access.address());
+  kernel.hint(server.port, address);
+  // A refusal also shows that the processor can be reached.
+  if (const auto info = object::info(kernel, server, client.deadline()); info || !is_outage(info.error()))
+    return fmt::format("{} answers at {}", chosen->name(), address.text());
+  return fail(Code::unavailable,
+              fmt::format("the servers hear {0}, but this machine cannot call it at {1}; allow "
+                          "UDP from clients to processors",
+                          chosen->name(), address.text()));
+}
+
 // Adds a check for each server, and returns the finding on the cluster as a whole.
 Finding check_cluster(Command& command, Report& report) {
   const Duration patience = command.given_timeout().value_or(3s);
   const auto settings = read_client_settings(command.folder());
   const ClusterAddress cluster =
       settings ? settings->cluster : WICK_TRY(read_cluster_address(command.folder()));
-  const auto session = WICK_TRY(Session::open(command.loop(), cluster, {}));
+  const auto session = WICK_TRY(Session::open(
+      command.loop(), cluster, {.pass = settings ? std::optional(settings->login.file_pass) : std::nullopt}));
   const auto map = WICK_TRY(session->locator().map(command.loop().now() + patience));
 
   std::vector<proto::ServerRecord> servers(map->servers().begin(), map->servers().end());
@@ -141,6 +171,7 @@ Finding check_cluster(Command& command, Report& report) {
     report.add("server " + servers[index].name(), findings[index]);
   if (settings || is_present(command.folder().login()))
     report.add("login", check_login(*session, settings, patience));
+  if (settings) report.add("processor", check_processor({*session, settings->login, patience}));
   if (servers.size() >= 3) return fmt::format("{} servers", servers.size());
   return fail(Code::unavailable, "it cannot bear a failure until it has three servers; see `wick ticket`");
 }

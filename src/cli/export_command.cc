@@ -48,7 +48,7 @@ class Exporter {
       const std::string after = level.page.empty() ? "" : level.page.back().name;
       auto page = names_.list_page(level.directory.capability, after);
       if (!page && page.error().code == Code::not_found)
-        return std::nullopt;  // Emptied and removed meanwhile.
+        return std::nullopt;  // The directory was emptied and removed during the export.
       level.page = WICK_TRY(std::move(page));
       level.taken = 0;
     }

@@ -2,11 +2,11 @@
 #include <csignal>
 #include <ranges>
 
+#include "admin/local_cluster.h"
+#include "admin/supervise.h"
 #include "cli/command.h"
-#include "node/faults.h"
-#include "node/local_cluster.h"
-#include "node/node_process.h"
-#include "node/supervise.h"
+#include "client/connect/faults.h"
+#include "node/local/node_process.h"
 
 namespace wick::cli {
 namespace {
@@ -36,7 +36,7 @@ Result<void> signal_nodes(Command& command, int signal) {
   raise_descriptor_limit();
   for (const ListedNode& node : WICK_TRY(parse_with_nodes(command))) {
     auto process = NodeProcess::find(command.folder(), node.name);
-    // One that was killed while it was paused leaves nothing to wake.
+    // A node that was killed while it was paused has no process to wake.
     if (!process && process.error().code == Code::not_found && signal == SIGCONT) continue;
     processes.push_back(WICK_TRY(std::move(process)));
   }

@@ -6,9 +6,9 @@
 #include "cli/entry_output.h"
 #include "cli/file_transfer.h"
 #include "cli/with_target.h"
-#include "client/file_cache.h"
-#include "client/transfers.h"
-#include "node/text.h"
+#include "client/connect/text.h"
+#include "client/connect/transfers.h"
+#include "client/files/file_cache.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -25,7 +25,7 @@ bool is_folder(const Path& path) {
   return std::filesystem::is_directory(path, ignored);
 }
 
-// Not for a pipe, which may be any length and may take any time.
+// A pipe never counts as short, since it may have any length and take any time.
 bool is_short_file(const Path& path) {
   std::error_code ignored;
   return path != "-" && std::filesystem::file_size(path, ignored) <= kShortTransfer;
@@ -43,7 +43,8 @@ Result<void> print_file(Command& command, const Client& client, const File& file
     if (fcntl(STDOUT_FILENO, F_GETPIPE_SZ) < kPipeSize) fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeSize);
     return copy_out(in_steps(client), file, offset, size, copied, print);
   }
-  // Read first, so that a slow reader of the output does not use the timeout up.
+  // The whole range is read before any is written, so that a slow reader of the output does not use up the
+  // timeout.
   std::vector<Bytes> pieces;
   WICK_TRY(Files(client).stream(file, offset, size, [&](const Bytes& piece) -> Result<void> {
     pieces.push_back(piece);
@@ -67,7 +68,7 @@ Result<void> put(const Command& command, Client& client, const Path& local, cons
   if (local != "-" && is_folder(local)) {
     if (!recursive) return fail(Code::is_directory, local.string() + " is a folder; use -r to copy a tree");
     WICK_TRY(put_tree(client, local, target, progress));
-    return report(command, progress);
+    return report(command, progress, {{"unchanged", progress.unchanged}});
   }
   return report(command, progress, entry_json(WICK_TRY(put_file(client, local, target, progress))));
 }

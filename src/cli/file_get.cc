@@ -13,9 +13,11 @@
 namespace wick::cli {
 namespace {
 
-// Whoever wrote the tree must not choose programs that run as whoever fetches it.
+// Set-user-id and set-group-id bits are dropped, or a tree's author could plant programs that run as whoever
+// fetches it.
 constexpr mode_t kKeptModeBits = ACCESSPERMS | S_ISVTX;
 constexpr uint64_t kSmallFile = 256 << 10;
+constexpr size_t kLeastHole = 4096;
 constexpr size_t kDirectoryWidth = 8;
 constexpr size_t kGroupSize = 128;
 constexpr size_t kFileWidth = 8;
@@ -51,7 +53,12 @@ class Replacement {
 
   Result<void> write(std::string_view bytes) {
     if (!exists_) WICK_TRY(create());
-    return write_all(output_.get(), bytes);
+    size_ += std::ssize(bytes);
+    if (bytes.size() < kLeastHole || bytes.find_first_not_of('\0') != std::string_view::npos)
+      return write_all(output_.get(), bytes);
+    if (ftruncate(output_.get(), size_) != 0 || lseek(output_.get(), size_, SEEK_SET) < 0)
+      return cannot_write(path_);
+    return {};
   }
 
   Result<void> finish() {
@@ -63,7 +70,7 @@ class Replacement {
   }
 
  private:
-  // A bare capability has none.
+  // A file that was reached by its capability, and not by a name, has no mode or time.
   bool has_attributes() const { return entry_.version != 0; }
 
   Result<void> create() {
@@ -81,6 +88,7 @@ class Replacement {
   const Path& path_;
   Path temporary_;
   Descriptor output_;
+  off_t size_ = 0;
   bool exists_ = false;
 };
 
@@ -126,7 +134,7 @@ class TreeFetcher {
       }));
       levels.push_back(std::move(below));
     }
-    // From the bottom up, since a folder may become unreadable.
+    // Modes are set from the bottom up, since a folder's mode may make it unreadable.
     for (; !levels.empty(); levels.pop_back()) {
       for (const auto& folder : levels.back()) {
         if (folder->whole && folder->entry.version != 0)

@@ -3,7 +3,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "cli/file_transfer.h"
+#include "cli/local_file.h"
 #include "cli/output.h"
 #include "client/files/hash_tree.h"
 #include "platform/linux/descriptor.h"
@@ -13,7 +16,7 @@ namespace wick::cli {
 namespace {
 
 constexpr size_t kReadSize = 1 << 20;
-// A batch must be uploaded well within the life of its first receipt.
+// An upload's receipt expires, so a batch must be small enough to be uploaded well within that time.
 constexpr size_t kBatchSize = 64;
 constexpr off_t kLargestBatched = 64 << 10;
 constexpr size_t kDirectoryWidth = 16;
@@ -22,28 +25,11 @@ constexpr size_t kFileWidth = 32;
 constexpr size_t kBatchesAtOnce = 8;
 constexpr size_t kLargeFilesAtOnce = 16;
 
-struct Local {
-  Path path;
-  struct stat status = {};
-  std::string points_to = {};
-
-  NameOptions attributes() const {
-    return {
-        .mode = status.st_mode & ALLPERMS,
-        .modified = (std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec)).count()};
-  }
-};
-
-// Fills as much of the buffer as the input has, since a pipe gives only a little at a time.
-Result<size_t> read_up_to(int descriptor, std::span<char> buffer, const Path& path) {
-  size_t filled = 0;
-  while (filled < buffer.size()) {
-    const ssize_t got = read(descriptor, &buffer[filled], buffer.size() - filled);
-    if (got == 0) break;
-    if (got < 0 && errno != EINTR) return system_error("cannot read " + path.string());
-    filled += std::max<ssize_t>(got, 0);
-  }
-  return filled;
+// Moves past a hole, and returns where the data goes on. A file that ends in the hole has no more.
+off_t skip_hole(int descriptor, off_t offset, off_t size) {
+  const off_t data = lseek(descriptor, offset, SEEK_DATA);
+  if (data >= 0) return data;
+  return errno == ENXIO && size > offset ? std::max(offset, lseek(descriptor, size, SEEK_SET)) : offset;
 }
 
 // Also fills in the file's status.
@@ -52,16 +38,21 @@ Result<std::unique_ptr<Draft>> read_into_draft(const Client& client, Local& loca
   Loop& loop = client.session.loop();
   Descriptor input;
   std::vector<char> buffer;
+  off_t offset = 0;
   const auto read_more = [&]() -> Result<size_t> {
     if (!input) {
       input =
           Descriptor(local.path == "-" ? dup(STDIN_FILENO) : open(local.path.c_str(), O_RDONLY | O_CLOEXEC));
       if (!input || fstat(input.get(), &local.status) != 0)
         return system_error("cannot open " + local.path.string());
-      // One byte more than expected finds the end in the same trip. Files in /proc claim to be empty.
+      // Asking for one byte more than expected finds the end in the same read. Files in /proc claim to be
+      // empty.
       buffer.resize(local.status.st_size > 0 ? std::min<size_t>(kReadSize, local.status.st_size + 1)
                                              : kReadSize);
     }
+    const bool sparse = local.path != "-" && S_ISREG(local.status.st_mode) &&
+                        local.status.st_blocks * S_BLKSIZE + std::ssize(buffer) < local.status.st_size;
+    if (sparse) offset = skip_hole(input.get(), offset, local.status.st_size);
     return read_up_to(input.get(), buffer, local.path);
   };
   std::unique_ptr<Draft> draft = Files(client).draft();
@@ -70,27 +61,14 @@ Result<std::unique_ptr<Draft>> read_into_draft(const Client& client, Local& loca
     if (alone) progress.expected_bytes = local.status.st_size;
     if (std::cmp_greater(local.status.st_size, files::kMaxFileSize))
       WICK_TRY(draft->truncate(local.status.st_size));
-    WICK_TRY(draft->write(draft->size(), {buffer.data(), got}));
-    progress.bytes += got;
+    progress.bytes += offset + got - draft->size();
+    WICK_TRY(draft->truncate(offset));
+    WICK_TRY(draft->write(offset, {buffer.data(), got}));
+    offset += static_cast<off_t>(got);
     if (got < buffer.size()) break;
   }
   ++progress.files;
   return draft;
-}
-
-Result<std::vector<Local>> list_folder(const Path& folder) {
-  std::vector<Local> found;
-  std::error_code error;
-  for (std::filesystem::directory_iterator at(folder, error); at != decltype(at)(); at.increment(error)) {
-    Local local{at->path()};
-    if (lstat(local.path.c_str(), &local.status) != 0)
-      return system_error("cannot read " + local.path.string());
-    if (S_ISLNK(local.status.st_mode)) local.points_to = std::filesystem::read_symlink(local.path, error);
-    if (error) break;
-    found.push_back(std::move(local));
-  }
-  if (error) return system_error("cannot list " + folder.string(), error.value());
-  return found;
 }
 
 class TreeSaver {
@@ -98,8 +76,8 @@ class TreeSaver {
   TreeSaver(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
 
   Result<void> save(const Path& folder, const Target& target) {
-    Local top{folder};
-    if (stat(folder.c_str(), &top.status) != 0) return system_error("cannot read " + folder.string());
+    const Local top = WICK_TRY(offloaded(loop_, [&] { return describe_folder(folder); }));
+    losses_.add(top);
     std::vector<std::vector<Folder>> levels{{{top, target}}};
     while (!levels.back().empty()) {
       std::vector<Folder> below;
@@ -107,13 +85,15 @@ class TreeSaver {
                         [&](const Folder& one) { return save_folder(one, below); }));
       levels.push_back(std::move(below));
     }
-    // Last, and from the bottom up, since changing a name changes its directory's time.
+    // Directories' times are set last and from the bottom up, since changing a name changes its directory's
+    // time.
     for (; !levels.empty(); levels.pop_back()) {
       WICK_TRY(for_each(levels.back(), kFileWidth, [&](const Folder& one) -> Result<void> {
         if (!one.target.names.empty()) WICK_TRY(names_.set_attributes(one.target, one.local.attributes()));
         return {};
       }));
     }
+    if (const std::string lost = losses_.text(); !lost.empty()) print_error(lost);
     if (skipped_ > 0)
       return fail(Code::invalid,
                   "the rest was saved, but " + std::to_string(skipped_) + " special files were not");
@@ -131,18 +111,40 @@ class TreeSaver {
     return parallel_for(loop_, items.size(), width, [&](size_t index) { return body(items[index]); });
   }
 
-  Result<Capability> make_directory(const Folder& folder) {
+  // Returns the directory, and whether this call made it.
+  Result<std::pair<Capability, bool>> make_directory(const Folder& folder) {
     Result<Entry> entry = fail(Code::exists);
     if (!folder.target.names.empty()) entry = names_.mkdir(folder.target, folder.local.attributes());
+    const bool is_new = entry.has_value();
     if (!entry && entry.error().code == Code::exists) entry = names_.lookup(folder.target);
     if (!entry) return fail(entry.error());
-    if (entry->kind == EntryKind::directory) return entry->capability;
+    if (entry->kind == EntryKind::directory) return std::pair(entry->capability, is_new);
     return fail(Code::not_directory, "the folder " + folder.local.path.string() + " would replace a file");
+  }
+
+  // Removes from `all` the files that the directory already has. If it cannot be listed, all of them stay.
+  Result<void> drop_unchanged(const Capability& directory, std::vector<Local>& all) {
+    std::map<std::string, Entry> saved;
+    std::ignore = names_.list({directory}, [&](const Entry& entry) -> Result<void> {
+      saved.emplace(entry.name, entry);
+      return {};
+    });
+    WICK_TRY(for_each(all, kLargeFilesAtOnce, [&](Local& local) -> Result<void> {
+      const auto entry = saved.find(local.path.filename());
+      const bool saveable = S_ISREG(local.status.st_mode) || S_ISLNK(local.status.st_mode);
+      if (saveable && entry != saved.end() && WICK_TRY(is_unchanged(loop_, local, entry->second)))
+        local.path.clear();
+      return {};
+    }));
+    progress_.unchanged += std::erase_if(all, [](const Local& local) { return local.path.empty(); });
+    return {};
   }
 
   Result<void> save_folder(const Folder& folder, std::vector<Folder>& below) {
     std::vector<Local> all = WICK_TRY(offloaded(loop_, [&] { return list_folder(folder.local.path); }));
-    const Capability directory = WICK_TRY(make_directory(folder));
+    for (const Local& local : all) losses_.add(local);
+    const auto [directory, is_new] = WICK_TRY(make_directory(folder));
+    if (!is_new) WICK_TRY(drop_unchanged(directory, all));
     std::vector<std::vector<Local>> batches;
     std::vector<Local> large;
     for (Local& local : all) {
@@ -192,10 +194,11 @@ class TreeSaver {
   Names names_{client_};
   Semaphore batch_slots_{loop_, kBatchesAtOnce};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
+  Losses losses_;
   size_t skipped_ = 0;
 };
 
-// A save of a large file would find out only at its end that it has nowhere to go.
+// Checks that the directory exists, since a large save would otherwise find that out only at its end.
 Result<void> check_parent(Names& names, Target target) {
   if (!target.names.empty()) target.names.pop_back();
   const Entry parent = WICK_TRY(names.lookup(target));

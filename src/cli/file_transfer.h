@@ -20,6 +20,7 @@ class Progress {
 
   uint64_t files = 0;
   uint64_t bytes = 0;
+  uint64_t unchanged = 0;       // Names that did not need copying.
   uint64_t expected_bytes = 0;  // 0 if unknown.
 
  private:

@@ -3,7 +3,7 @@
 
 #include "cli/output.h"
 #include "cli/with_target.h"
-#include "client/name_check.h"
+#include "client/names/name_check.h"
 
 namespace wick::cli {
 namespace {

@@ -19,7 +19,9 @@ Result<void> history_command(Command& command) {
       Json& item = list.emplace_back(entry_json(past.entry));
       item["ended"] = past.ended;
       item["removed"] = past.removed;
-      lines += fmt::format("{}  ({} {})\n", entry_line(past.entry), past.removed ? "removed" : "replaced",
+      item["unfinished"] = past.unfinished;
+      const char* ending = past.removed ? "removed" : "replaced";
+      lines += fmt::format("{}  ({} {})\n", entry_line(past.entry), past.unfinished ? "unfinished" : ending,
                            time_text(past.ended));
     }
     return command.json() ? print_json(list) : write_out(lines);

@@ -21,7 +21,6 @@ using Type = TarEntry::Type;
 using Place = std::vector<std::string>;  // The names from the top.
 
 constexpr size_t kSavedAtOnce = 64;
-constexpr size_t kReadSize = 1 << 20;
 
 Result<Place> place_of(const std::string& path) {
   Place place;
@@ -53,7 +52,8 @@ class Importer {
     }
     savers_.join();
     WICK_TRY(outcome_);
-    // Last, and from the bottom up, since changing a name changes its directory's time.
+    // Directories' times are set last and from the bottom up, since changing a name changes its directory's
+    // time.
     for (const auto& [place, directory] : std::views::reverse(directories_)) {
       if (directory.entry) WICK_TRY(finish_directory(place, *directory.entry));
     }
@@ -91,7 +91,8 @@ class Importer {
 
   Result<void> take(const TarEntry& entry) {
     const Place place = WICK_TRY(place_of(entry.path));
-    // Of two entries for one name, the later must win.
+    // If the archive has two entries for one name, the later must win, so it waits for the earlier to be
+    // saved.
     saved_.wait_for([&] { return !saving_.contains(place) && saving_.size() < kSavedAtOnce; });
     const Target target = WICK_TRY(target_of(place));
     switch (entry.type) {
@@ -100,7 +101,7 @@ class Importer {
         directories_[place].entry = entry;
         break;
       case Type::file:
-        in_background(entry, place, [=, this, draft = WICK_TRY(read_draft())]() -> Result<Entry> {
+        in_background(entry, place, [=, this, draft = WICK_TRY(read_draft(entry.size))]() -> Result<Entry> {
           return names_.save(target, WICK_TRY(draft->upload()), attributes_of(entry));
         });
         break;
@@ -128,12 +129,14 @@ class Importer {
     return {};
   }
 
-  Result<std::shared_ptr<Draft>> read_draft() {
+  Result<std::shared_ptr<Draft>> read_draft(uint64_t size) {
     std::shared_ptr<Draft> draft = Files(client_).draft();
-    while (const size_t size = WICK_TRY(offloaded(loop_, [&] { return tar_.read(buffer_); }))) {
-      WICK_TRY(draft->write(draft->size(), {buffer_.data(), size}));
-      progress_.bytes += size;
+    WICK_TRY(draft->truncate(size));
+    while (const auto block = WICK_TRY(offloaded(loop_, [&] { return tar_.read(); }))) {
+      WICK_TRY(draft->write(block->offset, block->bytes));
+      progress_.bytes += block->bytes.size();
     }
+    if (draft->size() != size) return fail(Code::corrupt, "it has more bytes than its header says");
     ++progress_.files;
     return draft;
   }
@@ -164,7 +167,6 @@ class Importer {
   TarReader& tar_;
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
-  std::vector<char> buffer_ = std::vector<char>(kReadSize);
   std::map<Place, Directory> directories_;
   std::set<Place> saving_;
   Signal saved_{loop_};

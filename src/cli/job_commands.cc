@@ -53,9 +53,7 @@ OutputSink labelled_output(Command& command) {
 }  // namespace
 
 Result<void> submit_command(Command& command) {
-  JobRequest request(command, true);
-  command.rest("COMMAND", request.process.arguments, "the program and its arguments");
-  command.parse();
+  JobRequest request = parse_job_request(command, JobOption::Scope::queued_job);
   return command.with_client([&](Client& client) -> Result<void> {
     WICK_TRY(request.resolve(client));
     return print_started(command, WICK_TRY(Jobs(client).submit(request.process, request.options)));
@@ -95,7 +93,7 @@ Result<void> logs_command(Command& command) {
 
 Result<void> kill_command(Command& command) {
   return with_jobs(command, [](Client& client, const Capability& job) {
-    return is_job(job) ? Jobs(client).kill(job) : Processes(client).signal(job, SIGKILL);
+    return is_job(job) ? Jobs(client).kill(job) : Processes(client).kill(job);
   });
 }
 
@@ -131,11 +129,29 @@ Result<void> priority_command(Command& command) {
 }
 
 Result<void> retry_command(Command& command) {
+  RetryRequest request;
   std::optional<std::string> frames;
   const auto retry = [&](Client& client, const Capability& job) -> Result<void> {
-    return print_changed(command, WICK_TRY(Jobs(client).retry(job, frames.value_or(""))), "retrying");
+    if (frames && frames->empty()) command.wrong_usage("say which frames, or `all`");
+    request.frames = frames.value_or("");
+    const uint32_t tasks = WICK_TRY(request.send(client, job));
+    const bool changes_needs = request.cores || request.memory || request.time_limit;
+    if (tasks > 0 || (changes_needs && WICK_TRY(Jobs(client).status(job)).finished() == 0))
+      return print_changed(command, tasks, "retrying");
+    return fail(Code::not_found,
+                frames && !request.failed
+                    ? "the job has no task with those frames that has ended"
+                    : "no task has failed; to run again what succeeded, name its frames, or `all`");
   };
-  return with_job(command, retry, [&] { command.argument("FRAMES", frames, "only these"); });
+  return with_job(command, retry, [&] {
+    command.argument("FRAMES", frames,
+                     "these or `all`, even if they succeeded; by default, those that did not");
+    command.flag("--failed", request.failed, "of those frames, only the ones that did not succeed");
+    command.flag("--dependants,--dependents", request.dependants, "also what later jobs have made from them");
+    command.option("--cores", request.cores, "change this for the job first");
+    command.option("--memory", request.memory, "change this for the job first");
+    command.option("--time-limit", request.time_limit, "change this for the job first");
+  });
 }
 
 Result<void> skip_command(Command& command) {

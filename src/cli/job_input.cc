@@ -1,6 +1,10 @@
 #include "cli/job_input.h"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -19,6 +23,18 @@ bool is_readable() {
   return poll(&input, 1, 0) == 1;
 }
 
+// Whether the input has ended, so that all its bytes can be read without waiting.
+bool is_complete(mode_t type) {
+  pollfd input{STDIN_FILENO, POLLRDHUP, 0};
+  return type == S_IFREG || poll(&input, 1, 0) == 1;
+}
+
+int bytes_waiting() {
+  int count = -1;
+  ioctl(STDIN_FILENO, FIONREAD, &count);
+  return count;
+}
+
 // Reading the terminal from the background would stop this process.
 bool in_background() {
   const pid_t foreground = tcgetpgrp(STDIN_FILENO);
@@ -28,18 +44,47 @@ bool in_background() {
 }  // namespace
 
 JobInput::JobInput(LinuxLoop& loop, bool replayed) : loop_(loop), replayed_(replayed), reading_(loop, 1) {
-  if (isatty(STDIN_FILENO) == 1) return;
-  while (!ended_ && kept_.size() < kStartSize && is_readable() && read_more()) continue;
+  if (struct stat status{}; fstat(STDIN_FILENO, &status) == 0) type_ = status.st_mode & S_IFMT;
+  if (type_ == S_IFREG) origin_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
+  // An error can be ignored here, since `at` will meet it again.
+  if (isatty(STDIN_FILENO) != 1 && is_readable()) std::ignore = read_more();
+}
+
+// Reads standard input without consuming the bytes.
+ssize_t JobInput::peek(std::string& piece) const {
+  if (type_ == S_IFREG) return pread(STDIN_FILENO, piece.data(), piece.size(), origin_);
+  if (type_ == S_IFSOCK) return recv(STDIN_FILENO, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return -1;
+  const Descriptor copy(ends[0]);
+  const Descriptor entrance(ends[1]);
+  const ssize_t size = tee(STDIN_FILENO, entrance.get(), piece.size(), SPLICE_F_NONBLOCK);
+  return size > 0 ? read(copy.get(), piece.data(), piece.size()) : size;
+}
+
+void JobInput::take_peeked(size_t size) {
+  std::string taken(std::min(size, std::exchange(peeked_, 0)), '\0');
+  if (!taken.empty() && is_readable()) std::ignore = read(STDIN_FILENO, taken.data(), taken.size());
 }
 
 Result<void> JobInput::read_more() {
-  std::string piece(kept_.size() + dropped_ < kStartSize ? kStartSize : kPieceSize, '\0');
-  const ssize_t size = read(STDIN_FILENO, piece.data(), piece.size());
+  const bool first = kept_.empty() && dropped_ == 0;
+  const bool peeking = first && (type_ == S_IFREG || type_ == S_IFIFO || type_ == S_IFSOCK);
+  const bool complete = peeking && is_complete(type_);
+  std::string piece(first ? kStartSize : kPieceSize, '\0');
+  const ssize_t size = peeking ? peek(piece) : read(STDIN_FILENO, piece.data(), piece.size());
   if (size < 0 && (errno == EINTR || errno == EAGAIN)) return {};
   if (size < 0 && errno != EBADF) return system_error("cannot read the standard input");
-  ended_ = size <= 0;
-  if (!ended_) kept_.append(piece, 0, static_cast<size_t>(size));
+  ended_ = size <= 0 || (complete && size == bytes_waiting());
+  if (size > 0) kept_.append(piece, 0, static_cast<size_t>(size));
+  if (peeking) peeked_ = kept_.size();
   return {};
+}
+
+void JobInput::leave_at(uint64_t offset) {
+  take_peeked(offset);
+  if (type_ == S_IFREG && dropped_ + kept_.size() > 0)
+    lseek(STDIN_FILENO, origin_ + static_cast<off_t>(offset), SEEK_SET);
 }
 
 Result<std::string> JobInput::at(uint64_t offset) {
@@ -54,6 +99,7 @@ Result<std::string> JobInput::at(uint64_t offset) {
       return fail(Code::too_large,
                   "with frames or retries, the input takes at most 64 MiB; put it in a file");
     }
+    take_peeked(peeked_);
     if (in_background()) {
       loop_.sleep_for(200ms);
     } else if (is_readable()) {

@@ -1,38 +1,16 @@
 // What the job commands share: the options that describe a job, how one is named, and how its end is told.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
-#include "wick/jobs.h"
+#include "client/jobs/request.h"
 
 namespace wick::cli {
 
-class JobRequest {
- public:
-  // Declares the options of a process and, if it is to be queued, those of a job. Call before `parse`.
-  JobRequest(Command& command, bool queued);
-
-  // Resolves the names and numbers in what was parsed.
-  Result<void> resolve(const Client& client);
-
-  wick::Command process;
-  JobOptions options;
-
- private:
-  Command& command_;
-  std::optional<std::string> cwd_;
-  std::optional<std::string> root_;
-  std::optional<std::string> memory_;
-  std::optional<std::string> frames_;
-  std::vector<std::string> after_;
-  std::vector<std::string> after_frames_;
-};
-
-// `word` is an id from `wick jobs`, or any target.
-Result<Capability> find_job(const Client& client, const std::string& word);
+// Declares the options of that scope and the command to run, and parses the command line.
+JobRequest parse_job_request(Command& command, JobOption::Scope scope);
 
 // Declares the argument JOB, parses the command line and runs `body`.
 Result<void> with_job(Command& command, const std::function<Result<void>(Client&, const Capability&)>& body,

@@ -3,8 +3,8 @@
 
 #include "cli/job_options.h"
 #include "cli/output.h"
-#include "client/admin.h"
-#include "client/frames.h"
+#include "client/connect/admin.h"
+#include "client/jobs/frames.h"
 #include "watch/sample.h"
 
 namespace wick::cli {
@@ -31,12 +31,19 @@ Json job_json(const proto::JobStatus& job) {
                {"counts", counts},
                {"submitted", job.submitted()},
                {"finished", job.finished()}};
+  json["tags"] = std::vector(job.tags().begin(), job.tags().end());
+  json["uses"] = Json::object();
+  for (const proto::LimitUse& use : job.uses()) json["uses"][use.name()] = use.units();
+  json["cores"] = job.cores();
+  json["memory"] = job.memory();
+  json["rushed"] = job.rushed();
+  json["service"] = job.service();
   if (const Result<Capability> capability = Capability::from_wire(job.capability()))
     json["capability"] = capability->text();
   return json;
 }
 
-// With `owners`, by account, there is a column for them.
+// If `owners` gives the names of accounts, the table has a column for each job's owner.
 Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs,
                         std::map<uint64_t, std::string> owners = {}) {
   constexpr std::string_view kRow = "{:>7} {:<9} {:>13} {:>7} {:>6} {:>8}  {}{}{}\n";
@@ -48,7 +55,8 @@ Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs,
   for (const proto::JobStatus& job : jobs) {
     const uint32_t done = job.counts(proto::SUCCEEDED) + job.counts(proto::SKIPPED);
     text += fmt::format(kRow, job.id(), state_name(job.state()), fmt::format("{}/{}", done, job.tasks()),
-                        job.counts(proto::RUNNING), job.counts(proto::FAILED), job.priority(),
+                        job.counts(proto::RUNNING), job.counts(proto::FAILED),
+                        job.rushed() ? "rushed" : std::to_string(job.priority()),
                         owner(owners[job.account()]), printable(job.name()),
                         job.why().empty() ? "" : fmt::format("  ({})", printable(job.why())));
   }
@@ -57,10 +65,10 @@ Result<void> print_jobs(const std::vector<proto::JobStatus>& jobs,
 
 Result<void> show_job(const Command& command, Jobs jobs, const Capability& job) {
   const proto::JobStatus status = WICK_TRY(jobs.status(job));
-  constexpr std::string_view kRow = "{:>15} {:<9} {:>8}  {}\n";
-  std::string text = '\n' + fmt::format(kRow, "FRAMES", "STATE", "ATTEMPTS", "NODE");
+  constexpr std::string_view kRow = "{:>15} {:<9} {:>8}  {:<10} {}\n";
+  std::string text = '\n' + fmt::format(kRow, "FRAMES", "STATE", "ATTEMPTS", "NODE", "WHY");
   Json tasks = Json::array();
-  WICK_TRY(jobs.tasks(job, false, [&](const proto::TaskPage& page) -> Result<void> {
+  WICK_TRY(jobs.outcomes(job, [&](const proto::TaskPage& page) -> Result<void> {
     for (const proto::TaskStatus& task : page.tasks()) {
       const std::string frames =
           status.frames().empty() ? "" : chunk_text({task.first_frame(), task.last_frame()});
@@ -68,9 +76,11 @@ Result<void> show_job(const Command& command, Jobs jobs, const Capability& job) 
         tasks.push_back({{"frames", frames},
                          {"state", state_name(task.state())},
                          {"attempts", task.attempts()},
-                         {"node", task.node()}});
+                         {"node", task.node()},
+                         {"why", task.why()}});
       } else {
-        text += fmt::format(kRow, frames, state_name(task.state()), task.attempts(), printable(task.node()));
+        text += fmt::format(kRow, frames, state_name(task.state()), task.attempts(), printable(task.node()),
+                            printable(task.why()));
       }
     }
     return {};
@@ -96,6 +106,40 @@ Json steps_of(const proto::Attempt& attempt) {
           {"report", millis(after(ending.settled_us()), attempt.recorded())}};
 }
 
+constexpr std::array kWaitKinds = {"names", "bytes", "commits"};
+
+Json waits_of(const proto::Waits& waits) {
+  Json all = Json::object();
+  for (int kind = 0;
+       kind < std::min({std::ssize(kWaitKinds), std::ssize(waits.total_us()), std::ssize(waits.counts())});
+       ++kind)
+    all[kWaitKinds[kind]] = {{"ms", static_cast<double>(waits.total_us(kind)) / 1000},
+                             {"count", waits.counts(kind)}};
+  all["longest"] = Json::array();
+  for (const proto::Waits::Path& each : waits.longest()) {
+    all["longest"].push_back({{"for", lower_case(proto::Waits::Kind_Name(each.kind()))},
+                              {"path", each.path()},
+                              {"ms", static_cast<double>(each.us()) / 1000}});
+  }
+  return all;
+}
+
+// Nothing if it never waited.
+std::string wait_lines(const proto::Waits& waits) {
+  const Json all = waits_of(waits);
+  std::string text;
+  for (const char* kind : kWaitKinds) {
+    if (!all.contains(kind) || all[kind]["count"] == 0) continue;
+    text += fmt::format("{} {:.2f} ms for {} ({} times)", text.empty() ? "\n          waited" : ",",
+                        all[kind]["ms"].get<double>(), kind, all[kind]["count"].get<int64_t>());
+  }
+  for (const Json& each : all["longest"]) {
+    text += fmt::format("\n{:>17.2f} {:<8} {}", each["ms"].get<double>(), each["for"].get<std::string>(),
+                        printable(each["path"].get<std::string>()));
+  }
+  return text;
+}
+
 Json attempt_json(const proto::Attempt& attempt) {
   const proto::Ending& ending = attempt.ending();
   return {
@@ -108,7 +152,8 @@ Json attempt_json(const proto::Attempt& attempt) {
       {"reason", ending.reason()},
       {"cpu_ms", static_cast<double>(ending.cpu_us()) / 1000},
       {"peak_memory", ending.peak_memory()},
-      {"ms", steps_of(attempt)}};
+      {"ms", steps_of(attempt)},
+      {"waits", waits_of(ending.waits())}};
 }
 
 std::string attempt_row(const proto::Attempt& attempt) {
@@ -119,7 +164,8 @@ std::string attempt_row(const proto::Attempt& attempt) {
   if (!attempt.has_ending()) return row + "  running";
   return row + "  " +
          (ending.reason().empty() ? fmt::format("exit status {}", ending.status())
-                                  : printable(ending.reason()));
+                                  : printable(ending.reason())) +
+         wait_lines(ending.waits());
 }
 
 }  // namespace
@@ -127,18 +173,21 @@ std::string attempt_row(const proto::Attempt& attempt) {
 Result<void> jobs_command(Command& command) {
   std::optional<std::string> job;
   size_t limit = 1000;
-  bool unfinished = false;
-  bool everyone = false;
+  JobSearch search;
   command.argument("JOB", job, "show the tasks of this job");
   command.option("--limit", limit, "the newest jobs to show");
-  command.flag("--unfinished", unfinished, "leave out jobs that have ended");
-  command.flag("--all", everyone, "every user's jobs, for an administrator");
+  command.flag("--unfinished", search.unfinished, "leave out jobs that have ended");
+  command.flag("--all", search.everyone, "every user's jobs, for an administrator");
+  command.option("--user", search.user, "this user's jobs, for an administrator");
+  command.option("--name", search.name, "only jobs with this in their name");
+  command.option("--state", search.states, "only jobs in this state");
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
     if (job) return show_job(command, Jobs(client), WICK_TRY(find_job(client, *job)));
-    std::vector<proto::JobStatus> jobs = WICK_TRY(Jobs(client).list(limit, unfinished, everyone));
+    std::vector<proto::JobStatus> jobs = WICK_TRY(search.find(client, limit));
     std::ranges::reverse(jobs);
     std::map<uint64_t, std::string> owners;
+    const bool everyone = search.everyone || search.user;
     if (everyone) {
       for (const proto::Account& each : WICK_TRY(WICK_TRY(Admin::of(client)).accounts()))
         owners[each.number()] = each.name();
@@ -177,8 +226,9 @@ Result<void> trace_command(Command& command) {
 Result<void> pool_command(Command& command) {
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
-    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:>9} {:>7}\n";
-    std::string text = fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "SUCCEEDED", "FAILED");
+    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:>9} {:>7}  {}\n";
+    std::string text =
+        fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "SUCCEEDED", "FAILED", "TAGS");
     Json processors = Json::array();
     const proto::PoolStatus pool = WICK_TRY(Jobs(client).pool());
     for (const proto::ProcessorStatus& each : pool.processors()) {
@@ -187,7 +237,7 @@ Result<void> pool_command(Command& command) {
           fmt::format(kRow, printable(each.name()), state, fmt::format("{}/{}", each.running(), each.slots()),
                       fmt::format("{}/{}", each.cores_reserved(), each.cores()),
                       size_text(each.memory_reserved()) + "/" + size_text(each.memory()), each.succeeded(),
-                      each.failed());
+                      each.failed(), printable(fmt::to_string(fmt::join(each.tags(), ","))));
       processors.push_back({{"name", each.name()},
                             {"state", state},
                             {"address", Address::unpack(each.address()).text()},
@@ -198,7 +248,9 @@ Result<void> pool_command(Command& command) {
                             {"memory", each.memory()},
                             {"memory_reserved", each.memory_reserved()},
                             {"succeeded", each.succeeded()},
-                            {"failed", each.failed()}});
+                            {"failed", each.failed()},
+                            {"services", each.services()},
+                            {"tags", std::vector(each.tags().begin(), each.tags().end())}});
     }
     if (!command.json()) return write_out(text);
     return print_json({{"processors", processors}, {"unfinished_jobs", pool.unfinished_jobs()}});

@@ -16,9 +16,9 @@ namespace wick::cli {
 namespace {
 
 constexpr int kSignalled = 128;
-constexpr Duration kGrace = 2s;
+constexpr Duration kHurry = 2s;
 
-// One that was ignored when this process started, as under `nohup`, stays ignored.
+// A signal that was ignored when this process started, as under `nohup`, stays ignored.
 std::vector<int> signals_to_pass_on() {
   std::vector<int> numbers;
   for (const int number : {SIGINT, SIGQUIT, SIGTERM, SIGHUP, SIGPIPE}) {
@@ -73,15 +73,16 @@ int Foreground::next_signal(Instant deadline) {
 // The command may handle the first signal itself. A second kills the job, and a third just leaves.
 void Foreground::pass_signals_on() {
   signalled_ = next_signal(kNever);
-  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kGrace))
+  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kHurry))
     _exit(kSignalled + signalled_);
   Client hurried = client_;
-  hurried.timeout = kGrace;
+  hurried.timeout = kHurry;
   const auto running = Jobs(hurried).processes(*job_);
   if (one_attempt() && running && running->size() == 1 &&
       Processes(hurried).signal(running->front(), signalled_)) {
     const bool typed = signalled_ == SIGINT || signalled_ == SIGQUIT;
-    next_signal(typed ? kNever : loop_.now() + kGrace);
+    next_signal(typed ? kNever : loop_.now() + request_.process.grace);
+    std::ignore = Processes(hurried).signal(running->front(), SIGKILL);
   }
   threads_.spawn([this] { _exit(kSignalled + next_signal(kNever)); });
   std::ignore = Jobs(client_).kill(*job_);
@@ -123,10 +124,11 @@ Result<void> Foreground::run() {
   submitted_.notify_all();
 
   JobResult result = WICK_TRY(follow(process, input, deadline));
+  input.leave_at(result.input_read);
   const bool interrupted = result.cause == proto::Ending::KILLED || result.cause == proto::Ending::SIGNALLED;
   if (signalled_ != 0 && interrupted) {
     result.status = kSignalled + signalled_;
-    result.reason.clear();
+    result.reason = result.unfinished;
   }
   result.out = std::move(out_);
   result.err = std::move(err_);
@@ -136,9 +138,7 @@ Result<void> Foreground::run() {
 }  // namespace
 
 Result<void> run_command(Command& command) {
-  JobRequest request(command, true);
-  command.rest("COMMAND", request.process.arguments, "the program and its arguments");
-  command.parse();
+  JobRequest request = parse_job_request(command, JobOption::Scope::queued_job);
   request.options.foreground = true;
   command.fail_with(kExitJobError);
   const Descriptor signals = catch_signals(signals_to_pass_on());

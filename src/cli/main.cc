@@ -1,89 +1,33 @@
-// Picks the command that the first words name, and runs it.
+// The `wick` program: every command, and every node.
 #include <fmt/format.h>
 
-#include <algorithm>
+#include <ranges>
 
-#include "cli/command.h"
+#include "cli/dispatch.h"
 #include "cli/output.h"
+#include "platform/linux/programs.h"
 #include "wick/version.h"
 
 namespace wick::cli {
 namespace {
 
-using Words = std::vector<std::string>;
-
-struct Listed {
-  std::string_view name;
-  Result<void> (*function)(Command&);
-  Timing timing;
-  std::string_view summary;
-};
+// The benchmarks and the checker are a program of their own, so that no server carries them.
+Result<void> run_in_tools(std::string_view name, const Command& command) {
+  std::vector<std::string> words;
+  for (const auto word : std::views::split(name, ' ')) words.emplace_back(word.begin(), word.end());
+  words.insert(words.end(), command.words().begin(), command.words().end());
+  return become_program(kToolsProgram, std::move(words));
+}
 
 constexpr Listed kCommands[] = {
 #define WICK_COMMAND(name, function, timing, summary) {name, function, Timing::timing, summary},
 #include "cli/commands.def"
 #undef WICK_COMMAND
+#define WICK_TOOL(name, function, summary) \
+  {name, [](Command& command) { return run_in_tools(name, command); }, Timing::steps, summary},
+#include "cli/tools.def"
+#undef WICK_TOOL
 };
-
-// The lines of the commands whose names start with `prefix`.
-std::string listing(std::string_view prefix) {
-  std::string text;
-  for (const Listed& listed : kCommands) {
-    if (listed.name.starts_with(prefix)) text += fmt::format("  {:<17} {}\n", listed.name, listed.summary);
-  }
-  return text;
-}
-
-int print_help(std::string_view prefix) {
-  const std::string text = fmt::format(
-      "Usage: wick COMMAND [OPTIONS]\n\nCommands:\n{}\n`wick COMMAND --help` says more.\n", listing(prefix));
-  return write_out(text) ? 0 : kExitError;
-}
-
-// The options that every command takes may also come before its name.
-Words::iterator find_name(Words& words) {
-  auto word = words.begin();
-  while (word != words.end()) {
-    const bool takes_value = (*word == "--dir" || *word == "--timeout") && word + 1 != words.end();
-    if (!takes_value && *word != "--json" && !word->starts_with("--dir=") &&
-        !word->starts_with("--timeout=")) {
-      break;
-    }
-    word += takes_value ? 2 : 1;
-  }
-  return word;
-}
-
-bool asks_for_help(std::string_view word) { return word == "--help" || word == "-h" || word == "help"; }
-
-int run(Words words) {
-  const auto name = find_name(words);
-  if (name == words.end()) {
-    print_help("");
-    return kExitUsage;
-  }
-  if (asks_for_help(*name)) return print_help("");
-  const std::string first = *name == "--version" ? "version" : *name;
-  const std::string second = name + 1 == words.end() ? "" : name[1];
-
-  const Listed* chosen = std::ranges::find(kCommands, first + ' ' + second, &Listed::name);
-  const bool two_words = chosen != std::end(kCommands);
-  if (!two_words) chosen = std::ranges::find(kCommands, first, &Listed::name);
-  if (chosen != std::end(kCommands)) {
-    words.erase(name, name + (two_words ? 2 : 1));
-    Command command(chosen->name, chosen->timing, chosen->summary, std::move(words));
-    return command.finish(chosen->function(command));
-  }
-
-  if (listing(first + ' ').empty()) {
-    print_error(fmt::format("there is no command '{}'; see `wick --help`", first));
-  } else if (asks_for_help(second)) {
-    return print_help(first + ' ');
-  } else {
-    print_error(fmt::format("`wick {0}` needs one of the commands that `wick {0} --help` lists", first));
-  }
-  return kExitUsage;
-}
 
 }  // namespace
 
@@ -94,4 +38,6 @@ Result<void> version_command(Command& command) {
 
 }  // namespace wick::cli
 
-int main(int count, char** words) { return wick::cli::run({words + 1, words + count}); }
+int main(int count, char** words) {
+  return wick::cli::dispatch(wick::cli::kCommands, {words + 1, words + count});
+}

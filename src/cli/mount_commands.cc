@@ -9,10 +9,11 @@
 
 #include "cli/command.h"
 #include "cli/signals.h"
-#include "client/channels.h"
+#include "client/connect/channels.h"
+#include "client/jobs/submitter.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
-#include "node/usage.h"
+#include "node/memory/usage.h"
 #include "platform/linux/descriptor.h"
 #include "wick/names.h"
 #include "wick/threads.h"
@@ -20,7 +21,7 @@
 namespace wick::cli {
 namespace {
 
-// Lets go of all that would keep the caller's terminal, pipes or folder busy.
+// Closes everything that would keep the caller's terminal, pipes or working directory busy.
 void leave_caller(const Descriptor& ready) {
   setsid();
   const Descriptor nowhere(open("/dev/null", O_RDWR | O_CLOEXEC));
@@ -29,13 +30,17 @@ void leave_caller(const Descriptor& ready) {
   std::ignore = write(ready.get(), "", 1);
 }
 
+Result<void> settle(Mount& mount) {
+  return mount.settle(true, [](const HeldOutputs&) { return true; }).saved;
+}
+
 // Linux keeps the connection while any copy of the mount is left, as there is in each mount namespace that
 // was made meanwhile. This does not return, since libfuse would then unmount whatever has the folder by
 // now.
 [[noreturn]] void leave_once_forsaken(Command& command, const Client& client, Mount& mount, dev_t device) {
   constexpr Duration kQuietTime = 3s;
   while (is_mounted_here(device) || mount.in_use()) command.loop().sleep_for(kQuietTime);
-  const Result<void> settled = mount.settle(true);
+  const Result<void> settled = settle(mount);
   client.session.leave();
   std::_Exit(command.finish(settled));
 }
@@ -52,7 +57,8 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     WICK_TRY(client.session.locator().map(client.deadline()));
     keep_channels_open(client.session);
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
-    const Attachment attachment = WICK_TRY(attach_mount(wanted.folder, wanted.allow_other));
+    const Attachment attachment =
+        WICK_TRY(attach_mount(wanted.folder, mount_source(client.login.root), wanted.allow_other));
     const MountOptions how = {.fuse_descriptor = attachment.fuse_descriptor,
                               .proc_descriptor = proc.get(),
                               .uid = getuid(),
@@ -72,7 +78,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     threads.spawn([&] { tend_usage(command.loop(), kRelaxedTending); });
     if (root.st_dev != 0) threads.spawn([&] { leave_once_forsaken(command, client, *mount, root.st_dev); });
     mount->wait_until_unmounted();
-    return mount->settle(true);
+    return settle(*mount);
   };
   const Descriptor signals = catch_signals({SIGINT, SIGTERM, SIGHUP});
   return command.with_client([&](Client& client) { return serve(client, signals); }, wanted.session);
@@ -108,7 +114,8 @@ Result<void> mount_command(Command& command) {
   int status = 0;
   waitpid(server, &status, 0);
   if (!WIFEXITED(status)) return fail(Code::io, "the mount's process was killed");
-  command.exit_with(WEXITSTATUS(status));  // It has said why.
+  // The mount's process has printed its own error.
+  command.exit_with(WEXITSTATUS(status));
   return {};
 }
 

@@ -31,14 +31,12 @@ Result<void> spawn_command(Command& command) {
   std::vector<std::string> mappings;
   command.option("--on", processor, "the processor; required");
   command.option("--segment", mappings, "NAME=CAPABILITY: a segment that it finds at /segments/NAME");
-  JobRequest request(command, false);
-  command.rest("COMMAND", request.process.arguments, "the program and its arguments");
-  command.parse();
+  JobRequest request = parse_job_request(command, JobOption::Scope::process);
   if (processor.empty()) command.wrong_usage("say which processor with --on");
   std::map<std::string, Capability> segments;
   for (const std::string& mapping : mappings) {
     const size_t equals = mapping.rfind('=');
-    const Result<Capability> segment = Capability::parse(mapping.substr(equals + 1));
+    const Result<Capability> segment = Capability::parse(tidy_text(mapping.substr(equals + 1)));
     if (equals == std::string::npos || !segment ||
         !segments.emplace(mapping.substr(0, equals), *segment).second) {
       command.wrong_usage("--segment takes NAME=CAPABILITY, with another name each time");

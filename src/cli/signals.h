@@ -10,8 +10,8 @@
 
 namespace wick::cli {
 
-// Blocks the signals, and gives a descriptor to read them from. Call it before any other system thread
-// exists, or that would take them instead.
+// Blocks the signals, and returns a descriptor to read them from. Call it before any other system thread
+// exists, or that thread would receive them instead.
 inline Descriptor catch_signals(const std::vector<int>& numbers) {
   sigset_t signals;
   sigemptyset(&signals);

@@ -1,9 +1,9 @@
 // `wick status`: prints a survey of the cluster, or what each node holds in memory.
 #include <fmt/format.h>
 
+#include "admin/survey.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "node/survey.h"
 
 namespace wick::cli {
 namespace {
@@ -75,7 +75,9 @@ std::string text_of(const Survey& survey, bool all) {
 }
 
 // A figure that never falls ends in `_total`; the rest say what a node holds now.
-Result<void> print_memory(Command& command, const Survey& survey, Duration patience) {
+enum class Figures : uint8_t { held, all };
+
+Result<void> print_figures(Command& command, const Survey& survey, Duration patience, Figures wanted) {
   std::vector<ListedNode> asked;
   for (const Survey::Node& node : survey.nodes) {
     if (node.up && (node.here || node.role == Role::server)) asked.push_back(node);
@@ -88,7 +90,7 @@ Result<void> print_memory(Command& command, const Survey& survey, Duration patie
     text += printable(asked[index].name) + (answers[index] ? "\n" : " does not answer\n");
     if (!answers[index]) continue;
     for (const auto& counter : answers[index]->counters()) {
-      if (counter.name().ends_with("_total")) continue;
+      if (wanted == Figures::held && counter.name().ends_with("_total")) continue;
       figures[counter.name()] = counter.value();
       const bool is_size = counter.name().ends_with("_bytes");
       text += fmt::format("  {:<28} {}\n", printable(counter.name()),
@@ -104,9 +106,11 @@ Result<void> status_command(Command& command) {
   bool all = false;
   bool wait = false;
   bool memory = false;
+  bool counters = false;
   command.flag("--wait", wait, "first wait until every server votes and every group has a leader");
   command.flag("--all", all, "list every node, however many there are");
   command.flag("--memory", memory, "say instead what each node holds in memory");
+  command.flag("--counters", counters, "give those figures, and all that each node has counted");
   command.parse();
   return command.on_loop([&]() -> Result<void> {
     LinuxLoop& loop = command.loop();
@@ -114,7 +118,8 @@ Result<void> status_command(Command& command) {
     const Survey survey =
         WICK_TRY(wait ? survey_when_whole(loop, command.folder(), loop.now() + command.timeout())
                       : survey_cluster(loop, command.folder(), patience));
-    if (memory) return print_memory(command, survey, patience);
+    if (memory || counters)
+      return print_figures(command, survey, patience, counters ? Figures::all : Figures::held);
     return command.json() ? print_json(json_of(survey)) : write_out(text_of(survey, all));
   });
 }

@@ -134,10 +134,14 @@ Result<std::optional<TarEntry>> TarReader::next() {
       is_sealed(header)};
 }
 
-Result<size_t> TarReader::read(std::span<char> buffer) {
-  const ssize_t size = archive_read_data(archive_.get(), buffer.data(), buffer.size());
-  if (size < 0) return cannot_read(reason(archive_));
-  return size;
+Result<std::optional<TarReader::Block>> TarReader::read() {
+  const void* bytes = nullptr;
+  size_t size = 0;
+  la_int64_t offset = 0;
+  const int status = archive_read_data_block(archive_.get(), &bytes, &size, &offset);
+  if (status == ARCHIVE_EOF) return std::nullopt;
+  if (status != ARCHIVE_OK) return cannot_read(reason(archive_));
+  return Block{static_cast<uint64_t>(offset), {static_cast<const char*>(bytes), size}};
 }
 
 }  // namespace wick::cli

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "wick/error.h"
@@ -49,8 +48,12 @@ class TarReader {
 
   // Nothing at the end mark. An error if the stream stops short of that.
   Result<std::optional<TarEntry>> next();
-  // 0 at the end of the entry.
-  Result<size_t> read(std::span<char> buffer);
+  struct Block {
+    uint64_t offset = 0;
+    std::string_view bytes;  // Good until the next call.
+  };
+  // Nothing at the end of the entry. What no block covers, up to the entry's size, is a hole.
+  Result<std::optional<Block>> read();
 
  private:
   explicit TarReader(Archive archive) : archive_(std::move(archive)) {}

@@ -20,7 +20,7 @@ namespace {
 constexpr Duration kShortestInterval = 200ms;
 constexpr Duration kBetweenTwoLooks = 500ms;
 
-// While it lives: the second screen, with no cursor, wrapping or echo.
+// While this lives, the terminal shows its alternate screen, with no cursor, wrapping or echo.
 class Terminal {
  public:
   Terminal() : has_keys_(::tcgetattr(STDIN_FILENO, &saved_) == 0) {

@@ -8,7 +8,7 @@
 #include <cmath>
 
 #include "cli/output.h"
-#include "node/text.h"
+#include "client/connect/text.h"
 
 namespace wick::cli {
 namespace {
@@ -187,7 +187,7 @@ std::vector<std::string> top_lines(const watch::Sample& sample, const watch::His
   for (const proto::JobStatus& job : sample.jobs) jobs.push_back(job_line(sample, job));
   std::vector<Line> servers = {
       {{fmt::format("{:<20}{:>8} {:>11} {:>6}", "SERVERS", "CALLS/S", "FREE", "LEADS"), kBold}}};
-  // Those in trouble first, in case not all fit.
+  // Servers in trouble are listed first, in case they do not all fit.
   for (const bool well : {false, true}) {
     for (const watch::Server& server : sample.servers) {
       if ((watch::state_name(server) == "up") == well) servers.push_back(server_line(server));

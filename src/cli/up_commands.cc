@@ -1,14 +1,14 @@
 // Starting and stopping nodes: up, down, and the `node` commands.
 #include <fmt/format.h>
 
+#include "admin/local_cluster.h"
+#include "admin/supervise.h"
+#include "admin/survey.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "node/faults.h"
-#include "node/local_cluster.h"
-#include "node/node_process.h"
+#include "client/connect/faults.h"
+#include "node/local/node_process.h"
 #include "node/run_node.h"
-#include "node/supervise.h"
-#include "node/survey.h"
 #include "protocol/process_objects.h"
 #include "servers/process/sandbox/launcher.h"
 
@@ -127,7 +127,7 @@ Result<void> node_start_command(Command& command) {
   if (new_address) {
     const Descriptor turn = WICK_TRY(lock_folder(folder));
     for (const ListedNode& node : nodes) {
-      // One that was killed a moment ago may not have ended yet.
+      // A node that was killed a moment ago may not have ended yet.
       if (const auto process = NodeProcess::find(folder, node.name); process && !process->wait_for_exit(2s)) {
         return fail(Code::exists,
                     fmt::format("{0} is running; stop it with `wick node stop {0}` first", node.name));

@@ -4,12 +4,13 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/admin.h"
-#include "client/locator.h"
-#include "node/connect.h"
-#include "node/local_files.h"
-#include "node/seeds.h"
-#include "node/settings.h"
+#include "client/connect/admin.h"
+#include "client/connect/connect.h"
+#include "client/connect/local_files.h"
+#include "client/connect/seeds.h"
+#include "client/connect/settings.h"
+#include "client/locate/locator.h"
+#include "protocol/outage.h"
 #include "wick/names.h"
 
 namespace wick::cli {
@@ -55,7 +56,7 @@ Result<void> user_add_command(Command& command) {
     if (const auto written =
             replace_file(path, "# A Wick login. Keep it private.\n" + toml_text(login), Access::owner);
         !written) {
-      // Nobody has its passes, so the account is of no use.
+      // The login could not be written, so nobody has the account's passes, and it is removed again.
       std::ignore = admin.remove_account(name);
       return written;
     }
@@ -73,17 +74,18 @@ Result<void> user_remove_command(Command& command) {
     Admin admin = WICK_TRY(Admin::of(client));
     const std::vector<proto::Account> accounts = WICK_TRY(admin.accounts());
     const auto account = std::ranges::find(accounts, name, &proto::Account::name);
-    if (account == accounts.end() || !is_user(*account))
+    if (account == accounts.end() || !is_user(*account)) {
+      WICK_TRY(admin.finish_removals());
       return fail(Code::not_found, "there is no user " + name);
-    // The root goes first: while the account exists, this command can be run again.
-    const auto revoked = Names(client).revoke(home_of(client, name));
-    if (!revoked && revoked.error().code != Code::not_found && revoked.error().code != Code::bad_capability) {
-      return fail(revoked.error());
     }
+    // Revoking the user's root ends others' links to it. That comes before the removal, so that a failure can
+    // be retried.
+    const auto revoked = Names(client).revoke(home_of(client, name));
+    if (!revoked && is_outage(revoked.error())) return fail(revoked.error());
     WICK_TRY(admin.remove_account(name));
-    if (revoked || revoked.error().code == Code::not_found) return {};
-    return fail(Code::bad_capability, "the account is gone, but the user had revoked /users/" + name +
-                                          " themselves, so only they can reach that directory");
+    if (revoked || revoked.error().code != Code::bad_capability) return {};
+    return fail(Code::incomplete, "the user has been removed, but had revoked /users/" + name +
+                                      " themselves, so that name no longer leads to their files");
   });
 }
 

@@ -2,15 +2,13 @@
 // vector of one of these.
 #pragma once
 
-#include <charconv>
-#include <cmath>
 #include <functional>
 #include <optional>
 #include <string>
 #include <type_traits>
 #include <vector>
 
-#include "node/text.h"
+#include "client/connect/text.h"
 
 namespace wick::cli {
 
@@ -34,10 +32,7 @@ Result<void> read_value(const std::string& word, T& value) {
   } else if constexpr (std::is_same_v<T, Duration>) {
     value = WICK_TRY(parse_duration(word));
   } else if constexpr (std::is_arithmetic_v<T>) {
-    const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
-    if (error != std::errc{} || end != word.data() + word.size() || !std::isfinite(value)) {
-      return fail(Code::invalid, "'" + word + "' is not a number in range");
-    }
+    WICK_TRY(read_number(word, value));
   } else {
     value = word;
   }

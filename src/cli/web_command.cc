@@ -1,9 +1,6 @@
 // `wick web`: becomes `wick-web`, which is installed beside this program.
-#include <unistd.h>
-
 #include "cli/web_options.h"
-#include "platform/linux/descriptor.h"
-#include "platform/linux/string_list.h"
+#include "platform/linux/programs.h"
 
 namespace wick::cli {
 
@@ -19,13 +16,7 @@ WebOptions WebOptions::parse(Command& command) {
 
 Result<void> web_command(Command& command) {
   WebOptions::parse(command);
-  std::error_code unreadable;
-  std::vector<std::string> words = command.words();
-  words.insert(words.begin(),
-               std::filesystem::read_symlink("/proc/self/exe", unreadable).parent_path() / "wick-web");
-  const std::vector<char*> pointers = as_pointers(words);
-  ::execv(pointers[0], pointers.data());
-  return system_error("cannot start " + words[0] + ", which belongs beside wick");
+  return become_program("wick-web", command.words());
 }
 
 }  // namespace wick::cli

@@ -1,4 +1,4 @@
-// The frame of a command that works on one target.
+// What the commands that work on one target have in common.
 #pragma once
 
 #include <functional>

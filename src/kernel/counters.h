@@ -27,6 +27,7 @@ struct Counters {
   int64_t& retransmissions = loop.counter("kernel_retransmissions_total");
   int64_t& retries_deferred = loop.counter("kernel_retries_deferred_total");
   int64_t& calls_held = loop.counter("kernel_calls_held_total");
+  int64_t& gaps_asked = loop.counter("kernel_gaps_asked_total");
   int64_t& hellos_dropped = loop.counter("kernel_hellos_dropped_total");
   int64_t& redirections = loop.counter("kernel_redirections_total");
   int64_t& resolutions = loop.counter("kernel_resolutions_total");

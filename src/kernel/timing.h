@@ -24,7 +24,7 @@ class Estimate {
   void add(Duration sample) {
     if (!known_) {
       mean_ = sample;
-      deviation_ = sample / 2;
+      deviation_ = sample / 16;
       known_ = true;
       return;
     }
@@ -45,10 +45,12 @@ class Estimate {
 // recent: a channel that was last used during a burst must still repair its next loss quickly.
 class RoundTrip {
  public:
-  // Returns the sample as believed. One pause of either end must not slow the repair of losses for long.
+  // Returns the sample after clamping it. The clamp keeps one pause of either end from slowing the repair of
+  // losses for long.
   Duration add(Duration sample, Instant now) {
     sample = std::clamp<Duration>(sample, 0us, std::max<Duration>(4 * retry_time(sampled_at_), 50ms));
-    if (now - sampled_at_ > 4 * kHalfLife) estimate_ = {};
+    const bool burst_is_over = sample <= calm_margin() + shortest_ && 4 * sample < estimate_.mean();
+    if (burst_is_over || now - sampled_at_ > 4 * kLongestHalfLife) estimate_ = {};
     estimate_.add(sample);
     // The shortest creeps up, in case the path has got longer.
     shortest_ = samples_ == 0 ? sample : std::min(sample, shortest_ + shortest_ / 64 + 1us);
@@ -59,25 +61,44 @@ class RoundTrip {
   }
 
   // The queue that the last two packets met on the way, if that was just now.
-  Duration queue(Instant now) const { return now - sampled_at_ < 2 * kHalfLife ? lasting_ - shortest_ : 0ns; }
+  Duration queue(Instant now) const {
+    return now - sampled_at_ < 2 * kLongestHalfLife ? lasting_ - shortest_ : 0ns;
+  }
 
   // After this long without an answer, a packet is taken for lost.
   Duration retry_time(Instant now) const {
-    if (samples_ == 0) return kUnmeasured;
+    if (samples_ == 0) return guess_;
     const Duration measured = estimate_.mean() + std::max(4 * estimate_.deviation(), kLeastMargin);
-    Duration calm = std::min(measured, 2 * shortest_ + 1ms);
-    if (samples_ < kEnoughSamples) calm = std::min(calm, kUnmeasured);
-    const int64_t halvings = std::clamp<int64_t>((now - sampled_at_) / kHalfLife, 0, 32);
-    return calm + (measured - calm) / (int64_t{1} << halvings);
+    Duration calm = std::min(measured, shortest_ + calm_margin());
+    if (samples_ < kEnoughSamples) calm = std::min(calm, kMostGuessed);
+    // A queue takes about its own length to drain.
+    const Duration half_life = std::clamp(estimate_.mean(), kShortestHalfLife, kLongestHalfLife);
+    const int64_t halvings = std::clamp<int64_t>((now - sampled_at_) / half_life, 0, 32);
+    return calm + std::min((measured - calm) / (int64_t{1} << halvings), kMostForQueue);
   }
 
+  // Sets the retry time to use until the first sample, from what the kernel's other channels have measured.
+  void guess(Duration round_trip) {
+    guess_ = std::min(round_trip * 5 / 4 + kLeastMargin + kKeyExchange, kMostGuessed);
+  }
+  Duration shortest() const { return shortest_; }
+  Duration last_delay() const { return last_ - shortest_; }
+
  private:
-  static constexpr Duration kUnmeasured = 3ms;
+  Duration calm_margin() const { return shortest_ / 4 + kLeastMargin; }
+
+  static constexpr Duration kMostGuessed = 3ms;
+  // The most that a queue adds to the retry time. Other calls may be held behind a lost one, so its repair
+  // must not wait longer.
+  static constexpr Duration kMostForQueue = 200ms;
+  static constexpr Duration kKeyExchange = 300us;
   // Waking two sleeping cores can take this much longer than usual, however steady the last samples were.
   static constexpr Duration kLeastMargin = 400us;
-  static constexpr Duration kHalfLife = 50ms;
+  static constexpr Duration kShortestHalfLife = 5ms;
+  static constexpr Duration kLongestHalfLife = 50ms;
   static constexpr int kEnoughSamples = 32;
 
+  Duration guess_ = kMostGuessed;
   Estimate estimate_;
   Duration shortest_{};
   Duration last_{};
@@ -86,11 +107,38 @@ class RoundTrip {
   Instant sampled_at_;
 };
 
+// The delay that most of a kernel's recent round trips have met, on whichever channels. One that carries a
+// few calls a second forgets each queue before its next call, and on a busy network would send every request
+// twice. It follows a quantile, so one slow server among quick ones does not move it.
+class CommonDelay {
+ public:
+  void add(uint64_t channel, Duration delay, Instant now) {
+    // A run of slow answers from one server says nothing of the others.
+    if (std::exchange(last_channel_, channel) == channel && delay > at(now)) return;
+    level_ = at(now);
+    level_ = delay > level_ ? std::min(delay, level_ + level_ / 4 + kLeastStep) : level_ - level_ / 8;
+    sampled_at_ = now;
+  }
+
+  Duration at(Instant now) const {
+    return level_ / (int64_t{1} << std::clamp<int64_t>((now - sampled_at_) / kHalfLife, 0, 32));
+  }
+
+ private:
+  static constexpr Duration kLeastStep = 100us;
+  static constexpr Duration kHalfLife = 100ms;
+
+  uint64_t last_channel_ = 0;
+  Duration level_{};
+  Instant sampled_at_;
+};
+
 // How long servers take over each operation. Without it, every call that waits for a disk would look lost.
 class ServiceTimes {
  public:
   void add(Operation operation, Duration took) {
-    // Nothing is saved by waiting for a call that will be asked after anyway.
+    // A call that takes longer than this is asked about again anyway, so allowing for its time would save no
+    // packet.
     constexpr Duration kLongest = 8ms;
     estimates_[bucket(operation)].add(took < kLongest ? took : 0ms);
   }
@@ -112,7 +160,7 @@ class RetryBudget {
  public:
   void earn() { quarters_ = std::min(quarters_ + 1, kMost); }
 
-  // For retries that found a slow handler and not a swamped server.
+  // Gives back what retries cost, if they turned out to have met a slow handler and not an overloaded server.
   void refund(unsigned retries) { quarters_ = std::min(quarters_ + 4 * static_cast<int>(retries), kMost); }
 
   bool spend() {

@@ -6,12 +6,16 @@
 #include <span>
 #include <string>
 
+#include "client/jobs/job_files.h"
+#include "mount/prefetch/command_line.h"
 #include "wick/linux_loop.h"
 #include "wick/session.h"
 
 namespace wick {
 
-class SharedIndexes;
+namespace mount {
+struct JobCaches;
+}
 
 struct MountOptions {
   // An open /dev/fuse that has been mounted already. The mount takes it over.
@@ -21,8 +25,10 @@ struct MountOptions {
   // The owner shown for everything, in the user namespace in which it was mounted.
   uint32_t uid = 0;
   uint32_t gid = 0;
-  // For a job whose sandbox has the preloaded library. It must outlive the mount.
-  SharedIndexes* indexes = nullptr;
+  // For a job. They must outlive the session's background threads.
+  mount::JobCaches* caches = nullptr;
+  // For a job: the socket of protocol/prefill.h, which the mount takes over.
+  int lister_descriptor = -1;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
   bool for_job = true;
 };
@@ -34,15 +40,23 @@ class Mount {
   // Ends the connection, and drops what has not been published.
   virtual ~Mount() = default;
 
-  // For a job that is about to start in `directory`: starts fetching what its arguments name, and returns the
+  // For a job that is about to start: starts fetching what it will probably read, and returns the
   // shared index to show it, or nothing. Blocks briefly.
-  virtual std::string prepare_for(std::string_view directory, std::span<const std::string> arguments) = 0;
-  // For when a job's processes have all gone: blocks until every draft has been published or dropped. An
-  // error if any file written through this mount could not be saved, whatever its writer made of that.
-  // After a command that succeeded, it also waits for other changes, and fails if one may yet take effect.
-  virtual Result<void> settle(bool command_succeeded) = 0;
-  // Publishes nothing from now on. For a job that is being killed.
-  virtual void abandon() = 0;
+  virtual std::string prepare_for(mount::CommandLine command) = 0;
+  // For a job, before it starts. An isolated job has no network and no segment: see `Drafts::isolate`.
+  virtual void declare(std::span<const std::string> outputs, bool isolated) = 0;
+  // For a job's output: blocks until the closes and changes before it are committed. False if any has failed.
+  virtual bool lets_output_pass() = 0;
+  // For when a job's processes have all gone: blocks until every draft has been published or has gone into
+  // the history. After a command that succeeded it also waits for other changes, and then publishes the
+  // declared outputs if `verdict` agrees.
+  virtual SettledFiles settle(bool command_succeeded, const Verdict& verdict) = 0;
+  // Publishes only logs from now on. For a job that is being killed. Never blocks.
+  virtual void stop() = 0;
+  // Fails every call that a process waits for or makes from now on. The drafts remain.
+  virtual void disconnect() = 0;
+  // Whether any file has been made or written through it.
+  virtual bool was_written() const = 0;
   // Whether a file is open, or a request has come since this was last asked.
   virtual bool in_use() = 0;
   // Blocks until Linux ends the connection.

@@ -8,13 +8,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
-#include <sstream>
 #include <vector>
 
-#include "mount/fuse.h"
+#include "mount/fuse/fuse.h"
 #include "platform/linux/descriptor.h"
+#include "platform/linux/mount_table.h"
 #include "platform/linux/string_list.h"
 
 namespace wick {
@@ -22,37 +21,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Linux's 128 leaves only two small reads in flight.
+// Linux's default of 128 KiB leaves only two small reads in flight.
 constexpr int kReadAheadKiB = 4096;
-
-struct MountRecord {
-  fs::path root;  // The part of its file system that it shows.
-  fs::path folder;
-  bool is_wick = false;
-};
-
-// /proc writes awkward bytes as a backslash and three octal digits.
-std::string unescaped(const std::string& text) {
-  std::string plain;
-  for (size_t at = 0; at < text.size(); ++at) {
-    const bool escape = text[at] == '\\' && at + 3 < text.size();
-    plain += escape ? static_cast<char>(std::stoi(text.substr(at + 1, 3), nullptr, 8)) : text[at];
-    if (escape) at += 3;
-  }
-  return plain;
-}
 
 // The mount that a real path is in: the last that was made on it or above it.
 MountRecord mount_of(const fs::path& path) {
   MountRecord found;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    std::string skipped, root, escaped_folder;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> root >> escaped_folder;
-    const fs::path folder = unescaped(escaped_folder);
-    const bool contains = std::ranges::mismatch(folder, path).in1 == folder.end();
-    if (contains && folder.native().size() >= found.folder.native().size()) {
-      found = {unescaped(root), folder, line.contains(" - fuse.wick ")};
+  for (MountRecord& mount : read_mount_table()) {
+    if (is_within(path, mount.folder) && mount.folder.native().size() >= found.folder.native().size()) {
+      found = std::move(mount);
     }
   }
   return found;
@@ -67,7 +44,7 @@ fs::path real_folder(const fs::path& folder) {
 
 bool is_mount_point(const fs::path& real) {
   const MountRecord mount = mount_of(real);
-  return mount.is_wick && mount.folder == real;
+  return mount.type == kWickMountType && mount.folder == real;
 }
 
 void end_session(fuse_session* session) {
@@ -86,7 +63,7 @@ bool run_fusermount(const fs::path& folder, bool lazily) {
 
 }  // namespace
 
-Result<Attachment> attach_mount(const fs::path& folder, bool shared) {
+Result<Attachment> attach_mount(const fs::path& folder, const std::string& source, bool shared) {
   const fs::path real = real_folder(folder);
   if (is_mount_point(real)) {
     return fail(Code::exists,
@@ -101,7 +78,7 @@ Result<Attachment> attach_mount(const fs::path& folder, bool shared) {
 
   // libfuse mounts directly where it may, and through fusermount3 otherwise.
   char program[] = "wick";
-  std::string options = "-ofsname=wick,subtype=wick,noatime";
+  std::string options = "-osubtype=wick,noatime,fsname=" + source;
   if (shared) options += ",allow_other,default_permissions";
   char* arguments[] = {program, options.data()};
   fuse_args parsed = {.argc = 2, .argv = arguments};
@@ -141,12 +118,6 @@ bool is_mounted_here(dev_t device) {
   return !table.eof();
 }
 
-std::optional<PlaceInMount> path_in_mount(const fs::path& local) {
-  const fs::path real = real_folder(local);
-  const MountRecord mount = mount_of(real);
-  if (!mount.is_wick) return std::nullopt;
-  return PlaceInMount{mount.folder, mount.root,
-                      real == mount.folder ? mount.root : mount.root / real.lexically_relative(mount.folder)};
-}
+bool is_wick_mount(const fs::path& folder) { return is_mount_point(real_folder(folder)); }
 
 }  // namespace wick

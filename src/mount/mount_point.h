@@ -5,7 +5,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "wick/error.h"
@@ -17,24 +16,17 @@ struct Attachment {
   std::shared_ptr<void> mounted;  // Dropping it unmounts the folder, if nobody else has.
 };
 
-// Unless `shared`, only this user can use the mount.
-Result<Attachment> attach_mount(const std::filesystem::path& folder, bool shared);
+// `source` is its name in the machine's table of mounts. Unless `shared`, only this user can use the mount.
+Result<Attachment> attach_mount(const std::filesystem::path& folder, const std::string& source, bool shared);
 // With `lazily`, those who are using it may finish first. It works even if nothing serves the mount any more.
 Result<void> detach_mount(const std::filesystem::path& folder, bool lazily);
 
 // Whether this process can still see the file system with that device number, in any folder.
 bool is_mounted_here(dev_t device);
 
-// Has Linux read further ahead in a mount's files. It lets only root do that, and otherwise nothing changes.
+// Has Linux read further ahead in a mount's files. Only root may do that, so for anyone else it does nothing.
 void widen_read_ahead(dev_t device);
 
-struct PlaceInMount {
-  std::string folder;  // Where the mount is on this machine.
-  std::string root;    // What it shows of the name space.
-  std::string path;    // In the name space, such as "/shots/a".
-};
-
-// Nothing unless the local path is inside a Wick mount.
-std::optional<PlaceInMount> path_in_mount(const std::filesystem::path& local);
+bool is_wick_mount(const std::filesystem::path& folder);
 
 }  // namespace wick

@@ -1,24 +1,45 @@
 #include "node/job_mounts.h"
 
 #include "mount/mount.h"
-#include "mount/shared_indexes.h"
+#include "mount/prefetch/job_caches.h"
 
 namespace wick {
+namespace {
 
-process::MountFactory job_mounts(LinuxLoop& loop, int index_folder) {
-  return [&loop, index_folder, indexes = std::shared_ptr<SharedIndexes>()](
+mount::CommandLine command_line_of(const proto::Plan& plan) {
+  mount::CommandLine command = {.directory = plan.directory(),
+                                .arguments = {plan.arguments().begin(), plan.arguments().end()},
+                                .environment = {plan.environment().begin(), plan.environment().end()},
+                                .mounts = {{"/wick", "/"}}};
+  for (const proto::MountedFolder& each : plan.mounts())
+    command.mounts.emplace_back(each.folder(), each.shows());
+  return command;
+}
+
+}  // namespace
+
+process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass) {
+  const std::shared_ptr<mount::SharedPages> pages = mount::SharedPages::mount(loop).value_or(nullptr);
+  return [&loop, index_folder, pool_pass, pages, caches = std::shared_ptr<mount::JobCaches>()](
              const Client& client, const process::FuseConnection& fuse) mutable -> Result<process::JobMount> {
-    if (!indexes) indexes = std::make_shared<SharedIndexes>(client.session, index_folder);
-    std::shared_ptr<Mount> served = WICK_TRY(Mount::serve(
-        loop, client, {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, indexes.get()}));
+    if (!caches)
+      caches = std::make_shared<mount::JobCaches>(client.session, index_folder, pool_pass, pages.get());
+    std::shared_ptr<Mount> served =
+        WICK_TRY(Mount::serve(loop, client,
+                              {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
+                               fuse.lister_descriptor}));
     Mount* mount = served.get();
-    return process::JobMount{std::move(served), [mount](bool succeeded) { return mount->settle(succeeded); },
-                             [mount] { mount->abandon(); },
+    return process::JobMount{std::move(served),
+                             [mount] { return mount->lets_output_pass(); },
+                             std::bind_front(&Mount::settle, mount),
+                             [mount] { mount->stop(); },
+                             [mount] { mount->disconnect(); },
                              [mount](const proto::Plan& plan) {
-                               return mount->prepare_for(
-                                   plan.directory(),
-                                   std::vector(plan.arguments().begin(), plan.arguments().end()));
-                             }};
+                               mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),
+                                              !plan.network() && plan.segments().empty());
+                               return mount->prepare_for(command_line_of(plan));
+                             },
+                             [mount] { return mount->was_written(); }};
   };
 }
 

@@ -6,6 +6,6 @@
 namespace wick {
 
 // Shared indexes go in `index_folder`. All the mounts must be of one session, which outlives the result.
-process::MountFactory job_mounts(LinuxLoop& loop, int index_folder);
+process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass);
 
 }  // namespace wick

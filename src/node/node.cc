@@ -36,11 +36,23 @@ Result<proto::NodeCounters> Node::counters(Call& /*call*/, const proto::Nothing&
   return all;
 }
 
+SessionOptions session_options(const NodeConfig& config) {
+  // Half is for chunks on their way, each of which takes about 40 ms when a job writes as fast as it can.
+  constexpr size_t kProcessorsDraftBytes = 128 << 20;
+  std::optional<Capability> pass;
+  if (config.role == Role::server) pass = ClusterKeys(config.cluster_secret).server_pass();
+  if (config.role == Role::processor) pass = config.pool_pass;
+  return {
+      .address = config.address,
+      .pass = pass,
+      .file_cache_bytes = config.file_cache_bytes,
+      .name_cache_bytes = config.name_cache_bytes,
+      .draft_bytes = config.role == Role::processor ? kProcessorsDraftBytes : SessionOptions().draft_bytes,
+      .serve_peers = config.role != Role::server};
+}
+
 Result<std::unique_ptr<Session>> open_node_session(Loop& loop, const NodeConfig& config) {
-  return Session::open(loop, config.cluster,
-                       {.address = config.address,
-                        .file_cache_bytes = config.file_cache_bytes,
-                        .serve_peers = config.role != Role::server});
+  return Session::open(loop, config.cluster, session_options(config));
 }
 
 Result<std::unique_ptr<Node>> start_workstation(Loop& loop, const NodeConfig& config) {

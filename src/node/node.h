@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "node/node_config.h"
+#include "client/connect/node_config.h"
 #include "protocol/monitor.wick.h"
 #include "wick/session.h"
 
@@ -38,6 +38,7 @@ class Node : private proto::MonitorService {
   Server own_port_;
 };
 
+SessionOptions session_options(const NodeConfig& config);
 Result<std::unique_ptr<Session>> open_node_session(Loop& loop, const NodeConfig& config);
 
 Result<std::unique_ptr<Node>> start_workstation(Loop& loop, const NodeConfig& config);

@@ -5,22 +5,26 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
-#include "node/deployed.h"
-#include "node/faults.h"
+#include "client/connect/faults.h"
+#include "client/files/file_cache.h"
 #include "node/job_mounts.h"
-#include "node/node_folders.h"
-#include "node/node_log.h"
-#include "node/node_process.h"
+#include "node/local/deployed.h"
+#include "node/local/node_folders.h"
+#include "node/local/node_log.h"
+#include "node/local/node_process.h"
+#include "node/memory/cache_sizing.h"
+#include "node/memory/usage.h"
 #include "node/processor_node.h"
 #include "node/server_node.h"
-#include "node/usage.h"
+#include "platform/linux/loop_set.h"
+#include "platform/linux/spare_cores.h"
 #include "servers/process/sandbox/linux_sandboxes.h"
 #include "wick/version.h"
 
 namespace wick {
 namespace {
 
-// Before any other system thread exists, so that all inherit the mask.
+// Call it before any other system thread exists, so that all of them inherit the signal mask.
 Result<Descriptor> catch_stop_signals() {
   sigset_t stops;
   ::sigemptyset(&stops);
@@ -40,29 +44,43 @@ Result<Descriptor> catch_stop_signals() {
     node.session().leave();
   }
   spdlog::info("stopped");
-  // Whatever must survive is on the disk already, as it must be for a crash.
+  // No clean-up is needed, since whatever must survive a crash is on the disk already.
   ::_exit(0);
 }
 
 Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& config,
                   process::Launcher* launcher, const Descriptor& signals) {
-  WICK_TRY(obey_faults(loop, faults_file(folder, config.address)));
+  const auto prepare = [faults = faults_file(folder, config.address)](LinuxLoop& each) {
+    return obey_faults(each, faults);
+  };
+  WICK_TRY(prepare(loop));
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Node> node;
   if (config.role == Role::server) {
     disk = WICK_TRY(open_data(loop, folder, config.name));
-    node = WICK_TRY(ServerNode::start(loop, *disk, config));
+    node = WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config));
   } else if (config.role == Role::processor) {
-    auto sandboxes =
-        process::make_linux_sandboxes(loop, *launcher, job_mounts(loop, launcher->segment_folder()));
+    auto sandboxes = process::make_linux_sandboxes(
+        loop, *launcher, job_mounts(loop, launcher->segment_folder(), config.pool_pass));
     node = WICK_TRY(ProcessorNode::start(loop, std::move(sandboxes), config));
   } else {
     node = WICK_TRY(start_workstation(loop, config));
+  }
+  if (config.role != Role::workstation) {
+    const size_t cores = config.role == Role::server ? config.cores : SpareCores::allowed() + 1;
+    node->session().file_cache().couriers.allow(cores, linux_loop_sets(loop, prepare));
   }
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
   if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
   background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });
+  if (config.role == Role::processor) {
+    background.spawn([&] {
+      keep_cache_sized(
+          loop, node->session().file_cache().chunks, config.file_cache_ceiling,
+          [] { return read_memory_supply(); }, release_free_pages);
+    });
+  }
   serve_until_stopped(loop, *node, signals);
 }
 
@@ -74,8 +92,8 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   const Descriptor lock = WICK_TRY(lock_node(folder, name));
   std::unique_ptr<process::Launcher> launcher;
   if (config.role == Role::processor)
-    launcher = WICK_TRY(
-        process::Launcher::start({name, {folder.path}, config.jobs_see, process::delegated_cgroup()}));
+    launcher =
+        WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, process::delegated_cgroup()}));
   raise_descriptor_limit();
   start_log(folder, name);
   config.lost_servers.assign(lost.begin(), lost.end());

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "node/folder.h"
+#include "client/connect/folder.h"
 #include "wick/error.h"
 
 namespace wick {

@@ -3,21 +3,52 @@
 
 #include <fmt/format.h>
 
-#include "client/locator.h"
-#include "node/spare.h"
+#include "client/locate/call_classes.h"
+#include "client/locate/locator.h"
+#include "node/disk/disk_owner.h"
+#include "node/disk/sound_copies.h"
+#include "servers/catalogue/catalogue_keys.h"
+#include "servers/common/callers.h"
+#include "servers/common/growth.h"
 #include "servers/common/lease_server.h"
+#include "servers/common/profile_server.h"
 #include "servers/directory/directory_server.h"
+#include "servers/directory/keys.h"
 #include "servers/locate/locate_server.h"
+#include "servers/locate/table.h"
 #include "servers/run/run_server.h"
+#include "shards/server_kernel.h"
 
 namespace wick {
 namespace {
 
 constexpr Duration kCountPatience = 500ms;
-// Longer than from one question to the next.
+// This is longer than the time between two checks of a bad sector.
 constexpr Duration kBadSectorMemory = 3s;
 
-// Version 0, so that anything from the locate table replaces it.
+// Files' bytes come and go at the server's own port. Their shards are extra to those for calls, since both
+// kinds sleep when they have no work.
+shards::ShardPlan plan_shards(const NodeConfig& config) {
+  // More shards would only wait for the first loop. Fewer than three would not make up for the cost of
+  // passing calls to it.
+  constexpr size_t kMostCores = 8;
+  constexpr size_t kFewestCoresForCalls = 4;
+  const size_t cores = std::min<size_t>(config.cores, kMostCores);
+  return {.for_bulk = cores > 1 ? std::max<size_t>(cores / 2, 2) : 0,
+          .for_calls = cores >= kFewestCoresForCalls ? cores - 1 : 0,
+          .bulk_port = config.key().port,
+          .class_of = class_of_call};
+}
+
+std::vector<CommonKeys> common_keys() {
+  using enum CommonKeys::Merge;
+  return {{directory::key::kFences, highest_wins},
+          {directory::key::kRevokedLocks, present_stays},
+          {files::kHorizonKeys, highest_wins},
+          {files::kRunKeys, present_stays}};
+}
+
+// The map has version 0, so that anything from the locate table replaces it.
 proto::ClusterMap first_map(const NodeConfig& config) {
   proto::ClusterMap map;
   for (const proto::ServerRecord& peer : config.peers) {
@@ -29,8 +60,15 @@ proto::ClusterMap first_map(const NodeConfig& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, Disk& disk, const NodeConfig& config) {
-  auto node = std::make_unique<ServerNode>(WICK_TRY(open_node_session(loop, config)), config);
+Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet::Maker& make_loops,
+                                                      Disk& disk, const NodeConfig& config) {
+  // Its large replies are all to reads. Each node that crashes would otherwise leave megabytes of them
+  // behind.
+  const KernelLimits limits{.large_reply_life = 20s};
+  auto kernel =
+      WICK_TRY(shards::open_server_kernel(loop, config.address, plan_shards(config), make_loops, limits));
+  auto session = Session::open(std::move(kernel), config.cluster, session_options(config));
+  auto node = std::make_unique<ServerNode>(std::move(session), config);
   WICK_TRY(node->host_servers(disk, config));
   return node;
 }
@@ -43,8 +81,10 @@ ServerNode::~ServerNode() {
   if (replicas_) replicas_->stop();
 }
 
-Result<void> ServerNode::host_servers(Disk& disk, const NodeConfig& config) {
+Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config) {
   set_starting(true);
+  disk_ = WICK_TRY(claim_disk(session().loop(), unclaimed, config));
+  Disk& disk = *disk_;
   session().locator().learn(first_map(config));
   const Consent consent = [this, self = config.id, lost = config.lost_servers](const Error& failure) {
     return may_set_aside(failure, self, lost);
@@ -53,7 +93,10 @@ Result<void> ServerNode::host_servers(Disk& disk, const NodeConfig& config) {
   context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings});
   locate_ = host_locate(*context_);
   files_ = WICK_TRY(host_files(*context_));
-  leases_ = host_leases(*context_);
+  leases_ = host_leases(*context_, locate::pass_generation);
+  removals_ = host_removals(*context_);
+  growth_ = host_growth(*context_, common_keys());
+  profiles_ = host_profiles(*context_);
   directories_ = host_directories(*context_, files_->catalogue());
   run_ = host_run_service(*context_);
   set_starting(false);
@@ -96,7 +139,7 @@ std::string ServerNode::waiting_for() {
   if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
   if (state() == proto::ServerRecord::GONE) return "nothing: it has been expelled, and should be stopped";
-  for (GroupId group = 0; group < kGroups; ++group) {
+  for (GroupId group = 0; group < replicas_->groups(); ++group) {
     const GroupStatus status = replicas_->status(group);
     if (status.member && !status.voting) return fmt::format("{}: {}", group_name(group), status.waiting_for);
     if (status.member && status.leader == 0) return fmt::format("{}: no leader yet", group_name(group));
@@ -107,7 +150,7 @@ std::string ServerNode::waiting_for() {
 Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& nothing) {
   proto::NodeStatus all = WICK_TRY(Node::status(call, nothing));
   all.set_retiring(serving_ && state() == proto::ServerRecord::RETIRING);
-  for (GroupId id = 0; serving_ && id < kGroups; ++id) {
+  for (GroupId id = 0; serving_ && id < replicas_->groups(); ++id) {
     const GroupStatus status = replicas_->status(id);
     proto::NodeStatus::Group* group = all.add_groups();
     group->mutable_members()->Add(status.members.begin(), status.members.end());
@@ -127,7 +170,7 @@ Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Noth
   storage.set_disk_free(space.free);
   if (state() == proto::ServerRecord::RETIRING) {
     const auto files = files_->files_placed_on(context_->self, context_->loop().now() + kCountPatience);
-    if (files) storage.set_files_to_move(*files);
+    if (files) storage.set_files_to_move(*files + files_->open_uploads());
   }
   return storage;
 }

@@ -5,14 +5,16 @@
 #include <optional>
 
 #include "node/node.h"
-#include "servers/file/file_server.h"
+#include "platform/loop_set.h"
+#include "servers/catalogue/file_server.h"
 
 namespace wick {
 
 class ServerNode final : public Node {
  public:
-  // Blocks while it reads the disk, which may be empty, old or damaged.
-  static Result<std::unique_ptr<ServerNode>> start(Loop& loop, Disk& disk, const NodeConfig& config);
+  // Blocks while it reads the disk, which may be empty, old or damaged. It refuses one that is not its own.
+  static Result<std::unique_ptr<ServerNode>> start(Loop& loop, const LoopSet::Maker& make_loops, Disk& disk,
+                                                   const NodeConfig& config);
   ServerNode(std::unique_ptr<Session> session, const NodeConfig& config);
   ~ServerNode() override;
 
@@ -23,7 +25,7 @@ class ServerNode final : public Node {
   void leave() override { replicas_->hand_over(); }
 
  private:
-  Result<void> host_servers(Disk& disk, const NodeConfig& config);
+  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config);
   Result<void> give_up_on(const std::string& name);
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
   std::string disk_trouble();
@@ -32,9 +34,13 @@ class ServerNode final : public Node {
   Result<proto::NodeStorage> storage(Call& call, const proto::Nothing& nothing) override;
 
   ClusterKeys keys_;
+  std::unique_ptr<Disk> disk_;
   std::unique_ptr<Replicas> replicas_;
   std::optional<ServerContext> context_;
   std::unique_ptr<Hosted> leases_;
+  std::unique_ptr<Hosted> removals_;
+  std::unique_ptr<Hosted> growth_;
+  std::unique_ptr<Hosted> profiles_;
   std::unique_ptr<Hosted> locate_;
   std::unique_ptr<FileServer> files_;
   std::unique_ptr<Hosted> directories_;

@@ -9,7 +9,7 @@
 namespace wick {
 namespace {
 
-// Counted, not timed, so that a pause is no part of it.
+// Failures are counted, not timed, so that time in which the process was paused does not count.
 constexpr int kFailuresOfABadSector = 10;
 constexpr Duration kRetryEvery = 1s;
 

@@ -12,7 +12,7 @@ namespace wick {
 // Whether the device or its file system failed, as against a limit or a permission.
 bool is_disk_failure(std::string_view message);
 
-// Has the last word on giving up what cannot be read. It may block.
+// Decides whether data that cannot be read may be given up. It may block.
 using Consent = std::function<bool(const Error& failure)>;
 inline bool always(const Error& /*failure*/) { return true; }
 

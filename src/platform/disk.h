@@ -28,6 +28,8 @@ class DiskFile {
   virtual Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync) = 0;
   virtual Result<void> sync() = 0;
   virtual Result<void> truncate(uint64_t size) = 0;
+  // Frees the memory in which the system keeps what has been synced.
+  virtual void uncache() {}
 };
 
 // One change to an ordered store; no value means erase.
@@ -83,6 +85,8 @@ class Disk {
   // Both create what is missing, folders included.
   virtual Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) = 0;
   virtual Result<std::unique_ptr<Store>> open_store(std::string_view name) = 0;
+  // Opens a store that exists, and changes none of its files.
+  virtual Result<std::unique_ptr<StoreReader>> read_store(std::string_view name) = 0;
 
   // The sorted names directly in a folder; none if it is missing.
   virtual Result<std::vector<std::string>> list(std::string_view folder) = 0;

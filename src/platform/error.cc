@@ -31,6 +31,7 @@ std::string_view code_name(Code code) {
     case Code::too_large: return "too_large";
     case Code::fenced: return "fenced";
     case Code::io: return "io";
+    case Code::incomplete: return "incomplete";
     case Code::busy: return "busy";
     case Code::not_here: return "not_here";
     case Code::forgotten: return "forgotten";

@@ -25,7 +25,8 @@ namespace {
 namespace context = boost::context::detail;
 
 #ifdef __SANITIZE_ADDRESS__
-constexpr size_t kStackSize = 1 << 20;  // Instrumented frames are several times larger.
+// Stacks are larger under a sanitizer, whose frames are several times the usual size.
+constexpr size_t kStackSize = 1 << 20;
 
 void leave_stack(void** saved, const void* to, size_t size) {
   __sanitizer_start_switch_fiber(saved, to, size);
@@ -69,13 +70,15 @@ constexpr int kMostProtectedStacks = 24'000;
 
 std::atomic<int> live_stacks = 0;
 thread_local std::vector<std::unique_ptr<Fiber>> idle_fibers;
-thread_local size_t fewest_idle = 0;  // Since the last `take_spare`.
+// The fewest idle fibers that there have been since the last `take_spare`.
+thread_local size_t fewest_idle = 0;
 
 char* map_stack() {
   void* memory = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
   if (memory == MAP_FAILED) panic("no memory for a thread's stack");
-  // Neighbouring stacks merge into one mapping, and a huge page there would make all of them resident.
+  // Huge pages are refused, because neighbouring stacks merge into one mapping, and a huge page would make
+  // all of them resident.
   madvise(memory, kGuardSize + kStackSize, MADV_NOHUGEPAGE);
   const bool can_protect = ++live_stacks <= kMostProtectedStacks;
   if (madvise(memory, kGuardSize, kGuardInstall) != 0 && can_protect) mprotect(memory, kGuardSize, PROT_NONE);

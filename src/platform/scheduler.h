@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "platform/clock_stops.h"
 #include "platform/thread.h"
 #include "platform/timer_heap.h"
 
@@ -26,6 +27,11 @@ class Scheduler {
   void run_soon(Thread& thread) { enqueue(ready_, static_cast<QueuePlace&>(thread)); }
   void run_next_turn(Thread& thread) { enqueue(yielded_, static_cast<QueuePlace&>(thread)); }
 
+  // Set by the simulator: tables of tuning values that are made on this loop are varied at random.
+  bool varies_tuning = false;
+
+  ClockStops& clock_stops() { return clock_stops_; }
+
  private:
   friend class Timer;
 
@@ -42,6 +48,7 @@ class Scheduler {
   detail::Link yielded_;
   detail::Link idle_;
   TimerHeap timers_;
+  ClockStops clock_stops_;
   std::function<void()> listener_;
 };
 

@@ -12,8 +12,12 @@
 
 namespace wick {
 
-// The most that fits a 1,500-byte MTU after the IPv4 and UDP headers.
-inline constexpr size_t kMaxDatagram = 1472;
+// The most that fits an MTU of 1,280, which tunnels leave, after the IPv4 and UDP headers. Datagrams are
+// never fragmented: under loss, incomplete ones fill Linux's reassembly memory, which stops them all for 30
+// s.
+inline constexpr size_t kMaxDatagram = 1280 - 28;
+// The most full datagrams that Linux takes in one call.
+inline constexpr size_t kMaxBurst = (65535 - 28) / kMaxDatagram;
 
 class Socket {
  public:
@@ -26,13 +30,13 @@ class Socket {
   virtual void set_receiver(Receiver receiver) = 0;
   // For the receiver: how long its datagram waited on this machine, or zero if that is not known.
   virtual Duration waited() = 0;
-  // Datagrams from these senders, and no longer from those named before, are neither delayed nor dropped
-  // because of anyone else's. Not for the receiver.
+  // From now on, datagrams from these senders are neither delayed nor dropped because of anyone else's. The
+  // list replaces the last one. The receiver must not call this.
   virtual void favour(std::span<const Address> senders) = 0;
 
   // Never blocks; a datagram that cannot be sent is lost like any other.
   virtual void send(Address to, std::span<const uint8_t> datagram) = 0;
-  // Sends `bytes` as datagrams of `size` bytes each, the last one perhaps shorter. At most 44 at a time.
+  // Sends `bytes` as datagrams of `size` bytes each, the last one perhaps shorter. At most `kMaxBurst`.
   virtual void send_many(Address to, std::span<const uint8_t> bytes, size_t size) = 0;
   // The same with full datagrams, whose `size` bytes `write` provides: perhaps later, on another system
   // thread.

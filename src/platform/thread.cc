@@ -16,6 +16,7 @@ thread_local Thread* current_thread = nullptr;
 Thread::Thread(Threads& group, Task body) : loop_(group.loop_), group_(&group), body_(std::move(body)) {
   group.members_.push_back(static_cast<GroupPlace&>(*this));
   ++group.size_;
+  if (current_thread != nullptr) urgency = current_thread->urgency;
   wake();
 }
 
@@ -57,7 +58,9 @@ void Thread::cancel() {
   if (running_) {
     leave_group();
   } else if (fiber_ == nullptr) {
-    leave_group();  // First, because what the body captured may cancel the group again as it is destroyed.
+    // The thread leaves its group first, because destroying what its body captured may cancel the group
+    // again.
+    leave_group();
     delete this;
   } else {
     run();

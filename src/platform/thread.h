@@ -2,8 +2,11 @@
 // deleted when its body returns or has been unwound.
 #pragma once
 
+#include <optional>
+
 #include "wick/detail/link.h"
 #include "wick/threads.h"
+#include "wick/urgency.h"
 
 namespace wick {
 
@@ -33,6 +36,9 @@ class Thread : public QueuePlace, public GroupPlace {
   void run();
   // Unwinds it now or, if it is itself among the callers, when it next blocks.
   void cancel();
+
+  // Inherited from the thread that started this one. See `UrgencyScope`.
+  std::optional<Urgency> urgency;
 
  private:
   // Not a `std::exception`, so that ordinary handlers let it pass.

@@ -83,7 +83,7 @@ Semaphore::Held Semaphore::acquire(size_t units, Instant deadline) {
   Waiter waiter;
   waiter.units = std::min(units, total_);
   waiting_.push_back(waiter);
-  // One that gives up may have been holding back smaller requests.
+  // A waiter that gives up may have been holding back smaller requests, so those are woken.
   const Finally leave([&] {
     if (!waiter.linked()) return;
     waiter.unlink();

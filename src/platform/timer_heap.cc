@@ -29,7 +29,9 @@ void TimerHeap::fire(Instant now) {
     Timer& timer = *entries_.front().timer;
     if (entries_.front().order >= first_new) {
       if (entries_.front().when == now) return;
-      set(timer, now);  // Behind the older ones, which a timer always set in the past would starve.
+      // A timer that is set in the past counts as due now, or one that always did so would starve the older
+      // timers.
+      set(timer, now);
       continue;
     }
     remove(timer);

@@ -1,84 +1,163 @@
-// The shared index: the part of a node's caches that its jobs can read without a system call.
+// The shared index: the part of a node's name cache that its jobs can read without asking the mount.
 //
 // One file in memory, written by the node and mapped read-only by every job that has the same root. It is a
-// header, and then records that are only ever appended or wiped, named by their offsets; 0 is none.
+// page for the header, a page for each job, and then a heap of records, named by their offsets; 0 is none.
 //
-// The node adds a record by writing it and then linking it. It wipes inside an odd `sequence`, and before it
-// extends any lease. So a reader's answer holds if the sequence was even and did not change, and the leases
-// that it relied on had not ended. Any doubt sends the call to FUSE.
+// The node changes the heap only while `sequence` is odd, and does so before it extends any lease. So a
+// reader's answer holds if the sequence was even and did not change, and the leases that it relied on had not
+// ended. Until it has checked that, whatever it has read may be garbage. Any doubt sends the call to FUSE.
 #pragma once
 
-#include <fcntl.h>
-
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 
 namespace wick::preload {
 
 inline constexpr const char* kIndexPath = "/etc/wick-index";
 inline constexpr const char* kLibraryPath = "/etc/wick-preload.so";
+// A symlink whose text is lines: the number of the job's page in the index, and then the paths other than
+// /wick at which the job sees a folder of the name space.
+inline constexpr const char* kMountListPath = "/.wick-mounts";
+inline constexpr size_t kMountListSize = 1024;
 
-inline constexpr size_t kIndexSize = 64 << 20;
-inline constexpr size_t kBuckets = 16384;
-inline constexpr size_t kHiddenCounters = 8192;
-inline constexpr size_t kMostGroups = 16;
+// The node tells a sandbox of its index as the file's name, then this character, and then the number of the
+// job's page.
+inline constexpr char kBeforeJobPage = ':';
+
+// The offset that a job's mount gives a directory's last entry, so that the library need not ask for more.
+inline constexpr int64_t kEndOfListing = 0x7769'636b'2065'6e64;
+
+inline constexpr size_t kPageSize = 4096;
+inline constexpr size_t kPagesBeforeHeap = 1024;
+inline constexpr size_t kHeapStart = kPagesBeforeHeap * kPageSize;
+inline constexpr size_t kMostGroups = 64;
+inline constexpr size_t kLongestLink = 512;
 inline constexpr uint64_t kRootInode = 1;
-
-// Marks an open whose file the reader would have liked to find in the index. It means nothing for reading.
-inline constexpr int kWantedInIndex = O_DSYNC;
+inline constexpr int64_t kUnknownTime = INT64_MIN;
 
 using Offset = uint32_t;
 
+// A hash table with linear probing, which is never more than half full.
+struct Table {
+  struct Slot {
+    uint32_t hash;
+    Offset record;
+  };
+
+  Offset slots;
+  uint32_t capacity;  // 0, or a power of two.
+  uint32_t count;
+};
+
 struct Header {
   std::atomic<uint64_t> sequence;
-  std::array<std::atomic<int64_t>, kMostGroups> lease_ends;  // In nanoseconds of CLOCK_BOOTTIME.
-  // By hash of a name alone: how many mounts may have a draft of that name, which the index knows nothing of.
-  std::array<std::atomic<uint16_t>, kHiddenCounters> hidden;
-  std::array<std::atomic<Offset>, kBuckets> buckets;
+  std::atomic<uint32_t> size;  // The size of the file, which only grows.
+  Table directories;           // By inode number.
+  // In nanoseconds of CLOCK_BOOTTIME.
+  std::array<std::atomic<int64_t>, kMostGroups> lease_ends;
 };
 
-struct DirectoryRecord {
-  std::atomic<uint32_t> complete;  // A name with no record does not exist.
-  uint32_t group;
-  Offset parent;
-  uint64_t inode;
+// A job's page: a Bloom filter of the names that it has changed. The mount may show it those before the
+// servers have them.
+class ChangedNames {
+ public:
+  void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }
+  bool may_have(uint32_t mark) const { return (words_[mark / 64 % words_.size()] & bit_of(mark)) != 0; }
+
+ private:
+  static uint64_t bit_of(uint32_t mark) { return uint64_t{1} << mark % 64; }
+
+  std::array<std::atomic<uint64_t>, kPageSize / sizeof(uint64_t)> words_;
 };
 
-enum class Kind : uint8_t { unknown, absent, file, directory };
+// A name is `unknown` if it has changed, or if only the mount can describe it.
+enum class Kind : uint8_t { unknown, absent, file, directory, symlink };
 
-// One name of a directory, with the name's bytes after it. The newest in a bucket counts. In directory 0, the
-// names are inode numbers, which is how a reader finds its working directory.
+// One name of a directory. The name's bytes follow it, and then a symlink's text.
 struct NameRecord {
-  Offset next;
-  Offset directory;
-  uint32_t hash;
-  // A directory's record, or a file's bytes; 0 if the index does not have them.
-  std::atomic<Offset> target;
-  int64_t modified;
-  uint32_t size;
-  uint16_t name_size;
-  uint8_t file_group;  // Whose lease the permission to read those bytes depends on.
-  Kind kind;           // Also `unknown` for whatever only FUSE can answer, such as a symlink.
-
-  std::string_view name() const { return {reinterpret_cast<const char*>(this + 1), name_size}; }
+  uint64_t inode;
+  uint64_t size;
+  int64_t modified;  // A directory's time is in its own record instead.
+  int64_t changed;
+  Offset directory;  // A directory's own record, once a job has asked the mount about it.
+  uint16_t mode;     // Permission bits.
+  uint8_t name_size;
+  Kind kind;
 };
+
+// A directory has one of these for each path by which it has been reached.
+struct DirectoryRecord {
+  uint64_t object;
+  int64_t modified;
+  Table names;
+  Offset parent;
+  Offset entry;  // The name that leads here, which holds the mode. The root's is in no table.
+  uint32_t entry_mark;
+  uint8_t entry_group;
+  uint8_t group;
+  uint8_t complete;  // If not 0, a name with no record does not exist.
+};
+
+constexpr uint32_t hash_of(uint64_t number) { return (number ^ number >> 29) * 0x9e3779b97f4a7c15 >> 32; }
 
 // FNV-1a, since the library may link nothing.
 constexpr uint32_t hash_of(std::string_view name) {
-  uint32_t hash = 2166136261;
-  for (const char letter : name) hash = (hash ^ static_cast<uint8_t>(letter)) * 16777619;
-  return hash;
+  uint64_t hash = 14695981039346656037U;
+  for (const char letter : name) hash = (hash ^ static_cast<uint8_t>(letter)) * 1099511628211;
+  return hash_of(hash);
 }
 
-constexpr size_t bucket_of(Offset directory, uint32_t hash) {
-  return (hash ^ directory * 2654435761U >> 8) % kBuckets;
-}
+// What stands for a name in `ChangedNames`.
+constexpr uint32_t mark_of(uint64_t directory, uint32_t name_hash) { return hash_of(directory) ^ name_hash; }
+constexpr uint32_t time_mark_of(uint64_t directory) { return mark_of(directory, hash_of(".")); }
+inline constexpr uint32_t kRootEntryMark = 0;
 
-inline std::string_view inode_name(const uint64_t& inode) {
-  return {reinterpret_cast<const char*>(&inode), sizeof inode};
-}
+// Reads the heap. Whatever would lie outside it reads as zeros, so garbage never leads to a fault.
+class Heap {
+ public:
+  Heap(const char* index, size_t size) : index_(index), size_(size) {}
+
+  template <typename Record>
+  Record read(size_t offset) const {
+    Record copy{};
+    if (holds(offset, sizeof copy)) std::memcpy(&copy, index_ + offset, sizeof copy);
+    // The compiler must not go back to the original, which may have changed since the copy was checked.
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return copy;
+  }
+
+  std::string_view text(size_t offset, size_t size) const {
+    return holds(offset, size) ? std::string_view(index_ + offset, size) : std::string_view();
+  }
+  std::string_view name_at(Offset offset) const {
+    return text(offset + sizeof(NameRecord), read<NameRecord>(offset).name_size);
+  }
+
+  template <typename Matches>
+  Offset find(const Table& table, uint32_t hash, Matches matches) const {
+    for (uint32_t step = 0; step < table.capacity; ++step) {
+      const size_t position = (hash + step) & (table.capacity - 1);
+      const auto slot = read<Table::Slot>(table.slots + position * sizeof(Table::Slot));
+      if (slot.record == 0 || (slot.hash == hash && matches(slot.record))) return slot.record;
+    }
+    return 0;
+  }
+  Offset find_name(const Table& names, std::string_view name, uint32_t hash) const {
+    return find(names, hash, [&](Offset record) { return name_at(record) == name; });
+  }
+
+ private:
+  bool holds(size_t offset, size_t size) const {
+    return offset >= kHeapStart && offset <= size_ && size <= size_ - offset;
+  }
+
+  const char* index_;
+  size_t size_;
+};
 
 }  // namespace wick::preload

@@ -1,38 +1,25 @@
 // The library that /etc/ld.so.preload puts in every job. It answers path calls from the shared index where
 // that is certain to be what FUSE would say, and passes everything else on.
 //
-// Any program gets "no such file" and `realpath` from it. Only GCC's compilers get files, as private copies
-// in memory: such a copy has another inode number, which they are known not to look at.
+// A program may bring a C library of its own, as old as glibc 2.17. So this one asks for no symbol version,
+// and calls nothing newer than that.
 #undef _FORTIFY_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/sysmacros.h>
-#include <unistd.h>
+#include <dirent.h>
 
-#include <cerrno>
-#include <climits>
 #include <cstdarg>
 #include <cstdio>
-#include <cstdlib>
-#include <cstring>
-#include <ctime>
-#include <optional>
 
-#include "preload/index_reader.h"
+#include "preload/answers.h"
+#include "preload/next_symbol.h"
 
 namespace wick::preload {
 namespace {
 
-constexpr std::string_view kMountPoint = "/wick";
-
-// The C library's own function. It is found at load time, since `dlsym` is not safe in a signal handler.
+// The function that the program would have called. Each spelling has its own, as another library may wrap it.
 template <typename Function>
 struct Next {
   Function* operator*() {
-    if (function == nullptr) function = reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+    if (function == nullptr) function = reinterpret_cast<Function*>(next_symbol(name));
     return function;
   }
 
@@ -40,200 +27,34 @@ struct Next {
   std::atomic<Function*> function = nullptr;
 };
 
-constinit Next<int(int, const char*, int, ...)> next_openat{"openat"};
-constinit Next<int(int, const char*, struct stat*, int)> next_fstatat{"fstatat"};
-constinit Next<int(const char*, int)> next_access{"access"};
-constinit Next<char*(const char*, char*)> next_realpath{"realpath"};
-constinit Next<FILE*(const char*, const char*)> next_fopen{"fopen"};
-
-[[gnu::constructor]] void find_functions() {
-  *next_openat;
-  *next_fstatat;
-  *next_access;
-  *next_realpath;
+[[gnu::constructor]] void start() {
+  const int saved = errno;
+  job_view.read_mount_list();
+  errno = saved;
 }
 
-// From Linux's own cache, with no request to the mount.
-bool identify(int directory, const char* path, struct statx& out) {
-  return syscall(SYS_statx, directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_MODE,
-                 &out) == 0;
+// Before 2.33 glibc has only the `__xstat` family, and since then that family has no default version. A
+// program can call either, so a missing one is replaced by the system call.
+int stat_path(int directory, const char* path, void* out, int flags, auto& next, auto... arguments) {
+  if (const auto answer = answer_stat(directory, path, out, flags)) return *answer;
+  if (*next == nullptr) return static_cast<int>(syscall(SYS_newfstatat, directory, path, out, flags));
+  return (*next)(arguments...);
 }
 
-struct Mapping {
-  const char* index = nullptr;
-  uint32_t device_major = 0;
-  uint32_t device_minor = 0;
-  bool takes_copies = false;
-};
-
-Mapping map_index() {
-  struct statx root;
-  struct statx file;
-  const int descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, kIndexPath, O_RDONLY | O_CLOEXEC));
-  if (descriptor < 0) return {};
-  const bool usable =
-      identify(AT_FDCWD, "/wick", root) && identify(descriptor, "", file) && file.stx_size == kIndexSize;
-  void* index = usable ? mmap(nullptr, kIndexSize, PROT_READ, MAP_SHARED, descriptor, 0) : MAP_FAILED;
-  syscall(SYS_close, descriptor);
-  if (index == MAP_FAILED) return {};
-  const std::string_view program = program_invocation_short_name;
-  return {static_cast<const char*>(index), root.stx_dev_major, root.stx_dev_minor,
-          program == "cc1" || program == "cc1plus"};
-}
-
-// Null if there is no index, or while another thread is mapping it.
-const Mapping* mapping() {
-  enum State : uint8_t { untried, trying, tried };
-  static constinit std::atomic<State> state = untried;
-  static constinit Mapping mapped;
-  if (State before = untried; state != tried && state.compare_exchange_strong(before, trying)) {
-    mapped = map_index();
-    state = tried;
-  }
-  return state == tried && mapped.index != nullptr ? &mapped : nullptr;
-}
-
-int64_t boot_time() {
-  timespec now;
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
-
-// What the index says of one path. It leaves `errno` as it was.
-class Question {
- public:
-  Question(int directory, const char* text) {
-    const int saved = errno;
-    if (text != nullptr) ask(directory, text);
-    errno = saved;
-  }
-
-  bool is(Kind kind) const { return found_.kind == kind && reader_->holds_at(boot_time()); }
-  bool wants_copy() const { return reader_ && mapping()->takes_copies; }
-
-  // A compiler asks only whether each folder of its search path is one, and whether two are the same.
-  bool describe_folder(struct stat& out) const {
-    if (!wants_copy() || !is(Kind::directory)) return false;
-    out = {.st_dev = makedev(mapping()->device_major, mapping()->device_minor), .st_ino = found_.inode};
-    out.st_mode = S_IFDIR | S_IRUSR | S_IXUSR;
-    return true;
-  }
-
-  // -1 if FUSE must open it.
-  int open_copy(int flags) {
-    const char* bytes = found_.kind == Kind::file ? reader_->bytes_of(*found_.record) : nullptr;
-    if (bytes == nullptr) return -1;
-    const size_t size = found_.record->size;
-    const int64_t modified = found_.record->modified;
-    const timespec time = {modified / 1'000'000'000, modified % 1'000'000'000};
-    const timespec times[] = {time, time};
-    const int saved = errno;
-    const int copy = memfd_create("wick", (flags & O_CLOEXEC) != 0 ? MFD_CLOEXEC : 0);
-    if (copy >= 0 && pwrite(copy, bytes, size, 0) == static_cast<ssize_t>(size) &&
-        futimens(copy, times) == 0 && reader_->holds_at(boot_time())) {
-      return copy;
-    }
-    if (copy >= 0) close(copy);
-    errno = saved;
-    return -1;
-  }
-
- private:
-  void ask(int directory, std::string_view path) {
-    if (path.empty() || path.size() >= PATH_MAX) return;
-    const bool absolute = path.front() == '/';
-    if (absolute && !(path.starts_with(kMountPoint) && path.size() > kMountPoint.size() &&
-                      path[kMountPoint.size()] == '/'))
-      return;
-    const Mapping* mapped = mapping();
-    struct statx start = {.stx_ino = kRootInode};
-    if (mapped == nullptr) return;
-    if (absolute) {
-      path.remove_prefix(kMountPoint.size());
-    } else if (!identify(directory, "", start) || start.stx_dev_major != mapped->device_major ||
-               start.stx_dev_minor != mapped->device_minor || !S_ISDIR(start.stx_mode) ||
-               (start.stx_mode & S_IXUSR) == 0) {
-      return;
-    }
-    reader_.emplace(mapped->index);
-    found_ = reader_->follow(reader_->directory_with(start.stx_ino), path);
-  }
-
-  std::optional<IndexReader> reader_;
-  IndexReader::Found found_;
-};
-
-int no_such_file() {
-  errno = ENOENT;
-  return -1;
-}
-
-int open_path(int directory, const char* path, int flags, va_list rest) {
-  if ((flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE) {
-    return (*next_openat)(directory, path, flags, va_arg(rest, mode_t));
-  }
-  Question question(directory, path);
-  if (question.is(Kind::absent)) return no_such_file();
-  if ((flags & ~(O_NOCTTY | O_CLOEXEC)) == O_RDONLY && question.wants_copy()) {
-    if (const int copy = question.open_copy(flags); copy >= 0) return copy;
-    flags |= kWantedInIndex;
-  }
-  return (*next_openat)(directory, path, flags);
-}
-
-int stat_path(int directory, const char* path, void* out, int flags) {
-  if ((flags & ~AT_SYMLINK_NOFOLLOW) == 0) {
-    const Question question(directory, path);
-    if (question.is(Kind::absent)) return no_such_file();
-    if (question.describe_folder(*static_cast<struct stat*>(out))) return 0;
-  }
-  return (*next_fstatat)(directory, path, static_cast<struct stat*>(out), flags);
-}
-
-// For an absolute path that is known to have no symlink in it.
-char* tidy_path(std::string_view path, char* out) {
-  if (out == nullptr) out = static_cast<char*>(malloc(path.size() + 1));
-  if (out == nullptr) return nullptr;
-  size_t size = 0;
-  while (!path.empty()) {
-    const std::string_view name = first_name(path);
-    path.remove_prefix(std::min(name.size() + 1, path.size()));
-    if (name == "..") {
-      size = std::string_view(out, size).rfind('/');
-    } else if (!name.empty() && name != ".") {
-      out[size] = '/';
-      std::memcpy(out + size + 1, name.data(), name.size());
-      size += name.size() + 1;
-    }
-  }
-  out[size] = '\0';
-  return out;
-}
-
-char* resolve_path(const char* path, char* out) {
-  if (path != nullptr && path[0] == '/') {
-    const Question question(AT_FDCWD, path);
-    if (question.is(Kind::file) || question.is(Kind::directory)) return tidy_path(path, out);
-    // GCC asks this of every place where a header might be. Others may want the part that was resolved.
-    if ((out == nullptr || question.wants_copy()) && question.is(Kind::absent)) {
-      errno = ENOENT;
-      return nullptr;
-    }
-  }
-  return (*next_realpath)(path, out);
+// A library that comes before this one may have a `telldir` for a `DIR` of its own.
+bool has_ended(DIR* listing) {
+  static constinit Next<long(DIR*)> tell{"telldir"};
+  return (*tell)(listing) == kEndOfListing;
 }
 
 // Each write to the mount is a round trip, and stdio's buffer is 8 KiB whatever `st_blksize` asks for.
-FILE* open_stream(const char* path, const char* mode) {
-  constexpr size_t kBufferSize = 256 << 10;  // A chunk, so that sending starts no later.
-  constexpr int kCallerOwnsBuffer = 1;       // Without this flag, the C library frees the buffer at `fclose`.
-  FILE* stream = (*next_fopen)(path, mode);
+FILE* with_large_buffer(FILE* stream, const char* mode) {
+  // The buffer is one chunk, so it does not delay the sending of the first chunk.
+  constexpr size_t kBufferSize = 256 << 10;
+  constexpr int kCallerOwnsBuffer = 1;  // Without this flag, the C library frees the buffer at `fclose`.
   if (stream == nullptr || mode[0] != 'w' || std::strchr(mode, '+') != nullptr) return stream;
   const int saved = errno;
-  const Mapping* mapped = mapping();
-  struct statx file;
-  if (mapped != nullptr && identify(fileno(stream), "", file) && file.stx_dev_major == mapped->device_major &&
-      file.stx_dev_minor == mapped->device_minor) {
+  if (struct statx file; identify(fileno(stream), "", file) && job_view.is_on_mount(file)) {
     char* buffer = static_cast<char*>(malloc(kBufferSize));
     if (buffer != nullptr && setvbuf(stream, buffer, _IOFBF, kBufferSize) == 0) {
       stream->_flags &= ~kCallerOwnsBuffer;
@@ -248,57 +69,149 @@ FILE* open_stream(const char* path, const char* mode) {
 }  // namespace
 }  // namespace wick::preload
 
+// Declares `next` for the function that this is in.
+#define WICK_NEXT(function) \
+  static constinit Next<decltype(function)> next { #function }
+
+// The body of a function that gives the index's answer, or else passes its arguments on.
+#define WICK_ANSWER(answer, function, ...)                   \
+  static constinit Next<decltype(function)> next{#function}; \
+  const auto given = answer;                                 \
+  return given ? *given : (*next)(__VA_ARGS__)
+
+// Declares `mode`, which follows the flags of an open only if they make a file.
+#define WICK_MODE(flags)                                            \
+  va_list rest;                                                     \
+  va_start(rest, flags);                                            \
+  const mode_t mode = takes_mode(flags) ? va_arg(rest, mode_t) : 0; \
+  va_end(rest)
+
+// The C library's headers give these functions attributes, which mean nothing in a template's argument.
+#pragma GCC diagnostic ignored "-Wignored-attributes"
 #pragma GCC visibility push(default)
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming, bugprone-macro-parentheses)
 extern "C" {
 
 using namespace wick::preload;
 
-int open(const char* path, int flags, ...) {
-  va_list rest;
-  va_start(rest, flags);
-  const int descriptor = open_path(AT_FDCWD, path, flags, rest);
-  va_end(rest);
-  return descriptor;
+// Each of these has a twin with 64 in its name. A 64-bit machine has one layout of `stat`, whatever the
+// version.
+#define WICK_INTERPOSE(suffix)                                                                          \
+  int open##suffix(const char* path, int flags, ...) {                                                  \
+    WICK_MODE(flags);                                                                                   \
+    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), open##suffix, path, flags, mode);                   \
+  }                                                                                                     \
+  int openat##suffix(int directory, const char* path, int flags, ...) {                                 \
+    WICK_MODE(flags);                                                                                   \
+    WICK_ANSWER(answer_open(directory, path, flags), openat##suffix, directory, path, flags, mode);     \
+  }                                                                                                     \
+  int __open##suffix##_2(const char* path, int flags) {                                                 \
+    WICK_ANSWER(answer_open(AT_FDCWD, path, flags), __open##suffix##_2, path, flags);                   \
+  }                                                                                                     \
+  int __openat##suffix##_2(int directory, const char* path, int flags) {                                \
+    WICK_ANSWER(answer_open(directory, path, flags), __openat##suffix##_2, directory, path, flags);     \
+  }                                                                                                     \
+  FILE* fopen##suffix(const char* path, const char* mode) {                                             \
+    WICK_NEXT(fopen##suffix);                                                                           \
+    if (mode[0] == 'r' && answer_open(AT_FDCWD, path, O_RDONLY)) return nullptr;                        \
+    return with_large_buffer((*next)(path, mode), mode);                                                \
+  }                                                                                                     \
+  dirent##suffix* readdir##suffix(DIR* listing) {                                                       \
+    WICK_NEXT(readdir##suffix);                                                                         \
+    return has_ended(listing) ? nullptr : (*next)(listing);                                             \
+  }                                                                                                     \
+  int stat##suffix(const char* path, struct stat##suffix* out) noexcept {                               \
+    WICK_NEXT(stat##suffix);                                                                            \
+    return stat_path(AT_FDCWD, path, out, 0, next, path, out);                                          \
+  }                                                                                                     \
+  int lstat##suffix(const char* path, struct stat##suffix* out) noexcept {                              \
+    WICK_NEXT(lstat##suffix);                                                                           \
+    return stat_path(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW, next, path, out);                        \
+  }                                                                                                     \
+  int fstatat##suffix(int directory, const char* path, struct stat##suffix* out, int flags) noexcept {  \
+    WICK_NEXT(fstatat##suffix);                                                                         \
+    return stat_path(directory, path, out, flags, next, directory, path, out, flags);                   \
+  }                                                                                                     \
+  int __xstat##suffix(int version, const char* path, void* out) noexcept {                              \
+    WICK_NEXT(__xstat##suffix);                                                                         \
+    return stat_path(AT_FDCWD, path, out, 0, next, version, path, out);                                 \
+  }                                                                                                     \
+  int __lxstat##suffix(int version, const char* path, void* out) noexcept {                             \
+    WICK_NEXT(__lxstat##suffix);                                                                        \
+    return stat_path(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW, next, version, path, out);               \
+  }                                                                                                     \
+  int __fxstatat##suffix(int version, int directory, const char* path, void* out, int flags) noexcept { \
+    WICK_NEXT(__fxstatat##suffix);                                                                      \
+    return stat_path(directory, path, out, flags, next, version, directory, path, out, flags);          \
+  }
+
+WICK_INTERPOSE()
+WICK_INTERPOSE(64)
+
+// Before 2.28 glibc lacks this, but a program that looks for it at run time finds it here.
+int statx(int directory, const char* path, int flags, unsigned mask, struct statx* out) noexcept {
+  WICK_NEXT(statx);
+  if (const auto answer = answer_statx(directory, path, flags, mask, out)) return *answer;
+  if (*next == nullptr) return static_cast<int>(syscall(SYS_statx, directory, path, flags, mask, out));
+  return (*next)(directory, path, flags, mask, out);
 }
 
-int openat(int directory, const char* path, int flags, ...) {
-  va_list rest;
-  va_start(rest, flags);
-  const int descriptor = open_path(directory, path, flags, rest);
-  va_end(rest);
-  return descriptor;
-}
-
-[[gnu::alias("open")]] int open64(const char* path, int flags, ...);
-[[gnu::alias("openat")]] int openat64(int directory, const char* path, int flags, ...);
-
-int stat(const char* path, struct stat* out) noexcept { return stat_path(AT_FDCWD, path, out, 0); }
-int stat64(const char* path, struct stat64* out) noexcept { return stat_path(AT_FDCWD, path, out, 0); }
-int lstat(const char* path, struct stat* out) noexcept {
-  return stat_path(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW);
-}
-int lstat64(const char* path, struct stat64* out) noexcept {
-  return stat_path(AT_FDCWD, path, out, AT_SYMLINK_NOFOLLOW);
-}
-int fstatat(int directory, const char* path, struct stat* out, int flags) noexcept {
-  return stat_path(directory, path, out, flags);
-}
-int fstatat64(int directory, const char* path, struct stat64* out, int flags) noexcept {
-  return stat_path(directory, path, out, flags);
+DIR* opendir(const char* path) {
+  WICK_NEXT(opendir);
+  return answer_open(AT_FDCWD, path, O_RDONLY) ? nullptr : (*next)(path);
 }
 
 int access(const char* path, int mode) noexcept {
-  if ((mode & ~(R_OK | W_OK | X_OK)) == 0 && Question(AT_FDCWD, path).is(Kind::absent)) return no_such_file();
-  return (*next_access)(path, mode);
+  WICK_ANSWER(answer_access(AT_FDCWD, path, mode, 0), access, path, mode);
+}
+int eaccess(const char* path, int mode) noexcept {
+  WICK_ANSWER(answer_access(AT_FDCWD, path, mode, 0), eaccess, path, mode);
+}
+int euidaccess(const char* path, int mode) noexcept {
+  WICK_ANSWER(answer_access(AT_FDCWD, path, mode, 0), euidaccess, path, mode);
+}
+int faccessat(int directory, const char* path, int mode, int flags) noexcept {
+  WICK_ANSWER(answer_access(directory, path, mode, flags), faccessat, directory, path, mode, flags);
 }
 
-FILE* fopen(const char* path, const char* mode) { return open_stream(path, mode); }
-FILE* fopen64(const char* path, const char* mode) { return open_stream(path, mode); }
+ssize_t readlink(const char* path, char* out, size_t size) noexcept {
+  WICK_ANSWER(answer_readlink(AT_FDCWD, path, out, size), readlink, path, out, size);
+}
+ssize_t readlinkat(int directory, const char* path, char* out, size_t size) noexcept {
+  WICK_ANSWER(answer_readlink(directory, path, out, size), readlinkat, directory, path, out, size);
+}
 
-char* realpath(const char* path, char* out) noexcept { return resolve_path(path, out); }
+char* realpath(const char* path, char* out) noexcept {
+  WICK_ANSWER(answer_realpath(path, out), realpath, path, out);
+}
+char* canonicalize_file_name(const char* path) noexcept {
+  WICK_ANSWER(answer_realpath(path, nullptr), canonicalize_file_name, path);
+}
+
+// Fortified programs call these. If the buffer has too little room, the C library ends the program.
+ssize_t __readlink_chk(const char* path, char* out, size_t size, size_t room) noexcept {
+  WICK_ANSWER(size <= room ? answer_readlink(AT_FDCWD, path, out, size) : std::nullopt, __readlink_chk, path,
+              out, size, room);
+}
+ssize_t __readlinkat_chk(int directory, const char* path, char* out, size_t size, size_t room) noexcept {
+  WICK_ANSWER(size <= room ? answer_readlink(directory, path, out, size) : std::nullopt, __readlinkat_chk,
+              directory, path, out, size, room);
+}
+char* __realpath_chk(const char* path, char* out, size_t room) noexcept {
+  WICK_ANSWER(room >= PATH_MAX ? answer_realpath(path, out) : std::nullopt, __realpath_chk, path, out, room);
+}
+
+// Python asks this of every file that it opens, and Linux would pass each question on to the mount.
+int isatty(int descriptor) noexcept {
+  WICK_NEXT(isatty);
+  if (struct statx file; !identify(descriptor, "", file) || !S_ISREG(file.stx_mode))
+    return (*next)(descriptor);
+  errno = ENOTTY;
+  return 0;
+}
 
 // A program built with AddressSanitizer refuses to start unless that library comes first.
-// NOLINTNEXTLINE(bugprone-reserved-identifier)
 const char* __asan_default_options() { return "verify_asan_link_order=0"; }
 }
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming, bugprone-macro-parentheses)
 #pragma GCC visibility pop

@@ -12,7 +12,7 @@ std::string group_name(GroupId group) {
 
 ClusterKeys::ClusterKeys(const Secret& secret)
     : secret_(secret), mint_(derive("mint")), cluster_key_(PortKey::from_secret(derive("cluster port"))) {
-  for (GroupId group = 0; group < kGroups; ++group) {
+  for (GroupId group = 0; group < kMostGroups; ++group) {
     group_keys_[group] = PortKey::from_secret(derive_secret(secret, "group port", group));
   }
   server_pass_ = make(object_number(kLocateGroup, ObjectKind::server_pass, 0), 0);

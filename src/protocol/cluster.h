@@ -1,4 +1,4 @@
-// The fixed shape of a cluster: its groups, its object numbers and its keys.
+// The shape of a cluster: its groups, its object numbers and its keys.
 //
 // Each replicated group has a port, which every server listens on; those that do not lead it point to the
 // one that does. An object number is 16 bits of group, 8 of kind and 40 of sequence, and is never reused.
@@ -19,8 +19,12 @@ inline constexpr GroupId kLocateGroup = 0;
 inline constexpr GroupId kRunGroup = 1;
 // A name group holds directories and file records together, so that a create and its name share a commit.
 inline constexpr GroupId kFirstNameGroup = 2;
-inline constexpr GroupId kNameGroups = 12;
-inline constexpr GroupId kGroups = kFirstNameGroup + kNameGroups;
+// A cluster is founded with these. More may be added, and the cluster's map says how many there are.
+inline constexpr GroupId kFoundedNameGroups = 12;
+inline constexpr GroupId kFoundedGroups = kFirstNameGroup + kFoundedNameGroups;
+// All of these have a port in the map from the start, so a node that is behind can follow any capability.
+inline constexpr GroupId kMostNameGroups = 48;
+inline constexpr GroupId kMostGroups = kFirstNameGroup + kMostNameGroups;
 
 // "locate", "run", "names-0" and so on.
 std::string group_name(GroupId group);
@@ -36,6 +40,8 @@ enum class ObjectKind : uint8_t {
   admin_pass = 7,  // Manage accounts and servers.
   // The one object that only servers hold: consensus, copies, repair, fences and references.
   server_pass = 8,
+  // Only in notices to caches: the account with this sequence has been removed.
+  removed_account = 32,
 };
 
 constexpr uint64_t object_number(GroupId group, ObjectKind kind, uint64_t sequence) {
@@ -75,7 +81,7 @@ class ClusterKeys {
   Secret secret_;
   Mint mint_;
   PortKey cluster_key_;
-  std::array<PortKey, kGroups> group_keys_;
+  std::array<PortKey, kMostGroups> group_keys_;
   Capability server_pass_;
 };
 

@@ -2,13 +2,38 @@
 
 #include <algorithm>
 
+#include "platform/linux/mount_table.h"
+#include "wick/time.h"
+
 namespace wick {
 namespace {
 
 // A processor joins the directory to each output, so the two limits multiply.
 constexpr size_t kMaxDirectorySize = 4095;
+constexpr Duration kLongestGrace = 10min;
+constexpr int kMaxCallable = 64;
+
+bool is_plain_path(const std::string& path) {
+  return path.starts_with('/') && path.size() <= kMaxDirectorySize && !path.contains('\0') &&
+         (path == "/" || !path.ends_with('/')) &&
+         std::filesystem::path(path).lexically_normal().native() == path;
+}
 
 }  // namespace
+
+bool can_show_mount_at(const std::string& folder) {
+  constexpr const char* kNotCovered[] = {"/", "/tmp", "/etc", "/dev"};
+  constexpr const char* kNotEntered[] = {"/proc", "/segments", "/wick/"};
+  return is_plain_path(folder) && std::ranges::count(kNotCovered, folder) == 0 &&
+         std::ranges::none_of(kNotEntered, [&](const char* own) { return is_within(folder, own); });
+}
+
+std::string path_in_job(const std::string& path, const MountedFolders& mounts) {
+  for (const proto::MountedFolder& mount : mounts) {
+    if (is_within(path, mount.shows())) return rebased(path, mount.shows(), mount.folder());
+  }
+  return rebased(path, "/", "/wick");
+}
 
 Result<void> check_descriptor(const proto::Descriptor& process) {
   if (process.arguments().empty()) return fail(Code::invalid, "there is no command to run");
@@ -19,6 +44,18 @@ Result<void> check_descriptor(const proto::Descriptor& process) {
   if (process.outputs_size() > kMaxOutputs) {
     return fail(Code::too_large, "a command can declare at most 1000 outputs; use frames");
   }
+  if (std::cmp_greater(process.grace_ms(), kLongestGrace / 1ms))
+    return fail(Code::invalid, "the grace period is at most 10 minutes");
+  const auto can_show = [](const proto::MountedFolder& mount) {
+    return can_show_mount_at(mount.folder()) && is_plain_path(mount.shows());
+  };
+  if (std::cmp_greater(process.mounts_size(), kMaxMounts) ||
+      !std::ranges::all_of(process.mounts(), can_show)) {
+    return fail(Code::invalid,
+                "a job is shown at most 64 mounts, each at a plain path that is not the sandbox's own");
+  }
+  if (process.callable_size() > kMaxCallable)
+    return fail(Code::too_large, "a command can be given at most 64 services");
   const auto has_zero = [](const std::string& text) { return text.contains('\0'); };
   if (std::ranges::any_of(process.arguments(), has_zero) ||
       std::ranges::any_of(process.environment(), has_zero) ||

@@ -22,5 +22,6 @@ inline constexpr uint32_t kMaxSlots = 4096;
 // For each of a process's two streams.
 inline constexpr size_t kInlineLog = 8 << 10;
 inline constexpr size_t kLogLimit = 16 << 20;
+inline constexpr size_t kMaxLogPieces = 32;  // In one call.
 
 }  // namespace wick

@@ -11,13 +11,18 @@ constexpr size_t kSpareWorkers = 32;
 }  // namespace
 
 Server::Server(Kernel& kernel, const PortKey& key, Wrapper wrapper)
-    : port_(key.port),
+    : kernel_(kernel),
+      port_(key.port),
       listener_(kernel.listen(key)),
       wrapper_(std::move(wrapper)),
       route_([this](Call& call) { return route(call); }),
       idle_workers_(1),
       threads_(kernel.loop()) {
   threads_.spawn([this] { work(); });
+}
+
+void Server::set_gate(Wrapper gate) {
+  route_ = [gate = std::move(gate), within = std::move(route_)](Call& call) { return gate(call, within); };
 }
 
 void Server::work() {
@@ -27,7 +32,8 @@ void Server::work() {
       ++idle_workers_;
       threads_.spawn([this] { work(); });
     }
-    Result<Message> reply = wrapper_ ? wrapper_(call, route_) : route(call);
+    if (trusts_leases_) kernel_.settle_clock(call);
+    Result<Message> reply = wrapper_ ? wrapper_(call, route_) : route_(call);
     if (!call.replied) listener_->put_reply(call, std::move(reply));
     if (idle_workers_ >= kSpareWorkers) return;
     ++idle_workers_;

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,6 +27,8 @@ class LeaseTable;
 struct Topic {
   uint64_t object = 0;
   std::string name = {};
+  uint64_t outdated_version = 0;  // In a change to a name that exists: the version that ends.
+  uint64_t claimed_by = 0;        // As in `Notice`.
 };
 
 // One consistent state of a group. Keys are the group's own, and each machine keeps to those that begin
@@ -47,6 +50,8 @@ class View {
   // Declares that the answer depends on the topic, so it is held back until no cache has an older version.
   // A whole object stands for all its names too.
   virtual void observe(const Topic& topic) = 0;
+  // Declares that the answer may become wrong with no change to the keys read or the topics observed.
+  virtual void forbid_reuse() {}
 };
 
 template <typename Record>
@@ -73,14 +78,22 @@ class Transaction : public View {
 };
 
 // Stored in log entries: never renumber.
-enum class MachineId : uint8_t { locate = 1, directory = 2, catalogue = 3, run = 4 };
+enum class MachineId : uint8_t {
+  locate = 1,
+  directory = 2,
+  catalogue = 3,
+  run = 4,
+  removals = 9,
+  profiles = 10,
+  growth = 11
+};
 
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Must depend only on the command and the transaction. An error discards the writes. Either way the
-  // result is the caller's reply, so a value is the serialised reply message of the call. Only `busy` is not
+  // This must depend only on the command and the transaction. An error discards the writes. Either way the
+  // result is the caller's reply, so a value must be the call's serialised reply message. `busy` alone is not
   // stored as the reply, so that the call may commit again.
   virtual Result<std::string> apply(Transaction& transaction, std::string_view command) = 0;
   // The state has been loaded or replaced by a snapshot: rebuild or drop whatever is kept in memory.
@@ -101,9 +114,11 @@ class Group {
   virtual GroupId id() const = 0;
   virtual const Port& port() const = 0;
 
-  // These three are for start-up, before `Replicas::start`.
+  // These four are for start-up, before `Replicas::start`.
   virtual void add_machine(MachineId id, StateMachine& machine) = 0;
   virtual void add_service(Service& service) = 0;
+  // Surrounds every call that reaches a service.
+  virtual void set_gate(Server::Wrapper gate) = 0;
   // Runs `duty` as a thread each time this server starts leading, once it has applied all earlier entries,
   // and cancels it when the server stops leading.
   virtual void while_leading(std::function<void()> duty) = 0;
@@ -121,6 +136,9 @@ class Group {
 
   // True while this server holds the leader's lease and has applied all earlier terms' entries.
   virtual bool leading() const = 0;
+  // For a wait that a successor would have to begin again. While the result is kept, this leader puts off
+  // handing over to the preferred one, for a few seconds at most.
+  virtual std::shared_ptr<void> keep_leading() = 0;
   virtual LeaseTable& leases() = 0;
   // `no_space` once most members' disks have only the room that is kept for removals. Handlers ask before a
   // change that adds to the state.

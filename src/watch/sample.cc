@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "node/text.h"
+#include "client/connect/text.h"
 
 namespace wick::watch {
 namespace {
@@ -45,6 +45,10 @@ uint32_t tasks_in(const proto::JobStatus& job, proto::Progress state) {
   return state < job.counts_size() ? job.counts(state) : 0;
 }
 
+bool is_stranded(const proto::JobStatus& job) {
+  return tasks_in(job, proto::WAITING) > 0 && job.why().starts_with("no processor");
+}
+
 Result<void> Sample::require_login() const {
   if (!queue_error || (queue_error->code != Code::bad_capability && queue_error->code != Code::denied))
     return {};
@@ -70,6 +74,9 @@ std::vector<std::string> Sample::troubles() const {
   if (queue_error) found.push_back("cannot list the pool and jobs: " + queue_error->message);
   if (const double files = figures[Figure::short_of_copies]; files > 0)
     found.push_back(fmt::format("{} file{} short of copies", files, files == 1 ? "" : "s"));
+  if (stranded_jobs > 0)
+    found.push_back(
+        fmt::format("{} job{} that no processor can take", stranded_jobs, stranded_jobs == 1 ? "" : "s"));
   note(found, servers, "servers", "nearly full", [](const Server& server) {
     return (server.disk.total - server.disk.free) * 100 > server.disk.total * kNearlyFullPercent ? server.name
                                                                                                  : "";

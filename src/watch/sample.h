@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "node/survey.h"
+#include "admin/survey.h"
 #include "protocol/run.pb.h"
 
 namespace wick::watch {
@@ -65,8 +65,10 @@ struct Sample {
 
   // From the run service. If that did not answer, these are empty and `queue_error` says why.
   proto::PoolStatus pool;
-  std::vector<proto::JobStatus> jobs;     // The unfinished and then the rest, each newest first.
+  std::vector<proto::JobStatus>
+      jobs;  // The running, the stranded, the unfinished and the rest, each newest first.
   std::map<uint64_t, std::string> users;  // The owners of those jobs, for an administrator.
+  uint64_t stranded_jobs = 0;
   std::optional<Error> queue_error;
 
   // An error if the run service answered that the login is no good.
@@ -81,6 +83,8 @@ std::string state_name(proto::ProcessorStatus::State state);
 std::string state_name(proto::Progress state);
 // "up", "down", "waiting" or "retiring".
 std::string_view state_name(const Server& server);
+// Whether it has work that no processor can take, even once one is free.
+bool is_stranded(const proto::JobStatus& job);
 uint32_t tasks_in(const proto::JobStatus& job, proto::Progress state);
 
 }  // namespace wick::watch

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "client/admin.h"
-#include "client/locator.h"
-#include "node/node_process.h"
+#include "client/connect/admin.h"
+#include "client/locate/locator.h"
+#include "node/local/node_process.h"
 #include "watch/latency.h"
 #include "wick/jobs.h"
 
@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kQueuePatience = 3s;
 constexpr Duration kBetweenListings = 15s;
+// The newest unfinished jobs are examined, and of those the ones that matter most are shown.
+constexpr size_t kMostExamined = 1000;
 constexpr size_t kMostUnfinished = 200;
 constexpr size_t kMostRecent = 50;
 
@@ -127,7 +129,16 @@ Result<void> Sampler::ask_queue(Sample& sample) {
   Jobs jobs(client_);
   const bool everyone = client_.login.admin_pass.has_value();
   proto::PoolStatus pool = WICK_TRY(jobs.pool());
-  std::vector<proto::JobStatus> listed = WICK_TRY(jobs.list(kMostUnfinished, true, everyone));
+  std::vector<proto::JobStatus> listed = WICK_TRY(jobs.list(kMostExamined, true, everyone));
+  sample.stranded_jobs = std::ranges::count_if(listed, is_stranded);
+  // If no processor is up, the jobs that were not examined are stranded too.
+  if (std::ranges::count(pool.processors(), proto::ProcessorStatus::UP, &proto::ProcessorStatus::state) == 0)
+    sample.stranded_jobs +=
+        pool.unfinished_jobs() - std::min<uint64_t>(pool.unfinished_jobs(), listed.size());
+  std::ranges::stable_sort(listed, std::greater(), [](const proto::JobStatus& job) {
+    return std::pair(tasks_in(job, proto::RUNNING) > 0, is_stranded(job));
+  });
+  listed.resize(std::min(listed.size(), kMostUnfinished));
   for (proto::JobStatus& job : WICK_TRY(jobs.list(kMostRecent, false, everyone))) {
     if (std::ranges::count(listed, job.id(), &proto::JobStatus::id) == 0) listed.push_back(std::move(job));
   }

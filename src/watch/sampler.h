@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "node/observer.h"
+#include "admin/observer.h"
 #include "watch/sample.h"
 #include "wick/session.h"
 

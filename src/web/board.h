@@ -14,7 +14,7 @@ class Board {
   void post(watch::Sample sample) {
     const std::scoped_lock lock(mutex_);
     history_.add(sample);
-    // A refusal stands until the login is honoured again, and not just until the servers fall silent.
+    // A refused login stays refused until the servers accept it again, and not just until they fall silent.
     if (login_ || !sample.queue_error) login_ = sample.require_login();
     latest_ = std::make_shared<const watch::Sample>(std::move(sample));
   }

@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include "node/deployed.h"
-#include "node/local_files.h"
-#include "node/text.h"
+#include "client/connect/local_files.h"
+#include "client/connect/text.h"
+#include "node/local/deployed.h"
 #include "platform/encoding.h"
 
 namespace wick::web {

@@ -1,7 +1,7 @@
 // A job's tasks, and the end of one attempt's log.
 #include <fmt/format.h>
 
-#include "client/jobs_calls.h"
+#include "client/jobs/jobs_calls.h"
 #include "web/views.h"
 
 namespace wick::web {
@@ -80,7 +80,7 @@ Result<Json> job_view(const Client& client, uint64_t id) {
     }
     return {};
   }));
-  Json view = job_summary(WICK_TRY(jobs.status(job)));
+  Json view = job_summary(WICK_TRY(jobs.status(job)), SIZE_MAX);
   view.update({{"states", states},
                {"first", first},
                {"last", last},

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "cli/output.h"
-#include "node/connect.h"
+#include "client/connect/connect.h"
 #include "watch/sampler.h"
 #include "web/site.h"
 
@@ -15,7 +15,7 @@ constexpr Duration kPatienceForPage = 10s;
 
 Result<void> announce(const cli::Command& command, const cli::WebOptions& options, const Gate& gate,
                       int port) {
-  // A token that has a file outlives this run, and what a service prints is logged.
+  // A token from a file is not printed, because it outlives this run, and what a service prints is logged.
   const std::string url = gate.url(port) + (options.token_file ? "" : "#token=" + gate.token());
   if (command.json()) return cli::print_json({{"url", url}});
   return cli::print_line(fmt::format(

@@ -1,7 +1,7 @@
 // Directories and files, for the page's browser of the name space.
 #include <ranges>
 
-#include "node/text.h"
+#include "client/connect/text.h"
 #include "platform/encoding.h"
 #include "web/views.h"
 #include "wick/names.h"

@@ -77,6 +77,11 @@ Result<Json> view(const Request& request, const Board& board, Connection& connec
   }
   return connection.run([&](Client& client) -> Result<Json> {
     if (request.path == "/api/job") return job_view(client, WICK_TRY(number(request, "id")));
+    if (request.path == "/api/jobs") {
+      const JobFilter filter{request.get_param_value("name"), request.get_param_value("user"),
+                             request.get_param_value("state")};
+      return search_view(client, filter, WICK_TRY(number(request, "before")));
+    }
     if (request.path == "/api/log") {
       return log_view(client, WICK_TRY(number(request, "id")), WICK_TRY(number(request, "task")),
                       WICK_TRY(number(request, "attempt")),
@@ -107,7 +112,8 @@ Result<void> answer_holder(const Request& request, Response& response, const Boa
 
 void answer(const Request& request, Response& response, const Gate& gate, const Board& board,
             Connection& connection) {
-  // The library would cut any reply into as many overlapping ranges as were asked for.
+  // Ranges are ignored, since the library would cut any reply into as many overlapping ranges as were asked
+  // for.
   const_cast<Request&>(request).ranges.clear();  // NOLINT(cppcoreguidelines-pro-type-const-cast)
   response.status = 200;
   if (!gate.knows_host(request.get_header_value("Host")))
@@ -159,7 +165,7 @@ Result<int> Site::start(const std::string& address, uint16_t port) {
     return fail(error.code, error.message + "; choose another --listen or --port");
   }
   listener_ = std::thread([this] { server_->listen_after_bind(); });
-  // Until then, `stop` would do nothing.
+  // This waits until the server runs, since `stop` would do nothing before then.
   while (!server_->is_running()) std::this_thread::sleep_for(1ms);
   return bound;
 }

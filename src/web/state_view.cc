@@ -43,18 +43,17 @@ Json each(const auto& things, auto view) {
 
 }  // namespace
 
-Json job_summary(const proto::JobStatus& job) {
+Json job_summary(const proto::JobStatus& job, size_t longest_text) {
   Json counts;
   for (int number = 0; number < proto::Progress_ARRAYSIZE; ++number) {
     const auto state = static_cast<proto::Progress>(number);
     counts[watch::state_name(state)] = watch::tasks_in(job, state);
   }
-  constexpr size_t kLongestText = 300;
   return {{"id", job.id()},
-          {"name", printable(job.name().substr(0, kLongestText))},
+          {"name", printable(job.name().substr(0, longest_text))},
           {"state", watch::state_name(job.state())},
           {"paused", job.paused()},
-          {"why", printable(job.why().substr(0, kLongestText))},
+          {"why", printable(job.why().substr(0, longest_text))},
           {"has_frames", !job.frames().empty()},
           {"tasks", job.tasks()},
           {"counts", counts},

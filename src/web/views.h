@@ -13,7 +13,16 @@ namespace wick::web {
 using cli::Json;
 
 Json state_view(const watch::Sample& sample, const std::vector<watch::History::Point>& history);
-Json job_summary(const proto::JobStatus& job);
+Json job_summary(const proto::JobStatus& job, size_t longest_text = 300);
+
+// An empty field matches every job. The texts match any part, in either case.
+struct JobFilter {
+  std::string name;  // Or an id.
+  std::string user;
+  std::string state;  // As `state_name` gives it, or "paused".
+};
+// The matches among a bounded number of jobs, newest first from below the id `before`, and where to go on.
+Result<Json> search_view(const Client& client, const JobFilter& filter, uint64_t before);
 
 // Every task of a job.
 Result<Json> job_view(const Client& client, uint64_t id);

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "cache/mount_model.h"
-#include "client/channels.h"
+#include "client/connect/channels.h"
 #include "support/sim_cluster.h"
 #include "wick/service.h"
 
@@ -105,6 +105,29 @@ TEST(NameCache, AHolderDropsANameDuringItsCommit) {
       Names names(cluster.client());
       must(names.symlink({directory, {"0"}}, "y"));
       must(mount.version(directory, "0"));
+      const Instant began = cluster.loop().now();
+      const Entry made = must(names.symlink({directory, {"new"}}, "y"));
+      EXPECT_LT(cluster.loop().now() - began, 50ms) << "one round trip for the call and one for the commit";
+      EXPECT_EQ(must(mount.version(directory, "new")), made.version);
+    });
+  });
+}
+
+TEST(NameCache, AHolderOfOneNameInABusyDirectoryDropsItDuringTheCommit) {
+  SimCluster cluster(1, {.workstations = 2});
+  cluster.run([&] {
+    const Capability directory = make_directory(cluster, 1);
+    cluster.world().network().delay = 10ms;
+    cluster.loop().sleep_for(1s);
+    for (int change = 0; change < 16; ++change) {
+      cluster.on(fmt::format("w{}", change % 2),
+                 [&](Client& client) { must(MountModel(client).change(directory, "0")); });
+    }
+    cluster.on("w0", [&](Client& client) {
+      MountModel mount(client);
+      Names names(cluster.client());
+      must(names.symlink({directory, {"0"}}, "y"));
+      EXPECT_EQ(must(mount.version(directory, "new")), 0U);
       const Instant began = cluster.loop().now();
       const Entry made = must(names.symlink({directory, {"new"}}, "y"));
       EXPECT_LT(cluster.loop().now() - began, 50ms) << "one round trip for the call and one for the commit";

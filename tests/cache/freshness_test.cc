@@ -70,7 +70,7 @@ class Freshness : public testing::TestWithParam<uint64_t> {
     last_a_while();
   }
 
-  SimCluster cluster_{GetParam(), {.workstations = 3}};
+  SimCluster cluster_{GetParam(), {.workstations = 3, .server_cores = GetParam() % 2 == 0 ? 4U : 1U}};
   std::vector<Capability> directories_;
   std::map<std::pair<size_t, std::string>, uint64_t> shown_;
   uint64_t changes_ = 0;

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/name_cache.h"
+#include "client/names/name_cache.h"
 #include "wick/names.h"
 
 namespace wick::test {

@@ -1,6 +1,7 @@
 // Servers that are short of processor time, under calls that keep coming whatever became of earlier ones.
 // There are a quarter as many clients as in the studio, so a server that is four times too slow is as busy as
 // a real one.
+#include "client/connect/channels.h"
 #include "support/sim_cluster.h"
 #include "wick/files.h"
 
@@ -72,11 +73,13 @@ class Overload : public testing::Test {
 
   SimCluster cluster_{1, {.servers = 12, .workstations = kClients}};
   int slowness_ = 1;
+  bool long_lived_ = false;  // The clients keep their channels open, as processors and mounts do.
   std::vector<File> files_;
 
  private:
   void keep_calling(Client& client) {
     Loop& loop = client.session.loop();
+    if (long_lived_) keep_channels_open(client.session);
     Threads calls(loop);
     while (loop.sleep_for(Duration(loop.random_below(2 * kCallGap.count()))), calling_) {
       calls.spawn([&] {
@@ -120,6 +123,20 @@ TEST_F(Overload, NoCallWaitsASecondForALeaderThatIsCutOff) {
   expect_quick_failover([&](const std::string& leader) { cluster_.partition({leader}); });
 }
 
+TEST_F(Overload, ALongLivedNodeNeedsNoHandshakeWithTheSuccessor) {
+  long_lived_ = true;
+  under_load(4, [&] {
+    cluster_.loop().sleep_for(1s);
+    // To each server, to each group's leader and successor, and to the cluster's port.
+    EXPECT_LE(cluster_.machine("w0").loop().counter("kernel_client_channels"), 12 + 2 * kFoundedGroups + 1);
+    cluster_.kill(cluster_.leader(kFirstNameGroup + 1));
+    const Tally tally = watch_for(1s);
+    EXPECT_EQ(tally.failed, 0);
+    EXPECT_LT(tally.longest, 350ms);
+    EXPECT_LT(tally.handshakes, kClients / 5);
+  });
+}
+
 // The successor then has all that it can do, until the pause ends.
 TEST_F(Overload, OnePauseAmongHalfBusyServersDoesNotSpread) {
   under_load(16, [&] {
@@ -142,6 +159,40 @@ TEST_F(Overload, ServersThatAreAllSlowForAWhileCauseNoSearchAndCatchUp) {
     slowness_ = 8;
     cluster_.loop().sleep_for(1s);
     expect_caught_up();
+  });
+}
+
+TEST_F(Overload, EveryCallIsServedSoonAfterMostServersRestartTogether) {
+  under_load(4, [&] {
+    std::vector<std::string> servers = cluster_.names(Role::server);
+    servers.resize(9);
+    for (const std::string& server : servers) cluster_.kill(server);
+    cluster_.loop().sleep_for(3s);
+    for (const std::string& server : servers) cluster_.start(server);
+    cluster_.loop().sleep_for(2s);
+    // Those that still fail were made before the majority had elected its leaders.
+    const Tally tally = watch_for(2s);
+    EXPECT_LT(tally.failed, tally.calls / 500);
+    expect_caught_up();
+  });
+}
+
+TEST(Outage, AnIdleNodeBacksOffWhileEveryServerIsDown) {
+  SimCluster cluster(1, {.servers = 12, .processors = 1, .workstations = 1});
+  cluster.run([&] {
+    cluster.loop().sleep_for(5s);
+    for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
+    cluster.loop().sleep_for(30s);
+    const auto sent_by = [&](const char* node) {
+      return cluster.machine(node).loop().counter("kernel_packets_sent_total");
+    };
+    const int64_t workstation = sent_by("w0");
+    const int64_t processor = sent_by("p0");
+    cluster.loop().sleep_for(60s);
+    EXPECT_LT(sent_by("w0") - workstation, 60 * 15);
+    EXPECT_LT(sent_by("p0") - processor, 60 * 40);
+    for (const std::string& server : cluster.names(Role::server)) cluster.start(server);
+    cluster.wait_until_serving(2s);
   });
 }
 

@@ -4,10 +4,10 @@
 
 #include <fstream>
 
-#include "cluster/sim_ground.h"
-#include "node/folder.h"
+#include "client/connect/folder.h"
+#include "cluster/sim_testbed.h"
 #include "support/seeds.h"
-#include "verify/verdict.h"
+#include "tools/verify/verdict.h"
 
 namespace wick::test {
 namespace {

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "support/expect.h"
-#include "verify/verdict.h"
+#include "tools/verify/verdict.h"
 #include "wick/capability.h"
 
 namespace wick::test {

@@ -1,7 +1,7 @@
 // The check behind `wick fsck` finds damage that is planted in the groups, and nothing else.
 #include <gmock/gmock.h>
 
-#include "client/name_check.h"
+#include "client/names/name_check.h"
 #include "directory/name_space.h"
 #include "servers/directory/name_group.h"
 

@@ -37,6 +37,44 @@ TEST(History, ListsAndRestoresEarlierVersions) {
   });
 }
 
+TEST(History, KeepsAnUnfinishedVersionWithoutChangingTheName) {
+  with_names([](SimCluster&, NameSpace& names) {
+    names.make("/d");
+    const Target file = names.at("/d/f");
+    const Entry good = must(names.write(file, "good"));
+    const Entry half = must(names.write(file, "ha", {.unfinished = true}));
+    must(names.write(names.at("/d/new"), "ha", {.unfinished = true}));
+    EXPECT_EQ(must(names.lookup(file)).version, good.version);
+    EXPECT_CODE(names.lookup(names.at("/d/new")), Code::not_found);
+    const auto versions = must(names.history(file));
+    ASSERT_EQ(versions.size(), 1);
+    EXPECT_TRUE(versions[0].unfinished && !versions[0].removed);
+
+    // What was removed later comes back, although its number is lower.
+    must(names.unlink(file));
+    EXPECT_EQ(must(names.restore_tree(names.at("/d"))), 1);
+    EXPECT_EQ(must(names.read(file)), "good");
+    must(names.restore(file, half.version));
+    EXPECT_EQ(must(names.read(file)), "ha");
+    must(names.restore(file));
+    EXPECT_EQ(must(names.read(file)), "good");
+    must(names.restore(names.at("/d/new")));
+    EXPECT_EQ(must(names.read(names.at("/d/new"))), "ha");
+  });
+}
+
+TEST(History, OnlyAnInterimVersionCanBeOutgrown) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target log = names.at("/log");
+    const Entry old = must(names.write(log, "old"));
+    const Entry first = must(names.write(log, "1", {.interim = true, .outgrows = old.version}));
+    must(names.write(log, "12", {.outgrows = first.version}));
+    const auto versions = must(names.history(log));
+    ASSERT_EQ(versions.size(), 1);
+    EXPECT_EQ(versions[0].entry.version, old.version);
+  });
+}
+
 TEST(History, BringsBackARemovedTree) {
   with_names([](SimCluster&, NameSpace& names) {
     names.make("/show/seq/shot");
@@ -168,6 +206,18 @@ TEST(Seal, ARemovedCopyCanBeRestoredUntilItIsReclaimed) {
         EXPECT_CODE(names.info(inner), Code::not_found);
       },
       kShortRetention);
+}
+
+TEST(History, OneThatIsLongerThanAPageShowsEachVersionOnce) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Capability directory = names.make("/d");
+    std::vector<NameChange> batch;
+    batch.reserve(1000);
+    for (int name = 0; name < 1000; ++name) batch.push_back({std::to_string(name), NameChange::Symlink{"x"}});
+    for (int round = 0; round < 3; ++round) must(names.change(directory, batch));
+    must(names.remove_tree(names.at("/d")));
+    EXPECT_EQ(must(names.restore_tree(names.at("/d"))), 1001);
+  });
 }
 
 }  // namespace

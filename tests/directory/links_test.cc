@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/name_space.h"
+#include "protocol/safety_times.h"
 #include "servers/directory/records.pb.h"
 #include "support/seeds.h"
 
@@ -125,6 +126,7 @@ TEST_P(Links, OneThatRacesTheReclaimingOfItsFileFailsOrKeepsIt) {
         const Capability elsewhere = make_source(cluster, names).elsewhere;
         std::vector<Capability> files(300);
         for (Capability& file : files) file = must(names.write(names.at("/home/f"), "bytes")).capability;
+        cluster.loop().sleep_for(kHoldGrace - 35s);
         std::vector<Capability> linked;
         Threads linking(cluster.loop());
         for (const Capability& file : files) {

@@ -4,8 +4,7 @@
 
 #include <set>
 
-#include "client/fences.h"
-#include "client/reserver.h"
+#include "client/names/fences.h"
 #include "directory/name_space.h"
 
 namespace wick::test {
@@ -47,8 +46,9 @@ TEST(Names, AConditionalChangeNeedsThePresentVersion) {
 TEST(Names, TheTopLevelsSpreadAndDeeperOnesStay) {
   with_names([](SimCluster&, NameSpace& names) {
     std::set<GroupId> groups;
-    for (int i = 0; i < kNameGroups; ++i) groups.insert(group_holding(names.make(fmt::format("/{}", i))));
-    EXPECT_EQ(groups.size(), kNameGroups);
+    for (int i = 0; i < kFoundedNameGroups; ++i)
+      groups.insert(group_holding(names.make(fmt::format("/{}", i))));
+    EXPECT_EQ(groups.size(), kFoundedNameGroups);
     EXPECT_EQ(group_holding(names.make("/0/a/b/c")), group_holding(names.make("/0/a")));
   });
 }
@@ -215,29 +215,6 @@ TEST(Names, APausedHolderLosesItsReservation) {
   });
 }
 
-TEST(Names, ARunOfExclusiveCreatesNeedsNoCallsYetExcludesOthers) {
-  with_names([](SimCluster& cluster, NameSpace& names) {
-    const Capability top = names.make("/top");
-    Client client = cluster.client();
-    Reserver reserver(client);
-    std::vector<std::unique_ptr<Reservation>> held;
-    for (int i = 0; i < 30; ++i) {
-      held.push_back(must(reserver.reserve(top, std::to_string(i))));
-      if (i < 20)
-        must(Names(client).symlink({top, {std::to_string(i)}}, "x", {.reservation = held[i].get()}));
-    }
-    EXPECT_GE(cluster.loop().counter("names_reserved_without_call_total"), 20);
-    EXPECT_CODE(reserver.reserve(top, "15"), Code::exists);
-    EXPECT_CODE(reserver.reserve(top, "25"), Code::exists);
-    EXPECT_OK(Names(client).mkdir({top, {"own"}}));
-    EXPECT_OK(held[26]->release());
-    EXPECT_CODE(names.reserve({top, {"25"}}), Code::exists);
-    EXPECT_OK(names.reserve({top, {"26"}}));
-    cluster.loop().sleep_for(20s);
-    EXPECT_CODE(names.mkdir({top, {"27"}}), Code::exists);
-  });
-}
-
 TEST(Names, OfRacingRunsOfExclusiveCreatesOneWinsEachName) {
   for (const uint64_t seed : seeds(5)) {
     const auto race = [](SimCluster& cluster, NameSpace& names) {
@@ -246,11 +223,10 @@ TEST(Names, OfRacingRunsOfExclusiveCreatesOneWinsEachName) {
       std::vector<int> winners(300);
       must(parallel_for(cluster.loop(), 3, 3, [&](size_t racer) {
         Client client = cluster.client();
-        Reserver reserver(client);
         cluster.loop().sleep_for(40ms * racer);
         for (size_t turn = 0; turn < winners.size(); ++turn) {
           const size_t index = (turn + 15 * racer) % winners.size();
-          const auto held = reserver.reserve(top, std::to_string(index));
+          const auto held = Names(client).reserve({top, {std::to_string(index)}});
           if (!held) continue;
           ++winners[index];
           EXPECT_OK(Names(client).symlink({top, {std::to_string(index)}}, "x", {.reservation = held->get()}));
@@ -258,7 +234,6 @@ TEST(Names, OfRacingRunsOfExclusiveCreatesOneWinsEachName) {
         return Result<void>();
       }));
       EXPECT_THAT(winners, testing::Each(1));
-      EXPECT_GT(cluster.loop().counter("names_reserved_without_call_total"), 0);
     };
     with_names(race, {}, seed);
   }
@@ -280,6 +255,86 @@ TEST(Names, AFencedAttemptChangesNothing) {
     EXPECT_CODE(old.rename(old.at("/a/frame"), old.at("/b/frame")), Code::fenced);
     EXPECT_CODE(old.mkdir(old.at("/c")), Code::fenced);
     EXPECT_OK(NameSpace(job).put("/a/frame", "retry"));
+  });
+}
+
+TEST(Names, AVersionNeverRepeatsWhateverBecomesOfItsDirectory) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    std::vector<uint64_t> seen;
+    const auto write_again = [&](int times) {
+      names.make("/d/e/f");
+      for (int time = 0; time < times; ++time) {
+        const uint64_t version = must(names.put("/d/e/f/x", "1")).version;
+        if (!seen.empty()) {
+          EXPECT_GT(version, seen.back());
+        }
+        for (const uint64_t stale : seen)
+          EXPECT_CODE(names.put("/d/e/f/x", "2", {.if_version = stale}), Code::version_conflict);
+        seen.push_back(version);
+      }
+    };
+    write_again(8);
+    must(names.rename(names.at("/d"), names.at("/away")));
+    write_again(8);
+
+    must(names.unlink(names.at("/d/e/f/x")));
+    must(object::destroy(cluster.client().session.kernel(), names.get("/d/e/f").capability, kNever));
+    must(names.unlink(names.at("/d/e/f")));
+    write_again(2);
+
+    const uint64_t removed = names.get("/d").version;
+    must(names.remove_tree(names.at("/d")));
+    write_again(8);
+    must(names.remove_tree(names.at("/d")));
+    must(names.restore(names.at("/d"), removed));
+    must(names.restore_tree(names.at("/d")));
+    write_again(2);
+  });
+}
+
+TEST(Names, VersionsRiseInATreeThatIsMadeAgainWhateverTheWallClocksSay) {
+  using Ending = std::function<void(SimCluster&, NameSpace&)>;
+  const std::vector<Ending> endings = {
+      [](SimCluster&, NameSpace& names) { must(names.rename(names.at("/top/d"), names.at("/top/away"))); },
+      [](SimCluster&, NameSpace& names) { must(names.remove_tree(names.at("/top"))); },
+      [](SimCluster&, NameSpace& names) {
+        must(names.rename(names.at("/top/d"), names.at("/away")));
+        must(names.unlink(names.at("/top")));
+      },
+      [](SimCluster& cluster, NameSpace& names) {
+        must(names.unlink(names.at("/top/d/x")));
+        must(object::destroy(cluster.client().session.kernel(), names.get("/top/d").capability, kNever));
+        must(names.unlink(names.at("/top/d")));
+      }};
+  for (const Ending& end_tree : endings) {
+    SCOPED_TRACE(&end_tree - endings.data());
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      const auto set_clocks = [&](Duration by) {
+        for (const std::string& server : cluster.names(Role::server))
+          cluster.machine(server).jump_wall_clock(by);
+      };
+      names.make("/top/d");
+      set_clocks(24h);
+      const uint64_t before = must(names.put("/top/d/x", "1")).version;
+      set_clocks(-24h);
+      end_tree(cluster, names);
+      names.make("/top/d");
+      EXPECT_GT(must(names.put("/top/d/x", "2")).version, before);
+    });
+  }
+}
+
+TEST(Names, ABatchMayReachOneDirectoryThroughTwoNames) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Capability top = names.make("/top");
+    Capability other = names.make("/top/d");
+    for (int tries = 0; group_holding(other) == group_holding(top); ++tries)
+      other = names.make("/top/d" + std::to_string(tries));
+    for (const char* link : {"/top/a", "/top/b"}) must(names.link(names.at(link), other));
+    const NameChange times[] = {{"a", NameChange::SetAttributes{}, {.modified = 1}},
+                                {"b", NameChange::SetAttributes{}, {.modified = 2}}};
+    must(names.change(top, times));
+    EXPECT_EQ(must(names.directory_time(other)), 2);
   });
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "client/name_check.h"
+#include "client/names/name_check.h"
 #include "directory/name_space.h"
 
 namespace wick::test {

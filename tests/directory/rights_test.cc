@@ -19,8 +19,8 @@ TEST(Rights, EveryWayOutRestrictsTheEntry) {
       EXPECT_EQ(must(names.list_page(file.start, "")).at(0).capability.rights, keep);
     }
     const Target file{names.restricted(top, kRead | kWrite), {"sub", "deep", "f"}};
-    must(names.restore(file));
-    EXPECT_EQ(names.get("/top/sub/deep/f").capability.rights, kRead | kWrite);
+    EXPECT_EQ(must(names.restore(file)).capability.rights, kRead | kWrite);
+    EXPECT_EQ(names.get("/top/sub/deep/f").capability.rights, kAllRights);
     must(names.write(names.at("/top/sub/deep/f"), "3"));
     must(names.rename(file, names.at("/mine/f")));
     EXPECT_EQ(names.get("/mine/f").capability.rights, kRead | kWrite);
@@ -128,6 +128,113 @@ TEST(Rights, AnotherServicesCapabilityIsRestrictedWhateverRightsItHas) {
     EXPECT_EQ(names.get("/top/pass").capability, odd);
     EXPECT_EQ(must(names.lookup({names.restricted(top, kRead), {"pass"}})).capability,
               names.restricted(pass, kRead));
+  });
+}
+
+TEST(Rights, ARenameWithinADirectoryLeavesTheEntryAsItIs) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target writable{names.restricted(names.make("/top"), kWrite)};
+    const Capability file = must(names.write(names.at("/top/a"), "1")).capability;
+    must(names.rename(writable.child("a"), writable.child("b")));
+    must(names.rename(writable.child("b"), writable.child("a")));
+    EXPECT_EQ(names.get("/top/a").capability, file);
+    EXPECT_TRUE(must(names.history(names.at("/top/a"))).empty());
+  });
+}
+
+TEST(Rights, AHolderWithoutReadLearnsNothingFromItsChanges) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target writable{names.restricted(names.make("/top"), kWrite)};
+    for (const char* text : {"1", "22"}) must(names.write(names.at("/top/a"), text, {.mode = 0640}));
+    const uint64_t first = must(names.history(names.at("/top/a"))).at(0).entry.version;
+    for (const Entry& shown : {must(names.set_attributes(writable.child("a"), {.modified = 5})),
+                               must(names.restore(writable.child("a"), first)),
+                               must(names.rename(writable.child("a"), writable.child("a"))),
+                               must(names.rename(writable.child("a"), writable.child("b")))}) {
+      EXPECT_GT(shown.version, first);
+      EXPECT_EQ(shown.size, 0);
+      EXPECT_EQ(shown.mode, 0);
+      EXPECT_EQ(shown.capability, Capability());
+    }
+  });
+}
+
+TEST(Rights, AMoveThatNarrowsAFileLeavesTheFullEntryInHistory) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target writable{names.restricted(names.make("/top"), kWrite)};
+    names.make("/top/near/near");
+    names.make("/far");
+    for (const std::string to : {"/far/a", "/top/a2/a", "/top/near/near/a"}) {
+      names.make(to.substr(0, to.size() - 2));
+      const Capability file = must(names.write(names.at("/top/a"), to)).capability;
+      EXPECT_EQ(must(names.rename(writable.child("a"), names.at(to))).capability.rights, kWrite);
+      EXPECT_CODE(names.read(names.at(to)), Code::denied);
+      EXPECT_EQ(must(names.restore(names.at("/top/a"))).capability, file);
+      EXPECT_EQ(must(names.read(names.at("/top/a"))), to);
+    }
+  });
+}
+
+TEST(Rights, BothEntriesOfANarrowingMoveKeepTheFile) {
+  Shape shape;
+  shape.settings.retention = 2s;
+  with_names(
+      [](SimCluster& cluster, NameSpace& names) {
+        const Target shared{names.restricted(names.make("/top"), kRead | kWrite)};
+        names.make("/mine");
+        must(names.write(names.at("/top/a"), "1"));
+        must(names.rename(shared.child("a"), names.at("/mine/a")));
+        cluster.loop().sleep_for(5min);
+        EXPECT_TRUE(must(names.history(names.at("/top/a"))).empty());
+        EXPECT_EQ(must(names.read(names.at("/mine/a"))), "1");
+      },
+      shape);
+}
+
+TEST(Rights, AnOwnerTakesBackADirectoryThatAColleagueMovedAway) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target shared{names.restricted(names.make("/top"), kRead | kWrite)};
+    const Capability directory = names.make("/top/d");
+    names.make("/mine");
+    must(names.put("/top/d/x", "1"));
+
+    must(names.rename(shared.child("d"), names.at("/mine/d")));
+    must(names.rename(names.at("/mine/d"), shared.child("d")));
+    EXPECT_EQ(must(names.restore(names.at("/top/d"))).capability, directory);
+
+    must(names.rename(shared.child("d"), names.at("/mine/d")));
+    EXPECT_CODE(names.revoke(names.at("/mine/d")), Code::denied);
+    EXPECT_TRUE(must(names.restore(names.at("/top/d"))).home);
+    EXPECT_FALSE(names.get("/mine/d").home);
+    must(names.revoke(names.at("/top/d")));
+    EXPECT_CODE(names.lookup(names.at("/mine/d/x")), Code::bad_capability);
+    must(names.remove_tree(names.at("/mine")));
+    EXPECT_EQ(names.get("/top/d/x").content, "1");
+  });
+}
+
+TEST(Rights, AnOwnerRestoresADirectoryThatAColleagueMovedAwayAndRemoved) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Target shared{names.restricted(names.make("/top"), kRead | kWrite)};
+    const Capability directory = names.make("/top/d");
+    must(names.put("/top/d/x", "1"));
+    must(names.rename(shared.child("d"), names.at("/d")));
+    must(names.remove_tree(names.at("/d")));
+    EXPECT_EQ(must(names.restore_tree(names.at("/top/d"))), 2);
+    EXPECT_EQ(names.get("/top/d").capability, directory);
+  });
+}
+
+TEST(Rights, AnOperationOnATreeThatStopsPartwaySaysSo) {
+  with_names([](SimCluster&, NameSpace& names) {
+    names.make("/top/a/b");
+    must(names.put("/top/a/x", "1"));
+    must(names.revoke({names.make("/top/z")}));
+    EXPECT_CODE(names.remove_tree(names.at("/top/z")), Code::bad_capability);
+    EXPECT_CODE(names.remove_tree(names.at("/top")), Code::incomplete);
+    EXPECT_CODE(names.lookup(names.at("/top/a/x")), Code::not_found);
+    EXPECT_CODE(names.restore_tree(names.at("/top")), Code::incomplete);
+    EXPECT_CODE(names.forget(names.at("/top"), true), Code::incomplete);
   });
 }
 

@@ -3,7 +3,7 @@
 
 #include "cache/mount_model.h"
 #include "capability/random_secret.h"
-#include "client/registration.h"
+#include "client/locate/registration.h"
 #include "directory/name_space.h"
 
 namespace wick::test {

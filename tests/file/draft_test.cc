@@ -54,6 +54,56 @@ TEST(Draft, MatchesAStringUnderRandomChanges) {
   }
 }
 
+TEST(Draft, TheSealDoesNotWaitForChunksOnTheirWayAndSendsNoneAgain) {
+  SimCluster cluster(1, {.servers = 3});
+  cluster.run([&] {
+    constexpr Duration kRoundTrip = 8ms;
+    cluster.world().network().delay = kRoundTrip / 2;
+    Fresh writer(cluster);
+    for (uint64_t seed = 0; seed < 12; ++seed) save(writer.client(), seed, kChunk / 2);
+    cluster.loop().sleep_for(300ms);
+    const int64_t received = cluster.world().total("file_bytes_received_total");
+    const std::string data = random_bytes(99, 2 * kChunk + 1000);
+    const std::unique_ptr<Draft> draft = writer.files().draft();
+    ASSERT_OK(draft->write(0, data));
+    cluster.loop().sleep_for(1ms);
+    const Instant began = cluster.loop().now();
+    const Upload upload = must(draft->upload());
+    EXPECT_LT(cluster.loop().now() - began, 7 * kRoundTrip / 4);
+    EXPECT_EQ(cluster.world().total("file_bytes_received_total") - received,
+              2 * (data.size() + 3 * sizeof(files::Hash)));
+    EXPECT_TRUE(has_two_good_copies(cluster, {must(writer.files().commit(upload)), data}));
+  });
+}
+
+TEST(Draft, IsSavedWholeIfAServerDiesWhileTheSealAwaitsChunks) {
+  for (const uint64_t seed : seeds(10)) {
+    SCOPED_TRACE(seed);
+    SimCluster cluster(seed, {.servers = 3});
+    cluster.run([&] {
+      Random random(seed);
+      Fresh writer(cluster);
+      save(writer.client(), seed, kChunk / 2);
+      cluster.world().network().loss = 0.02;
+      const std::string data = random_bytes(seed, (1 + random.below(14)) * kChunk + random.below(2) * 1000);
+      const std::unique_ptr<Draft> draft = writer.files().draft();
+      ASSERT_OK(draft->write(0, data));
+      Threads fault(cluster.loop());
+      fault.spawn([&] {
+        cluster.loop().sleep_for(static_cast<int64_t>(random.below(4000)) * 1us);
+        cluster.kill(cluster.names(Role::server)[seed % 3]);
+      });
+      cluster.loop().sleep_for(500us);
+      const Upload upload = must(draft->upload());
+      const File file = must(writer.files().commit(upload));
+      fault.join();
+      EXPECT_TRUE(reads_as(Fresh(cluster).client(), file, data));
+      // The draft goes on from the same bytes.
+      EXPECT_TRUE(reads_as(Fresh(cluster).client(), finish(writer.client(), *draft, data).file, data));
+    });
+  }
+}
+
 TEST(Draft, ManyIdleDraftsDoNotStarveAnother) {
   SimCluster cluster(1);
   cluster.run([&] {
@@ -67,6 +117,28 @@ TEST(Draft, ManyIdleDraftsDoNotStarveAnother) {
       EXPECT_TRUE(has_two_good_copies(cluster,
                                       finish(writer.client(), *drafts[index], random_bytes(index, 100'000))));
     }
+  });
+}
+
+TEST(Draft, ManyOpenOutputsBesideAStreamSendEachByteOnce) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Fresh writer(cluster, {.file_cache_bytes = 32 * kChunk, .draft_bytes = 8 * kChunk});
+    std::vector<std::unique_ptr<Draft>> drafts(24);
+    for (auto& draft : drafts) draft = writer.files().draft();
+    std::unique_ptr<Draft> stream = writer.files().draft();
+    uint64_t seed = 0;
+    for (int round = 0; round < 12; ++round) {
+      for (auto& draft : drafts) must(draft->write(draft->size(), random_bytes(++seed, kChunk / 8)));
+      must(stream->write(stream->size(), random_bytes(++seed, 6 * kChunk)));
+    }
+    drafts.push_back(std::move(stream));
+    uint64_t written = 0;
+    for (auto& draft : drafts) {
+      must(writer.files().commit(must(draft->upload())));
+      written += draft->size();
+    }
+    EXPECT_LT(cluster.world().total("file_bytes_received_total"), 2 * written * 5 / 4);
   });
 }
 
@@ -123,7 +195,7 @@ TEST(Draft, OutlastsALongPauseAndAFailedSave) {
     cluster.loop().sleep_for(6min);
     const Upload forgotten = must(draft->upload());
     cluster.loop().sleep_for(2min);
-    EXPECT_CODE(writer.files().commit(forgotten), Code::timeout);
+    EXPECT_CODE(writer.files().commit({forgotten.proof}), Code::timeout);
     EXPECT_TRUE(has_two_good_copies(cluster, finish(writer.client(), *draft, data)));
   });
 }

@@ -1,6 +1,7 @@
 #include "file/file_testing.h"
 
-#include "client/file_cache.h"
+#include "client/files/file_cache.h"
+#include "client/locate/locator.h"
 #include "platform/random.h"
 
 namespace wick::test {
@@ -47,7 +48,9 @@ std::vector<Saved> save_mixture(const Client& client, size_t count) {
 }
 
 Fresh::Fresh(SimCluster& cluster, Loop& loop, const SessionOptions& options)
-    : session_(must(Session::open(loop, cluster.address(), options))), client_{*session_, cluster.login()} {}
+    : session_(must(Session::open(loop, cluster.address(), options))), client_{*session_, cluster.login()} {
+  session_->locator().present(cluster.login().file_pass);
+}
 
 testing::AssertionResult reads_as(const Client& client, const File& file, const std::string& data) {
   const Result<Bytes> read = Files(client).read(file, 0, SIZE_MAX);
@@ -106,7 +109,7 @@ uint64_t volume_bytes(SimCluster& cluster, const std::string& server) {
   cluster.on(server, [&](Client&) {
     Disk& disk = cluster.machine(server).disk();
     for (const std::string& name : must(disk.list("volumes")))
-      stored += must(disk.open_file("volumes/" + name))->size();
+      if (name != "OWNER") stored += must(disk.open_file("volumes/" + name))->size();
   });
   return stored;
 }

@@ -9,6 +9,24 @@ namespace {
 using files::Position;
 using files::TreeShape;
 
+TEST(Sha256, ManyAtOnceGiveTheSameAsEachAlone) {
+  EXPECT_EQ(to_hex(view_of(files::sha256("abc"))),
+            "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+  const Bytes pool(test::random_bytes(1, 2 * files::kChunkSize));
+  for (const size_t count : {0, 1, 5, 6, 15, 16, 17, 200}) {
+    for (const size_t step : {0, 1, 64, 1777}) {
+      std::vector<Bytes> messages;
+      messages.reserve(count);
+      for (size_t index = 0; index < count; ++index)
+        messages.push_back(pool.slice(index, step == 0 ? files::kChunkSize : index * step));
+      const std::vector<files::Hash> hashes = files::sha256_all(messages);
+      ASSERT_EQ(hashes.size(), count);
+      for (size_t index = 0; index < count; ++index)
+        EXPECT_EQ(hashes[index], files::sha256(messages[index].view()));
+    }
+  }
+}
+
 TEST(HashTree, ASmallFilesRootIsItsSha256) {
   EXPECT_EQ(TreeShape(kChunk).root(), (Position{0, 0}));
   EXPECT_EQ(to_hex(view_of(files::sha256("abc"))),

@@ -1,5 +1,5 @@
 // A crowd that reads one large file gets it from itself.
-#include "client/file_cache.h"
+#include "client/files/file_cache.h"
 #include "file/file_testing.h"
 
 namespace wick::test {
@@ -43,6 +43,83 @@ TEST(Peers, DeadAndLyingPeersCostOnlyTime) {
     std::erase_if(readers, [](const std::string& name) { return name == "w0" || name == "w1"; });
     EXPECT_LT(read_together(cluster, saved, readers), 6);
     EXPECT_GT(cluster.world().total("file_bad_chunks_received_total"), 0);
+  });
+}
+
+// With a round trip of 1 ms, and from the simulator's clock.
+Duration time_to_read(SimCluster& cluster, const Saved& saved, const std::string& reader) {
+  cluster.world().network().delay = 500us;
+  const Instant started = cluster.loop().now();
+  read_together(cluster, saved, {reader});
+  return cluster.loop().now() - started;
+}
+
+TEST(Peers, AReaderWhoComesAloneGoesStraightToTheHolders) {
+  SimCluster cluster(4, {.workstations = 5});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, kSize);
+    for (const std::string& reader : cluster.names(Role::workstation)) {
+      EXPECT_GE(read_together(cluster, saved, {reader}), 1);
+      cluster.loop().sleep_for(200ms);
+    }
+    EXPECT_EQ(cluster.world().total("file_peer_bytes_sent_total"), 0);
+    EXPECT_EQ(cluster.world().total("file_peer_misses_total"), 0);
+  });
+}
+
+TEST(Peers, AFewReadersWhoOverlapAreNoCrowd) {
+  SimCluster cluster(7, {.workstations = 5});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 3 * kSize);
+    cluster.world().network().delay = 10ms;
+    Threads readers(cluster.loop());
+    for (const std::string& name : cluster.names(Role::workstation)) {
+      readers.spawn([&, name] { read_together(cluster, saved, {name}); });
+      cluster.loop().sleep_for(25ms);
+    }
+    readers.join();
+    EXPECT_EQ(cluster.world().total("file_peer_bytes_sent_total"), 0);
+  });
+}
+
+TEST(Peers, SilentPeersAndHoldersCostAFewRoundTrips) {
+  SimCluster cluster(5, {.servers = 5, .workstations = 8});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, kSize);
+    const Duration usual = time_to_read(cluster, saved, "w0");
+    read_together(cluster, saved, {"w1", "w2", "w3", "w6", "w7"});
+    for (const char* peer : {"w0", "w1", "w6"}) cluster.kill(peer);
+    for (const char* peer : {"w2", "w3", "w7"}) cluster.machine(peer).pause();
+    EXPECT_LT(time_to_read(cluster, saved, "w4"), usual + 80ms);
+    EXPECT_GT(cluster.world().total("file_peer_misses_total"), 0);
+
+    cluster.loop().sleep_for(5s);
+    // A verdict must not depend on the server that is about to stop.
+    const std::vector<std::string> holders = holders_of(cluster, saved.file);
+    const std::string leader = cluster.leader(group_of(saved.file.capability.object));
+    cluster.machine(holders[0] == leader ? holders[1] : holders[0]).pause();
+    EXPECT_LT(time_to_read(cluster, saved, "w5"), usual + 30ms);
+  });
+}
+
+TEST(Peers, AChunkThatIsDoneWithStaysOnlyWhileOthersMayWantIt) {
+  SimCluster cluster(6, {.workstations = 4});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, kSize);
+    const files::OpenFile file = must(files::OpenFile::from(saved.file));
+    const files::Position last{0, file.shape().count(0) - 1};
+    read_together(cluster, saved, {"w0"});
+    cluster.on("w0", [&](Client& client) {
+      client.session.file_cache().fetcher.done_with(file, last);
+      EXPECT_FALSE(client.session.file_cache().chunks.find(file.key(last)));
+    });
+    read_together(cluster, saved, {"w1", "w2", "w3"});
+    cluster.on("w1", [&](Client& client) {
+      client.session.file_cache().fetcher.done_with(file, last);
+      EXPECT_TRUE(client.session.file_cache().chunks.find(file.key(last)));
+      client.session.loop().sleep_for(files::kReferralLife + 1ms);
+      EXPECT_FALSE(client.session.file_cache().chunks.find(file.key(last)));
+    });
   });
 }
 

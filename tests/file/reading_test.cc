@@ -60,6 +60,104 @@ TEST(Reading, PrefetchedSmallFilesTakeOneRoundTripTogether) {
   });
 }
 
+std::vector<File> files_of(const std::vector<Saved>& saved) {
+  std::vector<File> files(saved.size());
+  std::ranges::transform(saved, files.begin(), &Saved::file);
+  return files;
+}
+
+TEST(Reading, APrefetchLargerThanItsWindowBringsEveryFileOnce) {
+  SimCluster cluster(8);
+  cluster.run([&] {
+    std::vector<Saved> saved(100);
+    for (size_t index = 0; index < saved.size(); ++index)
+      saved[index] = save(cluster.client(), index, 40'000);
+    cluster.world().network().delay = 500us;
+    Fresh cold(cluster, {.file_cache_bytes = 8 << 20});
+    EXPECT_TRUE(reads_as(cold.client(), saved[0].file, saved[0].data));
+    cluster.loop().sleep_for(100ms);
+    const int64_t before = cluster.world().total("file_bytes_served_total");
+    cold.files().prefetch(files_of(saved));
+    cluster.loop().sleep_for(1s);
+    const int64_t served = cluster.world().total("file_bytes_served_total");
+    for (const Saved& one : saved) EXPECT_TRUE(reads_as(cold.client(), one.file, one.data));
+    EXPECT_EQ(cluster.world().total("file_bytes_served_total"), served);
+    EXPECT_EQ(served - before, 99 * 40'000);
+  });
+}
+
+TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
+  SimCluster cluster(9, {.servers = 8});
+  cluster.run([&] {
+    std::vector<Saved> saved(300);
+    for (size_t index = 0; index < saved.size(); ++index)
+      saved[index] = save(cluster.client(), index, 40'000);
+    cluster.world().network().delay = 500us;
+    // Verdicts must not depend on the server that stops.
+    std::erase_if(saved, [&](const Saved& one) {
+      return cluster.leader(group_of(one.file.capability.object)) == "s1";
+    });
+    cluster.machine("s1").pause();
+    cluster.on("w0", [&](Client& client) {
+      const Instant started = client.session.loop().now();
+      Files(client).prefetch(files_of(saved));
+      for (const Saved& one : saved) EXPECT_TRUE(reads_as(client, one.file, one.data));
+      EXPECT_LT(client.session.loop().now() - started, 35ms);
+    });
+    EXPECT_GT(cluster.world().total("file_batches_split_total"), 0);
+  });
+}
+
+TEST(Reading, ScatteredReadsBringTheWholeFileOnceThatIsCheaper) {
+  SimCluster cluster(10);
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 40 * kChunk);
+    Fresh cold(cluster);
+    const auto chunks_served_after = [&](std::initializer_list<uint64_t> chunks) {
+      for (const uint64_t chunk : chunks) EXPECT_OK(cold.files().read(saved.file, chunk * kChunk + 1, 10));
+      cluster.loop().sleep_for(1s);
+      return cluster.world().total("file_bytes_served_total") / kChunk;
+    };
+    EXPECT_EQ(chunks_served_after({30, 7, 7, 30, 19}), 3);
+    EXPECT_EQ(chunks_served_after({2}), 40);
+  });
+}
+
+TEST(Reading, AFileThatIsReadAgainDoesNotKeepItsWholeBatchInMemory) {
+  SimCluster cluster(11);
+  cluster.run([&] {
+    files::ChunkCache cache(cluster.loop(), 1 << 20);
+    const Bytes batch(random_bytes(1, 400'000));
+    const auto key = [](uint64_t object) { return files::ChunkKey{object, 0, {}, {}}; };
+    {
+      const auto buffer = cache.share(batch);
+      for (uint64_t file = 0; file < 100; ++file)
+        cache.put(key(file), batch.slice(file * 4000, 4000), buffer);
+    }
+    for (uint64_t file = 1; file < 100; ++file) cache.take(key(file));
+    EXPECT_GT(cache.used(), batch.size());
+    cluster.loop().sleep_for(2s);
+    EXPECT_TRUE(cache.find(key(0)).value_or(Bytes()).view() == batch.view().substr(0, 4000));
+    EXPECT_LT(cache.used(), 5000);
+  });
+}
+
+TEST(Reading, OneLongReadAsksForAllItsChunksAtOnceHoweverSmallTheCache) {
+  SimCluster cluster(12);
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 8 * kChunk);
+    const auto time_with = [&](size_t cache_bytes) {
+      Fresh cold(cluster, {.file_cache_bytes = cache_bytes});
+      const Instant started = cluster.loop().now();
+      EXPECT_TRUE(must(cold.files().read(saved.file, 1, saved.data.size())).view() == saved.data.substr(1));
+      return cluster.loop().now() - started;
+    };
+    cluster.world().network().delay = 2ms;
+    const Duration with_room = time_with(256 * kChunk);
+    EXPECT_LT(time_with(4 * kChunk), with_room + 4ms);
+  });
+}
+
 TEST(Reading, NoCacheOrHolderServesABadCapability) {
   SimCluster cluster(4);
   cluster.run([&] {
@@ -163,6 +261,25 @@ TEST(Reading, NoCallWaitsASecondForAServerThatIsKilledOrPaused) {
       EXPECT_LT(cluster.loop().now() - started, 1s);
     });
   }
+}
+
+TEST(Reading, ChunksThatAreAllLateShareTheirQuestionsToTheCatalogue) {
+  SimCluster cluster(1, {.servers = 5});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 8 << 20);
+    Fresh cold(cluster);
+    must(Files(cold.client()).read(saved.file, 0, 1));
+    const std::vector<std::string> holders = holders_of(cluster, saved.file);
+    for (const std::string& name : holders) cluster.machine(name).pause();
+    cluster.loop().sleep_for(1s);
+    Threads reading(cluster.loop());
+    reading.spawn([&] { EXPECT_OK(Files(cold.client()).read(saved.file, 0, saved.file.size)); });
+    cluster.loop().sleep_for(1s);
+    EXPECT_GE(cluster.world().total("file_places_asked_total"), 1);
+    EXPECT_LE(cluster.world().total("file_places_asked_total"), 4);
+    for (const std::string& name : holders) cluster.machine(name).resume();
+    reading.join();
+  });
 }
 
 TEST(Reading, AStalledDiskIsPassedOver) {

@@ -1,8 +1,9 @@
 // Copies come back by themselves, whatever happens to one server's disk.
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "file/file_testing.h"
 #include "protocol/file.pb.h"
 #include "protocol/record.h"
+#include "servers/catalogue/file_table.h"
 
 namespace wick::test {
 namespace {
@@ -156,6 +157,41 @@ TEST(Repair, ACarriedFileIsReadableUntilAndAfterItReachesItsHolders) {
       EXPECT_TRUE(has_two_good_copies(cluster, saved));
     });
   }
+}
+
+TEST(Repair, ReceiptsForAnotherBlobNeverChangeAFilesHolders) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    cluster.loop().sleep_for(3s);
+    const Saved saved = save(cluster.client(), 1, 4096);
+    const uint64_t file = saved.file.capability.object;
+    const std::string leader = cluster.leader(group_of(file));
+    const std::string other_blob(sizeof(files::BlobId), 'x');
+    cluster.on(leader, [&](Client& client) {
+      Group& group = cluster.server(leader)->context().replicas.group(group_of(file));
+      const auto record = [&] {
+        return must(group.query([&](View& view) { return files::read_record(view, file); }));
+      };
+      ASSERT_TRUE(record().carried());
+      proto::CatalogueCommand command;
+      proto::Settlement::File& settled = *command.mutable_settle()->add_files();
+      settled.set_file(file);
+      settled.set_blob(other_blob);
+      for (const ServerId server : {77, 78}) settled.add_receipts()->set_server(server);
+      EXPECT_OK(files::commit_to_catalogue(group, command));
+
+      client.session.loop().sleep_for(1s);
+      const files::Places places = must(files::Content::parse(record().content())).places;
+      EXPECT_NE(places[0], 77);
+      proto::CopyMove& move = *command.mutable_move();
+      move.set_file(file);
+      move.set_blob(other_blob);
+      move.set_from(places[0]);
+      move.mutable_to()->set_server(79);
+      EXPECT_CODE(files::commit_to_catalogue(group, command), Code::version_conflict);
+    });
+    EXPECT_TRUE(has_two_good_copies(cluster, saved));
+  });
 }
 
 TEST(Repair, ScrubbingMendsFlippedBitsThatNobodyReads) {

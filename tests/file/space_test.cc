@@ -119,6 +119,33 @@ TEST(Space, ReclaimingSparesBareLinkedAndOpenFiles) {
   });
 }
 
+TEST(Space, AnOpenFileOutlivesACutOf35SecondsWheneverItBegins) {
+  for (Duration lead = 0s; lead < 32s; lead += 2400ms) {
+    SCOPED_TRACE(lead.count());
+    SimCluster cluster(1, {.settings = {.retention = 1s}});
+    cluster.run([&] {
+      Names names(cluster.client());
+      const Saved open = save_named(cluster.client(), "/open", random_bytes(1, 5000));
+      cluster.machine("w0").start([&] {
+        Loop& loop = cluster.machine("w0").loop();
+        Fresh reader(cluster, loop);
+        // The first hold sets the renewals going, so the second has just missed one.
+        std::shared_ptr<void> hold = reader.files().hold(open.file);
+        loop.sleep_for(10ms);
+        hold = reader.files().hold(open.file);
+        loop.sleep_for(1h);
+      });
+      EXPECT_OK(names.unlink(must(names.target("/open"))));
+      cluster.loop().sleep_for(lead);
+      cluster.partition({"w0"});
+      cluster.loop().sleep_for(35s);
+      cluster.world().heal();
+      cluster.loop().sleep_for(40s);
+      EXPECT_OK(Files(cluster.client()).open(open.file.capability));
+    });
+  }
+}
+
 TEST(Space, ReclaimingGoesOnWhileLeadersKeepChangingAndStillSparesOpenFiles) {
   for (const uint64_t seed : seeds(3)) {
     SCOPED_TRACE(seed);
@@ -147,6 +174,51 @@ TEST(Space, ReclaimingGoesOnWhileLeadersKeepChangingAndStillSparesOpenFiles) {
       EXPECT_CODE(Files(client).open(open.file.capability), Code::not_found);
     });
   }
+}
+
+void restart_all_every_15_seconds(SimCluster& cluster, int times) {
+  for (int turn = 0; turn < times; ++turn) {
+    cluster.loop().sleep_for(15s);
+    for (const std::string& name : cluster.names(Role::server)) cluster.restart(name);
+  }
+  EXPECT_TRUE(cluster.wait_until_serving());
+}
+
+TEST(Space, ErasingGoesOnWhileServersKeepRestarting) {
+  for (const Duration clock_error : {0h, 9000h, -9000h}) {
+    SCOPED_TRACE(clock_error.count());
+    SimCluster cluster(7);
+    cluster.run([&] {
+      std::vector<Saved> doomed = save_mixture(cluster.client(), 24);
+      doomed.push_back(save(cluster.client(), 99, 12 * kChunk));
+      for (const Saved& saved : doomed) destroy(cluster.client(), saved.file);
+      for (const std::string& name : cluster.names(Role::server))
+        cluster.machine(name).jump_wall_clock(clock_error);
+      std::vector<Saved> kept;
+      for (int turn = 0; turn < 10; ++turn) {
+        restart_all_every_15_seconds(cluster, 1);
+        for (int each = 0; each < 4; ++each) kept.push_back(save(cluster.client(), 4 * turn + each, 100));
+      }
+      // Each server has written some zeros ahead in its last two runs.
+      EXPECT_LT(volume_bytes(cluster), bytes_in(doomed));
+      expect_two_good_copies(cluster, kept);
+    });
+  }
+}
+
+TEST(Space, ADraftKeepsItsUploadWhileServersKeepRestarting) {
+  SimCluster cluster(8);
+  cluster.run([&] {
+    Fresh writer(cluster, {.file_cache_bytes = 0});
+    const std::string data = random_bytes(1, 40 * kChunk);
+    const auto draft = writer.files().draft();
+    must(draft->write(0, data));
+    destroy(writer.client(), must(writer.files().commit(must(draft->upload()))));
+    cluster.loop().sleep_for(1min);
+    restart_all_every_15_seconds(cluster, 6);
+    EXPECT_EQ(cluster.world().total("file_blobs_erased_total"), 0);
+    EXPECT_TRUE(must(draft->read(0, data.size())).view() == data);
+  });
 }
 
 TEST(Space, WithEveryServerButOneFullCreatesFailPromptlyUntilFilesAreRemoved) {

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "fuzz/targets.h"
-#include "kernel/wire.h"
+#include "kernel/wire/wire.h"
 #include "platform/sim/world.h"
-#include "replica/write_ahead_log.h"
-#include "servers/file/volumes.h"
+#include "replica/storage/write_ahead_log.h"
+#include "servers/storage/volumes.h"
 
 namespace wick::fuzz {
 namespace {
@@ -58,7 +58,7 @@ void check_volume(std::string_view input) {
       return {};
     };
     {
-      files::Volumes volumes(loop, disk, {}, written);
+      files::Volumes volumes(loop, disk, ClusterKeys(Secret()), 1, written);
       WICK_CHECK(volumes.load(1 << 20).has_value());
       for (size_t i = 0; i < kPayloads.size(); ++i) {
         const files::Record record{{static_cast<uint8_t>(i)},
@@ -67,7 +67,7 @@ void check_volume(std::string_view input) {
       }
     }
     damage(disk, "volumes", input);
-    files::Volumes volumes(loop, disk, {}, written);
+    files::Volumes volumes(loop, disk, ClusterKeys(Secret()), 1, written);
     WICK_CHECK(volumes.load(1 << 20).has_value());
     for (const auto& [volume, size] : volumes.sizes())
       WICK_CHECK(volumes.replay(volume, 0, written).has_value());

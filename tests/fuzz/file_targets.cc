@@ -5,13 +5,13 @@
 #include <numeric>
 #include <sstream>
 
+#include "admin/membership.h"
 #include "cli/tar.h"
+#include "client/connect/settings.h"
 #include "fuzz/targets.h"
-#include "kernel/wire.h"
-#include "node/membership.h"
-#include "node/settings.h"
+#include "kernel/wire/wire.h"
 #include "platform/linux/descriptor.h"
-#include "verify/history.h"
+#include "tools/verify/history.h"
 
 namespace wick::fuzz {
 namespace {
@@ -88,10 +88,9 @@ void check_archives(std::string_view input) {
   const Descriptor file(memfd_create("archive", 0));
   WICK_CHECK(pwrite(file.get(), archive.data(), archive.size(), 0) >= 0);
   auto reader = cli::TarReader::open(file.get());
-  std::array<char, 4096> buffer;
   while (reader && reader->next().value_or(std::nullopt)) {
     // A sparse file may be any length.
-    for (int reads = 0; reads < 4 && reader->read(buffer).value_or(0) > 0;) ++reads;
+    for (int reads = 0; reads < 4 && reader->read().value_or(std::nullopt);) ++reads;
   }
 }
 

@@ -57,7 +57,7 @@ void check_datagrams(std::string_view input) {
     peer.send_datagram(server, input.substr(0, kMaxDatagram));
     loop.sleep_for(1ms);
     for (const std::string& reply : peer.heard) WICK_CHECK(reply.size() <= input.size());
-    WICK_CHECK(!kernel::Greeting(kernel::Ephemerals::make(loop), key().port).accept(input));
+    WICK_CHECK(!kernel::ClientHandshake(kernel::Ephemerals::make(loop), key().port).accept(input));
   });
 }
 
@@ -96,11 +96,14 @@ void check_client(std::string_view input) {
 
 void check_envelopes(std::string_view input) {
   if (Request request; kernel::decode_request(input, nullptr, request)) {
-    const kernel::Encoded again(request.capability, request.operation, request.id, request.message);
-    WICK_CHECK(again.head().append(again.bulk().view()) == input);
+    const kernel::Encoded again(request.capability, request.operation, request.id, request.message,
+                                request.pass ? &*request.pass : nullptr);
+    // The terms are set only as a request is sent.
+    WICK_CHECK(again.head().append(again.bulk().view()).substr(kernel::kRequestTermsSize) ==
+               input.substr(kernel::kRequestTermsSize));
   }
   if (const kernel::Reply reply = kernel::decode_reply(input, nullptr); reply.result) {
-    const kernel::Encoded again(reply.result, reply.stamp, reply.stay);
+    const kernel::Encoded again(reply.result, reply.stamp, reply.stay, reply.gap);
     WICK_CHECK(again.head().append(again.bulk().view()) == input);
   }
 }

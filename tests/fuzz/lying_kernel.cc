@@ -43,6 +43,11 @@ class LyingKernel final : public Kernel {
   void hint(const Port& port, Address address) override { real_->hint(port, address); }
   void warm(const Port& port) override { real_->warm(port); }
   void favour(std::vector<Address> peers) override { real_->favour(std::move(peers)); }
+  void rely_on_clock(const Port& witness, Instant asked, Instant until) override {
+    real_->rely_on_clock(witness, asked, until);
+  }
+  void settle_clock(const Request& request) override { real_->settle_clock(request); }
+  bool verify_clock(Instant deadline) override { return real_->verify_clock(deadline); }
 
  private:
   std::string spoilt(std::string bytes) {

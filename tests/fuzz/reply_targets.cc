@@ -1,12 +1,12 @@
 // A client of a simulated cluster does its usual work while the replies are spoilt. It may be misled, but it
 // must not stop or hang, and a file whose true description it holds must read right or fail.
-#include "client/admin.h"
-#include "client/locator.h"
-#include "client/name_cache.h"
-#include "client/name_check.h"
+#include "client/connect/admin.h"
+#include "client/locate/locator.h"
+#include "client/names/name_cache.h"
+#include "client/names/name_check.h"
 #include "fuzz/lying_kernel.h"
 #include "fuzz/targets.h"
-#include "kernel/wire.h"
+#include "kernel/wire/wire.h"
 #include "support/sim_cluster.h"
 #include "wick/processes.h"
 #include "wick/user_service.h"

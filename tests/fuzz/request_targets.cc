@@ -2,13 +2,13 @@
 // another user must still be served, also after the servers have read their disks again.
 //
 // Servers trust each other's changes, so the servers' own pass is used only for what is read-only.
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "client/files/open_file.h"
-#include "client/locator.h"
-#include "client/name_check.h"
+#include "client/locate/locator.h"
+#include "client/names/name_check.h"
 #include "fuzz/messages.h"
 #include "fuzz/targets.h"
-#include "kernel/wire.h"
+#include "kernel/wire/wire.h"
 #include "protocol/directory.pb.h"
 #include "protocol/locate.pb.h"
 #include "protocol/port_proof.h"
@@ -98,7 +98,7 @@ class Stranger {
   std::pair<Capability, std::optional<Port>> addressee(const Method& method, Dice& dice) {
     using enum ObjectKind;
     const std::string& service = method.service;
-    const auto group = port_of(static_cast<GroupId>(kFirstNameGroup + dice.below(kNameGroups)));
+    const auto group = port_of(static_cast<GroupId>(kFirstNameGroup + dice.below(kFoundedNameGroups)));
     const NodeConfig& server = cluster_.config("s" + std::to_string(dice.below(3)));
     const bool harmless = method.schema.options().operation().read_only();
     const Capability trusted = harmless ? cluster_.keys().server_pass() : client_.login.file_pass;

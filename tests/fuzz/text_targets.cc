@@ -3,12 +3,14 @@
 #include <sstream>
 
 #include "cli/output.h"
+#include "client/connect/seeds.h"
+#include "client/connect/text.h"
 #include "client/files/content.h"
-#include "client/frames.h"
+#include "client/jobs/frame_tokens.h"
+#include "client/jobs/frames.h"
 #include "fuzz/targets.h"
-#include "mount/command_line.h"
-#include "node/seeds.h"
-#include "node/text.h"
+#include "mount/prefetch/command_line.h"
+#include "mount/prefetch/references.h"
 #include "platform/encoding.h"
 #include "wick/entry.h"
 
@@ -40,6 +42,7 @@ void check_values(std::string_view input) {
   if (const auto time = parse_duration(input)) WICK_CHECK(*time >= 0ns);
   if (const auto seed = parse_seed(input)) WICK_CHECK(!seed->host.empty());
   std::ignore = parse_size(input);
+  std::ignore = tidy_frames(input);
   std::ignore = with_frames(input, {1, 2});
   if (const auto chunks = parse_frames(input, 3)) {
     const auto out_of_order = [](Chunk first, Chunk second) { return first.last >= second.first; };
@@ -51,8 +54,10 @@ void check_commands(std::string_view input) {
   std::vector<std::string> words;
   std::istringstream in{std::string(input)};
   for (std::string word; std::getline(in, word, ' ');) words.push_back(word);
-  for (const std::string& path : mount::guess_from("/a", words).paths) WICK_CHECK(path.starts_with('/'));
-  for (const mount::Include& include : mount::includes_of(input)) WICK_CHECK(input.contains(include.path));
+  const mount::CommandLine command = {"/a", words, words, {{"/wick", "/"}}};
+  for (const std::string& path : command.paths()) WICK_CHECK(!path.starts_with('/'));
+  WICK_CHECK(command.without_files().size() <= 4 * input.size() + 1);
+  for (const std::string_view path : mount::references_in(input)) WICK_CHECK(input.contains(path));
 }
 
 void check_names_shown(std::string_view input) {

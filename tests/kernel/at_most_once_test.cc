@@ -59,14 +59,18 @@ TEST(AtMostOnce, EveryCallSucceedsOnABadNetwork) {
   }
 }
 
-uint64_t run_every_fault(uint64_t seed) {
+enum class Tuned : bool { as_usual, at_random };
+
+uint64_t run_every_fault(uint64_t seed, Tuned tuned = Tuned::as_usual, size_t shards = 0) {
   Rig rig(seed);
+  if (tuned == Tuned::at_random) rig.world->vary_tuning();
   roughen(rig.world->network());
   bool done = false;
   bool stop = false;
   Serving serving = uneven_echo();
   serving.stop = &stop;
   serving.threads = 4;
+  serving.shards = shards;
   if (seed % 3 == 0) serving.limits.channels = 2;
   sim::Machine& server = rig.add_server(serving);
   std::vector<sim::Machine*> machines{&server};
@@ -99,6 +103,13 @@ uint64_t run_every_fault(uint64_t seed) {
   return rig.world->digest();
 }
 
+TEST(AtMostOnce, HoldsHoweverEachKernelIsTuned) {
+  for (const uint64_t seed : test::seeds(12)) {
+    SCOPED_TRACE(seed);
+    run_every_fault(seed, Tuned::at_random);
+  }
+}
+
 TEST(AtMostOnce, HoldsThroughCrashesStopsPausesAndPartitions) {
   for (const uint64_t seed : test::seeds(12)) {
     SCOPED_TRACE(seed);
@@ -106,7 +117,17 @@ TEST(AtMostOnce, HoldsThroughCrashesStopsPausesAndPartitions) {
   }
 }
 
-TEST(AtMostOnce, ASeedReplaysExactly) { EXPECT_EQ(run_every_fault(3), run_every_fault(3)); }
+TEST(AtMostOnce, HoldsOnAServerWithShards) {
+  for (const uint64_t seed : test::seeds(12)) {
+    SCOPED_TRACE(seed);
+    run_every_fault(seed, seed % 2 == 0 ? Tuned::at_random : Tuned::as_usual, 3);
+  }
+}
+
+TEST(AtMostOnce, ASeedReplaysExactly) {
+  for (const size_t shards : {0, 3})
+    EXPECT_EQ(run_every_fault(3, Tuned::as_usual, shards), run_every_fault(3, Tuned::as_usual, shards));
+}
 
 Serving stalling() {
   return {[](Loop& loop, Listener&, const Request& request) -> Result<Message> {

@@ -1,8 +1,8 @@
 // Calls on a healthy network, and what they cost.
 #include <gmock/gmock.h>
 
-#include "kernel/packet.h"
 #include "kernel/rig.h"
+#include "kernel/wire/packet.h"
 
 namespace wick::testing {
 namespace {

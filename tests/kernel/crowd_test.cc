@@ -1,8 +1,8 @@
 // More callers than a server can serve, and senders that mean to wear it out.
-#include "kernel/cookies.h"
-#include "kernel/hello_budget.h"
 #include "kernel/raw_peer.h"
 #include "kernel/rig.h"
+#include "kernel/secure/cookies.h"
+#include "kernel/secure/hello_budget.h"
 
 namespace wick::testing {
 namespace {
@@ -127,7 +127,8 @@ TEST(Hellos, AFloodGetsFewKeyExchangesAndDelaysNoReturningClient) {
     RawPeer stranger(rig.world->loop(), {});
     for (int i = 0; i < 10'000; ++i, rig.sleep(200us)) {
       stranger.send_datagram(
-          server, kernel::Greeting(kernel::Ephemerals::make(rig.world->loop()), key_number(1).port).hello());
+          server,
+          kernel::ClientHandshake(kernel::Ephemerals::make(rig.world->loop()), key_number(1).port).hello());
     }
     EXPECT_LT(std::ranges::count_if(stranger.heard, is_welcome), 200);
   });
@@ -154,7 +155,8 @@ TEST(Hellos, AFloodFromForgedAddressesDelaysNoClient) {
         for (int i = 0; i < 600; ++i, own.sleep_for(2ms)) {
           PortKey fresh = ephemeral;
           own.fill_random(fresh.public_key);
-          own.bind({}).value()->send(server, as_octets(kernel::Greeting(fresh, key_number(1).port).hello()));
+          own.bind({}).value()->send(server,
+                                     as_octets(kernel::ClientHandshake(fresh, key_number(1).port).hello()));
         }
       });
     }
@@ -162,6 +164,27 @@ TEST(Hellos, AFloodFromForgedAddressesDelaysNoClient) {
     EXPECT_GT(rig.world->total("kernel_hellos_dropped_total"), 15'000);
   });
   rig.check_promise();
+}
+
+TEST(Hellos, AFloodFromAFavouredAddressGetsFewKeyExchangesAndDoesNotKeepThePeerOut) {
+  Rig rig;
+  const Address peer{rig.world->loop().bind({}).value()->address().ip, kServerPort};
+  const Address server = address_of(rig.add_server({.favoured = {peer}}));
+  rig.run([&] {
+    Loop& loop = rig.world->loop();
+    {
+      RawPeer forger(loop, peer);
+      PortKey ephemeral = kernel::Ephemerals::make(loop);
+      for (int i = 0; i < 5000; ++i, rig.sleep(200us)) {
+        loop.fill_random(ephemeral.public_key);
+        forger.send_datagram(server, kernel::ClientHandshake(ephemeral, key_number(1).port).hello());
+      }
+      EXPECT_LT(std::ranges::count_if(forger.heard, is_welcome), 120);
+    }
+    Client favoured{.kernel = Kernel::open(loop, peer).value()};
+    favoured.kernel->hint(key_number(1).port, server);
+    EXPECT_TRUE(rig.logged_call(favoured, 1ms));
+  });
 }
 
 TEST(Hellos, ACookieIsGoodOnlyForItsAddressAndChannelAndForAWhile) {

@@ -1,10 +1,10 @@
 // The handshake against an independent implementation, and the ciphers against each other.
 #include <set>
 
-#include "kernel/cipher.h"
-#include "kernel/noise.h"
-#include "kernel/replay_window.h"
 #include "kernel/rig.h"
+#include "kernel/secure/cipher.h"
+#include "kernel/secure/noise.h"
+#include "kernel/secure/replay_window.h"
 
 namespace wick::kernel {
 namespace {

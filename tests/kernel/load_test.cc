@@ -66,6 +66,43 @@ TEST(Load, CallsSharePacketsWhileThePathIsBackedUp) {
   EXPECT_GT(rig.errors[Code::timeout], 0);
 }
 
+TEST(Load, ChannelsThatAreSeldomUsedLearnFromEachOtherThatTheNetworkIsSlow) {
+  Rig rig;
+  std::vector<std::pair<Port, Address>> servers;
+  for (uint8_t number = 1; number <= 12; ++number) {
+    const PortKey key = PortKey::from_secret({0, number});
+    servers.emplace_back(key.port, address_of(rig.add_server({.key = key})));
+  }
+  rig.add_client({}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    for (const auto& [port, address] : servers) client.kernel->hint(port, address);
+    for (size_t call = 0; call < 600; ++call, loop.sleep_for(10ms)) {
+      if (call == servers.size()) rig.world->network().delay = 4ms;
+      EXPECT_TRUE(client.call("x", Resend::harmless, 1s, {}, servers[call % servers.size()].first));
+    }
+    EXPECT_LT(loop.counter("kernel_retransmissions_total"), 30);
+  });
+  rig.run();
+}
+
+TEST(Load, ALargeReplyToAClientThatDiedIsNotKeptForLong) {
+  Rig rig;
+  sim::Machine* reader = nullptr;
+  const auto read = [&](Loop&, Listener&, const Request&) {
+    rig.world->partition({reader});
+    return Message{"", pattern(4 << 20, 1)};
+  };
+  sim::Machine& server = rig.add_server({.handler = read, .limits = {.large_reply_life = 20s}});
+  reader = &rig.add_client({address_of(server)},
+                           [](Client& client) { EXPECT_FALSE(client.call("read", Resend::harmless, 1s)); });
+  rig.run([&] {
+    rig.sleep(10s);
+    EXPECT_GT(server.loop().counter("kernel_kept_reply_bytes"), 4 << 20);
+    rig.sleep(80s);
+    EXPECT_EQ(server.loop().counter("kernel_kept_reply_bytes"), 0);
+  });
+}
+
 TEST(Load, APausedServerIsNotBuriedInRetries) {
   Rig rig;
   sim::Machine& server = rig.add_server();

@@ -2,6 +2,9 @@
 
 #include <random>
 
+#include "platform/sim/loop_set.h"
+#include "shards/server_kernel.h"
+
 namespace wick::testing {
 
 PortKey key_number(uint8_t number) {
@@ -47,7 +50,9 @@ sim::Machine& Rig::add_server(const Serving& serving) {
 void Rig::serve(sim::Machine& machine, const Serving& serving) {
   machine.start([this, &machine, serving] {
     Loop& loop = machine.loop();
-    const auto kernel = Kernel::open(loop, address_of(machine), serving.limits).value();
+    const auto kernel = shards::open_server_kernel(loop, address_of(machine), {.for_calls = serving.shards},
+                                                   sim::loop_sets(loop), serving.limits)
+                            .value();
     const auto listener = kernel->listen(serving.key);
     kernel->favour(serving.favoured);
     if (serving.durable) listener->set_stamp(0);

@@ -33,6 +33,7 @@ struct Serving {
   std::vector<Address> favoured = {};
   // Setting it stops the server cleanly.
   const bool* stop = nullptr;
+  size_t shards = 0;
 };
 
 // A resolver that answers from a list, as a locate service would.

@@ -134,6 +134,37 @@ TEST(Routing, AForgottenFirstCopyIsMadeAfreshWithANewStamp) {
   rig.run();
 }
 
+// The member advertised no stamp while it was catching up. It has since restarted, and now leads.
+TEST(Routing, ACallIntoADeadChannelDoesNotKeepThatChannelsOldStamp) {
+  for (const Duration since_served : {1s, 100s}) {
+    Rig rig;
+    uint64_t stamp = 1000;
+    const Serving leading{
+        .handler = [&](Loop&, Listener& listener, const Request& request) -> Result<Message> {
+          listener.set_stamp(stamp);
+          if (request.id && request.id->stamp < stamp) return fail(Code::forgotten);
+          return request.message;
+        },
+        .durable = true};
+    sim::Machine& member = rig.add_server(leading);
+    sim::Machine& first_leader = rig.add_server(leading);
+    rig.add_client({address_of(first_leader)}, [&](Client& client) {
+      EXPECT_TRUE(client.call("first", Resend::durable));
+      client.kernel->loop().sleep_for(since_served);
+      if (since_served > 1min) stamp = 2000;
+      client.kernel->hint(key_number(1).port, address_of(member));
+      client.kernel->warm(key_number(1).port);
+      client.kernel->loop().sleep_for(1s);
+      client.resolver.addresses = {address_of(member)};
+      first_leader.kill();
+      member.kill();
+      rig.serve(member, leading);
+      EXPECT_EQ(code_of(client.call("second", Resend::durable)), Code{});
+    });
+    rig.run();
+  }
+}
+
 TEST(Routing, DurableMeansNeverWhereRepliesAreNotDurable) {
   Rig rig;
   Group group(rig, false);
@@ -289,11 +320,54 @@ TEST(Routing, WarmingOpensTheChannelOnce) {
     for (int i = 0; i < 10; ++i) {
       client.kernel->warm(key_number(1).port);
       client.kernel->loop().sleep_for(2s);
-      EXPECT_EQ(rig.world->total("kernel_packets_sent_total"), 2);
+      EXPECT_EQ(rig.world->total("kernel_packets_sent_total"), 4) << "hello, welcome, ping and pong";
     }
     EXPECT_TRUE(client.call("x", Resend::harmless, 200us));
   });
   rig.run();
+}
+
+// As when a leader that was cut off gets its group back.
+TEST(Routing, ALostProbeToAServerThatHasReturnedIsSoonRepeated) {
+  struct Steering : ListResolver {
+    bool steers(const Port& /*port*/) const override { return true; }
+  } steering;
+  Rig rig;
+  Group group(rig);
+  rig.add_client({}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    client.kernel->set_resolver(&steering);
+    client.kernel->hint(key_number(1).port, group.addresses[3]);
+    ASSERT_TRUE(client.call("before"));
+    rig.world->partition({group.members[3]});
+    EXPECT_FALSE(client.call("during", Resend::harmless, 300ms));
+    group.beliefs.fill(0);
+    client.kernel->hint(key_number(1).port, group.addresses[0]);
+    ASSERT_TRUE(client.call("successor"));
+    loop.sleep_for(3s);
+    group.beliefs.fill(3);
+    Threads threads(loop);
+    threads.spawn([&] { EXPECT_TRUE(client.call("after", Resend::harmless, 20ms)); });
+    loop.sleep_for(1ms);
+    rig.world->heal();
+    threads.join();
+  });
+  rig.run();
+}
+
+TEST(Routing, AWarmedChannelIsNotForgottenAsAStranger) {
+  Rig rig;
+  const Address server = address_of(rig.add_server({.limits = {.strangers = 4}}));
+  for (int i = 0; i < 20; ++i) {
+    rig.add_client({server}, [&, i](Client& client) {
+      client.kernel->loop().sleep_for(i * 10ms);
+      client.kernel->warm(key_number(1).port);
+      client.kernel->loop().sleep_for(1s);
+      EXPECT_TRUE(client.call("x", Resend::harmless));
+    });
+  }
+  rig.run();
+  EXPECT_EQ(rig.world->total("kernel_handshakes_total"), 20);
 }
 
 }  // namespace

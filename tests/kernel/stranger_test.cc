@@ -99,7 +99,7 @@ TEST(Stranger, GetsBoundedStateAndNoLargerReplies) {
     RawPeer stranger(loop, {});
     for (size_t i = 0; i < 600; ++i) {
       std::string packet =
-          kernel::Greeting(kernel::Ephemerals::make(loop), key_number(1 + i % 5 / 4).port).hello();
+          kernel::ClientHandshake(kernel::Ephemerals::make(loop), key_number(1 + i % 5 / 4).port).hello();
       if (i % 2 == 0) packet = std::string(1, static_cast<char>(i / 2 % 8)).append(pattern(i / 16, i).view());
       stranger.heard.clear();
       stranger.send_datagram(server, packet);
@@ -120,7 +120,7 @@ TEST(Stranger, AnotherVersionIsToldSoAndTheCallersErrorSaysSo) {
   rig.add_client({}, [&](Client& client) {
     Loop& loop = client.kernel->loop();
     RawPeer newer(loop, {});
-    std::string hello = kernel::Greeting(kernel::Ephemerals::make(loop), key_number(1).port).hello();
+    std::string hello = kernel::ClientHandshake(kernel::Ephemerals::make(loop), key_number(1).port).hello();
     hello[kernel::kPrefixSize] = 99;
     newer.send_datagram(server, hello);
     loop.sleep_for(1ms);

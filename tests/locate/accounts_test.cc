@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "client/admin.h"
-#include "client/locator.h"
+#include "client/connect/admin.h"
+#include "client/locate/locator.h"
 #include "protocol/locate.wick.h"
 #include "protocol/port_proof.h"
 #include "support/sim_cluster.h"

@@ -47,13 +47,55 @@ TEST_F(Leaders, TheAnswerComesWithTheSuccessor) {
   });
 }
 
+TEST_F(Leaders, ASessionThatWasNotCallingGoesStraightToTheSuccessor) {
+  cluster_.run([&] {
+    const Capability root = cluster_.login().root;
+    const auto call = [&] {
+      const Instant began = cluster_.loop().now();
+      EXPECT_OK(object::info(cluster_.client().session.kernel(), root, began + 2s));
+      return cluster_.loop().now() - began;
+    };
+    call();
+    cluster_.loop().sleep_for(2s);
+    cluster_.machine(cluster_.leader(group_of(root.object))).pause();
+    cluster_.loop().sleep_for(350ms);
+    EXPECT_LT(call() / 1ms, 10);
+  });
+}
+
 TEST_F(Leaders, AServerWithoutAMajorityNamesNobody) {
   cluster_.run([&] {
     cluster_.kill("s1");
     cluster_.kill("s2");
     cluster_.loop().sleep_for(2s);
     EXPECT_FALSE(ask("s0", kRunGroup, 1));
-    EXPECT_EQ(ask("s0", kGroups, 1).error().code, Code::invalid);
+    EXPECT_EQ(ask("s0", kMostGroups, 1).error().code, Code::invalid);
+  });
+}
+
+// Most of twelve servers are not members of the group, and any of them may be the one that is asked.
+TEST(NewLeader, IsReachedWithinAFewRoundTripsOfItsElection) {
+  SimCluster cluster(1, {.servers = 12, .workstations = 12});
+  cluster.run([&] {
+    cluster.world().network().delay = 500us;
+    const auto call = [](Client& client) {
+      EXPECT_OK(object::info(client.session.kernel(), client.login.run_pass, client.deadline()));
+    };
+    for (const std::string& name : cluster.names(Role::workstation)) cluster.on(name, call);
+    cluster.kill(cluster.leader(kLocateGroup));
+    Threads callers(cluster.loop());
+    for (const std::string& name : cluster.names(Role::workstation))
+      callers.spawn([&, name] { cluster.on(name, call); });
+    while (cluster.leader_now(kLocateGroup).empty()) cluster.loop().sleep_for(100us);
+    // The answers themselves wait until the old leader's cache leases have run out.
+    const int64_t& channels =
+        cluster.machine(cluster.leader(kLocateGroup)).loop().counter("kernel_server_channels");
+    const int64_t before = channels;
+    cluster.loop().sleep_for(5ms);
+    const int64_t soon_after = channels;
+    callers.join();
+    // A few had a channel to it already, or asked the dead server first.
+    EXPECT_GE(soon_after - before, 9);
   });
 }
 

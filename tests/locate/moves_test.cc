@@ -162,7 +162,7 @@ TEST(ManyClients, ReachAMajorityThatReturnsAtNewAddresses) {
   });
 }
 
-TEST_P(Moves, AMoveCostsAClientNoQueryAndOneRenewalOfEachWatch) {
+TEST_P(Moves, AMoveCostsAClientNoQueryAndOneRenewalOfEachWatchForEachPieceOfNews) {
   SimCluster cluster(GetParam());
   cluster.run([&] {
     cluster.on("w0", [](Client& client) { EXPECT_OK(ask_root(client)); });
@@ -170,11 +170,17 @@ TEST_P(Moves, AMoveCostsAClientNoQueryAndOneRenewalOfEachWatch) {
     const auto count = [&](const char* name) { return cluster.machine("w0").loop().counter(name); };
     const int64_t queries = count("locate_queries_total");
     const int64_t watches = count("locate_watches_total");
+    const int64_t leaderships = cluster.world().total("replica_leaderships_total");
     cluster.move(cluster.leader(kFirstNameGroup));
     cluster.loop().sleep_for(5s);
     cluster.on("w0", [](Client& client) { EXPECT_OK(ask_root(client)); });
     EXPECT_EQ(count("locate_queries_total"), queries);
-    EXPECT_EQ(count("locate_watches_total"), watches + 2);
+    const int64_t new_leaders = cluster.world().total("replica_leaderships_total") - leaderships;
+    EXPECT_GE(count("locate_watches_total"), watches + 2);
+    EXPECT_LE(count("locate_watches_total"), watches + 2 * (1 + new_leaders));
+    const int64_t settled = count("locate_watches_total");
+    cluster.loop().sleep_for(20s);
+    EXPECT_EQ(count("locate_watches_total"), settled);
   });
 }
 

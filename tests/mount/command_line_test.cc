@@ -1,31 +1,47 @@
-#include "mount/command_line.h"
+#include "mount/prefetch/command_line.h"
 
 #include <gmock/gmock.h>
+
+#include "mount/prefetch/references.h"
 
 namespace wick::mount {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::IsSupersetOf;
+using testing::Not;
 
-TEST(CommandLine, FindsSourcesFoldersAndOtherPaths) {
-  const std::vector<std::string> words = {
-      "g++", "-c",       "src/a.cc",        "-Iinc",     "-isystem", "/wick/sdk",
-      "-O2", "-I/usr/x", "--scene=s/a.pov", "+Os/a.png", "/etc/b",   "two\nlines"};
-  const Guesses guesses = guess_from("/shot", words);
-  EXPECT_THAT(guesses.sources, ElementsAre("/shot/src/a.cc"));
-  EXPECT_THAT(guesses.header_folders, ElementsAre("/shot/inc", "/sdk"));
-  EXPECT_THAT(guesses.paths, ElementsAre("/shot/g++", "/shot/s/a.pov", "/shot/s/a.png"));
+CommandLine command(std::vector<std::string> arguments, std::vector<std::string> environment = {}) {
+  return {"/shot", std::move(arguments), std::move(environment), {{"/wick", "/"}, {"/mnt/film", "/film"}}};
 }
 
-TEST(CommandLine, ReadsIncludesAndSurvivesBrokenOnes) {
-  std::vector<std::pair<std::string_view, bool>> found;
-  for (const Include& each :
-       includes_of("#include <a/b.h>\r\n # \tinclude\"c.h\"\n#include MACRO\n#include <open\n"
-                   "#if X\n#include <d>\n#include_next <e>\n#include \"cut")) {
-    found.emplace_back(each.path, each.quoted);
-  }
-  EXPECT_THAT(found, ElementsAre(std::pair("a/b.h", false), std::pair("c.h", true), std::pair("d", false)));
-  EXPECT_TRUE(includes_of("#").empty());
+TEST(CommandLine, FindsPathsInWordsOptionsScriptsAndVariables) {
+  const auto paths = command({"g++", "src/a.cc", "-Iinc", "-isystem/wick/sdk", "--scene=s/a.pov", "/etc/b",
+                              "my scene.blend", "cat ../x /mnt/film/y > z", "/mnt/films/no"},
+                             {"PATH=/usr/bin:/wick/sw/bin", "OCIO=/mnt/film/config.ocio"})
+                         .paths();
+  EXPECT_THAT(paths, IsSupersetOf({"shot/src/a.cc", "shot/inc", "sdk", "shot/s/a.pov", "shot/my scene.blend",
+                                   "x", "film/y", "shot/z", "sw/bin/g++", "film/config.ocio"}));
+  EXPECT_THAT(paths, Not(Contains(testing::AnyOf("etc/b", "usr/bin", "films/no", "film/s/no"))));
+}
+
+TEST(CommandLine, FramesOfOneJobAndJobsOfOneKindLookAlike) {
+  const CommandLine frame = command({"render", "a.scene", "-f", "9", "out/f0009.exr"});
+  const CommandLine next = command({"render", "a.scene", "-f", "10", "out/f0010.exr"});
+  const CommandLine other_scene = command({"render", "b.scene", "-f", "1", "elsewhere/g1.exr"});
+  EXPECT_EQ(frame.without_numbers(), next.without_numbers());
+  EXPECT_NE(frame.without_numbers(), other_scene.without_numbers());
+  EXPECT_EQ(frame.without_files(), other_scene.without_files());
+  EXPECT_NE(frame.without_files(), command({"bake", "a.scene", "-f", "9", "out/f0009.exr"}).without_files());
+}
+
+TEST(References, AreFoundInAnyLanguage) {
+  EXPECT_THAT(references_in("#include <a/b.h>\r\n # include\"c.h\"\n#include <d>\nvector<int> e = f.g;\n"
+                            "asset t = @tex/wood.tx@\nimage_map { png 'sky.png' }\nmain.o\n"
+                            "exec /wick/sw/tool 1.5 \"two words\" // a note.\n#include \"cut.h"),
+              ElementsAre("a/b.h", "c.h", "d", "tex/wood.tx", "sky.png", "main.o", "/wick/sw/tool"));
+  EXPECT_THAT(references_in(std::string("\177ELF\0 \"a.h\"", 11)), ElementsAre());
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "mount/reply_guard.h"
+#include "mount/freshness/reply_guard.h"
 
 #include <gtest/gtest.h>
 

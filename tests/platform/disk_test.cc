@@ -57,6 +57,34 @@ TEST(LinuxStore, ItsCacheFollowsWhatIsStoredAndNotWhatWasWritten) {
   });
 }
 
+TEST(LinuxStore, ErasedKeysLeaveTheLoopAndAreSoonDropped) {
+  constexpr int kErased = 100'000;
+  const ScratchFolder folder;
+  const auto loop = LinuxLoop::create();
+  loop->run([&] {
+    const auto disk = open_linux_disk(*loop, folder.path()).value();
+    const auto store = disk->open_store("store").value();
+    const auto scan_leaves_loop = [&] {
+      const int64_t before = loop->counter("store_read_misses_total");
+      std::vector<std::string> keys;
+      EXPECT_TRUE(store->scan("key", "kez", [&](std::string_view key, std::string_view) {
+        keys.emplace_back(key);
+        return true;
+      }));
+      EXPECT_THAT(keys, ElementsAre(key_of(0), key_of(kErased + 1)));
+      return loop->counter("store_read_misses_total") > before;
+    };
+    fill(*store, kErased + 2);
+    std::vector<StoreChange> erasures;
+    for (int key = 1; key <= kErased; ++key) erasures.push_back({key_of(key), std::nullopt});
+    ASSERT_TRUE(store->write(erasures));
+    EXPECT_TRUE(scan_leaves_loop());
+    ASSERT_TRUE(store->flush());
+    for (const Instant deadline = loop->now() + 1min; scan_leaves_loop(); loop->sleep_for(20ms))
+      ASSERT_LT(loop->now(), deadline);
+  });
+}
+
 // Tables that do not overlap end up side by side in one level.
 TEST(LinuxStore, AScanGoesOnFromACachedTableIntoAColdOne) {
   constexpr int kTables = 12;

@@ -82,7 +82,7 @@ TEST(WorldTest, AFullLinkDropsPackets) {
   const auto socket = world->loop().bind({}).value();
   const std::vector<uint8_t> datagram(kMaxDatagram);
   for (int i = 0; i < 2000; ++i) socket->send({machine.ip(), kPort}, datagram);
-  EXPECT_NEAR(world->total("link_drops_total"), 2000 - (2 << 20) / 1538.0, 5);
+  EXPECT_NEAR(world->total("link_drops_total"), 2000 - (2 << 20) / (kMaxDatagram + 66.0), 5);
 }
 
 TEST(WorldTest, LosingPowerKeepsWhatWasSyncedAndAnyPartOfTheRest) {

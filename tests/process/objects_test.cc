@@ -1,7 +1,7 @@
 // Processes and segments as objects, on the production process server with fake commands.
 #include <gmock/gmock.h>
 
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "support/fake_sandboxes.h"

@@ -8,14 +8,19 @@ import sys
 import time
 from pathlib import Path
 
+import load_drafts
 import load_heirs
 import load_ledger
+import load_locks
 import load_names
 import load_objects
 import load_sharing
+import load_steering
+import load_users
 import wick
 from doors import Command, Job, Mount, Python, Spawn
 from record import BEAT, Recorder
+from system import wait_until
 
 
 def serve(folder: Path, log: Recorder, name: str, node: str) -> None:
@@ -43,12 +48,17 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
     log.note("client", nodes=[node, other_node])
     if kind.startswith("serve-"):
         return serve(folder, log, kind.removeprefix("serve-"), node)
+
+    def neighbour() -> Mount:
+        return Mount(other_node, folder / log.who)
+
     steps = {
         "python": lambda: load_names.names(log, Python(node)),
         "command": lambda: load_names.names(log, Command(node)),
         "pool": lambda: load_names.names(log, Job(node)),
         "spawn": lambda: load_names.names(log, Spawn(node)),
         "mount": lambda: load_names.names(log, Mount(node, folder / log.who)),
+        "bursts": lambda: load_names.bursts(log, Python(node)),
         "batches": lambda: load_names.batches(log, Python(node)),
         "readers": lambda: load_names.readers(log, Mount(node, folder / log.who)),
         "ledger": lambda: load_ledger.ledger(log, Python(node), other_node),
@@ -66,9 +76,28 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "segments": lambda: load_objects.segments(log, Python(node)),
         "call-red": lambda: load_objects.calls(log, Python(node), folder, "red"),
         "call-blue": lambda: load_objects.calls(log, Python(node), folder, "blue"),
+        "turns": lambda: load_locks.turns(log, Mount(node, folder / log.who)),
+        "pool-turns": lambda: load_locks.turns(log, Python(node)),
+        "rows": lambda: load_locks.rows(log, Mount(node, folder / log.who)),
+        "pool-rows": lambda: load_locks.rows(log, Python(node)),
+        "deaths": lambda: load_drafts.deaths(log, Mount(node, folder / log.who), Python(other_node)),
+        "pool-deaths": lambda: load_drafts.deaths(log, Python(node), Python(other_node)),
+        "steps": lambda: load_drafts.steps(log, Python(node), Python(other_node)),
+        "shuffles": lambda: load_drafts.shuffles(log, Python(node), Python(other_node)),
+        "shared-steps": lambda: load_drafts.steps(log, Python(node), Python(other_node), neighbour()),
+        "shared-shuffles": lambda: load_drafts.shuffles(log, Python(node), Python(other_node), neighbour()),
+        "outputs": lambda: load_drafts.outputs(log, Python(node), Python(other_node)),
+        "leavers": lambda: load_users.leavers(log, Python(node), other_node, folder),
+        "tenants": lambda: load_users.tenants(log, node),
+        "custody": lambda: load_users.custody(log, Python(node), Python(other_node)),
+        "seats": lambda: load_steering.seats(log, Python(node)),
+        "counter": lambda: load_steering.counter(log, Python(node)),
+        "dependants": lambda: load_steering.dependants(log, Python(node)),
     }[kind]()
     next(steps)
     (folder / "ready" / log.who).touch()
+    # SQLite polls for its lock, so clients that went on at once could keep the last one from its first step.
+    wait_until((folder / "go").exists, "the other clients' start", 600)
     beats = 0
     while not (folder / "stop").exists():
         beats = (beats or next(steps) * (8 if kind == "command" else 1)) - 1

@@ -6,12 +6,16 @@ import subprocess
 import sys
 from pathlib import Path
 
+import load_locks
 from record import Recorder
 from system import HERE, shell, wait_until
 
 KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "files", "ledger",
          "mount-ledger", "capabilities", "jobs", "jobs", "segments", "call-red", "call-blue", "sharing",
-         "sharing", "crowd", "batches", "tree", "tree", "spawn", "spawn-ledger", "heirs", "edits", "race"]
+         "sharing", "crowd", "batches", "tree", "tree", "spawn", "spawn-ledger", "heirs", "edits", "race",
+         "turns", "turns", "pool-turns", "pool-turns", "rows", "pool-rows", "deaths", "pool-deaths", "steps",
+         "steps", "shuffles", "outputs", "leavers", "tenants", "custody", "seats", "counter", "dependants",
+         "bursts", "shared-steps", "shared-shuffles"]
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]
 FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/ledgers", "/shared",
@@ -37,13 +41,15 @@ class Crew:
     def prepare_cluster(self) -> None:
         for path in FOLDERS:
             shell("wick", "mkdir", "-p", path)
+        load_locks.prepare(self.folder / "locks-at-first")
         for service in SERVICES:
             self.instances[service] = self.client(f"serve-{service}")
             wait_until((self.folder / f"{service}.capabilities").exists, "a service's start")
 
-    def start(self, crews: int) -> None:
-        self.clients = [self.client(kind) for kind in KINDS * crews]
+    def start(self, crews: int, kinds: list[str] = KINDS) -> None:
+        self.clients = [self.client(kind) for kind in kinds * crews]
         wait_until(lambda: len(os.listdir(self.folder / "ready")) == len(self.clients), "the clients' start")
+        (self.folder / "go").touch()
 
     def stop(self) -> None:
         (self.folder / "stop").touch()
@@ -54,5 +60,6 @@ class Crew:
         """Only once the clients of every machine have stopped."""
         shell("wick", "get", "-r", "/tree", tree := self.folder / "tree")
         self.log.note("tree", made=TREE, found=sorted(path.name for path in tree.rglob("*")))
+        load_locks.inspect(self.log, self.folder / "locks-at-last")
         fsck = subprocess.run(["wick", "fsck", "--read", "/"], capture_output=True, text=True)
         self.log.note("fsck", status=fsck.returncode, said=(fsck.stdout + fsck.stderr)[-2000:])

@@ -12,16 +12,15 @@ from pathlib import Path
 
 from system import shell, wait_until
 
-SIZE = "3G"
 EXT4_IOC_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 class Disk:
-    def __init__(self, image: Path, folder: Path) -> None:
+    def __init__(self, image: Path, folder: Path, gibibytes: int) -> None:
         self.image = image
         self.folder = folder
         folder.mkdir()
-        shell("mkfs.ext4", "-m", 0, "-b", 4096, image, SIZE)
+        shell("mkfs.ext4", "-m", 0, "-b", 4096, image, f"{gibibytes}G")
         self.mount()
 
     def mount(self) -> None:
@@ -34,6 +33,10 @@ class Disk:
         os.close(folder)
         wait_until(lambda: subprocess.run(["umount", "--quiet", self.folder]).returncode == 0, "an unmount")
         self.mount()
+
+    def discard(self) -> None:
+        shell("umount", "--lazy", self.folder)
+        self.image.unlink()
 
     def sync(self) -> None:
         """Needed after the check's own changes, or a later power cut would spoil a second disk."""

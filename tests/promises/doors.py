@@ -9,28 +9,33 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import wick
 from record import TIMEOUT, Failed
 
-# The second keeps only a mapping. Python's own `mmap` would keep a descriptor too.
-DEATHS = ['exec > "$0"; echo half; kill -9 $$', """exec /usr/bin/python3 -Sc '
+DEATH = 'exec > "$0"; echo half; kill -9 $$'
+# It keeps only a mapping. Python's own `mmap` would keep a descriptor too.
+MAPPED_DEATH = """exec /usr/bin/python3 -Sc '
 import ctypes, os, sys
 sys.excepthook = lambda *_: os.kill(os.getpid(), 9)
 (mmap := ctypes.CDLL(None).mmap).restype = ctypes.c_void_p
-os.ftruncate(file := os.open(sys.argv[1], os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644), 8)
+os.write(file := os.open(sys.argv[1], os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o644), data := os.read(0, 99))
 if (mapped := mmap(None, ctypes.c_size_t(8), 3, 1, file, ctypes.c_size_t(0))) < 1 << 63:
     os.close(file)
-    ctypes.memmove(mapped, b"half", 4)
-os.kill(os.getpid(), 9)' "$0" """]
+    ctypes.memmove(mapped, b"_mapped_", 8)
+os.kill(os.getpid(), 9)' "$0" """
+MAPPED_START = b"_mapped_"  # What that writer puts in place of the first bytes.
 Reading = tuple[bytes, int | None]  # The bytes, and the name's version if this door shows it.
 
 
 class Python:
     """A `wick` connection, or anything that it returned, with the exceptions translated."""
 
-    def __init__(self, node: str) -> None:
-        self.w = wick.connect(node=node, timeout=TIMEOUT)
+    def __init__(self, node: str, login: str = "") -> None:
+        self.env = Command(node, login).env
+        with mock.patch.dict(os.environ, self.env):
+            self.w = wick.connect(node=node, timeout=TIMEOUT)
 
     @staticmethod
     def do(call: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
@@ -47,6 +52,9 @@ class Python:
     def put(self, path: str, data: bytes, if_version: int | None = None) -> int | None:
         return int(self.save(path, data, if_version=if_version).version)
 
+    def processor_names(self) -> list[str]:
+        return sorted(each.name for each in self.processors())
+
     def get(self, path: str) -> Reading:
         entry = self.lookup(path)
         try:
@@ -56,8 +64,8 @@ class Python:
 
 
 class Command:
-    def __init__(self, node: str) -> None:
-        self.env = {**os.environ, "WICK_NODE": node}
+    def __init__(self, node: str, login: str = "") -> None:
+        self.env = {**os.environ, "WICK_NODE": node, **({"WICK_LOGIN": login} if login else {})}
 
     def run(self, *words: str, data: bytes = b"") -> bytes:
         done = subprocess.run(["wick", "--json", "--timeout", f"{TIMEOUT}s", *words], input=data,
@@ -87,17 +95,21 @@ class Command:
 class Mount:
     """Each has a mount to itself, since programs on one mount see each other's drafts."""
 
-    def __init__(self, node: str, folder: Path) -> None:
+    def __init__(self, node: str, folder: Path, login: str = "") -> None:
         self.folder = folder
         folder.mkdir()
-        Command(node).run("mount", "--cache", "4M", str(folder))
+        Command(node, login).run("mount", "--cache", "4M", str(folder))
+
+    def close(self) -> None:
+        subprocess.run(["wick", "unmount", "--lazy", self.folder], check=True)
+        self.folder.rmdir()
 
     def do(self, call: Callable[..., Any], *paths: str) -> Any:
         try:
             return call(*(self.folder / path.lstrip("/") for path in paths))
         except OSError as error:
             outcomes = {errno.EIO: "unknown", errno.ENOENT: "not_found", errno.ENOSPC: "no_space",
-                        errno.EEXIST: "exists"}
+                        errno.EEXIST: "exists", errno.ESTALE: "stale"}
             raise Failed(outcomes.get(error.errno or 0, f"errno {error.errno}"), str(error)) from None
 
     def put(self, path: str, data: bytes) -> int | None:
@@ -114,8 +126,12 @@ class Mount:
         self.do(os.rename, old, new)
 
     def die_writing(self, path: str) -> None:
-        script = random.choice(DEATHS)
-        self.do(lambda file: subprocess.run(["bash", "-c", script, file], capture_output=True), path)
+        self.do(lambda file: subprocess.run(["bash", "-c", DEATH, file], capture_output=True), path)
+
+    def die_mapping(self, path: str, data: bytes) -> None:
+        """Linux does not tell how such a writer ended, so a workstation publishes, as a local disk would."""
+        self.do(lambda file: subprocess.run(["bash", "-c", MAPPED_DEATH, file], input=data,
+                                            capture_output=True), path)
 
 
 class Job:
@@ -145,8 +161,7 @@ class Job:
         return None
 
     def get(self, path: str) -> Reading:
-        # A program of that name is given files from the processor's shared index.
-        return self.run(f'exec -a {random.choice(["cat", "cc1"])} cat "$0"', path), None
+        return self.run('cat "$0"', path), None
 
     def unlink(self, path: str) -> None:
         self.run('unlink "$0"', path)
@@ -156,7 +171,7 @@ class Job:
 
     def die_writing(self, path: str) -> None:
         with contextlib.suppress(Failed):
-            self.run(random.choice(DEATHS), path)
+            self.run(random.choice([DEATH, MAPPED_DEATH]), path, data=b"half a frame")
 
 
 class Spawn(Job):
@@ -164,7 +179,7 @@ class Spawn(Job):
 
     def __init__(self, node: str) -> None:
         super().__init__(node)
-        self.processor = min(each.name for each in self.python.processors())
+        self.processor = self.python.processor_names()[0]
 
     def execute(self, words: list[str], data: bytes) -> Any:
         process = self.python.spawn(self.processor, words, input=data)

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 
+import samples
 from delays import RESENT_TTL, resending
 from ground import Ground
 from record import REACH_SECONDS, load
@@ -25,7 +26,7 @@ def fault(steps: Callable[[Ground], Iterator[object]]) -> Fault:
 
 
 def some(names: list[str], most: int) -> list[str]:
-    return random.sample(names, random.randint(1, max(1, most)))
+    return random.sample(names, min(random.randint(1, max(1, most)), len(names)))
 
 
 def victims(ground: Ground) -> list[str]:
@@ -122,6 +123,18 @@ def pause(ground: Ground) -> Iterator[object]:
     ground.signal(names := victims(ground), signal.SIGSTOP)
     yield names
     ground.signal(names, signal.SIGCONT)
+
+
+@fault
+def pause_mounts(ground: Ground) -> Iterator[object]:
+    """A mount's process is frozen with its leases, its locks and its drafts."""
+    mounts = samples.mounts()
+    ground.harmed.update(clients := some(sorted(mounts), len(mounts) // 2))
+    for client in clients:
+        os.kill(mounts[client], signal.SIGSTOP)
+    yield clients
+    for client in clients:
+        os.kill(mounts[client], signal.SIGCONT)
 
 
 @fault

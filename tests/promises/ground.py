@@ -5,7 +5,6 @@ Each server's data folder is a disk of its own, kept in memory, and every node h
 
 import json
 import os
-import shutil
 import struct
 from pathlib import Path
 from typing import Any
@@ -13,17 +12,21 @@ from typing import Any
 from crew import Crew
 from disks import Disk
 from record import Recorder
+from samples import samples
 from system import HERE, shell, wait_until
 
-SETTINGS = 'retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
+# Four cores are the fewest with which a server has shards both for files and for other calls.
+SETTINGS = ('retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
+            'server_cores = 4\n')
+SLOTS = 8
+DISK_GIBIBYTES = 3  # For each crew. A disk that the load itself filled would look like a false refusal.
 SHIM_ROW, SHIM_ROWS = struct.Struct("iii"), 1 << 22
-CACHES = ["store_cache_bytes", "store_write_buffer_bytes", "replica_key_cache_bytes", "replica_log_bytes",
-          "file_cache_bytes", "shared_index_bytes"]
 
 
 class Ground:
-    def __init__(self, folder: Path, servers: int, processors: int, workstations: int) -> None:
+    def __init__(self, folder: Path, servers: int, processors: int, workstations: int, crews: int) -> None:
         self.folder = folder
+        self.disk_gibibytes = DISK_GIBIBYTES * crews
         self.dir = Path(os.environ["WICK_DIR"])
         self.servers, self.processors, self.workstations = (
             [f"{letter}{number}" for number in range(count)]
@@ -42,17 +45,27 @@ class Ground:
         self.wick("down")
         with open(self.dir / "wick.toml", "a") as file:
             file.write(SETTINGS)
-        (images := folder / "disks").mkdir()
-        shell("mount", "-t", "tmpfs", "tmpfs", images)
+        (folder / "disks").mkdir()
+        shell("mount", "-t", "tmpfs", "tmpfs", folder / "disks")
         self.disks: dict[str, Disk] = {}
         for server in self.servers:
-            data = self.dir / "nodes" / server / "data"
-            founded = data.rename(folder / f"old-{server}")
-            self.disks[server] = Disk(images / server, data)
-            self.disks[server].replace(founded)
-        self.wick("up", "--servers", servers, "--processors", processors, "--workstations", workstations)
+            self.give_disk(server)
         self.nodes: dict[str, Any] = {}
+        self.grow()
+
+    def give_disk(self, server: str) -> None:
+        data = self.dir / "nodes" / server / "data"
+        founded = data.rename(self.folder / f"old-{server}")
+        self.disks[server] = Disk(self.folder / "disks" / server, data, self.disk_gibibytes)
+        self.disks[server].replace(founded)
+
+    def grow(self, servers: int = 0, processors: int = 0) -> list[str]:
+        """Starts every node, and so many more. Gives the names that are new."""
+        known = set(self.nodes)
+        self.wick("up", "--servers", len(self.servers) + servers, "--workstations", len(self.workstations),
+                  "--processors", len(self.processors) + processors, "--slots", SLOTS)
         self.status()
+        return sorted(self.nodes.keys() - known)
 
     def wick(self, *words: object) -> str:
         return shell("wick", *words, env={**os.environ, "LD_PRELOAD": str(self.folder / "shim.so"),
@@ -101,17 +114,6 @@ class Ground:
                 and not any(self.nodes[server].get("waiting_for") for server in self.servers))
 
     def sample(self) -> None:
-        """Records what each node and mount holds. One that is being restarted is left out."""
-        figures = json.loads(shell("wick", "status", "--memory", "--json"))
-        cached = {name: sum(held.get(cache, 0) for cache in CACHES) for name, held in figures.items() if held}
-        mounts = [("mount", int(pid)) for pid in shell("pgrep", "--full", "^wick .* mount ").split()]
-        for name, pid in [*((name, node["pid"]) for name, node in self.nodes.items()), *mounts]:
-            try:
-                stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-                pages, ticks = int(stat[21]), int(stat[11]) + int(stat[12])
-                disk = shutil.disk_usage(self.disks[name].folder).used if name in self.disks else 0
-                self.log.note("sample", node=name, pid=pid, memory=pages * os.sysconf("SC_PAGESIZE"),
-                              descriptors=len(os.listdir(f"/proc/{pid}/fd")), disk=disk,
-                              cpu=ticks / os.sysconf("SC_CLK_TCK"), cached=cached.get(name))
-            except OSError:
-                pass
+        for sample in samples({name: node["pid"] for name, node in self.nodes.items()},
+                              {name: disk.folder for name, disk in self.disks.copy().items()}):
+            self.log.note("sample", **sample)

@@ -7,20 +7,28 @@ import gc
 import itertools
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from clocks import merged
+from judge_administration import membership, steering, users
 from judge_failures import FAILURES, excuses, peaks, unnoticed
 from judge_levels import levels, table
 from judge_names import names
+from judge_writers import drafts, locks, shuffles, steps
 from record import REACH_SECONDS, TIMEOUT, Event, only
 
+Rule = Callable[[list[Event]], Iterator[str]]
+MOST_SHOWN = 12  # Of each rule's breaches.
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
+LAST_CALLS = ["get", "read", "guard", "job_left", "call", "locker", "inserter", "stepper", "declarer", "dier",
+              "shuffler", "leaver", "tenant", "custody", "count", "dependants", "burster"]
+MANY_CALLS = ["mount", "pool", "spawn", "bursts"]  # Each of their steps has a timeout of its own.
 ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
-        "put": {"version_conflict", "exists"}, "forbidden": {"denied", "bad_capability", "not_found"},
-        "claim": {"exists"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
+        "put": {"version_conflict", "exists"}, "stale_condition": {"version_conflict"},
+        **dict.fromkeys(["forbidden", "shut_out"], {"denied", "bad_capability", "not_found"}),
+        "claim": {"exists", "stale"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
         "move_directory": {"not_found", "invalid"},
         "segment": {"not_found"}, "free": {"not_found"},
         "fill_folder": {"not_found"}, "remove_folder": {"not_empty"}, "peak_call": {"not_sent"}}
@@ -34,7 +42,7 @@ def calls(events: list[Event]) -> Iterator[str]:
             yield f"a call ran {runs[call['id']]} times: {call}"
     for call in only(events, "call", "forbidden", "put", "rename", "remove", "destroy"):
         door = call["who"].partition(".")[0]
-        many_calls = door in ("mount", "pool", "spawn") or (door, call["op"]) == ("command", "put")
+        many_calls = door in MANY_CALLS or (door, call["op"]) == ("command", "put")
         if call["end"] - call["start"] > TIMEOUT + LATE_SECONDS and not many_calls:
             yield f"a call outlived its timeout: {call}"
     for event in events:
@@ -176,13 +184,14 @@ def survival(events: list[Event]) -> Iterator[str]:
     yield from (f"fsck failed: {event}" for event in only(events, "fsck") if event["status"] != 0)
     if len(counts := {event["said"] for event in only(events, "census")}) > 1:
         yield f"a tree that nobody touched has changed: {counts}"
-    last = {event["who"]: event for event in only(events, "get", "read", "guard", "job_left", "call")}
+    last = {event["who"]: event for event in only(events, *LAST_CALLS)}
     yield from (f"a client's last call failed: {event}" for event in last.values()
                 if event["outcome"] not in ("ok", "not_found"))
 
 
-RULES = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, unnoticed, excuses,
-         peaks, survival, levels]
+RULES: list[Rule] = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, locks, steps,
+                     shuffles, drafts, users, steering, membership, unnoticed, excuses, peaks, survival,
+                     levels]
 
 
 def listed(tally: Counter[str]) -> str:
@@ -205,18 +214,33 @@ def summary(events: list[Event]) -> Iterator[str]:
         yield f"The slowest of {len(times)} callers reached a moved service in {max(times):.2f} s."
 
 
+def breaches(events: list[Event], rules: list[Rule]) -> list[tuple[str, str]]:
+    return [(rule.__name__, line) for rule in rules for line in itertools.islice(rule(events), MOST_SHOWN)]
+
+
+def verdict(found: list[tuple[str, str]]) -> int:
+    """The end repeats the first breach of each rule in short, for a reader who sees only the end."""
+    first = dict(reversed(found))
+    print(*(f"BREACH ({rule}) {line}" for rule, line in found),
+          *(f"First of {rule}: {line[:1400 // len(first)]}" for rule, line in first.items()),
+          f"{len(found)} breaches. {listed(Counter(rule for rule, _ in found))}", sep="\n")
+    return 1 if found else 0
+
+
 def main(folders: list[Path]) -> int:
     """Judges by each machine's clock in turn, since only that machine's calls keep their exact times."""
     gc.disable()  # It would walk millions of events again and again.
-    breaches: list[tuple[str, str]] = []
-    for here in folders:
+    found: list[tuple[str, str]] = []
+    with_clients = [folder for folder in folders[1:] if any(folder.glob("record/*.*.*.jsonl"))]
+    for here in [folders[0], *with_clients]:
         events = merged(here, [other for other in folders if other != here])
         if here == folders[0]:
             print(*summary(events), sep="\n")
-        breaches = breaches or [(rule.__name__, line) for rule in RULES
-                                for line in itertools.islice(rule(events), 12)]
-    print(*(f"BREACH ({rule}) {line}" for rule, line in breaches), f"{len(breaches)} breaches.", sep="\n")
-    return 1 if breaches else 0
+        found = found or breaches(events, RULES)
+    status = verdict(found)
+    faults, operations = len(only(events, "fault")), sum("outcome" in event for event in events)
+    print(f"Judged {operations - faults} operations under {faults} recorded faults.")
+    return status
 
 
 if __name__ == "__main__":

@@ -1,19 +1,24 @@
 """A call may fail only while a fault keeps it from what it needs. Else refusing all would keep every promise.
 
-These rules need the faults in the record, so they say nothing about a deployed cluster.
+These rules need the faults in the record, so a deployed cluster needs witnesses.
 """
 
 from collections.abc import Iterator
 
 from record import REACH_SECONDS, Event, only
 
-FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable"}
+FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable",
+            "incomplete"}
 NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call"}
-ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger"}
+ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
+                 "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
+                 "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts"}
+WHOLE_PROGRAMS = {"locker", "inserter", "growing_log"}  # A lock or a draft that is lost shows only later.
 
 
 def failures(events: list[Event]) -> list[Event]:
-    outcomes = {*FAILURES, "not_sent"}  # The benchmark holds calls back once too many are unanswered.
+    # The benchmark holds calls back once too many are unanswered.
+    outcomes = {*FAILURES, "not_sent", "stale"}
     return [event for event in events if event.get("outcome") in outcomes]
 
 
@@ -27,7 +32,9 @@ def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
     servers = {name for name in harmed if name[0] == "s" and name[1:].isdigit()}
     if call["outcome"] == "no_space":
         return "space" in harmed
-    if "network" in harmed or call.get("service") in harmed:
+    if call["outcome"] == "stale":  # An exclusive create loses its name only if its mount was silent.
+        return not harmed.isdisjoint(["network", "addresses", call["who"]])
+    if "network" in harmed or call.get("service") in harmed or call["who"] in harmed:
         return True
     if "addresses" in harmed and (not nodes or not harmed.isdisjoint(nodes)):
         return True
@@ -42,19 +49,24 @@ def excuses(events: list[Event]) -> Iterator[str]:
     faults = only(events, "fault")
     nodes_of = {client["who"]: client["nodes"] for client in only(events, "client")}
     instances = sorted(only(events, "instance"), key=lambda instance: instance["end"])
+    drains = only(events, "drain")
     for call in failures(events) if faults else []:
+        if call["op"] == "count" and any(drain["start"] < call["end"] < drain["end"] + REACH_SECONDS
+                                         for drain in drains):
+            continue  # Another client has drained the processor of this one's service.
         serving = [nodes_of[instance["who"]][0] for instance in instances
                    if instance["service"] == call.get("service") and instance["end"] < call["end"]]
         nodes = call.get("nodes", nodes_of.get(call["who"], [])) + serving[-2:]
         # What was lost with a processor or a service can be reported long after. All else must try again.
-        since = call["start"] if on_processors(call) or serving else call["end"]
+        late = on_processors(call) or serving or call["op"] in WHOLE_PROGRAMS
+        since = call["start"] if late else call["end"]
         if not any(fault["start"] < call["end"] and since < fault["undone"] + REACH_SECONDS
                    and hinders(fault, call, nodes) for fault in faults):
             yield f"a call failed though no fault hindered it: {call}"
 
 
 def unnoticed(events: list[Event]) -> Iterator[str]:
-    """No call fails for a planned restart or a clock's jump, nor for want of room that there is."""
+    """No call fails for a planned change to the servers, a clock's jump, or want of room that there is."""
     faults = only(events, "fault")
     for call in failures(events) if faults else []:
         met = [fault["fault"] for fault in faults
@@ -63,7 +75,7 @@ def unnoticed(events: list[Event]) -> Iterator[str]:
             yield f"a call found no space though no disk was full: {call}"
         if call["op"] in ("get", "put", "rename", "remove", "create", "read", "enter"):
             yield from (f"a call failed during {fault['fault']}: {call}" for fault in faults
-                        if fault["fault"] in ("restart", "clock_jump")
+                        if fault["fault"] in ("restart", "clock_jump", "retire_server", "add_groups")
                         and fault["start"] < call["start"] and call["end"] < fault["end"])
 
 

@@ -17,11 +17,16 @@ from record import Event
 def settled(events: list[Event]) -> Iterator[Event]:
     """The calls on one name. What became of a rename's source settles whether an unknown rename happened."""
     sources = {event["value"]: event for event in events if event["op"] == "remove_source"}
+    drafts = {(event["who"], event["value"]) for event in events if event["op"] == "die_mapping"}
     for event in events:
+        if drafts and event["op"] == "get" and (event["who"], event.get("value")) in drafts:
+            continue  # A mount shows its own drafts, and this one had no close to wait for.
         if event["op"] == "rename" and event["outcome"] == "unknown":
             source = sources[event["value"]]
             outcome = {"ok": "never", "not_found": "ok"}.get(source["outcome"], "unknown")
             event = {**event, "outcome": outcome, "end": source["end"]}
+        if event["op"] == "die_mapping":  # Nobody is told whether or when that file is published.
+            event = {**event, "op": "put", "outcome": "unknown"}
         if event["op"] in ("get", "put", "rename", "remove"):
             yield {**event, "end": math.inf} if event["outcome"] == "unknown" else event
 

@@ -12,7 +12,7 @@ from doors import Command, Mount, Python
 from load_names import FOLDERS
 from record import BEAT, Recorder, Steps, digest, now
 
-RECLAIM_SECONDS = 100  # By then the servers have erased a file that they think has no name.
+RECLAIM_SECONDS = 130  # By then the servers have erased a file that they think has no name.
 EDITED_SIZES = [5000, 5000, 300_000, 300_000, 3 << 20, 3 << 20, 20 << 20, 70 << 20]
 EDITED_BYTES_PER_SECOND = 2 << 20
 

@@ -16,17 +16,18 @@ PAGE = 40
 PAGES_KEPT = 6
 
 
+def read_page(log: Recorder, command: Command, path: str, page: str, count: int, last: bool = False) -> bool:
+    copy = Path(tempfile.mkdtemp())
+    with log.call("page", path=path, page=page, count=count, last=last) as event:
+        command.run("get", "-r", path, str(copy / "page"))
+        event["entries"] = {file.name: digest(file.read_bytes()) for file in (copy / "page").iterdir()}
+    shutil.rmtree(copy)
+    return bool(event["outcome"] == "ok")
+
+
 def ledger(log: Recorder, door: Door, node: str) -> Steps:
     python, command = Python(node), Command(node)
     kept: list[tuple[str, str, int]] = []  # Where it is, which page it shows, and how many entries.
-
-    def read(path: str, page: str, count: int, last: bool = False) -> bool:
-        copy = Path(tempfile.mkdtemp())
-        with log.call("page", path=path, page=page, count=count, last=last) as event:
-            command.run("get", "-r", path, str(copy / "page"))
-            event["entries"] = {file.name: digest(file.read_bytes()) for file in (copy / "page").iterdir()}
-        shutil.rmtree(copy)
-        return bool(event["outcome"] == "ok")
 
     def fill(page: str) -> Steps:
         for number in range(PAGE):
@@ -46,10 +47,10 @@ def ledger(log: Recorder, door: Door, node: str) -> Steps:
             if made["outcome"] == "ok":
                 kept.append((page, page, PAGE))
                 yield from fill(page)
-            while len(kept) > 2 * PAGES_KEPT and read(*kept[0]):
+            while len(kept) > 2 * PAGES_KEPT and read_page(log, command, *kept[0]):
                 with log.call("tidy"):
                     python.remove_tree(kept.pop(0)[0])
             yield 1
     finally:
         for each in kept:
-            read(*each, last=True)
+            read_page(log, command, *each, last=True)

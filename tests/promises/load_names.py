@@ -1,16 +1,20 @@
 """Clients that fight over a few names. No value is written twice, so a read tells which write it saw."""
 
+import json
 import random
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from doors import Door, Job, Mount, Python
-from record import Event, Failed, Recorder, Steps, digest
+from doors import MAPPED_START, Door, Job, Mount, Python
+from record import Event, Failed, Recorder, Steps, digest, now
+from runs import AsJob, program
+from system import on_one_machine
 
 FOLDERS = ["/a", "/b", "/c/deep/er"]
 NAMES = [f"{folder}/{name}" for folder in FOLDERS for name in ("x", "y")]
 BATCH = 100
+BURST = 16
 
 
 def fresh(source: str = "") -> bytes:
@@ -65,7 +69,34 @@ def names(log: Recorder, door: Door) -> Steps:
         elif dice < 0.34 and isinstance(door, Mount | Job):
             with log.call("die_writing"):
                 door.die_writing(name)
+        elif dice < 0.355 and isinstance(door, Mount):
+            # If the mount falls silent, the servers first name the file as it was at the close.
+            with (log.call("die_mapping", name=name, value=digest(data := data[:16])),
+                  log.call("die_mapping", name=name, value=digest(MAPPED_START + data[8:]))):
+                door.die_mapping(name, data)
         yield 1
+
+
+def bursts(log: Recorder, door: Python) -> Steps:
+    """A job's steps are timed one by one, so each close must take effect before it returns."""
+    while True:
+        chosen = random.sample(NAMES, 2)
+        plan = {number: (random.choice(["read", "read", "read", "write", "replace"]), random.choice(chosen),
+                         (b"\n" + random.randbytes(16)).hex()) for number in range(BURST)}
+        with log.call("burster") as job:
+            run = AsJob(door, "/", program("burster", json.dumps(list(plan.values()))))
+            for line in run.lines():
+                for number, start, end, value in line["done"]:
+                    way, name, _ = plan.pop(number)
+                    start, end = (start, end) if on_one_machine() else (job["start"], now())
+                    log.note("get" if way == "read" else "put", name=name, value=value, start=start, end=end,
+                             outcome="ok" if value else "not_found")
+            run.finish()
+        for way, name, data in plan.values():
+            if way != "read":
+                log.note("put", name=name, value=digest(bytes.fromhex(data)), start=job["start"],
+                         outcome="unknown")
+        yield 10
 
 
 def readers(log: Recorder, door: Door) -> Steps:

@@ -118,7 +118,8 @@ def jobs(log: Recorder, door: Python) -> Steps:
         for _ in range(15):
             try:
                 result = door.do(job.wait)
-                event.update(status=result.status, stdout=result.stdout.decode(), ended=True)
+                event.update(status=result.status, stdout=result.stdout.decode(), node=result.node,
+                             ended=True)
                 return
             except Failed as failure:
                 if failure.args[0] == "unknown":
@@ -152,11 +153,16 @@ def segments(log: Recorder, door: Python) -> Steps:
         data = random.randbytes(random.choice([1, 5000, 200_000]))
         made = []
         with log.call("segment", value=digest(data), reads=[]) as event:
-            node = random.choice([each.name for each in door.processors()] or ["p0"])
+            node = random.choice(door.processor_names() or ["p0"])
             made.append(segment := door.create_segment(len(data), node=node))
             door.write(segment, 0, data)
             event["reads"].append(digest(door.read(segment)))
-            process = door.spawn(node, ["cat", "/segments/s"], segments={"s": segment})
+            try:
+                process = door.spawn(node, ["cat", "/segments/s"], segments={"s": segment})
+            except Failed as failure:
+                if failure.args[0] == "invalid":  # As after a restart of its processor, so it needs a fault.
+                    raise Failed("unavailable", failure.args[1]) from None
+                raise
             made.append(process.capability)
             if (result := door.do(process.wait, timeout=TIMEOUT)).status == 0:
                 event["reads"].append(digest(result.stdout))

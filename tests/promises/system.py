@@ -28,9 +28,14 @@ def wait_until(look: Callable[[], object], what: str, seconds: float = 180) -> N
         time.sleep(0.2)
 
 
+def on_one_machine() -> bool:
+    """Whether jobs read the same monotonic clock as this process."""
+    return "CHECK_INSIDE" in os.environ
+
+
 def enter_namespaces() -> None:
     """A shell is the first process, to reap the nodes. All of them end with it."""
-    if "CHECK_INSIDE" in os.environ:
+    if on_one_machine():
         return
     os.environ["CHECK_INSIDE"] = "1"
     os.execvp("unshare", ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c",

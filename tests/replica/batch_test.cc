@@ -1,5 +1,5 @@
 // The layers in front of the store, against a plain map.
-#include "replica/batch.h"
+#include "replica/storage/batch.h"
 
 #include <gtest/gtest.h>
 

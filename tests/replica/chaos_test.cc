@@ -32,15 +32,22 @@ class Workload {
   void start(sim::Machine& machine) {
     ++running_;
     machine.start([this, &loop = machine.loop()] {
+      // This one's stamp is often older than the oldest stored reply.
+      Rig::Client sleepy(rig_, loop);
+      Threads seldom(loop);
+      seldom.spawn([&] {
+        while (!done_) keep_calling(sleepy, loop, kBusyGroups[0], 2 * kSmall.reply_lifetime);
+      });
       while (!done_) {
         // A new client each time, as with short commands.
         Rig::Client client(rig_, loop);
         Threads callers(loop);
         for (const GroupId group : kBusyGroups) {
-          for (int i = 0; i < 2; ++i) callers.spawn([&, group] { keep_calling(client, loop, group); });
+          for (int i = 0; i < 2; ++i) callers.spawn([&, group] { keep_calling(client, loop, group, 100ms); });
         }
         callers.join();
       }
+      seldom.join();
       --running_;
     });
   }
@@ -53,9 +60,9 @@ class Workload {
   std::map<GroupId, History> histories;
 
  private:
-  void keep_calling(Rig::Client& client, Loop& loop, GroupId group) {
+  void keep_calling(Rig::Client& client, Loop& loop, GroupId group, Duration longest_pause) {
     for (uint64_t calls = 1 + random_.below(100); calls > 0 && !done_; --calls) {
-      loop.sleep_for(1us * random_.below(random_.chance(0.5) ? 1000 : 100'000));
+      loop.sleep_for(1us * random_.below(random_.chance(0.5) ? 1000 : longest_pause / 1us));
       const Duration timeout = random_.chance(0.2) ? 1ms * random_.below(50) : 4s;
       History::Call call{.began = rig_.loop().now()};
       if (random_.chance(0.5)) {
@@ -124,6 +131,14 @@ TEST(Chaos, NoCallIsLostRepeatedOrStale) {
   const std::vector<uint64_t> chosen = seeds(15);
   for (const uint64_t seed : chosen) {
     run_seed(seed, tallies);
+    if (HasFailure()) return;
+  }
+  // About one seed in twenty reaches the rarest path, and any change to the code changes which.
+  const auto some_path_is_unreached = [&] {
+    return std::ranges::count(tallies, 0, &Tallies::value_type::second) > 0;
+  };
+  for (uint64_t more = 1; chosen.size() >= 15 && more <= 200 && some_path_is_unreached(); ++more) {
+    run_seed(chosen.back() + more, tallies);
     if (HasFailure()) return;
   }
   for (const auto& [event, count] : tallies) {

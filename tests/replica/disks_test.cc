@@ -17,8 +17,9 @@ void add_many(Rig& rig, Rig::Client& client, size_t count, size_t padding) {
 }
 
 // The victim is the preferred leader, so in the end it serves what it has recovered.
-void expect_recovery(const std::function<void(sim::Machine&)>& spoil, const std::string& event) {
-  Rig rig(1, kSmallLogs);
+void expect_recovery(const std::function<void(sim::Machine&)>& spoil, const std::string& event,
+                     const ReplicaLimits& limits = kSmallLogs) {
+  Rig rig(1, limits);
   rig.run(3, [&](Rig::Client& client) {
     const ServerId victim = rig.leader(kGroup);
     add_many(rig, client, 100, 4000);
@@ -86,7 +87,13 @@ TEST(Disks, AMemberThatIsBehindIsSentTheLogAboutOnceOverASlowLink) {
 }
 
 TEST(Disks, ADamagedLogIsSetAside) {
-  expect_recovery([](sim::Machine& machine) { machine.flip_disk_bits("replica/log", 200); }, "damaged_logs");
+  // Just after a small log has turned to its other file, the flips could all miss the frames that are needed.
+  expect_recovery([](sim::Machine& machine) { machine.flip_disk_bits("replica/log", 200); }, "damaged_logs",
+                  {.kept_log_bytes = kSmallLogs.kept_log_bytes});
+}
+
+TEST(Disks, FlippedBitsInALogThatHasTurnedLoseNothing) {
+  expect_recovery([](sim::Machine& machine) { machine.flip_disk_bits("replica/log", 200); }, "log_turns");
 }
 
 TEST(Disks, AStoreFoundDamagedWhileServingIsSetAside) {
@@ -149,7 +156,7 @@ TEST(Disks, ChangesGoOnWhenSomethingElseHasFilledEveryDisk) {
     EXPECT_GT(rig.total("reserve_released"), 0);
     for (const ServerId server : {1, 2}) rig.machine(server).set_disk_capacity(128 << 20);
     rig.loop().sleep_for(2s);
-    for (GroupId group = 0; group < kGroups; ++group)
+    for (GroupId group = 0; group < kFoundedGroups; ++group)
       EXPECT_OK(rig.node(rig.leader(group)).replicas->group(group).require_room());
   });
 }
@@ -176,10 +183,10 @@ TEST(Disks, AGroupThatCannotRecoverSaysWhyAndTheOperatorCanOverrule) {
 TEST(Disks, OneSurvivorOfThreeCanBeToldToGoOnAlone) {
   Rig rig;
   rig.run(3, [&](Rig::Client& client) {
-    for (GroupId group = 0; group < kGroups; ++group) must(client.add(group));
+    for (GroupId group = 0; group < kFoundedGroups; ++group) must(client.add(group));
     for (const ServerId lost : {2, 3}) rig.kill(lost);
     for (const ServerId lost : {2, 3}) rig.node(1).replicas->give_up_on(lost);
-    for (GroupId group = 0; group < kGroups; ++group) EXPECT_EQ(must(client.add(group)), 2);
+    for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.add(group)), 2);
     for (const ServerId lost : {2, 3}) rig.set_state(lost, proto::ServerRecord::GONE);
     EXPECT_TRUE(rig.await_settled());
   });

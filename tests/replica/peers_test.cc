@@ -1,5 +1,5 @@
 // How long a member waits for one part of a snapshot. Giving up starts the whole copy again.
-#include "replica/peers.h"
+#include "replica/host/peers.h"
 
 #include <gtest/gtest.h>
 
@@ -19,6 +19,9 @@ class SlowSource final : public ReplicaService {
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
   Result<Envelope> exchange(Call& /*call*/, const Envelope& /*envelope*/) override { return Envelope(); }
+  Result<proto::Nothing> found(Call& /*call*/, const Founding& /*founding*/) override {
+    return proto::Nothing();
+  }
 
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& /*cursor*/) override {
     loop_.sleep_for(delay_);

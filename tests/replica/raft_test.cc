@@ -62,8 +62,8 @@ TEST(Raft, ACutOffLeaderLosesItsLeaseBeforeAnotherIsElectedAndThenItsEntries) {
   group.run(300ms);
   const ServerId successor = group.leader();
   ASSERT_GT(successor, 1);
-  EXPECT_GE(group[successor].predecessor_ended(), lease_end);
-  EXPECT_LE(group[successor].predecessor_ended(), lease_end + 10ms);
+  EXPECT_GE(group[successor].predecessor_ended(), lease_end - kLease);
+  EXPECT_LE(group[successor].predecessor_ended(), lease_end - kLease + 10ms);
   group[successor].propose("kept");
   group.run(1s);
   EXPECT_NE(group[1].role(), Raft::Role::leader);

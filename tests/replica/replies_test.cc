@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "platform/sim/world.h"
-#include "replica/group_state.h"
+#include "replica/host/group_state.h"
 #include "support/expect.h"
 
 namespace wick::test {
@@ -50,7 +50,8 @@ class Replies : public testing::Test {
     command.set_stamp(id.stamp);
     LogEntry entry;
     entry.set_data(command.SerializeAsString());
-    const Result<std::string> result = state_->apply({&entry, 1}).front().result;
+    Warrants warrants(machine_.loop());
+    const Result<std::string> result = state_->apply({&entry, 1}, warrants).front().result;
     // The index in memory must be the same as one rebuilt from the store.
     if (reloading_) state_->load();
     return result ? *result : std::string(code_name(result.error().code));

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "replica/placement.h"
+#include "replica/host/placement.h"
 #include "replica/tally.h"
 
 namespace wick::test {
@@ -119,7 +119,7 @@ void Rig::serve(Node& node) {
     own_port.stop();
     replicas->stop();
   });
-  for (GroupId group = 0; group < kGroups; ++group)
+  for (GroupId group = 0; group < kFoundedGroups; ++group)
     tallies.emplace_back(kernel->loop(), replicas->group(group), keys_);
   replicas->set_roster(roster_);
   replicas->start();
@@ -168,8 +168,8 @@ std::vector<ServerId> Rig::members(GroupId group) const {
 }
 
 bool Rig::settled() const {
-  replica::Placement placement = replica::place_groups(records(roster_));
-  for (GroupId group = 0; group < kGroups; ++group) {
+  replica::Placement placement = replica::place_groups(records(roster_), kFoundedGroups);
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
     std::vector<ServerId>& wanted = placement[group];
     if (leader(group) != wanted.front()) return false;
     std::ranges::sort(wanted);
@@ -184,8 +184,8 @@ bool Rig::settled() const {
 
 std::string Rig::describe() const {
   std::string text;
-  const replica::Placement placement = replica::place_groups(records(roster_));
-  for (GroupId group = 0; group < kGroups; ++group) {
+  const replica::Placement placement = replica::place_groups(records(roster_), kFoundedGroups);
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
     text += fmt::format("{} should be {}\n", group_name(group), placement[group]);
     for (const Node& node : nodes_) {
       if (node.replicas == nullptr) continue;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "platform/sim/world.h"
-#include "replica/replicas.h"
+#include "replica/host/replicas.h"
 #include "replica/tally.wick.h"
 #include "support/expect.h"
 

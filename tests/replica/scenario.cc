@@ -21,10 +21,10 @@ Scenario::Scenario(ServerId size) {
 }
 
 void Scenario::start(ServerId server) {
-  Remains remains;
-  for (const LogRecord& record : disk(server).records) remains.replay(record);
-  if (disk(server).founded) remains.rest_on({0, 1}, founders_);
-  members_[server].emplace(0, server, std::move(remains), now_, ++starts_ << 20, [](std::string_view) {});
+  PersistentState persistent;
+  for (const LogRecord& record : disk(server).records) persistent.replay(record);
+  if (disk(server).founded) persistent.rest_on({0, 1}, founders_);
+  members_[server].emplace(0, server, std::move(persistent), now_, ++starts_ << 20, [](std::string_view) {});
   members_[server]->prefer(1);
 }
 
@@ -42,12 +42,15 @@ std::vector<Outgoing> Scenario::intercept(ServerId server) {
   }
   std::vector<Outgoing> messages;
   raft.take_messages(now_, messages);
+  raft.check_invariants();
   return messages;
 }
 
 void Scenario::deliver(ServerId from, const std::vector<Outgoing>& messages) {
   for (const auto& [to, message] : messages) {
-    if (members_[to] && connected(from, to)) members_[to]->step(from, message, now_);
+    if (!members_[to] || !connected(from, to)) continue;
+    members_[to]->step(from, message, now_);
+    members_[to]->check_invariants();
   }
 }
 

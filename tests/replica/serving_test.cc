@@ -14,7 +14,7 @@ Duration longest_wait(Rig& rig, Rig::Client& client, const std::function<void()>
   Duration longest{};
   bool done = false;
   Threads callers(rig.loop());
-  for (GroupId group = 0; group < kGroups; ++group) {
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
     callers.spawn([&, group] {
       uint64_t count = must(client.get(group));
       while (!done) {
@@ -40,12 +40,12 @@ TEST_P(EverySize, ServesSoonAfterFoundingAndAfterAPowerCut) {
   Rig rig;
   const Instant began = rig.loop().now();
   rig.run(GetParam(), [&](Rig::Client& client) {
-    for (GroupId group = 0; group < kGroups; ++group) EXPECT_EQ(must(client.add(group)), 1);
+    for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.add(group)), 1);
     EXPECT_LT((rig.loop().now() - began) / 1ms, 500);
     for (auto& node : rig.nodes()) rig.lose_power(node.id);
     const Instant restarted = rig.loop().now();
     for (auto& node : rig.nodes()) rig.start(node.id);
-    for (GroupId group = 0; group < kGroups; ++group) EXPECT_EQ(must(client.add(group)), 2);
+    for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.add(group)), 2);
     EXPECT_LT((rig.loop().now() - restarted) / 1ms, 1200);
   });
 }
@@ -64,7 +64,7 @@ class Failover : public testing::TestWithParam<size_t> {
         cure(rig, leader);
         EXPECT_TRUE(rig.await_settled());
       });
-      EXPECT_LT(longest / 1ms, 1000);
+      EXPECT_LE(longest / 1ms, 350);
     });
   }
 };
@@ -187,7 +187,7 @@ TEST(Leaders, OneWhoseDiskStallsIsReplaced) {
       const ServerId stalled = rig.leader(kGroup);
       rig.machine(stalled).stall_disk(30s);
       rig.loop().sleep_for(2s);
-      for (GroupId group = 0; group < kGroups; ++group) EXPECT_NE(rig.leader(group), stalled);
+      for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_NE(rig.leader(group), stalled);
       EXPECT_TRUE(rig.await_settled(40s));
     });
     EXPECT_LT(longest / 1ms, 1500);
@@ -243,7 +243,7 @@ TEST(Roster, OneServerGrowsToSevenAndShrinksUnderLoad) {
         rig.set_state(retired, proto::ServerRecord::RETIRING);
         ASSERT_TRUE(rig.await_settled()) << retired;
         rig.loop().sleep_for(1s);
-        for (GroupId group = 0; group < kGroups; ++group)
+        for (GroupId group = 0; group < kFoundedGroups; ++group)
           EXPECT_EQ(rig.node(retired).replicas->status(group).applied, 0);
         rig.kill(retired);
         rig.set_state(retired, proto::ServerRecord::GONE);

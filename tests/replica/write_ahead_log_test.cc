@@ -1,4 +1,4 @@
-#include "replica/write_ahead_log.h"
+#include "replica/storage/write_ahead_log.h"
 
 #include <gtest/gtest.h>
 

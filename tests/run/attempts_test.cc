@@ -1,8 +1,9 @@
 // What a running attempt leaves behind when its job is revoked, its processor given up or its input cut off.
 #include <gmock/gmock.h>
 
+#include "protocol/safety_times.h"
 #include "run/studio.h"
-#include "servers/file/file_table.h"
+#include "servers/catalogue/file_table.h"
 #include "wick/processes.h"
 
 namespace wick::test {
@@ -30,7 +31,7 @@ TEST(Attempts, RevokingAJobRevokesItsProcesses) {
 
 uint64_t stored_files(SimCluster& cluster) {
   uint64_t count = 0;
-  for (GroupId group = kFirstNameGroup; group < kGroups; ++group) {
+  for (GroupId group = kFirstNameGroup; group < kFoundedGroups; ++group) {
     const std::string leader = cluster.leader(group);
     cluster.on(leader, [&](Client&) {
       EXPECT_OK(cluster.server(leader)->context().replicas.group(group).read([&](View& view) {
@@ -58,7 +59,7 @@ TEST(Attempts, TheLogsOfOneThatWasGivenUpAreDestroyed) {
     studio.sleep(30s);
     EXPECT_EQ(studio.history(job).at(0).ending().cause(), proto::Ending::LOST);
     studio.cluster.partition({});
-    studio.sleep(1min);  // The grace of a file that nobody keeps.
+    studio.sleep(kHoldGrace + 25s);  // The grace of a file that nobody keeps.
     EXPECT_EQ(stored_files(studio.cluster), 0);
   });
 }

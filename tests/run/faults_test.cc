@@ -1,7 +1,7 @@
 // The failures that farms really have, over many seeds, counting what really ran.
 #include <fmt/format.h>
 
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "protocol/process.wick.h"
 #include "run/studio.h"
 #include "wick/names.h"
@@ -127,6 +127,25 @@ TEST(Faults, AnExpelledProcessorLosesItsWorkAndNobodyElseCanTakeItsName) {
     EXPECT_EQ(must(studio.jobs().pool()).processors_size(), 1);
     join("third", "box");
     EXPECT_EQ(studio.processors_in(proto::ProcessorStatus::UP), 2);
+  });
+}
+
+// The job may have printed that it was refused its files, which only the expulsion explains.
+TEST(Faults, AnExpulsionIsGivenAsTheCauseEvenIfTheLeaderDiesBeforeRecordingIt) {
+  under_loss(8, {.processors = 0}, [](Studio& studio) {
+    Admin admin = must(Admin::of(studio.cluster.client()));
+    const std::string machine = studio.cluster.add(Role::processor);
+    studio.cluster.config(machine).pool_pass = must(admin.add_account("box", {ObjectKind::pool_pass})).at(0);
+    studio.cluster.start(machine);
+    const Capability job = studio.submit(lasting(1h));
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 1; }));
+
+    EXPECT_OK(admin.remove_account("box"));
+    while (must(studio.jobs().pool()).processors_size() > 0) studio.sleep(100us);
+    studio.cluster.kill(studio.cluster.leader_now(kRunGroup));
+    EXPECT_CODE(studio.jobs().wait(job, studio.now() + 15s), Code::outcome_unknown);
+    const std::string reason = studio.history(job).at(0).ending().reason();
+    EXPECT_TRUE(reason.contains("was expelled")) << reason;
   });
 }
 

@@ -1,10 +1,10 @@
 // A stale attempt's changes must reach the directory and be refused there. Left to itself, a processor
 // usually kills such an attempt first, so these tests keep its login and make the changes from outside it.
-#include "client/fences.h"
+#include "client/names/fences.h"
 
 #include <gmock/gmock.h>
 
-#include "client/name_cache.h"
+#include "client/names/name_cache.h"
 #include "directory/name_space.h"
 #include "protocol/directory.wick.h"
 #include "run/studio.h"
@@ -172,7 +172,7 @@ TEST(Fences, OutlastLeadersPowerCutsAndSnapshots) {
       cluster.machine(server).wipe_disk();
       cluster.start(server);
       ASSERT_TRUE(cluster.wait_until_serving());
-      EXPECT_GE(cluster.world().total("replica_snapshots_installed_total"), before + kGroups);
+      EXPECT_GE(cluster.world().total("replica_snapshots_installed_total"), before + kFoundedGroups);
     }
     shot.expect_every_change_refused(stale);
   });

@@ -1,4 +1,4 @@
-// The stored format: what earlier releases logged still applies, and what later ones logged stops the server.
+// The stored format: what a later release logged stops the server.
 #include <gmock/gmock.h>
 
 #include "servers/run/journal.h"
@@ -26,17 +26,6 @@ class Store final : public Transaction {
 
   std::map<std::string, std::string, std::less<>> values_;
 };
-
-TEST(Format, CommandsWithoutANumberAreOfTheFirst) {
-  Store store;
-  JournalMachine machine;
-  // As release 0.1.0 logged them: a new reign, and then its first write.
-  ASSERT_TRUE(machine.apply(store, "\x22\x01-"));
-  ASSERT_TRUE(machine.apply(store, "\x08\x01\x10\x01\x1a\x06\x0a\x01n\x12\x01v"));
-  EXPECT_EQ(store.get("n"), "v");
-  EXPECT_EQ(store.get("h"), "\x08\x01\x10\x01\x18\x01");
-  machine.reload(store);
-}
 
 TEST(FormatDeathTest, ALaterCommandOrStateStopsTheServer) {
   Store store;

@@ -1,4 +1,4 @@
-#include "client/frames.h"
+#include "client/jobs/frames.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "client/jobs/frame_tokens.h"
 #include "support/expect.h"
 
 namespace wick::test {
@@ -36,6 +37,41 @@ TEST(Frames, ReplacesOnlyItsOwnPlaceholders) {
   EXPECT_EQ(with_frames("f{frame:04}-{frame_end}.{frame_end:03}", {7, 12}), "f0007-12.012");
   EXPECT_EQ(with_frames("{{frame}} ${x} {frames} {frame:x} {frame", {7, 7}),
             "{7} ${x} {frames} {frame:x} {frame");
+}
+
+TEST(Frames, UnderstandsOtherSpellingsOfATokenAndLeavesAShellsVariable) {
+  EXPECT_EQ(with_frames("{frame:04d} {FRAME} {Frame:04} { frame } {frame_start:%03d} ${frame}", {7, 12}),
+            "0007 7 0007 7 007 ${frame}");
+  EXPECT_EQ(outputs_of("{frame}/{FRAME_EACH:02d}", {7, 8}), (std::vector<std::string>{"7/07", "7/08"}));
+}
+
+TEST(Frames, RefusesACommandThatWouldMissFrames) {
+  const auto check = [](const std::string& script, uint32_t chunk,
+                        const std::vector<std::string>& outputs = {}) {
+    return check_frame_tokens({{&script, 1}, outputs, {}}, must(parse_frames("1-4", chunk)));
+  };
+  for (const char* script : {"f{frames}", "{frame} {frame:x}", "f{frame_each}", "f{frame+1}", "f${frame}"}) {
+    EXPECT_CODE(check(script, 1), Code::invalid) << script;
+  }
+  EXPECT_CODE(check("render {frame}", 1, {"f{frame_number}"}), Code::invalid);
+  EXPECT_CODE(check("render {frame}", 2, {"f{frame}"}), Code::invalid);
+  EXPECT_CODE(check("render $WICK_FRAME", 2), Code::invalid);
+  must(check("render {frame} --count 2", 2, {"f{frame_each}"}));
+  for (const char* script : {"./reads-its-environment", "awk '{frames++}' {frame} {frame_end}",
+                             "for frame in $(list); do echo ${frame}; done"}) {
+    EXPECT_TRUE(check(script, 2)) << script;
+  }
+}
+
+TEST(Frames, ReadsListsAsTheyAreTypedAndPasted) {
+  for (const char* text :
+       {"1-2, 5", " 1 - 2 5 ", "1-2;5;", "1-2\r\n5\r\n", "\uFEFF1\u20132,\u00A05", "1-2\t5"}) {
+    EXPECT_EQ(must(tidy_frames(text)), "1-2,5") << text;
+  }
+  EXPECT_EQ(must(tidy_frames("1-5 X 2, -3 - -1, 008,009")), "1-5x2,-3--1,008,009");
+  for (const char* text : {"", " , ", "1 -5", "1,001-1,099", "1-\n5", "1:5", "1.5"}) {
+    EXPECT_CODE(tidy_frames(text), Code::invalid) << text;
+  }
 }
 
 RC_GTEST_PROP(Frames, NoFrameIsMissedRepeatedOrInvented, (uint8_t chunk_size)) {

@@ -1,8 +1,9 @@
 // A job's output: exact or visibly cut, live or afterwards, and gone with the job.
 #include <gmock/gmock.h>
 
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "protocol/process_objects.h"
+#include "protocol/run.wick.h"
 #include "run/studio.h"
 #include "wick/files.h"
 
@@ -76,6 +77,70 @@ TEST(Logs, FollowingShowsEachAttemptLiveAndOnce) {
       EXPECT_TRUE(shown == followed);
     });
   }
+}
+
+std::string logs_of(Studio& studio, const Capability& job, Stream wanted) {
+  std::string text;
+  must(studio.jobs().logs(job, [&](const proto::Attempt&, Stream stream, std::string_view bytes) {
+    if (stream == wanted) text += bytes;
+    return Result<void>();
+  }));
+  return text;
+}
+
+TEST(Logs, KeepAllButTheLastTwoSecondsWhenTheProcessorDiesWithTheLeader) {
+  for (const uint64_t seed : seeds(12)) {
+    const auto body = [&](Studio& studio) {
+      // Some seeds print so much that every piece is a file.
+      const size_t padding = seed % 2 == 0 ? 10 : 5000;
+      std::string printed;
+      std::map<Instant, size_t> sizes;
+      const Capability job = studio.submit([&](Execution& run) -> int {
+        run.process.print("starting\n", process::Stream::err);
+        for (int line = 0;; ++line) {
+          const std::string text = std::to_string(line) + std::string(padding, '.') + '\n';
+          run.process.print(text);
+          sizes[studio.now()] = (printed += text).size();
+          run.process.work_for(50ms);
+        }
+      });
+      studio.sleep(2200ms + studio.random(studio.random(2min) + 1s));
+      const size_t due = std::prev(sizes.upper_bound(studio.now() - 2s))->second;
+      studio.cluster.kill("p0");
+      studio.cluster.restart(studio.cluster.leader(kRunGroup));
+      EXPECT_GE(logs_of(studio, job, Stream::out).size(), due);
+      EXPECT_CODE(studio.jobs().result(job), Code::outcome_unknown);
+      studio.sleep(2min);  // Past the grace of a provisional file.
+      const std::string kept = logs_of(studio, job, Stream::out);
+      EXPECT_GE(kept.size(), due);
+      EXPECT_TRUE(printed.starts_with(kept));
+      EXPECT_EQ(logs_of(studio, job, Stream::err), "starting\n");
+    };
+    Studio::test(seed, {.processors = 1}, body, {.loss = 0.02});
+  }
+}
+
+TEST(Logs, OfManyPrintingProcessorsShareAFewCommitsAndLeaveNoPiecesBehind) {
+  Studio::test({.processors = 100, .slots = 4}, [](Studio& studio) {
+    const auto printing = [](Execution& run) {
+      for (int line = 0; line < 200; ++line) {
+        run.process.print("a line of progress\n");
+        run.process.work_for(100ms);
+      }
+      return 0;
+    };
+    const Capability job = studio.submit(printing, {.frames = "1-400"});
+    studio.sleep(5s);
+    const int64_t before = studio.cluster.world().total("run_commands_total");
+    studio.sleep(10s);
+    EXPECT_LE(studio.cluster.world().total("run_commands_total") - before, 300);
+    EXPECT_EQ(studio.status_of(job), 0);
+    studio.sleep(5s);
+    proto::LogPieceQuery query;
+    query.set_epoch(studio.history(job).back().epoch());
+    proto::RunStub stub(studio.cluster.client().session.kernel());
+    EXPECT_EQ(must(stub.list_log_pieces(job, query, {studio.now() + 5s})).pieces_size(), 0);
+  });
 }
 
 TEST(Logs, GoWhenTheJobIsForgotten) {

@@ -2,7 +2,7 @@
 // no directory may come loose.
 #include <gmock/gmock.h>
 
-#include "client/name_check.h"
+#include "client/names/name_check.h"
 #include "protocol/directory.wick.h"
 #include "run/studio.h"
 #include "support/seeds.h"
@@ -114,7 +114,9 @@ class OddUser {
         return edit.mutable_seal()->Clear();
       case 8:
         edit.set_reservation(any_number());
-        return edit.set_reserve(static_cast<proto::NameEdit::Reserve>(below(4)));
+        edit.mutable_claim()->set_id(any_number());
+        edit.mutable_claim()->set_port(Port().wire());
+        return below(2) == 0 ? edit.set_publish(any_number()) : edit.mutable_reserve()->Clear();
       default:
         return edit.set_mkdir(static_cast<proto::NameEdit::Placement>(below(2)));
     }

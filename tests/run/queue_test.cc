@@ -1,7 +1,7 @@
 // What runs, when and where, with nothing going wrong but the commands themselves.
 #include <gmock/gmock.h>
 
-#include "client/admin.h"
+#include "client/connect/admin.h"
 #include "run/studio.h"
 #include "wick/names.h"
 

@@ -1,6 +1,6 @@
 #include "run/studio.h"
 
-#include "client/admin.h"
+#include "client/connect/admin.h"
 
 namespace wick::test {
 

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <csignal>
 #include <utility>
 
 #include "servers/process/endings.h"
@@ -50,7 +51,10 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     return *ending_;
   }
 
-  Result<void> settle() override { return saved_; }
+  SettledFiles settle(const Verdict& verdict) override {
+    if (saved_ && ending_->cause() == Ending::EXITED && ending_->status() == 0) verdict({});
+    return {saved_};
+  }
 
   size_t write_input(std::string_view data) override {
     changed_.wait_for([this] { return ending_ || input_.size() < kPipeBytes; });
@@ -62,12 +66,14 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   }
 
   void close_input() override { set(input_closed_, true); }
+  uint64_t input_read() const override { return input_read_; }
   bool awaits_input() const override { return reading_; }
   void hold_output(bool held) override { set(held_, held); }
   void set_paused(bool paused) override { set(paused_, paused); }
   void signal(int number) override {
     end(make_ending(Ending::SIGNALLED, "it died of a signal", kSignalStatus + number));
   }
+  void terminate() override { signal(SIGTERM); }
   void kill() override { signal(kKilledStatus - kSignalStatus); }
 
  private:
@@ -83,6 +89,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     reading_ = true;
     changed_.wait_for([this] { return input_closed_ || !input_.empty(); });
     reading_ = false;
+    input_read_ += input_.size();
     changed_.notify_all();
     return std::exchange(input_, {});
   }
@@ -122,6 +129,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   std::optional<Client> client_;
   OutputSink sink_;
   std::string input_;
+  uint64_t input_read_ = 0;
   bool input_closed_ = false;
   bool reading_ = false;
   bool paused_ = false;
@@ -167,6 +175,11 @@ class FakeSandboxes final : public Sandboxes {
 
   Result<std::unique_ptr<SegmentMemory>> make_segment(uint64_t /*id*/, uint64_t size) override {
     return std::make_unique<FakeSegment>(size);
+  }
+
+  Result<std::unique_ptr<Gateway>> make_gateway(uint64_t /*id*/, const Client& /*client*/,
+                                                std::vector<Port> /*callable*/) override {
+    return std::make_unique<Gateway>();
   }
 
   uint32_t cores() const override { return 8; }

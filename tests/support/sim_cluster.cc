@@ -3,8 +3,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/locate/locator.h"
 #include "node/founding.h"
 #include "node/processor_node.h"
+#include "platform/sim/loop_set.h"
+#include "support/metered_heap.h"
 
 namespace wick::test {
 namespace {
@@ -54,6 +57,7 @@ void SimCluster::run(const std::function<void()>& body, Duration limit) {
         found();
         for (const auto& [name, member] : members_) start(name);
         if (wait_until_serving()) body();
+        for (const std::string& name : names(Role::server)) expect_short_turns(machine(name));
         client_.reset();
         session_.reset();
         for (const auto& [name, member] : members_) kill(name);
@@ -100,6 +104,7 @@ void SimCluster::start(const std::string& name) {
   if (std::exchange(member.running, true)) return;
   member.config.address.ip = member.machine->ip();
   member.config.cluster = address();
+  member.config.cores = shape_.server_cores;
   // The founders, at the addresses that they had when this server first started, as in its identity file.
   if (member.config.role == Role::server && member.config.peers.empty()) member.config.peers = roster();
   // The program may be cancelled before it has begun, so what it captures tells of its end.
@@ -111,7 +116,7 @@ void SimCluster::live(Member& member) {
   Loop& loop = member.machine->loop();
   const auto start_role = [&]() -> Result<std::unique_ptr<Node>> {
     if (member.config.role == Role::server)
-      return ServerNode::start(loop, member.machine->disk(), member.config);
+      return ServerNode::start(loop, sim::loop_sets(loop), member.machine->disk(), member.config);
     if (member.config.role == Role::processor) {
       return ProcessorNode::start(loop, process::make_fake_sandboxes(loop, commands_), member.config);
     }
@@ -159,6 +164,7 @@ bool SimCluster::on(const std::string& name, const Program& program) {
     progress->changed.notify_all();
   });
   member.machine->start([this, &member, program, progress, life = std::move(life)] {
+    if (member.config.role == Role::workstation) member.node->session().locator().present(login_.file_pass);
     Client client{member.node->session(), login_};
     program(client);
     progress->finished = true;
@@ -169,7 +175,7 @@ bool SimCluster::on(const std::string& name, const Program& program) {
 
 Client& SimCluster::client() {
   if (!client_) {
-    session_ = must(Session::open(loop(), address(), {}));
+    session_ = must(Session::open(loop(), address(), {.pass = login_.file_pass}));
     client_.emplace(Client{*session_, login_});
   }
   return *client_;
@@ -193,7 +199,11 @@ std::string SimCluster::waiting_for() {
     const std::string reason = member.node == nullptr ? "starting" : member.node->waiting_for();
     if (!reason.empty()) return (name + ": ") += reason;
   }
-  for (GroupId group = 0; group < kGroups; ++group) {
+  GroupId groups = kFoundedGroups;
+  for (const std::string& name : names(Role::server)) {
+    if (server(name) != nullptr) groups = std::max(groups, server(name)->context().replicas.groups());
+  }
+  for (GroupId group = 0; group < groups; ++group) {
     if (leader_now(group).empty()) return group_name(group) + " has no leader";
   }
   return {};

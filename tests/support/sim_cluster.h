@@ -32,6 +32,7 @@ struct Shape {
   uint32_t slots = 2;
   size_t processors_per_machine = 1;  // Those that share one are killed and cut off together.
   ServerSettings settings = {};
+  uint32_t server_cores = 1;
 };
 
 class SimCluster {

@@ -13,7 +13,7 @@ import sys
 import tempfile
 import time
 import unittest
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar, TypeVar
 
@@ -82,9 +82,10 @@ class Cluster:
                         PATH=f"{BUILD}:{os.environ['PATH']}")
 
     def start(self, *words: Word, node: str | None = None, env: Mapping[str, str] | None = None,
-              **options: Any) -> "subprocess.Popen[bytes]":
+              wrapper: Sequence[str] = (), **options: Any) -> "subprocess.Popen[bytes]":
         """Starts `wick WORDS` and does not wait for it. `options` are for `Popen`."""
-        command = [word if isinstance(word, bytes) else str(word) for word in (*self.prefix, WICK, *words)]
+        command = [word if isinstance(word, bytes) else str(word)
+                   for word in (*self.prefix, *wrapper, WICK, *words)]
         environment = {**self.env, **({"WICK_NODE": node} if node else {}), **(env or {})}
         return subprocess.Popen(command, env=environment, **{"cwd": self.scratch, **options})
 
@@ -121,10 +122,16 @@ class Cluster:
                  "--slots", slots)
         return self
 
+    def write_settings(self, **settings: str | int | bool) -> None:
+        """Adds or replaces keys in wick.toml. They apply to the nodes that start afterwards."""
+        file = self.dir / "wick.toml"
+        kept = [line for line in file.read_text().splitlines() if line.partition(" = ")[0] not in settings]
+        added = [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
+        file.write_text("\n".join(kept + added) + "\n")
+
     def configure(self, **settings: str | int | bool) -> None:
-        """Adds keys to wick.toml and restarts the cluster, so that they apply."""
-        with open(self.dir / "wick.toml", "a") as file:
-            file.writelines(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+        """Writes the settings and restarts the cluster, so that they apply."""
+        self.write_settings(**settings)
         self.run("down")
         self.run("up")
 

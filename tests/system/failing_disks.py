@@ -38,6 +38,8 @@ class FailingDiskTest(ClusterTest):
             (self.tree / f"link{number}").symlink_to(os.urandom(1500).hex())
         for number in range(12):
             (self.tree / f"file{number}").write_bytes(os.urandom(700_000))
+            # Small files go to a volume of their own, so there are two even if no large writes overlap.
+            (self.tree / f"small{number}").write_bytes(os.urandom(30_000))
         for copy in range(3):
             cluster.run("put", "-r", self.tree, f"/tree{copy}")
         for store in (cluster.data(name) / "replica/store" for name in SERVERS):

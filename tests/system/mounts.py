@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import unittest
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -17,14 +17,15 @@ from cluster import CRASH_MARKS, Cluster, ClusterTest, Word, eventually
 class Mount:
     """`wick mount` on one node, served by a child of the test so that it can be paused or killed."""
 
-    def __init__(self, cluster: Cluster, node: str, *options: Word) -> None:
+    def __init__(self, cluster: Cluster, node: str, *options: Word, wrapper: Sequence[str] = ()) -> None:
         self.cluster = cluster
         self.path = cluster.root / f"{node}-{os.urandom(4).hex()}"
         self.path.mkdir()
         self.unmounted = False
         self.log = self.path.with_suffix(".log")
         with open(self.log, "wb") as log:
-            self.process = cluster.start("mount", "--foreground", self.path, *options, node=node, stderr=log)
+            self.process = cluster.start("mount", "--foreground", self.path, *options, node=node, stderr=log,
+                                         wrapper=wrapper)
         eventually(lambda: self.process.poll() is not None or self.path.is_mount(), what="the mount")
         if self.process.poll() is not None:
             raise AssertionError(self.log.read_text())
@@ -82,15 +83,15 @@ class MountTest(ClusterTest):
         self.a, self.b = (mount.path / self._testMethodName for mount in self.mounts)
         self.a.mkdir()
 
-    def new_mount(self, node: str, *options: Word) -> tuple[Mount, Path]:
+    def new_mount(self, node: str, *options: Word, wrapper: Sequence[str] = ()) -> tuple[Mount, Path]:
         """A mount for this test alone, and the test's directory in it."""
-        mount = Mount(self.cluster, node, *options)
+        mount = Mount(self.cluster, node, *options, wrapper=wrapper)
         self.addCleanup(mount.close)
         return mount, mount.path / self._testMethodName
 
     def python(self, program: str, *arguments: str) -> None:
         subprocess.run([sys.executable, "-c", program, *arguments], env=self.cluster.env, check=True)
 
-    def job(self, script: str, **options: Any) -> "subprocess.CompletedProcess[bytes]":
+    def job(self, script: str, *flags: Word, **options: Any) -> "subprocess.CompletedProcess[bytes]":
         """Runs a script on the pool, in the test's directory."""
-        return self.cluster.run("run", "--cwd", self.name, "--", "bash", "-euc", script, **options)
+        return self.cluster.run("run", "--cwd", self.name, *flags, "--", "bash", "-euc", script, **options)

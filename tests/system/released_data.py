@@ -1,16 +1,21 @@
-"""Writes released/VERSION.tar.xz: a small cluster's folder with some of everything that servers store.
+"""Writes released/COMMIT-ENDING.tar.xz: a small cluster's folder with some of everything that servers store.
 
-Run it once for each release, with that release's build: `WICK_BUILD=... python3 released_data.py`.
-The folder's secrets belong to no other cluster.
+Run it once for each release, with that release's build: `WICK_BUILD=... python3 released_data.py COMMIT`.
+It makes two clusters. One is stopped cleanly, and the other is killed with work in progress and with changes
+that are only in its logs. The folders' secrets belong to no other cluster.
 """
 
+import contextlib
 import hashlib
 import json
+import os
+import sys
 import tarfile
 from pathlib import Path
 from typing import Any
 
 from cluster import Cluster, eventually
+from mounts import Mount
 
 import wick
 
@@ -27,6 +32,8 @@ def describe_tree(w: wick.Connection, path: str = "") -> dict[str, Any]:
     found: dict[str, Any] = {}
     for entry in w.list(path or "/"):
         name = f"{path}/{entry.name}"
+        if name == "/reserving":
+            continue
         digest = hashlib.sha256(w.read(name)).hexdigest() if entry.kind == "file" else None
         found[name] = [entry.kind, str(entry.capability), entry.version, entry.size, entry.mode,
                        entry.modified_ns, entry.sealed, entry.points_to, digest,
@@ -55,10 +62,18 @@ def fill(cluster: Cluster, w: wick.Connection, top: str) -> dict[str, Any]:
     paused = w.submit(["sh", "-c", "echo $A {frame} > out-{frame}"], cwd=top, env={"A": "a"}, frames="1-3",
                       paused=True)
     later = w.submit(["cat", "out-3"], cwd=top, after=paused)
-    cluster.run("user", "add", top[1:])
+    each = w.submit(["cat", "out-{frame}"], cwd=top, frames="1-3", after_frames=paused)
+    cancelled = w.submit(["echo", "never"], after=ended)
+    cancelled.wait()
+    for user in (top[1:], f"{top[1:]}-left"):
+        login = {"WICK_LOGIN": cluster.text("user", "add", user)}
+        cluster.run("put", "-", "/own", input=user.encode(), env=login)
+    cluster.run("user", "remove", f"{top[1:]}-left")
+    cluster.run("ln", cluster.text("cap", "restrict", f"{top}/4", "r"), f"/users/{top[1:]}/shared")
     return {name: str(capability) for name, capability in {
         "bare": w.revoke(revoked), "revoked": revoked, "service": service, "ended": ended.capability,
-        "paused": paused.capability, "later": later.capability}.items()}
+        "paused": paused.capability, "later": later.capability, "each": each.capability,
+        "cancelled": cancelled.capability}.items()}
 
 
 def fill_the_tables(cluster: Cluster, w: wick.Connection) -> None:
@@ -73,25 +88,43 @@ def fill_the_tables(cluster: Cluster, w: wick.Connection) -> None:
     eventually(lambda: len({table.parent for table in cluster.dir.glob("nodes/*/data/**/*.sst")}) == 6, 120)
 
 
-def main() -> None:
-    cluster = Cluster().up(processors=1)
+def without_traces(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    member.uid = member.gid = member.mtime = 0
+    member.uname = member.gname = ""
+    return None if member.isfile() and Path(member.name).name in ("log", "reserve") else member
+
+
+def write_archive(commit: str, ending: str) -> None:
+    cluster = Cluster().up(processors=1, slots=1)
     cluster.configure(retention="20000d", job_memory="20000d")
     w = wick.connect(cluster.dir)
     made = {"/tables": fill(cluster, w, "/tables")}
     fill_the_tables(cluster, w)
     made["/log"] = fill(cluster, w, "/log")
-    (cluster.dir / "expected.json").write_text(json.dumps({"made": made, "tree": describe_tree(w)}))
-    cluster.run("fault", "kill", "s0", "s1", "s2", "p0", "w0")
 
-    def without_traces(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
-        member.uid = member.gid = member.mtime = 0
-        member.uname = member.gname = ""
-        return None if member.isfile() and Path(member.name).name in ("log", "reserve") else member
+    # The first job holds the only slot until its second attempt, so the other stays queued.
+    running = w.submit(["sh", "-c", "[ $WICK_ATTEMPT -gt 1 ] || sleep 600; echo ran"], retries=1)
+    eventually(lambda: running.status().state == "running")
+    queued = w.submit(["echo", "{frame}"], frames="1-4")
+    w.mkdir("/reserving")
+    expected = {"made": made, "running": str(running.capability), "queued": str(queued.capability)}
+    mount = Mount(cluster, "w0")
+    reserved = os.open(mount.path / "reserving/name", os.O_CREAT | os.O_EXCL | os.O_WRONLY)
+    (cluster.dir / "expected.json").write_text(json.dumps({**expected, "tree": describe_tree(w)}))
+    # So late that its bytes are still in the log, and no store has its name.
+    w.save("/reserving/last", b"carried")
+    cluster.run(*(["fault", "kill", "s0", "s1", "s2", "p0", "w0"] if ending == "killed" else ["down"]))
+    mount.process.kill()
+    mount.process.wait()
+    with contextlib.suppress(OSError):
+        os.close(reserved)
+    mount.close()
 
-    with tarfile.open(RELEASED / f"{wick.__version__}.tar.xz", "w:xz", preset=9) as archive:
+    with tarfile.open(RELEASED / f"{commit}-{ending}.tar.xz", "w:xz", preset=9) as archive:
         archive.add(cluster.dir, "cluster", filter=without_traces)
     cluster.close()
 
 
 if __name__ == "__main__":
-    main()
+    for how in ("stopped", "killed"):
+        write_archive(sys.argv[1], how)

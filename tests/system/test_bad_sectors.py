@@ -32,7 +32,7 @@ class BadSectorTest(FailingDiskTest):
 
     def test_where_the_log_is_about_to_be_written(self) -> None:
         self.own.run("up")
-        log = max(self.disk(VICTIM).glob("replica/log/*"), key=lambda file: file.stat().st_mtime)
+        log = max(self.disk(VICTIM).glob("replica/log/[01]"), key=lambda file: file.stat().st_mtime)
         spoil(log, len(log.read_bytes().rstrip(b"\0")) + (256 << 10))
         self.own.run("fault", "kill", "s0")
         self.own.run("put", "-r", self.tree, "/more")

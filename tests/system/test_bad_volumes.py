@@ -11,7 +11,7 @@ from failing_disks import SERVERS, VICTIM, FailingDiskTest, largest, spoil
 
 class BadVolumeTest(FailingDiskTest):
     def volumes(self, name: str) -> list[Path]:
-        return sorted(self.disk(name).glob("volumes/*"))
+        return sorted(self.disk(name).glob("volumes/[0-9a-f]*"))
 
     def test_in_volumes_and_their_index(self) -> None:
         spoil(largest(self.disk(VICTIM).glob("holdings-1/MANIFEST-*")), 0)

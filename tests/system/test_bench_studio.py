@@ -1,26 +1,43 @@
-"""The studio benchmark counts what it did, and cleans up."""
+"""The studio benchmark counts what it did, keeps its jobs from staying warm, and cleans up."""
 
 from cluster import ClusterTest
-
-SMALL = ("bench", "studio", "--duration", "2s", "--headers", 400, "--images", 4)
 
 
 class BenchStudioTest(ClusterTest):
     shape = {"processors": 2, "workstations": 2}
 
     def test_every_job_and_call_is_accounted_for(self) -> None:
-        figures = self.cluster.json(*SMALL, "--jobs-per-minute", 360, "--calls-per-second", 200,
-                                    "--renders", 50)
+        figures = self.cluster.json("bench", "studio", "--duration", "2s", "--jobs-per-minute", 360,
+                                    "--calls-per-second", 200, "--first-every", 12, "--control", 25)
         self.assertEqual((figures["overhead"]["count"], figures["control"]["count"]), (12, 3))
-        self.assertEqual(figures["compile_overhead"]["count"] + figures["render_overhead"]["count"], 12)
+        self.assertEqual([kind["overhead"]["count"] for kind in figures["kinds"].values()], [1] * 12)
+        landings = [figures[name]["overhead"]["count"] for name in ("first", "cold", "warm")]
+        self.assertEqual((landings[0], sum(landings)), (1, 12))
+        for job in figures["slowest"]:
+            steps = sum(job[step] for step in figures["steps"])
+            self.assertAlmostEqual(steps, job["overhead"], delta=0.01)
         self.assertTrue(300 < figures["call_latency"]["count"] < 500)
         self.assertEqual(figures["jobs_per_minute"]["failed"] + figures["calls_per_second"]["failed"], 0)
         self.assertEqual(figures["nodes"], 7)
         self.assertEqual(len({caller["node"] for caller in figures["slowest_callers"]}), 7)
         self.assertEqual(figures["slowest_callers"][0]["took"], figures["call_latency"]["max"])
         self.assertEqual(self.cluster.text("ls", "/"), "")
+        self.assertEqual([user["name"] for user in self.cluster.json("user", "list")], ["admin"])
 
     def test_bad_options_are_refused(self) -> None:
-        for option in (("--renders", 101), ("--jobs-per-minute", "1e12"), ("--duration", "0s"),
-                       ("--start-at", 5)):
+        for option in (("--kinds", "gcc,nothing"), ("--jobs-per-minute", "1e12"), ("--duration", "0s"),
+                       ("--held", 101), ("--loss", 90), ("--start-at", 5)):
             self.assertIn(str(option[0]), self.cluster.error("bench", "studio", *option, status=2))
+
+
+class LongTasksTest(ClusterTest):
+    shape = {"processors": 12, "slots": 4}
+
+    def test_jobs_are_moved_on_and_the_pool_is_given_back(self) -> None:
+        figures = self.cluster.json("bench", "studio", "--duration", "6s", "--jobs-per-minute", 240,
+                                    "--calls-per-second", 0, "--kinds", "query", "--control", 0)
+        self.assertEqual(figures["processors_held"], 9)
+        self.assertGreater(figures["processors_used"], 3)
+        self.assertEqual(figures["cold"]["overhead"]["count"], figures["processors_used"])
+        pool = self.cluster.json("pool")["processors"]
+        self.assertEqual({(processor["state"], processor["running"]) for processor in pool}, {("up", 0)})

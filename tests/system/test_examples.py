@@ -32,11 +32,12 @@ class Licences(ClusterTest):
         self.assertEqual(self.ask("count", reader), "1 of 1 seats taken")
         self.assertEqual(self.ask("give-back", product, "p0"), "0 of 1 seats taken")
 
+        self.assertEqual(self.ask("take", product, "p2"), "1 of 1 seats taken")
         fresh = self.cluster.text("cap", "revoke", product)
         _, same = self.serve(BUILD / "licences", "serve", "cpp.key", "5", node="w1")
         self.assertEqual(first.wait(30), 1)
         self.assertEqual(same, fresh)
-        self.assertEqual(self.ask("count", fresh), "0 of 5 seats taken")
+        self.assertEqual(self.ask("count", fresh), "1 of 5 seats taken")
         self.assertRegex(self.ask("count", reader), "^bad_capability")
 
     def test_python(self):

@@ -23,7 +23,7 @@ def picture_of(tree: Path) -> dict[Path, tuple[int, int, bytes | Path | None]]:
 
 
 def volumes(cluster: Cluster, server: str) -> list[Path]:
-    return list((cluster.data(server) / "volumes").glob("*"))
+    return list((cluster.data(server) / "volumes").glob("[0-9a-f]*"))
 
 
 def wait_until_whole(cluster: Cluster) -> None:

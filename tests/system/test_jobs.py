@@ -105,8 +105,8 @@ class Running(ClusterTest):
     def test_a_job_does_not_outlive_a_terminated_or_unread_run(self) -> None:
         script = 'trap "" TERM; while :; do echo more; sleep 0.05; done'
         for status in (128 + signal.SIGTERM, 128 + signal.SIGPIPE):
-            with self.cluster.start("run", "--", "sh", "-c", script, stdin=subprocess.DEVNULL,
-                                    stdout=subprocess.PIPE) as run:
+            with self.cluster.start("run", "--grace", "1s", "--", "sh", "-c", script,
+                                    stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as run:
                 assert run.stdout
                 run.stdout.readline()
                 if status == 128 + signal.SIGTERM:
@@ -350,6 +350,8 @@ class Failing(ClusterTest):
     def test_a_job_whose_change_has_an_unknown_outcome_fails_and_so_is_fenced(self) -> None:
         cluster, job, sleeper = self.start_late_chmod("|| { sleep 600; true; }")
         p0 = cluster.nodes()["p0"]["pid"]
+        # While a lease is running, a change is not even sent until a server has answered a ping.
+        time.sleep(5)
         cluster.run("fault", "pause", "s0", "s1", "s2")
         os.kill(sleeper, signal.SIGKILL)
         [after_timeout] = eventually(lambda: set(sleepers(p0)) - {sleeper}, 90)

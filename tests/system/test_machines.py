@@ -76,8 +76,10 @@ class Machines(ClusterTest):
 
     def test_doctor_finds_a_small_mtu_here_and_on_the_way(self) -> None:
         subprocess.run([*self.machines["s1"].prefix, "nft", "-f", "-"], text=True, check=True, input="""
-            table ip narrow { chain in { type filter hook input priority 0; meta length > 1450 drop; }; }""")
+            table ip narrow { chain in { type filter hook input priority 0; meta length > 1279 drop; }; }""")
         self.assertRegex(self.desk.text("doctor", "--timeout", 1, status=1),
                          r"ok +server s0.*\nFAIL server s1 .*full ones do not")
-        self.ip(self.networks["w0"], "link set eth0 mtu 1400")
-        self.assertRegex(self.desk.text("doctor", "--timeout", 1, status=1), "FAIL server s0 .*MTU of 1400")
+        self.ip(self.networks["w0"], "link set eth0 mtu 1280")
+        self.assertRegex(self.desk.text("doctor", "--timeout", 1, status=1), "ok +server s0")
+        self.ip(self.networks["w0"], "link set eth0 mtu 1279")
+        self.assertRegex(self.desk.text("doctor", "--timeout", 1, status=1), "FAIL server s0 .*MTU of 1279")

@@ -13,7 +13,7 @@ MENTION = re.compile(r"(?:^|`|\$ |\$\(|  )wick ([a-z].*?)(?=`| -- |  | #|[);|\\]
 
 
 def blocks(page: str, language: str) -> str:
-    found = re.findall(rf"^```{language}\n(.*?)^```", (SOURCE / "docs" / page).read_text(), re.M | re.S)
+    found = re.findall(rf"^```{language}\n(.*?)^```", (SOURCE / "docs/guide" / page).read_text(), re.M | re.S)
     assert found, f"{page} shows no {language}"
     return "".join(found)
 

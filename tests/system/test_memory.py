@@ -42,13 +42,17 @@ class Memory(MountTest):
 
     def test_an_index_of_files_that_keep_changing_stays_small(self) -> None:
         sizes = []
-        for _ in range(16):
-            for number in range(8):
-                (self.a / str(number)).write_bytes(os.urandom(250_000))
-            self.job("for _ in 1 2 3; do (exec -a cc1 cat ?); done > /dev/null")
+        source = self.cluster.scratch / "changing"
+        source.mkdir()
+        for number in range(300):
+            (source / f"{number:0200}").touch()
+        for turn in range(12):
+            self.cluster.run("put", "-r", source, f"{self.name}/{turn}")
+            self.job(f"ls {turn} > /dev/null; test ! -e {turn}/none")
+            self.cluster.run("rm", "-r", f"{self.name}/{turn}")
             sizes.append(self.figures("p0")["shared_index_bytes"])
-        self.assertGreater(max(sizes), 2 * MIB)
-        self.assertLess(max(sizes), 10 * MIB)
+        self.assertGreater(sizes[1], 300 * 200)
+        self.assertLess(max(sizes), 2 * sizes[1])
 
     @unittest.skipIf(SANITIZED, "the sanitizers have an allocator of their own")
     def test_the_file_cache_takes_no_more_than_its_setting(self) -> None:
@@ -73,5 +77,5 @@ class Memory(MountTest):
         before = handle_of(first)
         for number in range(2000):
             (folder / str(number)).mkdir()
-        self.assertNotEqual(handle_of(first), before)
+        eventually(lambda: handle_of(first) != before)  # Linux is asked to forget it in the background.
         self.assertEqual(os.readlink(f"/proc/self/fd/{used}"), str(folder / "used"))

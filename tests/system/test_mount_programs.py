@@ -140,4 +140,4 @@ END"""
 
     def test_a_job_started_inside_a_mount_starts_in_that_directory(self) -> None:
         self.assertEqual(shell('WICK_DIR="$1" "$2" run -- pwd', self.a, self.cluster.dir, WICK),
-                         f"/wick{self.name}\n")
+                         f"{self.a}\n")

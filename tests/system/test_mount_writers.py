@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 from cluster import CORES, SANITIZED, eventually, pids_of
@@ -82,22 +83,68 @@ class WritersTest(MountTest):
             self.assertEqual((self.b / "frame").read_text(), "old")
 
     def test_a_command_killed_before_it_wrote_its_share_leaves_the_old_version(self) -> None:
-        self.check_spoils("{ echo header; sh -c 'kill -9 $$'; echo trailer; } > frame")
         self.check_spoils("{ timeout .1 sleep 9; } > frame")
-        self.check_spoils("{ echo header; timeout .1 sleep 9; } > frame")
-        self.check_spoils("{ echo header; sh -c 'kill $$'; } > frame")
+        self.check_spoils("{ echo header; sh -c 'kill -9 $$'; } > frame")
         self.check_spoils("{ echo header >&3; sh -c 'kill -SEGV $$'; } 3> frame")
         self.check_spoils("exec 3> frame; sh -c 'sleep .2; echo half >&3; kill -9 $$' & exec 3>&-; wait")
 
-    def test_a_killed_writer_that_had_only_a_mapping_leaves_the_old_version(self) -> None:
-        self.check_spoils(MAPPER.format('fill(mapped("frame"), 4096); die()'))
-        for program in ('mapped("frame"); die()',
+    def test_an_heirs_death_does_not_count_if_it_was_asked_to_end_or_another_wrote_on(self) -> None:
+        for script, expected in (("{ echo header; sh -c 'kill -9 $$'; echo trailer; }", "header\ntrailer\n"),
+                                 ("{ echo header; timeout .1 sleep 9; }", "header\n"),
+                                 ("{ echo header; sh -c 'kill $$'; }", "header\n")):
+            for run in (self.job, lambda script: shell(script, self.a)):
+                (self.a / "frame").write_text("old")
+                run(f"set +e; {script} > frame; true")
+                self.assertEqual((self.b / "frame").read_text(), expected, script)
+
+    def test_a_writer_that_any_thread_or_any_number_of_children_started(self) -> None:
+        program = """python3 -c '
+import subprocess, threading
+others = [subprocess.Popen(["cat"], stdin=subprocess.PIPE) for _ in range(70)]
+def work():
+    with open("frame", "w") as out:
+        child = subprocess.Popen(["sh", "-c", "read go; echo half; kill -9 $$"],
+                                 stdin=subprocess.PIPE, stdout=out)
+    child.communicate(b"\\n")
+thread = threading.Thread(target=work); thread.start(); thread.join()
+for other in others: other.communicate()'"""
+        self.check_spoils(program)
+
+    def test_a_killed_writer_that_linux_hides_from_the_mount(self) -> None:
+        # Root may look at any process, so this mount's process gives that up.
+        program = """python3 -c '
+import ctypes, os, sys, threading
+ctypes.CDLL(None).prctl(4, 0)
+os.write(os.open("frame", os.O_WRONLY | os.O_TRUNC), b"half")
+{}'; true"""
+        blind = ["setpriv", "--bounding-set", "-sys_ptrace"] if os.getuid() == 0 else []
+        _, folder = self.new_mount("w0", wrapper=blind)
+        for ending, expected in (("os.kill(os.getpid(), 9)", "old"), ("os.kill(os.getpid(), 15)", "old"),
+                                 ("os.abort()", "old"), ("os._exit(0)", "half"),
+                                 ("threading.Thread(target=os._exit, args=[0]).start()", "half")):
+            (self.a / "frame").write_text("old")
+            shell("set +e; " + program.format(ending), folder)
+            self.assertEqual((self.b / "frame").read_text(), expected, ending)
+
+    def test_a_jobs_outcome_decides_for_a_writer_that_ended_with_only_a_mapping(self) -> None:
+        for program in ('fill(mapped("frame"), 4096); die()',
                         'mapped("other"); fill(mapped("frame", 0), 1); os.unlink("other"); die()',
                         'at = mapped("frame", rights=0); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
                         'at = mapped("frame", 0, 1); libc.mprotect(at, 8192, 3); fill(at, 1); die()',
-                        'at = mapped("frame"); in_fork(lambda: (fill(at, 4096), die()))',
+                        'at = mapped("frame"); in_fork(lambda: (fill(at, 4096), die())); os._exit(137)'):
+            with self.subTest(program):
+                (self.a / "frame").write_text("old")
+                self.assertIn(b"wick restore", self.job(MAPPER.format(program) + "; true", status=137).stderr)
+                self.assertEqual((self.b / "frame").read_text(), "old")
+                self.job(MAPPER.format(program) + " || true")
+                self.assertEqual((self.b / "frame").read_text()[0], "x")
+        for program in ('mapped("frame"); die()',
                         'mapped("frame"); threading.Thread(target=in_fork, args=[die]).start()'):
-            self.check_spoils(MAPPER.format(program))
+            (self.a / "frame").write_text("old")
+            self.assertIn(b"wick restore", self.job(MAPPER.format(program) + "; exit 137", status=137).stderr)
+            self.assertEqual((self.b / "frame").read_text(), "old", program)
+        shell(MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
+        eventually(lambda: (self.b / "frame").read_text()[0] == "x", what="publishing on a workstation")
 
     def test_a_writer_that_has_only_a_mapping_runs_as_usual(self) -> None:
         program = MAPPER.format("""first, second = mapped("first"), mapped("second")
@@ -107,7 +154,6 @@ if not (child := os.fork()): signal.raise_signal(signal.SIGSTOP); fill(second, 8
 assert os.WIFSTOPPED(os.waitpid(child, os.WUNTRACED)[1])
 time.sleep(0.1); assert ctypes.string_at(second, 1) != b"x"
 os.kill(child, signal.SIGCONT); assert os.wait()[1] == 7 << 8
-assert in_fork(lambda: os.execlp("grep", "grep", "-q", "^TracerPid:.0", "/proc/self/status"))[1] == 0
 in_fork(lambda: os.execlp("sh", "sh", "-c", "kill -9 $$"))
 in_fork(lambda: signal.raise_signal(signal.SIGTERM))
 libc.munmap(first, 8192)
@@ -118,19 +164,11 @@ mapped("third")""")
             self.assertEqual([(self.b / name).read_text() for name in ("first", "second")], ["x" * 8192] * 2)
             shell("rm first second third", self.b)
 
-    def test_a_writer_is_let_go_once_it_has_unmapped_the_file(self) -> None:
-        self.job(MAPPER.format("""at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192)
-while "TracerPid:\\t0" not in open("/proc/self/status").read(): time.sleep(0.01)
-die()""") + " || true")
-        self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
-
-    def test_a_mapper_that_cannot_be_traced_publishes_no_half_either(self) -> None:
-        debugged = "strace -o /dev/null -e none "
-        (self.a / "frame").write_text("old")
-        shell(debugged + MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
-        eventually(lambda: (self.a / "frame").read_text() == "old", 5, "dropping the draft")
-        shell(debugged + MAPPER.format("""at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192)
-while open(sys.argv[1]).read() == "old": time.sleep(0.01)""") + ' "$1"', self.a, self.b / "frame")
+    def test_a_file_is_finished_once_its_writer_has_unmapped_it(self) -> None:
+        job = self.cluster.text("submit", "--cwd", self.name, "--", "bash", "-c", MAPPER.format(
+            'at = mapped("frame"); fill(at, 8192); libc.munmap(at, 8192); time.sleep(600)'))
+        self.addCleanup(self.cluster.run, "kill", job)
+        eventually((self.b / "frame").exists)
         self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
 
     def test_helpers_that_a_program_ends_spoil_nothing(self) -> None:
@@ -160,8 +198,10 @@ while open(sys.argv[1]).read() == "old": time.sleep(0.01)""") + ' "$1"', self.a,
         eventually((self.b / "started").exists)
         (self.a / "shot").rmdir()
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
+        self.cluster.run("restore", f"{self.name}/frame")
+        self.assertEqual((self.b / "frame").read_text(), "whole\n")
 
-    def test_a_close_while_storage_is_down_fails_the_job_and_keeps_the_old_version(self) -> None:
+    def test_a_close_while_storage_stays_down_fails_the_job_and_keeps_the_old_version(self) -> None:
         (self.a / "frame").write_text("old")
         (self.a / "careless").write_text("""exec 3> frame; trap 'exec 3>&-; exit 0' USR1; echo whole >&3
                                             touch started; sleep 600 3>&- & wait""")
@@ -172,12 +212,18 @@ while open(sys.argv[1]).read() == "old": time.sleep(0.01)""") + ' "$1"', self.a,
         self.cluster.run("fault", "kill", "s0", "s1", "s2")
         os.kill(pids_of(command)[0], signal.SIGUSR1)
         eventually(lambda: not pids_of(command), 90)
+        time.sleep(32)  # A job's close returns at once, and its save is tried for 30 s.
         for server in ("s0", "s1", "s2"):
             self.cluster.run("node", "start", server)
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
         self.assertEqual((self.b / "frame").read_text(), "old")
+        eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/frame"))
+        self.cluster.run("restore", f"{self.name}/frame")
+        self.assertEqual((self.b / "frame").read_text(), "whole\n")
 
     def test_memory_stays_bounded_while_a_job_writes_and_reads_a_large_file(self) -> None:
+        self.cluster.write_settings(file_cache="256M")  # Otherwise the cache grows with the machine.
+        self.cluster.run("node", "restart", "p0")
         mebibytes = 2048 if CORES >= 8 and not SANITIZED else 512
         self.job(LARGE_WRITER.format(mebibytes=mebibytes) + "; " + LARGE_CHECK, seconds=500)
         mount, folder = self.new_mount("w1", "--cache", "32M")

@@ -15,6 +15,7 @@ sys.path.append(str(CHECK))
 
 import clocks  # noqa: E402
 import judge  # noqa: E402
+import witness  # noqa: E402
 from record import Event, load  # noqa: E402
 
 
@@ -30,14 +31,15 @@ class Promises(unittest.TestCase):
         if subprocess.run(["unshare", "--net", "nft", rule], capture_output=True).returncode != 0:
             raise unittest.SkipTest("this machine lacks network namespaces, or a rule of nftables")
         place = Cluster()
-        cls.addClassCleanup(shutil.rmtree, place.root)
         cls.check = subprocess.run([sys.executable, CHECK / "check.py", place.dir, "--hold", "2",
                                     "--crews", "2" if CORES >= 16 else "1"],
                                    env=place.env, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         cls.events = load(place.dir)
+        if cls.check.returncode == 0:
+            shutil.rmtree(place.root)
 
     def test_they_hold_under_every_fault(self) -> None:
-        self.assertEqual(self.check.returncode, 0, self.check.stdout)
+        self.assertEqual(self.check.returncode, 0, f"{self.check.stdout}\nKept in {self.check.args[2]}")
 
     def good(self, op: str, **facts: Any) -> list[Event]:
         """The successful calls of that kind, in order of time."""
@@ -132,7 +134,7 @@ class SeveralRecorders(unittest.TestCase):
         record="$0 $1/deployed.py --hosts 127.0.0.2 127.0.0.3 --host"
         $record 127.0.0.2 --node w0 a & first=$!
         unshare --time --fork --monotonic 5000 $record 127.0.0.3 --node w1 b & second=$!
-        until [ -s b/record/crowd* ]; do sleep 0.2; done 2> /dev/null
+        until [ -e a/go ] && [ -e b/go ]; do sleep 0.2; done; sleep 2
         wick fault kill s0; sleep 2; wick node start s0; sleep 2
         touch a/stop b/stop; wait $first; wait $second"""
 
@@ -144,6 +146,94 @@ class SeveralRecorders(unittest.TestCase):
         folders = [place.dir / "a", place.dir / "b"]
         self.assertEqual(judge.main(folders), 0)
         self.assertTrue(any(judge.names([event for folder in folders for event in load(folder)])))
+
+
+class Doctored(unittest.TestCase):
+    """Each rule passes a small true record, and fails it once one fact has been altered."""
+
+    def check(self, rule: judge.Rule, record: list[Event], *lies: tuple[str, int, dict[str, Any]]) -> None:
+        record = [{"who": "client", "outcome": "ok", **event} for event in record]
+        self.assertEqual(list(rule(record)), [])
+        for words, at, facts in lies:
+            doctored = [{**event, **facts} if number == at else event for number, event in enumerate(record)]
+            self.assertTrue([line for line in rule(doctored) if words in line], words)
+
+    def test_locks(self) -> None:
+        turn = {"op": "turn", "way": "flock"}
+        self.check(judge.locks,
+                   [{"op": "locked_file", "way": "flock", "lines": ["0", "a", "b"]},
+                    {**turn, "line": "a", "place": 1, "last": "0", "besides": [0, 0]},
+                    {**turn, "line": "b", "place": 2, "last": "a", "besides": [1, 1]},
+                    {**turn, "line": None, "place": 3, "last": "b", "besides": [2, 2]},
+                    {"op": "row", "row": "r"}, {"op": "database", "integrity": "ok", "rows": ["r", "s"]}],
+                   ("twice", 0, {"lines": ["0", "a", "b", "a"]}), ("was lost", 0, {"lines": ["0", "a"]}),
+                   ("two held", 2, {"place": 1, "last": "0"}), ("never kept", 2, {"last": "x"}),
+                   ("while another held", 2, {"besides": [1, 0]}), ("missed", 2, {"besides": [0, 0]}),
+                   ("an old version", 3, {"place": 1, "last": "0"}),
+                   ("corrupt", 5, {"integrity": "malformed"}), ("has lost 1", 5, {"rows": ["s"]}))
+
+    def test_changes_behind_a_job(self) -> None:
+        look = {"op": "stepped", "job": "j", "first": 0, "told": 0, "ended": False}
+        whole = {"found": [{"1": 1, "2": None}, {"3": 3}], "start": 9, "ended": True}
+        self.check(judge.steps,
+                   [{"op": "fault"}, {"op": "stepper", "job": "j", "times": {"1": 1, "2": 2}},
+                    {**look, "start": 1.5, "told": 1, "found": [{"1": 1}, {"3": 3}]},
+                    {**look, **whole}, {**look, **whole, "first": 1, "found": whole["found"][::-1]}],
+                   ("output overtook", 2, {"told": 2}), ("later change", 2, {"found": [{"3": 3}, {"1": 1}]}),
+                   ("was missed", 2, {"start": 2.5}), ("part of a file", 2, {"found": [{"1": 0}, {}]}),
+                   ("output overtook", 3, {"found": [{"1": 1}, {}]}),
+                   ("after its end", 3, {"found": [{"1": 1, "2": None}, {}]}))
+
+    def test_a_job_and_its_local_disk(self) -> None:
+        self.check(judge.shuffles, [{"op": "shuffler", "made": {"a": [0, "x"]}, "found": {"a": [0, "x"]}}],
+                   ("otherwise", 0, {"differs": []}), ("another tree", 0, {"found": {}}))
+        self.check(judge.shuffles, [{"op": "shuffler", "said": "p1 was expelled", "differs": [0, "EACCES"]}],
+                   ("otherwise", 0, {"said": "p1 went silent"}), ("otherwise", 0, {"differs": [0, "ENOENT"]}))
+
+    def test_declared_outputs_and_killed_writers(self) -> None:
+        look = {"op": "outputs", "job": "j", "ended": True, "found": ["new", "new"], "listings": 1}
+        self.check(judge.drafts,
+                   [{"op": "declarer", "job": "j", "fate": "exit 0", "status": 0},
+                    {**look, "ended": False, "found": ["old", "old"]}, look, look,
+                    {"op": "dier", "frame": "old\n", "kept": ["logs", "unfinished"]}],
+                   ("one step", 1, {"found": ["old", "new"]}), ("one step", 1, {"found": ["spoilt"] * 2}),
+                   ("one step", 1, {"found": ["new", "old"], "listings": 2}),
+                   ("that failed", 0, {"fate": "exit 1"}), ("that failed", 0, {"status": 125}),
+                   ("without its", 1, {"ended": True}), ("after its end", 2, {"found": ["old", "old"]}),
+                   ("replaced", 4, {"frame": "half"}), ("thrown away", 4, {"kept": ["logs"]}),
+                   ("thrown away", 4, {"kept": ["unfinished"]}), ("not named", 4, {"named": False}))
+
+    def test_only_a_job_that_could_not_save_may_leave_its_log_in_the_history(self) -> None:
+        self.check(judge.drafts,
+                   [{"op": "fault", "start": 1, "undone": 2, "harmed": ["space"]},
+                    {"op": "dier", "who": "pool-deaths", "start": 0, "end": 3, "named": False}],
+                   ("not named", 0, {"harmed": ["s0"]}), ("not named", 0, {"start": 4}),
+                   ("not named", 1, {"who": "deaths"}))
+
+    def test_users(self) -> None:
+        self.check(judge.users,
+                   [{"op": "shut_out", "outcome": "denied"}, {"op": "leavers_job", "ended": True},
+                    {"op": "custody", "intact": True}, {"op": "stale_condition", "outcome": "timeout"},
+                    {"op": "tenant", "expected": ["a"], "shown": ["a"]}, {"op": "borrower", "bytes": 0}],
+                   ("could still act", 0, {"outcome": "ok"}), ("went on", 1, {"ended": False}),
+                   ("an owner lost", 2, {"intact": False}), ("still held", 3, {"outcome": "ok"}),
+                   ("its own user's", 4, {"shown": ["a", "b"]}), ("revoked", 5, {"bytes": 1}))
+
+    def test_steering(self) -> None:
+        self.check(judge.steering,
+                   [{"op": "seats", "held": 2, "units": 2}, {"op": "dependants", "runs": 0, "expected": 0},
+                    {"op": "count", "number": 7, "attempt": 2}, {"op": "count", "number": 9, "attempt": 3}],
+                   ("exceeded", 0, {"held": 3}), ("ran 1 times", 1, {"runs": 1}),
+                   ("ran 0 times", 1, {"expected": 1}), ("doubled", 3, {"number": 7}),
+                   ("doubled", 3, {"attempt": 1}))
+
+    def test_membership(self) -> None:
+        self.check(judge.membership,
+                   [{"op": "foreign", "started": False, "changed": False},
+                    {"op": "expelled", "node": "p1", "end": 5},
+                    {"op": "job", "status": 0, "node": "p1", "start": 4}],
+                   ("foreign", 0, {"started": True}), ("foreign", 0, {"changed": True}),
+                   ("expelled", 2, {"start": 6}))
 
 
 class Excuses(unittest.TestCase):
@@ -161,10 +251,20 @@ class Excuses(unittest.TestCase):
             self.assertFalse(self.excused(borne, op), op)
             self.assertTrue(self.excused(too_much, op), op)
 
+    def test_an_exclusive_create_loses_its_name_only_if_its_mount_was_cut_off_or_frozen(self) -> None:
+        for harmed, excused in [("addresses w0", True), ("python", True), ("s0 s1 s2 space", False)]:
+            self.assertEqual(self.excused(harmed, "claim", outcome="stale"), excused, harmed)
+
     def test_a_fault_excuses_nothing_before_it_or_long_after(self) -> None:
         self.assertFalse(self.excused("network", "read", start=1, end=9))
         self.assertTrue(self.excused("network", "read", end=24))
         self.assertFalse(self.excused("network", "read", end=26))
+
+    def test_silences_are_one_fault_unless_there_was_time_to_recover(self) -> None:
+        silences = [{"start": start, "undone": undone, "harmed": [node]}
+                    for start, undone, node in [(3, 4, "s1"), (1, 9, "s0"), (13, 14, "s2"), (20, 21, "s3")]]
+        self.assertEqual(list(witness.faults_of(silences)),
+                         [{"start": 1, "undone": 14, "harmed": ["s0", "s1", "s2"]}, silences[-1]])
 
     def test_a_peak_must_list_each_failure_and_give_no_wrong_answer(self) -> None:
         self.assertTrue(any(judge.peaks([{"op": "peak", "failed": 1}])))

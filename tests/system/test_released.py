@@ -17,16 +17,14 @@ import wick
 class Released(ClusterTest):
     shape = None
 
-    def open(self, path: Path) -> tuple[Cluster, Any]:
+    def unpack(self, name: str) -> Cluster:
         # Its nodes have fixed addresses, so two builds' tests take turns.
-        turn = self.enterContext(open(Path(tempfile.gettempdir(), "wick-test-released.lock"), "w"))
+        turn = self.enterContext(open(Path(tempfile.gettempdir(), f"wick-test-{name}.lock"), "w"))
         fcntl.flock(turn, fcntl.LOCK_EX)
         cluster = self.new_cluster()
-        with tarfile.open(path) as archive:
+        with tarfile.open(RELEASED / f"{name}.tar.xz") as archive:
             archive.extractall(cluster.root)
-        cluster.run("up")
-        cluster.run("status", "--wait", "--timeout", 120)
-        return cluster, json.loads((cluster.dir / "expected.json").read_text())
+        return cluster
 
     def check_names_and_files(self, cluster: Cluster, w: wick.Connection, expected: Any) -> None:
         self.assertEqual(describe_tree(w), expected["tree"])
@@ -35,40 +33,70 @@ class Released(ClusterTest):
         for top, made in expected["made"].items():
             self.assertEqual(w.read(made["bare"]), b"bare")
             self.assertRaises(wick.Error, w.read, made["revoked"])
-            self.assertIn(top[1:], cluster.text("user", "list"))
+            self.check_users(cluster, top[1:])
             service = wick.Service(w, cluster.dir / f"{top[1:]}.key")
             self.assertEqual(str(service.capability(1)), made["service"])
+
+    def check_users(self, cluster: Cluster, user: str) -> None:
+        listed = [each["name"] for each in cluster.json("user", "list")]
+        self.assertIn(user, listed)
+        self.assertNotIn(f"{user}-left", listed)
+        login, removed = ({"WICK_LOGIN": str(cluster.dir / "logins" / f"{name}.toml")}
+                          for name in (user, f"{user}-left"))
+        self.assertEqual(cluster.text("cat", "/own", env=login), user)
+        self.assertEqual(cluster.run("cat", "/shared/deep/file", env=login).stdout, content(SIZES[4]))
+        cluster.error("rm", "/shared/deep/file", env=login)
+        cluster.run("put", "-", "/new", input=b"new", env=login)
+        cluster.error("cat", "/own", env=removed)
+        self.assertEqual(cluster.text("cat", f"/users/{user}-left/own"), f"{user}-left")
+
+    def check_work_in_progress(self, w: wick.Connection, expected: Any) -> None:
+        self.assertEqual(w.job(expected["running"]).wait(60).stdout, b"ran\n")
+        self.assertEqual(w.job(expected["queued"]).wait(60).stdout, b"1\n2\n3\n4\n")
+        self.assertEqual([entry.name for entry in w.list("/reserving")], ["last"])
+        self.assertEqual(w.read("/reserving/last"), b"carried")
+        # The mount that had reserved this name has gone, so the reservation runs out.
+        self.assertEqual(w.save("/reserving/name", b"free").size, 4)
 
     def check_jobs_and_history(self, w: wick.Connection, top: str, made: Any) -> None:
         ended = w.job(made["ended"]).wait(60)
         self.assertEqual((ended.status, ended.stdout.count(b"\n"), ended.stderr), (3, 9999, b"err\nerr\n"))
         w.job(made["paused"]).resume()
         self.assertEqual(w.job(made["later"]).wait(60).stdout, b"a 3\n")
+        self.assertEqual(w.job(made["each"]).wait(60).stdout, b"a 1\na 2\na 3\n")
+        self.assertEqual(w.job(made["cancelled"]).status().state, "cancelled")
         self.assertEqual(w.read(w.restore(f"{top}/0/removed").capability), b"removed")
         self.assertEqual(w.read(w.restore(f"{top}/0/replaced").capability), b"first")
 
-    def test_each_release(self) -> None:
-        releases = list(RELEASED.iterdir())
-        self.assertNotEqual(releases, [])
-        for path in releases:
-            cluster, expected = self.open(path)
-            w = wick.connect(cluster.dir)
-            self.check_names_and_files(cluster, w, expected)
-            for top, made in expected["made"].items():
-                self.check_jobs_and_history(w, top, made)
+    def check_opens_whole(self, name: str) -> None:
+        cluster = self.unpack(name)
+        expected = json.loads((cluster.dir / "expected.json").read_text())
+        cluster.run("up")
+        cluster.run("status", "--wait", "--timeout", 120)
+        w = wick.connect(cluster.dir)
+        self.check_names_and_files(cluster, w, expected)
+        self.check_work_in_progress(w, expected)
+        for top, made in expected["made"].items():
+            self.check_jobs_and_history(w, top, made)
 
-            # Files must stay for their other names, and a blank server must get all of it from the others.
-            for top in expected["made"]:
-                for number in range(len(SIZES)):
-                    w.remove_tree(f"{top}/{number}")
-                w.forget(top, recursive=True)
-            cluster.run("fault", "kill", "s0")
-            shutil.rmtree(cluster.data("s0"))
-            cluster.run("node", "start", "s0")
-            cluster.run("status", "--wait", "--timeout", 120)
-            cluster.run("fault", "kill", "s1")
-            w = wick.connect(cluster.dir)
-            for top in expected["made"]:
-                for number, size in enumerate(SIZES):
-                    self.assertEqual(w.read(f"{top}/link-{number}"), content(size))
-            self.doCleanups()
+        cluster.run("server", "groups", 14)
+        # Files must stay for their other names, and a blank server must get all of it from the others.
+        for top in expected["made"]:
+            for number in range(len(SIZES)):
+                w.remove_tree(f"{top}/{number}")
+            w.forget(top, recursive=True)
+        cluster.run("fault", "kill", "s0")
+        shutil.rmtree(cluster.data("s0"))
+        cluster.run("node", "start", "s0")
+        cluster.run("status", "--wait", "--timeout", 120)
+        cluster.run("fault", "kill", "s1")
+        w = wick.connect(cluster.dir)
+        for top in expected["made"]:
+            for number, size in enumerate(SIZES):
+                self.assertEqual(w.read(f"{top}/link-{number}"), content(size))
+
+    def test_7bee117_after_a_clean_stop(self) -> None:
+        self.check_opens_whole("7bee117-stopped")
+
+    def test_7bee117_after_a_kill(self) -> None:
+        self.check_opens_whole("7bee117-killed")

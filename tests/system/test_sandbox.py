@@ -28,7 +28,8 @@ class SandboxTest(ClusterTest):
     def start_sleepers(self):
         """A job with a child that has left its session and ignores SIGTERM."""
         sleep = unique_sleep()
-        job = self.cluster.text("submit", "--", "sh", "-c", f"trap '' TERM; setsid {sleep} & {sleep}; true")
+        job = self.cluster.text("submit", "--grace", "100ms", "--",
+                                "sh", "-c", f"trap '' TERM; setsid {sleep} & {sleep}; true")
         eventually(lambda: len(pids_of(sleep)) == 2)
         return job, sleep
 
@@ -44,7 +45,7 @@ class SandboxTest(ClusterTest):
     def test_only_tmp_and_the_name_space_are_writable(self):
         writable = self.shell("awk '$4 !~ /^ro/ {last[$2] = 1} $4 ~ /^ro/ {delete last[$2]} "
                               "END {for (path in last) print path}' /proc/mounts")
-        self.assertEqual(sorted(writable.split()), ["/tmp", "/wick"])
+        self.assertEqual(sorted(writable.split()), ["/dev/shm", "/tmp", "/var/tmp", "/wick"])
         self.assertEqual(self.shell("echo a >/dev/stdout; echo b >/dev/null; echo c >~/c; cat ~/c"), "a\nc")
         self.assertEqual(self.shell("ls -A /tmp"), "")
 
@@ -105,6 +106,21 @@ class SandboxTest(ClusterTest):
         os.kill(first, signal.SIGKILL)
         os.kill(children(second)[0], signal.SIGKILL)
         self.assertEqual(cluster.text("run", "--", "echo", "ran"), "ran")
+
+    def test_a_burst_leaves_two_spares_that_share_nothing(self):
+        cluster = self.new_cluster().up(processors=1, slots=16)
+        [launcher] = children(cluster.nodes()["p0"]["pid"])
+        job = cluster.text("submit", "--frames", "1-16", "--", "sleep", "600")
+        eventually(lambda: len(children(launcher)) > 16)
+
+        def sockets(keeper):
+            links = (os.path.realpath(each) for each in Path(f"/proc/{keeper}/fd").iterdir())
+            return sum("socket:[" in link for link in links)
+
+        # A keeper that was forked while others were asked for must not have kept their sockets.
+        eventually(lambda: len({sockets(keeper) for keeper in children(launcher)}) == 1)
+        cluster.run("kill", job)
+        eventually(lambda: len(children(launcher)) == 2)
 
     def test_a_command_that_cannot_start_says_why(self):
         self.assertIn("command not found", self.cluster.error("run", "--", "no-such-program", status=127))
@@ -188,6 +204,48 @@ class SettingsTest(ClusterTest):
             f"{self.JOB}; wick down > /dev/null; echo 'jobs_see = [\"/srv/apps\"]' >> $WICK_DIR/wick.toml; "
             "wick up > /dev/null; wick run -- sh -c 'cd /srv; test -e apps/tool -a ! -e other -a ! -w apps'"))
 
+    def test_jobs_see_the_machine_as_it_is_when_they_start(self):
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            mount -t tmpfs tmpfs /opt; mount -t tmpfs tmpfs /srv; cd /srv; mkdir /opt/share v1 v2
+            echo 1 > v1/version; echo 2 > v2/version; ln -s v1 apps; echo old > licence
+            {self.JOB}; echo 'jobs_see = ["/srv/apps/", "/srv/licence"]' >> $WICK_DIR/wick.toml
+            wick node restart p0 > /dev/null; segment=$(wick segment create p0 4)
+            printf kept | wick segment write $segment
+            sees() {{ test "$(wick run -- cat $1)" = $2; }}
+            sees /srv/apps/version 1; ln -sfn v2 apps; sees /srv/apps/version 2
+            echo new > next; mv next licence; sees /srv/licence new
+            mount -t tmpfs tmpfs /opt/share; echo late > /opt/share/tool; sees /opt/share/tool late
+            wick run -- test ! -w /opt/share/tool
+            test $(wick wait $(wick spawn --on p0 --segment s=$segment -- cat /segments/s)) = kept""")
+
+    def test_etc_has_every_public_setting_and_no_secret(self):
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            mount -t tmpfs tmpfs /srv; cp /etc/ld.so.cache /srv; mount --bind /srv /etc
+            cd /etc; mkdir open mixed mixed/deep closed; chmod 700 closed
+            for each in rc open/rc mixed/deep/rc; do echo public > $each; done
+            for each in key mixed/deep/key closed/key fstab; do echo secret > $each; done
+            chmod 600 key mixed/deep/key; ln -s key link; {self.JOB}
+            shown() {{ wick run -- sh -c "cd /etc; grep -RlsIx $1 ." | sort | xargs; }}
+            test "$(shown public)" = "./mixed/deep/rc ./open/rc ./rc"; test "$(shown secret)" = ""
+            echo edited > rc; echo edited > added; test "$(shown edited)" = "./added ./rc"
+            echo again > open/rc; mkdir open/empty; test "$(shown again)" = ./open/rc
+            wick run -- test -d /etc/open/empty; wick run -- sh -c '! grep " /etc/open" /proc/self/mountinfo'
+            test "$(wick run -- stat -c %y /etc/open/rc)" = "$(stat -c %y open/rc)"
+            mkdir large; for each in $(seq 20); do echo > large/$each; done; wick run -- true
+            echo late > large/1; test "$(shown late)" = ./large/1
+            (umask 077; echo secret > open/key); test "$(shown secret)" = "" """)
+
+    def test_the_cluster_is_hidden_under_every_path_that_leads_to_it(self):
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            for each in /srv /opt /usr/src; do mount -t tmpfs tmpfs $each; done
+            mkdir -p /srv/disk/apps/cluster /opt/bound /opt/nodes /opt/moved; ln -s disk/apps /srv/apps
+            export WICK_DIR=/srv/apps/cluster; {self.JOB}; wick down > /dev/null
+            echo 'jobs_see = ["/srv/apps"]' >> $WICK_DIR/wick.toml; echo > /srv/apps/tool
+            mv $WICK_DIR/nodes/s0/data /opt/moved; ln -s /opt/moved/data $WICK_DIR/nodes/s0/data
+            mount --bind /srv/disk /opt/bound; wick up > /dev/null; mount --bind $WICK_DIR/nodes /opt/nodes
+            found=$(wick run -- find /srv /opt -type f 2> /dev/null | sort | xargs)
+            test "$found" = "/opt/bound/apps/tool /srv/apps/tool" """)
+
     def test_a_site_cannot_show_what_jobs_have_their_own_of(self):
         cluster = self.new_cluster().up()
         settings = (cluster.dir / "wick.toml").read_text()
@@ -201,12 +259,22 @@ class SettingsTest(ClusterTest):
             "mount -t tmpfs tmpfs /usr/src; echo > /usr/src/shown; export WICK_DIR=/usr/src/cluster; "
             f"{self.JOB}; wick run -- sh -c 'test -e /usr/src/shown && test ! -e /usr/src/cluster/nodes'"))
 
-    @unittest.skipUnless(os.geteuid() == 0, "the other tests are then a plain user's")
-    def test_as_a_plain_user(self):
+    def expect_a_plain_user_to_succeed(self, options, script):
+        if os.geteuid() != 0:
+            self.skipTest("the other tests are then a plain user's")
         self.expect_a_job_to_work([], (
             f"mount -t tmpfs tmpfs /usr/src; cp {WICK} /usr/src; mknod -m 666 /usr/src/fuse c 10 229; "
             "mount --bind /usr/src/fuse /dev/fuse; export PATH=/usr/src:/usr/bin WICK_DIR=/usr/src/cluster; "
-            f'cd /; setpriv --reuid 4242 --regid 4242 --clear-groups sh -c "{self.JOB}"'))
+            f'cd /; setpriv --reuid 4242 --regid 4242 --clear-groups {options} sh -c "{script}"'))
+
+    def test_as_a_plain_user(self):
+        self.expect_a_plain_user_to_succeed("", self.JOB)
+
+    def test_a_job_gets_none_of_the_privileges_that_shared_pages_need(self):
+        granted = "+sys_admin,+sys_chroot"
+        self.expect_a_plain_user_to_succeed(
+            f"--inh-caps {granted} --ambient-caps {granted}",
+            f"{self.JOB} && wick run -- grep -q '^CapPrm:.0*$' /proc/self/status")
 
 
 @unittest.skipUnless(os.geteuid() == 0 and Path("/run/systemd/system").exists(), "needs root and systemd")

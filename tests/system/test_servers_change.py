@@ -83,7 +83,8 @@ class ServersChange(ClusterTest):
         eventually(even, 120, "an even spread of leaders")
 
     def stored(self, server: str) -> int:
-        return sum(volume.stat().st_size for volume in self.cluster.data(server).glob("volumes/*"))
+        volumes = self.cluster.data(server).glob("volumes/[0-9a-f]*")
+        return sum(volume.stat().st_size for volume in volumes)
 
     def destroy(self, server: str) -> None:
         self.cluster.run("fault", "kill", server)
@@ -105,6 +106,17 @@ class ServersChange(ClusterTest):
         eventually(lambda: self.stored("s3") > 40e6, 120, "a quarter of the copies on the new server")
         self.check_everything(load, without="s0")
 
+    def test_name_groups_are_added_under_load(self) -> None:
+        load = self.start_load(4)
+        self.cluster.run("server", "groups", 20)
+        self.assertIn("has 20 name groups", self.cluster.error("server", "groups", 16))
+        self.assertIn("at most 48", self.cluster.error("server", "groups", 49))
+        self.assertEqual(self.status()["groups"][-1]["name"], "names-19")
+        self.cluster.run("rm", "-r", "/shots")
+        self.cluster.run("put", "-r", "shots", "/shots")
+        self.await_leaders({"s0", "s1", "s2", "s3"})
+        self.check_everything(load, without="s0")
+
     def test_a_retired_server_can_be_destroyed(self) -> None:
         load = self.start_load(4)
         self.cluster.run("server", "retire", "s1", "--timeout", 120)
@@ -118,7 +130,8 @@ class ServersChange(ClusterTest):
         self.destroy("s1")
         eventually(lambda: self.status()["files_short_of_copies"], what="files short of copies")
         self.await_wholeness()
-        self.cluster.run("node", "expel", "s1")
+        for _ in range(2):  # An expulsion that was interrupted is given again.
+            self.cluster.run("node", "expel", "s1")
         self.await_leaders({"s0", "s2", "s3"})
         eventually(lambda: all(sorted(group["members"]) == ["s0", "s2", "s3"]
                                for group in self.status()["groups"]), 120, "three members in every group")

@@ -1,6 +1,7 @@
 """A user's service that moves between real processes, judged by their log of executions."""
 
 import itertools
+import os
 import signal
 import subprocess
 import sys
@@ -87,6 +88,7 @@ class Moving(ClusterTest):
         for _ in range(2):  # The second round is quick, so these clients will send without pinging first.
             self.assertEqual({self.call(w) for w in clients}, {"w1"})
         self.old.send_signal(signal.SIGSTOP)
+        os.waitpid(self.old.pid, os.WUNTRACED)  # Its threads run on until each has taken the signal.
         with ThreadPoolExecutor(8) as pool:
             # These requests wait in its socket. The other clients still have its address when it wakes.
             queued = pool.map(self.call, clients[:8])

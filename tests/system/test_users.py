@@ -49,6 +49,18 @@ class Users(ClusterTest):
         self.assertEqual(cluster.text("cat", "/users/leaver/work"), "kept")
         self.assertIn("no user", cluster.error("user", "remove", "leaver"))
 
+    def test_a_removed_user_keeps_nothing_wherever_their_home_went(self):
+        cluster = self.cluster
+        mover = self.add("mover")
+        cluster.run("mkdir", "/notes", env=mover)
+        cluster.run("put", "-", "/notes/plan", input=b"kept", env=mover)
+        noted = cluster.text("cap", "show", "/notes", env=mover).strip()
+        cluster.run("mv", "/users/mover", "/archived")
+        cluster.run("user", "remove", "mover")
+        for command in (["ls"], ["cat", f"{noted}/plan"], ["rm", f"{noted}/plan"]):
+            self.assertIn("has been removed", cluster.error(*command, env=mover))
+        self.assertEqual(cluster.text("cat", f"{noted}/plan"), "kept")
+
     def test_no_login_is_lost_to_a_new_cluster_or_user(self):
         cluster, desk = self.cluster, self.new_cluster()
         cluster.run("user", "add", "rigger", "--login", desk.dir / "login.toml")

@@ -171,7 +171,7 @@ class Serving(WebTest):
         self.assertGreater(buckets[-1], 0)
 
     def test_the_manual_is_true_to_prometheus(self) -> None:
-        page = (SOURCE / "docs/watching.md").read_text()
+        page = (SOURCE / "docs/guide/watching.md").read_text()
         served = self.web.get("/metrics").body.decode()
         for name in re.findall(r"`(wick_\w+)`", page):
             self.assertIn(f"# TYPE {name} ", served)

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "client/files/hash_tree.h"
 #include "wick/threads.h"
@@ -22,38 +23,63 @@ struct ChunkKey {
   // For a chunk that belongs to no file yet.
   static ChunkKey unsaved(const Hash& hash) { return {0, 0, hash, {}}; }
   bool operator==(const ChunkKey&) const = default;
+
+  struct Hasher {
+    size_t operator()(const ChunkKey& key) const noexcept;
+  };
 };
 
 class ChunkCache {
  public:
   // Says that a chunk is being fetched, for as long as it lives.
   using Claim = std::shared_ptr<void>;
+  struct SharedBuffer;
 
   ChunkCache(Loop& loop, size_t capacity);
 
   size_t capacity() const { return capacity_; }
+  size_t used() const { return used_; }
+  void set_capacity(size_t capacity);
+  // How much may be on its way ahead of its readers, and what a chunk of that size counts as.
+  size_t window() const { return std::min<size_t>(32 << 20, capacity_ / 4); }
+  static size_t charge_for(size_t bytes) { return std::max<size_t>(bytes, 4 << 10); }
+
   bool has_or_expects(const ChunkKey& key) const { return kept_.contains(key) || flights_.contains(key); }
   std::optional<Bytes> find(const ChunkKey& key);
-  // As `find`, but first waits for a claim on the chunk to end or to become overdue.
+  // As `find`, but first waits for a claim on the chunk to end.
   std::optional<Bytes> await(const ChunkKey& key, Instant deadline);
 
-  Claim claim(const ChunkKey& key, Instant overdue = kNever);
-  void put(const ChunkKey& key, Bytes bytes);
+  // Marks a chunk as one to fetch later. False if it is already cached or expected. A claim on the chunk ends
+  // the plan.
+  bool plan(const ChunkKey& key) { return !has_or_expects(key) && planned_.insert(key).second; }
+  // False if the chunk has been claimed meanwhile, whether or not it is still here.
+  bool end_plan(const ChunkKey& key) { return planned_.erase(key) > 0 && !has_or_expects(key); }
+
+  Claim claim(const ChunkKey& key);
+  // For chunks that are slices of one buffer, which counts in full for as long as any of them is kept.
+  std::shared_ptr<SharedBuffer> share(const Bytes& buffer);
+  void put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of = nullptr);
   std::optional<Bytes> take(const ChunkKey& key);
 
  private:
-  struct KeyHash {
-    size_t operator()(const ChunkKey& key) const noexcept;
-  };
   struct Flight;
-  using Order = std::list<std::pair<ChunkKey, Bytes>>;
+  struct Entry {
+    ChunkKey key;
+    Bytes bytes;
+    std::shared_ptr<SharedBuffer> slice_of;
+
+    size_t memory() const;
+  };
+  using Order = std::list<Entry>;
 
   Loop& loop_;
+  int64_t& gauge_;
   size_t capacity_;
   size_t used_ = 0;
   Order order_;
-  std::unordered_map<ChunkKey, Order::iterator, KeyHash> kept_;
-  std::unordered_map<ChunkKey, Flight*, KeyHash> flights_;
+  std::unordered_map<ChunkKey, Order::iterator, ChunkKey::Hasher> kept_;
+  std::unordered_map<ChunkKey, Flight*, ChunkKey::Hasher> flights_;
+  std::unordered_set<ChunkKey, ChunkKey::Hasher> planned_;
 };
 
 }  // namespace wick::files

@@ -18,6 +18,8 @@ namespace wick::files {
 inline constexpr size_t kCopies = 2;
 // A file this small may travel in its own commit.
 inline constexpr size_t kMaxCarriedSize = 32 << 10;
+// How many files of that size one call may store.
+inline constexpr int kMostStoredTogether = 32;
 
 // A blob is the chunks of one upload, on whichever servers hold them.
 using BlobId = std::array<uint8_t, 16>;
@@ -30,7 +32,7 @@ BlobId blob_of(std::string_view upload_secret);
 struct Content {
   BlobId blob{};
   Hash root{};
-  Tag tag{};        // The catalogue's word that the blob belongs to the file's object number.
+  Tag tag{};        // The catalogue's proof that the blob belongs to the file's object number.
   Places places{};  // Hints: repair may have moved the copies since.
 
   static Result<Content> parse(std::string_view bytes);

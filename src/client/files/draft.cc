@@ -6,7 +6,8 @@
 #include <map>
 #include <set>
 
-#include "client/file_cache.h"
+#include "client/files/draft_piece.h"
+#include "client/files/file_cache.h"
 #include "client/files/staging.h"
 
 namespace wick {
@@ -16,30 +17,17 @@ using files::Chunk;
 using files::ChunkKey;
 using files::Hash;
 using files::kChunkSize;
+using files::Piece;
 using files::Staging;
 
 // Up to this many chunks travel in the call that seals the upload, so a small save is a single round trip.
 constexpr size_t kChunksWithSeal = 8;
+constexpr size_t kMostAwaited = 16;
+constexpr size_t kMostKept = 64 << 20;
 constexpr int kMaxCarriedAtOnce = 4;
 constexpr size_t kUploadWidth = 32;
+constexpr uint64_t kMostCarriedOver = 1 << 14;
 constexpr Duration kSpillRetryPause = 200ms;
-
-struct Piece {
-  explicit Piece(files::DraftMemory& memory) : charge(memory) {}
-
-  std::shared_ptr<std::string> buffer;  // Null once it is only on the servers.
-  files::DraftMemory::Charge charge;
-  bool frozen = false;
-  size_t size = 0;
-  Hash hash{};  // Known once it has been sent.
-  std::shared_ptr<Staging> staging;
-
-  Bytes bytes() const { return {buffer, *buffer}; }
-  // For the cache, which would not know of the room that the buffer has to spare.
-  Bytes tight_bytes() const {
-    return buffer->capacity() > buffer->size() * 9 / 8 ? Bytes(std::string(*buffer)) : bytes();
-  }
-};
 
 Bytes resized(const Bytes& bytes, size_t size) {
   if (bytes.size() >= size) return bytes.slice(0, size);
@@ -63,12 +51,7 @@ class ChunkedDraft : public Draft {
       const uint64_t index = offset / kChunkSize;
       const size_t start = offset % kChunkSize;
       const std::string_view part = data.substr(0, kChunkSize - start);
-      Piece& piece = *WICK_TRY(writable(index, part.size() == kChunkSize));
-      std::string& buffer = *piece.buffer;
-      if (buffer.size() < start) buffer.resize(start);
-      buffer.replace(start, part.size(), part);
-      piece.size = buffer.size();
-      piece.charge.set(buffer.capacity());
+      WICK_TRY(writable(index, part.size() == kChunkSize))->write(start, part);
       offset += part.size();
       size_ = std::max(size_, offset);
       data.remove_prefix(part.size());
@@ -99,10 +82,8 @@ class ChunkedDraft : public Draft {
     if (size == size_) return {};
     const auto last = pieces_.find(size / kChunkSize);
     if (const size_t kept = size % kChunkSize;
-        kept > 0 && last != pieces_.end() && last->second->size > kept) {
-      Piece& piece = *WICK_TRY(writable(size / kChunkSize, false));
-      piece.buffer->resize(kept);
-      piece.size = kept;
+        kept > 0 && last != pieces_.end() && last->second->size() > kept) {
+      WICK_TRY(writable(size / kChunkSize, false))->shorten(kept);
     }
     pieces_.erase(pieces_.lower_bound(files::TreeShape(size).count(0)), pieces_.end());
     base_size_ = std::min(base_size_, size);
@@ -115,14 +96,17 @@ class ChunkedDraft : public Draft {
     const Semaphore::Held turn = lock_.acquire();
     if (size_ == 0) return Upload{};
     saving_ = cache_.saves_in_progress;
-    // Carrying spares a writer who is waiting a round of syncs, but costs the servers more in all.
+    // Carrying the bytes in the commit saves a waiting writer one round of syncs, but costs the servers more.
+    // So it is done only while few saves are in progress.
     if (size_ <= files::kMaxCarriedSize && saving_.use_count() - 1 <= kMaxCarriedAtOnce) return carry();
     uploading_ = true;
     const Finally done([&] {
       uploading_ = false;
       cache_.draft_memory.wake();
     });
-    while (spills_.size() > 0) WICK_TRY(wait_patiently([&](Instant until) { spills_.join(until); }));
+    while (!can_seal()) WICK_TRY(wait_patiently([&](Instant until) { spills_changed_.wait(until); }));
+    // Yielding lets the latest puts choose their holders.
+    if (!putting_.empty()) loop_.yield();
     const std::shared_ptr<Staging> staging = open_staging();
     Uploaded result{std::vector<Hash>(files::TreeShape(size_).count(0))};
     std::vector<Hash> stored;
@@ -139,9 +123,9 @@ class ChunkedDraft : public Draft {
     }
     // A file of one chunk that was sent early is its own root, which the seal must carry.
     if (rest.empty()) rest.push_back({result.hashes.front(), WICK_TRY(load(0))});
-    const proto::UploadProof proof = WICK_TRY(staging->seal(size_, stored, rest));
+    Upload sealed = WICK_TRY(staging->seal_renewably(size_, std::move(stored), std::move(rest)));
     uploaded_ = std::move(result);
-    return Upload{proof.SerializeAsString()};
+    return sealed;
   }
 
   void saved_as(const File& file) override {
@@ -151,13 +135,23 @@ class ChunkedDraft : public Draft {
     const Semaphore::Held turn = lock_.acquire(1, loop_.now());
     if (!turn || !file.capability.allows(kRead)) return;
     for (const auto& [index, piece] : pieces_) {
-      if (piece->size != saved->shape().size_at({0, index})) continue;
+      if (piece->size() != saved->shape().size_at({0, index})) continue;
       const auto bytes =
-          piece->buffer ? piece->tight_bytes() : cache_.chunks.take(ChunkKey::unsaved(piece->hash));
+          piece->in_memory() ? piece->bytes() : cache_.chunks.take(ChunkKey::unsaved(piece->hash()));
       if (bytes) cache_.chunks.put(saved->key({0, index}), *bytes);
     }
-    if (!uploaded_->nodes.empty())
-      cache_.chunks.put(saved->key(saved->shape().root()), uploaded_->nodes.back().bytes);
+    // The base's cached chunks are entered under the new file too, so that the next edit or read need not
+    // fetch them.
+    const auto base = files::OpenFile::from(base_);
+    for (uint64_t index = 0; base && index < std::min(base_size_ / kChunkSize, kMostCarriedOver); ++index) {
+      auto bytes = is_unchanged(index) ? cache_.chunks.take(base->key({0, index})) : std::nullopt;
+      if (bytes) cache_.chunks.put(saved->key({0, index}), *std::move(bytes));
+    }
+    files::Position position = {1, 0};
+    for (const Chunk& node : uploaded_->nodes) {
+      cache_.chunks.put(saved->key(position), node.bytes);
+      if (++position.index == saved->shape().count(position.level)) position = {position.level + 1, 0};
+    }
     spills_.cancel();
     pieces_.clear();
     staging_.reset();
@@ -172,13 +166,21 @@ class ChunkedDraft : public Draft {
     const Hash& root() const { return nodes.empty() ? hashes.front() : nodes.back().hash; }
   };
 
+  struct Put {
+    const Staging* staging = nullptr;
+    Chunk chunk;
+  };
+
   static Result<void> require_size(uint64_t offset, uint64_t size) {
     if (offset <= files::kMaxFileSize && size <= files::kMaxFileSize - offset) return {};
     return fail(Code::too_large, "a file can be at most 1 TiB");
   }
 
+  // The seal need not wait for the last few chunks that are on their way, since the holders do.
+  bool can_seal() const { return spilling_ == putting_.size() && putting_.size() <= kMostAwaited; }
+
   Result<Upload> carry() {
-    if (pieces_.contains(0)) pieces_[0]->frozen = true;
+    if (pieces_.contains(0)) pieces_[0]->freeze();
     const Bytes bytes = resized(WICK_TRY(load(0)), size_);
     uploaded_ = {{files::sha256(bytes.view())}};
     proto::UploadProof proof;
@@ -193,14 +195,26 @@ class ChunkedDraft : public Draft {
   }
 
   std::shared_ptr<Staging> open_staging() {
-    if (!staging_ || staging_->sealed()) staging_ = std::make_shared<Staging>(client_);
+    if (!staging_ || staging_->sealed()) {
+      // The base's holders can borrow whatever stays unchanged.
+      const auto base = files::OpenFile::from(base_);
+      const files::Places preferred =
+          base && base_size_ > kChunkSize ? base->content.places : files::Places();
+      staging_ = std::make_shared<Staging>(client_, Staging::new_secret(loop_), preferred);
+    }
     return staging_;
+  }
+
+  // Whether it is a full chunk that the base has too. A file of one chunk is its root, which is not shared.
+  bool is_unchanged(uint64_t index) const {
+    return !pieces_.contains(index) && (index + 1) * kChunkSize <= base_size_ &&
+           std::min(base_.size, size_) > kChunkSize;
   }
 
   Result<Bytes> load(uint64_t index) {
     if (const auto found = pieces_.find(index); found != pieces_.end()) {
       const std::shared_ptr<Piece> piece = found->second;
-      return piece->buffer ? piece->bytes() : piece->staging->get(piece->hash);
+      return piece->in_memory() ? piece->bytes() : piece->staging()->get(piece->hash());
     }
     const uint64_t offset = index * kChunkSize;
     if (offset >= base_size_) return Bytes();
@@ -212,14 +226,9 @@ class ChunkedDraft : public Draft {
     WICK_TRY(wait_for_memory());
     uploaded_.reset();
     const auto found = pieces_.find(index);
-    if (found != pieces_.end() && !found->second->frozen) return found->second.get();
+    if (found != pieces_.end() && found->second->filling()) return found->second.get();
     const Bytes old = overwritten ? Bytes() : WICK_TRY(load(index));
-    auto piece = std::make_shared<Piece>(cache_.draft_memory);
-    piece->buffer = std::make_shared<std::string>();
-    if (index > 0) piece->buffer->reserve(kChunkSize);
-    piece->buffer->assign(old.view());
-    piece->size = old.size();
-    piece->charge.set(piece->buffer->capacity());
+    auto piece = std::make_shared<Piece>(cache_.draft_memory, old.view(), index > 0 ? kChunkSize : 0);
     unsent_.insert(index);
     return (pieces_[index] = std::move(piece)).get();
   }
@@ -253,23 +262,40 @@ class ChunkedDraft : public Draft {
   void spill(uint64_t index) {
     const auto found = pieces_.find(index);
     if (unsent_.erase(index) == 0 || found == pieces_.end()) return;
-    found->second->frozen = true;
-    spills_.spawn([this, index, piece = found->second] {
+    found->second->set_sending(true);
+    ++spilling_;
+    std::shared_ptr<void> ended(this, [this](void*) {
+      --spilling_;
+      spills_changed_.notify_all();
+    });
+    spills_.spawn([this, index, piece = found->second, ended = std::move(ended)] {
       // The upload came before this thread could start, and has room for the chunk in its one call.
-      if (uploading_ && size_ <= kChunksWithSeal * kChunkSize)
-        return static_cast<void>(unsent_.insert(index));
+      if (uploading_ && size_ <= kChunksWithSeal * kChunkSize) return put_back(index, *piece);
       const Semaphore::Held slot = cache_.spill_slots.acquire();
-      // After one failure the rest would only wait out their own timeouts in turn.
+      // After one failure the other chunks are not tried for a while, or each would wait out its own timeout
+      // in turn.
       const bool failing = loop_.now() < spill_failed_at_ + kSpillRetryPause;
       if (piece.use_count() == 1 || (!failing && send(*piece, open_staging()))) return;
       loop_.sleep_for(kSpillRetryPause);
-      if (piece.use_count() > 1) unsent_.insert(index);
-      cache_.draft_memory.wake();
+      if (piece.use_count() > 1) put_back(index, *piece);
     });
   }
 
+  // Marks the piece as unsent again. It is sent when memory runs short, or with the upload.
+  void put_back(uint64_t index, Piece& piece) {
+    if (!piece.in_memory()) return;
+    unsent_.insert(index);
+    piece.set_sending(false);
+  }
+
   bool send(Piece& piece, const std::shared_ptr<Staging>& staging) {
-    const Chunk chunk{files::hash_of(loop_, piece.bytes()), piece.bytes()};
+    const Bytes bytes = piece.bytes();
+    const Chunk chunk{staging->is_long_stream() ? cache_.hasher.hash_in_stream({&bytes, 1}).front()
+                                                : cache_.hasher.hash(bytes),
+                      bytes};
+    putting_[&piece] = {staging.get(), chunk};
+    const Finally ended([&] { putting_.erase(&piece); });
+    spills_changed_.notify_all();
     if (const Result<void> sent = staging->put(chunk); !sent) {
       spill_error_ = sent.error();
       spill_failed_at_ = loop_.now();
@@ -281,12 +307,10 @@ class ChunkedDraft : public Draft {
   }
 
   void move_to(Piece& piece, const std::shared_ptr<Staging>& staging, const Chunk& chunk) {
-    cache_.chunks.put(ChunkKey::unsaved(chunk.hash), chunk.bytes);
-    piece.hash = chunk.hash;
-    piece.size = chunk.bytes.size();
-    piece.staging = staging;
-    piece.buffer.reset();
-    piece.charge.set(0);
+    // A long file keeps only its start there. New pages cost more than fetching the rest again would.
+    if (pieces_.size() <= std::min(cache_.chunks.capacity() / 2, kMostKept) / kChunkSize)
+      cache_.chunks.put(ChunkKey::unsaved(chunk.hash), chunk.bytes);
+    piece.stored_in(staging, chunk);
   }
 
   // Fills in every data chunk's hash. Each chunk ends up either in the staging and listed in `stored`, or in
@@ -297,16 +321,29 @@ class ChunkedDraft : public Draft {
     std::vector<uint64_t> loose;
     std::optional<uint64_t> first_hole;
     std::vector<uint64_t> other_holes;
+    Staging::Positions shared;
+    const files::OpenFile base = WICK_TRY(files::OpenFile::from(base_));
     for (uint64_t index = 0; index < hashes.size(); ++index) {
       const auto found = pieces_.find(index);
       const size_t size = shape.size_at({0, index});
       if (found != pieces_.end()) {
         Piece& piece = *found->second;
-        piece.frozen = true;
-        if (piece.staging == staging && piece.size == size) {
-          stored.push_back(hashes[index] = piece.hash);
+        piece.freeze();
+        if (piece.staging() == staging && piece.size() == size) {
+          stored.push_back(hashes[index] = piece.hash());
           continue;
         }
+        if (const auto put = putting_.find(&piece);
+            put != putting_.end() && put->second.staging == staging.get() && piece.size() == size) {
+          staging->count_on(put->second.chunk);
+          stored.push_back(hashes[index] = put->second.chunk.hash);
+          continue;
+        }
+      } else if (is_unchanged(index)) {
+        hashes[index] = WICK_TRY(cache_.fetcher.hash_at(base, {0, index}, client_.timeout));
+        if (shared.emplace(hashes[index], index).second) stored.push_back(hashes[index]);
+        if (index % files::kFanOut == files::kFanOut - 1) loop_.yield();
+        continue;
       } else if (index * kChunkSize >= base_size_ && size == kChunkSize) {
         if (first_hole) {
           other_holes.push_back(index);
@@ -317,12 +354,13 @@ class ChunkedDraft : public Draft {
       loose.push_back(index);
     }
 
+    if (!shared.empty()) staging->share_with(base, std::move(shared));
     const bool with_seal = loose.size() <= kChunksWithSeal;
     std::vector<Chunk> rest(with_seal ? loose.size() : 0);
     const auto take = [&](size_t number) -> Result<void> {
       const uint64_t index = loose[number];
       const Bytes bytes = resized(WICK_TRY(load(index)), shape.size_at({0, index}));
-      const Chunk chunk{hashes[index] = files::hash_of(loop_, bytes), bytes};
+      const Chunk chunk{hashes[index] = cache_.hasher.hash(bytes), bytes};
       if (with_seal) {
         rest[number] = chunk;
         return {};
@@ -351,10 +389,10 @@ class ChunkedDraft : public Draft {
   uint64_t base_size_ = 0;  // How much of the base has not been truncated away.
   std::shared_ptr<void> base_hold_;
   std::map<uint64_t, std::shared_ptr<Piece>> pieces_;
-  std::set<uint64_t> unsent_;  // Pieces that have a buffer and are not being sent.
+  std::set<uint64_t> unsent_;  // Pieces that are in memory and are not being sent.
 
   std::shared_ptr<Staging> staging_;
-  std::optional<Uploaded> uploaded_;  // Until the next change.
+  std::optional<Uploaded> uploaded_;  // The last upload, which is reused until the draft changes.
   bool uploading_ = false;
   std::shared_ptr<void> saving_;
   Duration waited_{};
@@ -362,6 +400,10 @@ class ChunkedDraft : public Draft {
   std::optional<Error> spill_error_;
   Instant spill_failed_at_ = Instant::min();
   std::shared_ptr<void> enrolment_ = cache_.draft_memory.enrol([this] { shed(); });
+  size_t spilling_ = 0;
+  // The pieces that have been hashed and are on their way to the servers.
+  std::map<const Piece*, Put> putting_;
+  Signal spills_changed_{loop_};
   Threads spills_{loop_};
 };
 

@@ -1,25 +1,12 @@
 #include "client/files/fetcher.h"
 
-#include <map>
-
 namespace wick::files {
 namespace {
 
-constexpr size_t kMaxBytesOnTheWay = 32 << 20;
-constexpr size_t kLeastCharge = 4 << 10;
-constexpr size_t kBatchFiles = 128;
-constexpr size_t kBatchBytes = 512 << 10;
+constexpr uint64_t kLeastStripedSize = 8 << 20;
 constexpr size_t kMaxMovedFiles = 4096;
-// A peer may itself be waiting for the chunk, behind a chain of others.
-constexpr Duration kLeastPeerPatience = 500ms;
-constexpr Duration kMostPeerPatience = 5s;
-constexpr int kPeerRounds = 8;
-constexpr Duration kBatchTime = 5s;
-// In a crowd a wider window only lengthens the queues, until waiting looks like death.
-constexpr size_t kChunksInACrowd = 12;
-constexpr Duration kCrowdLasts = 10s;
-
-size_t charge_for(size_t bytes) { return std::max(bytes, kLeastCharge); }
+// This size covers every node of a hash tree, for which all the chunks below it wait.
+constexpr size_t kShortRead = kFanOut * sizeof(Hash);
 
 }  // namespace
 
@@ -35,12 +22,14 @@ struct Fetcher::Wanted {
   size_t size() const { return file.shape().size_at(position); }
 };
 
-Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders)
+Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher& hasher, Couriers& couriers)
     : session_(session),
       loop_(session.loop()),
       chunks_(chunks),
       holders_(holders),
-      crowd_slots_(loop_, kChunksInACrowd),
+      hasher_(hasher),
+      couriers_(couriers),
+      crowd_(session, chunks, holders, couriers),
       storage_(session.kernel()),
       peers_(session.options().serve_peers ? std::make_unique<Peers>(session, chunks) : nullptr),
       background_(loop_) {}
@@ -54,12 +43,11 @@ Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration tim
 
 void Fetcher::get_soon(const OpenFile& file, Position position, Duration timeout) {
   if (chunks_.has_or_expects(file.key(position))) return;
-  const size_t charge = charge_for(file.shape().size_at(position));
-  if (position.level == 0 && bytes_on_the_way_ + charge > std::min(kMaxBytesOnTheWay, chunks_.capacity() / 4))
-    return;
+  const size_t charge = ChunkCache::charge_for(file.shape().size_at(position));
+  if (position.level == 0 && bytes_on_the_way_ + charge > chunks_.window()) return;
   bytes_on_the_way_ += charge;
   background_.spawn([this, file, position, timeout, charge, claim = chunks_.claim(file.key(position))] {
-    // Whoever needs the chunk fetches it again, and gets the error.
+    // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
     std::ignore = fetch(file, position, timeout);
     bytes_on_the_way_ -= charge;
   });
@@ -70,6 +58,7 @@ Result<Bytes> Fetcher::fetch(const OpenFile& file, Position position, Duration t
   const bool is_root = position == file.shape().root();
   if (!is_root) get_soon(file, position.parent(), timeout);
   const Position named = is_root ? position : position.parent();
+  wanted.request.set_is_short(wanted.size() <= kShortRead);
   proto::ChunkRequest& chunk = *wanted.request.add_chunks();
   if (is_root || chunks_.find(file.key(named))) {
     chunk = file.request_for(WICK_TRY(hash_at(file, position, timeout)));
@@ -78,17 +67,8 @@ Result<Bytes> Fetcher::fetch(const OpenFile& file, Position position, Duration t
     chunk.set_child(position.slot());
   }
 
-  if (const auto name = peers_ && position.level == 0 ? peers_->share(file) : std::nullopt) {
-    // Taken before the holder hears of it, so that no peer waits for a chunk that is itself waiting for a
-    // slot.
-    const Semaphore::Held slot = loop_.now() < crowded_until_ ? crowd_slots_.acquire() : Semaphore::Held();
-    wanted.request.set_peer_port(peers_->port().wire());
-    WICK_TRY(race_holders(wanted, places_of(file), true));
-    wanted.request.clear_peer_port();
-    if (!wanted.bytes && !from_peers(wanted, wanted.referral, *name))
-      ++loop_.counter("file_peer_misses_total");
-  }
-  if (!wanted.bytes) WICK_TRY(race_holders(wanted, places_of(file), true));
+  const auto name = peers_ && position.level == 0 ? peers_->share(file) : std::nullopt;
+  WICK_TRY(name ? as_peer(wanted, *name) : race_holders(wanted, places_of(file), true));
   chunks_.put(file.key(position), *wanted.bytes);
   return std::move(*wanted.bytes);
 }
@@ -100,7 +80,7 @@ Result<Hash> Fetcher::hash_at(const OpenFile& file, Position position, Duration 
 
 Result<void> Fetcher::accept(Wanted& wanted, const Bytes& bytes) {
   const Hash expected = WICK_TRY(hash_at(wanted.file, wanted.position, wanted.deadline - loop_.now()));
-  if (bytes.size() != wanted.size() || hash_of(loop_, bytes) != expected) {
+  if (bytes.size() != wanted.size() || hasher_.hash(bytes) != expected) {
     ++loop_.counter("file_bad_chunks_received_total");
     return fail(Code::corrupt, "every copy of the file that can be reached is damaged");
   }
@@ -123,27 +103,47 @@ Result<std::vector<Candidate>> Fetcher::holders_at(const Places& places, uint64_
   return found;
 }
 
+std::optional<Candidate> Fetcher::first_holder(const OpenFile& file, Instant deadline) {
+  const auto holders = holders_at(places_of(file), file.capability.object, deadline);
+  if (!holders || holders->empty()) return std::nullopt;
+  return holders_.suspected(holders->front()) ? holders->back() : holders->front();
+}
+
 Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue) {
   const uint64_t turn = wanted.file.capability.object + wanted.position.index;
   Race race{.candidates = WICK_TRY(holders_at(places, turn, wanted.deadline)),
             .patience = holders_.read_patience().for_bytes(wanted.size()),
-            .retry_until = wanted.deadline};
-  // A crowd that reads one file is slow everywhere, and asking both holders would only double the load.
-  if (!wanted.request.peer_port().empty()) race.patience = race.limit = peer_patience();
-  if (may_ask_catalogue) race.candidates.push_back({wanted.file.capability.port});
+            .retry_until = wanted.deadline,
+            .silence = Race::Silence::probed};
+  // When many nodes read one file, every read is slow, and asking both holders would only double the load.
+  if (crowd_.active()) race.patience = race.limit = crowd_.patience();
+  if (may_ask_catalogue) race.candidates.push_back(Candidate::last_resort());
   return holders_.race(race, [&](const Candidate& candidate) {
-    return candidate.server == 0 ? from_new_places(wanted, places) : from_holder(wanted, candidate);
+    return candidate.kind == Candidate::Kind::holder ? from_holder(wanted, candidate)
+                                                     : from_new_places(wanted, places);
   });
 }
 
+// Neighbouring lanes have different couriers, and a holder has channels to few.
+proto::StorageStub Fetcher::stub_for(const Candidate& holder, size_t lane, size_t bytes) {
+  return proto::StorageStub(couriers_.kernel_for(kCopies * holder.server + lane, bytes, hasher_.expected()));
+}
+
 Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
+  const size_t copy = holder.server == wanted.file.content.places[0] ? 0 : 1;
+  // One channel is limited by a core at each end, so a large file has two to each holder.
+  const size_t stripe = wanted.file.size >= kLeastStripedSize ? wanted.position.index / kCopies % 2 : 0;
+  const auto expecting = hasher_.expect(wanted.size());
   Bytes bytes;
   const Instant started = loop_.now();
-  proto::ReadReply reply = WICK_TRY(
-      storage_.read({holder.port}, wanted.request, {.deadline = wanted.deadline, .reply_bulk = &bytes}));
+  proto::ReadReply reply =
+      WICK_TRY(stub_for(holder, copy + kCopies * stripe, wanted.size())
+                   .read({holder.port}, wanted.request, {.deadline = wanted.deadline, .reply_bulk = &bytes}));
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
+  if (reply.has_company()) crowd_.note_company(wanted.file);
   if (reply.peers_size() > 0 && !wanted.request.peer_port().empty()) {
+    holders_.learn_round_trip(loop_.now() - started);
     wanted.referral = std::move(reply);
     return {};
   }
@@ -161,13 +161,35 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   return accepted;
 }
 
+// When holders are slow, every chunk of a file comes here at once, so they share one question. Its answer is
+// recent enough, since a copy that has moved stays at its old holder for much longer.
+Result<Places> Fetcher::ask_catalogue(const Wanted& wanted, Bytes& carried) {
+  const uint64_t object = wanted.file.capability.object;
+  const bool shared = wanted.file.size > kChunkSize;
+  while (shared && questions_.contains(object)) {
+    const std::shared_ptr<std::optional<Places>> answer = questions_.at(object);
+    if (!question_ended_.wait(wanted.deadline))
+      return fail(Code::timeout, "the file's group did not answer in time");
+    if (*answer) return **answer;
+  }
+  const auto answer = std::make_shared<std::optional<Places>>();
+  if (shared) questions_[object] = answer;
+  const Finally end([&] {
+    if (shared) questions_.erase(object);
+    question_ended_.notify_all();
+  });
+  ++loop_.counter("file_places_asked_total");
+  const auto now =
+      WICK_TRY(proto::FileCatalogueStub(session_.kernel())
+                   .open(wanted.file.capability, {}, {.deadline = wanted.deadline, .reply_bulk = &carried}));
+  return answer->emplace(WICK_TRY(Content::parse(now.content())).places);
+}
+
 Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   const Capability& capability = wanted.file.capability;
   Bytes carried;
-  const auto now = WICK_TRY(proto::FileCatalogueStub(session_.kernel())
-                                .open(capability, {}, {.deadline = wanted.deadline, .reply_bulk = &carried}));
+  const Places places = WICK_TRY(ask_catalogue(wanted, carried));
   if (!carried.empty()) return accept(wanted, carried);
-  const Places places = WICK_TRY(Content::parse(now.content())).places;
   // A carried file may have reached its holders since they were asked.
   if (places == tried && wanted.file.size > kMaxCarriedSize)
     return fail(Code::io, "the servers that held the file have gone");
@@ -176,105 +198,24 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   return race_holders(wanted, places, false);
 }
 
-Duration Fetcher::peer_patience() const {
-  return std::clamp(2 * peer_time_, kLeastPeerPatience, kMostPeerPatience);
-}
-
-Result<void> Fetcher::from_peers(Wanted& wanted, const proto::ReadReply& reply, const std::string& name) {
-  const Instant started = loop_.now();
-  crowded_until_ = started + kCrowdLasts;
-  // Half of the time is kept for the servers.
-  const Instant deadline = started + std::min(kPeerRounds * peer_patience(), (wanted.deadline - started) / 2);
-  Race race{.patience = peer_patience(), .limit = kPeerRounds * peer_patience(), .retry_until = {}};
-  for (const proto::Peer& peer : reply.peers()) {
-    const Candidate candidate{WICK_TRY(Port::from_wire(peer.port()))};
-    if (holders_.suspected(candidate)) continue;
-    session_.kernel().hint(candidate.port, Address::unpack(peer.address()));
-    race.candidates.push_back(candidate);
-  }
+// Reads the chunk while offering to pass it on. The holder may then refer this node to peers that have
+// offered the same.
+Result<void> Fetcher::as_peer(Wanted& wanted, const std::string& name) {
+  // The slot is taken before the holder is asked, so that no peer is referred to a chunk that is still
+  // waiting for a slot here.
+  const Semaphore::Held slot = crowd_.take_slot();
+  const auto from_holders = [&] { return race_holders(wanted, places_of(wanted.file), true); };
+  wanted.request.set_peer_port(peers_->port().wire());
+  wanted.request.set_peer_udp_port(session_.kernel().address().udp_port);
+  WICK_TRY(from_holders());
+  if (wanted.bytes) return {};
+  wanted.request.clear_peer_port();
   proto::PeerRequest request;
   request.set_name(name);
   request.set_index(wanted.position.index);
-  return holders_.race(race, [&](const Candidate& peer) -> Result<void> {
-    Bytes bytes;
-    const Instant asked = loop_.now();
-    const auto sent = proto::PeerCacheStub(session_.kernel())
-                          .fetch({peer.port}, request, {.deadline = deadline, .reply_bulk = &bytes});
-    // Slow to fall: the wait that matters is the longest lately, not the usual one.
-    if (sent) peer_time_ = std::max(loop_.now() - asked, peer_time_ - peer_time_ / 64);
-    if (sent && accept(wanted, bytes)) return {};
-    if (sent || sent.error().code != Code::io) holders_.suspect(peer.port);
-    // Nothing that a peer says may end the race.
-    return fail(Code::io);
-  });
-}
-
-void Fetcher::get_small_soon(std::span<const OpenFile> files, Duration timeout) {
-  std::vector<Awaited> awaited;
-  size_t charge = 0;
-  const size_t room = std::min(kMaxBytesOnTheWay, chunks_.capacity() / 4);
-  // A batch is not hedged itself: a reader that has waited this long for it fetches its own file.
-  const Instant overdue = loop_.now() + holders_.read_patience().for_bytes(kBatchBytes);
-  for (const OpenFile& file : files) {
-    if (chunks_.has_or_expects(file.key({}))) continue;
-    if (bytes_on_the_way_ + charge + charge_for(file.size) > room) break;
-    charge += charge_for(file.size);
-    awaited.push_back({file, chunks_.claim(file.key({}), overdue)});
-  }
-  if (awaited.empty()) return;
-  bytes_on_the_way_ += charge;
-  background_.spawn([this, awaited = std::move(awaited), charge, timeout]() mutable {
-    const Instant deadline = loop_.now() + std::min(timeout, kBatchTime);
-    struct Batch {
-      Candidate holder;
-      std::vector<Awaited> files;
-      size_t bytes = 0;
-    };
-    std::map<ServerId, Batch> batches;
-    Threads calls(loop_);
-    const auto send = [&](Batch& batch) {
-      calls.spawn([this, batch = std::exchange(batch, {}), deadline]() mutable {
-        fetch_batch(batch.holder, std::move(batch.files), deadline - loop_.now());
-      });
-    };
-    for (Awaited& one : awaited) {
-      auto holders = holders_at(places_of(one.file), one.file.capability.object, deadline);
-      if (!holders || holders->empty()) continue;
-      const Candidate& holder = holders_.suspected(holders->front()) ? holders->back() : holders->front();
-      Batch& batch = batches[holder.server];
-      batch.holder = holder;
-      batch.bytes += one.file.size;
-      batch.files.push_back(std::move(one));
-      if (batch.files.size() >= kBatchFiles || batch.bytes >= kBatchBytes) send(batch);
-    }
-    awaited.clear();
-    for (auto& [server, batch] : batches) {
-      if (!batch.files.empty()) send(batch);
-    }
-    calls.join();
-    bytes_on_the_way_ -= charge;
-  });
-}
-
-void Fetcher::fetch_batch(const Candidate& holder, std::vector<Awaited> batch, Duration timeout) {
-  proto::ReadRequest request;
-  for (const Awaited& one : batch) *request.add_chunks() = one.file.request_for(one.file.content.root);
-  Bytes bulk;
-  const auto reply =
-      storage_.read({holder.port}, request, {.deadline = loop_.now() + timeout, .reply_bulk = &bulk});
-  if (!reply || reply->chunks_size() != request.chunks_size()) return;
-  holders_.heard_from(holder.port);
-  size_t offset = 0;
-  for (size_t index = 0; index < batch.size(); ++index) {
-    const OpenFile& file = batch[index].file;
-    const Bytes bytes = bulk.slice(offset, reply->chunks(static_cast<int>(index)).size());
-    offset += bytes.size();
-    if (bytes.size() == file.size && hash_of(loop_, bytes) == file.content.root) {
-      // A copy, since a slice would keep the whole reply in memory.
-      chunks_.put(file.key({}), Bytes(std::string(bytes.view())));
-    }
-    batch[index].claim.reset();
-  }
+  return crowd_.fetch(
+      wanted.referral, request, wanted.deadline, [&](const Bytes& bytes) { return accept(wanted, bytes); },
+      from_holders);
 }
 
 }  // namespace wick::files

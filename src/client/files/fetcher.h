@@ -3,9 +3,11 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <unordered_map>
 
+#include "client/files/couriers.h"
+#include "client/files/crowd.h"
+#include "client/files/hasher.h"
 #include "client/files/holders.h"
 #include "client/files/open_file.h"
 #include "client/files/peers.h"
@@ -14,44 +16,47 @@ namespace wick::files {
 
 class Fetcher {
  public:
-  Fetcher(Session& session, ChunkCache& chunks, Holders& holders);
+  Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher& hasher, Couriers& couriers);
 
   // From the cache if it is there or on its way, in which case no capability has been checked.
   Result<Bytes> get(const OpenFile& file, Position position, Duration timeout);
+  // A chunk's hash, from the nodes above it.
+  Result<Hash> hash_at(const OpenFile& file, Position position, Duration timeout);
   // Starts `get` in the background, unless too much is on its way already. Never blocks.
   void get_soon(const OpenFile& file, Position position, Duration timeout);
-  // The same for files of one chunk each, in one call to each server.
-  void get_small_soon(std::span<const OpenFile> files, Duration timeout);
+  // The holder that `get` would ask first for the file's first chunk.
+  std::optional<Candidate> first_holder(const OpenFile& file, Instant deadline);
+  // For a read of so many bytes, which the hasher must be expecting. `lane` is the holder's place in the
+  // file's list, or that plus `kCopies` for a second channel.
+  proto::StorageStub stub_for(const Candidate& holder, size_t lane, size_t bytes);
+  // Says that the caller has given the chunk to a cache of its own, so that its memory can be used again.
+  void done_with(const OpenFile& file, Position position) { crowd_.drop(file.key(position)); }
 
  private:
   struct Wanted;
-  struct Awaited {
-    OpenFile file;
-    ChunkCache::Claim claim;
-  };
 
   Result<Bytes> fetch(const OpenFile& file, Position position, Duration timeout);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
+  Result<Places> ask_catalogue(const Wanted& wanted, Bytes& carried);
   Result<void> from_new_places(Wanted& wanted, const Places& tried);
-  Result<void> from_peers(Wanted& wanted, const proto::ReadReply& reply, const std::string& name);
-  Duration peer_patience() const;
+  Result<void> as_peer(Wanted& wanted, const std::string& name);
   Result<void> accept(Wanted& wanted, const Bytes& bytes);
-  Result<Hash> hash_at(const OpenFile& file, Position position, Duration timeout);
 
   Places places_of(const OpenFile& file) const;
   Result<std::vector<Candidate>> holders_at(const Places& places, uint64_t turn, Instant deadline);
-  void fetch_batch(const Candidate& holder, std::vector<Awaited> batch, Duration timeout);
 
   Session& session_;
   Loop& loop_;
   ChunkCache& chunks_;
   Holders& holders_;
-  Semaphore crowd_slots_;
-  Instant crowded_until_{};
-  Duration peer_time_{};
+  Hasher& hasher_;
+  Couriers& couriers_;
+  Crowd crowd_;
   proto::StorageStub storage_;
   std::unordered_map<uint64_t, Places> moved_;  // By object: where the catalogue last said the copies are.
+  std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
+  Signal question_ended_{loop_};
   size_t bytes_on_the_way_ = 0;
   std::unique_ptr<Peers> peers_;
   Threads background_;

@@ -2,11 +2,14 @@
 // that sends its first chunk or, if the cache has that already, through the node's permits.
 #include "wick/files.h"
 
-#include "client/cluster_map.h"
-#include "client/file_cache.h"
-#include "client/leases.h"
-#include "client/locator.h"
-#include "client/permits.h"
+#include "client/files/file_cache.h"
+#include "client/files/staging.h"
+#include "client/leases/leases.h"
+#include "client/leases/permits.h"
+#include "client/locate/cluster_map.h"
+#include "client/locate/locator.h"
+#include "protocol/record.h"
+#include "protocol/retry.h"
 
 namespace wick {
 namespace {
@@ -23,48 +26,43 @@ uint64_t end_of(const File& file, uint64_t offset, uint64_t size) {
   return offset >= file.size ? offset : offset + std::min(size, file.size - offset);
 }
 
-void read_ahead(const Client& client, const OpenFile& file, uint64_t first, uint64_t end, uint64_t window) {
-  for (uint64_t index = first; index < std::min(end, first + window); ++index) {
-    client.session.file_cache().fetcher.get_soon(file, {0, index}, client.timeout);
-  }
+// Starts on the chunks that follow this one.
+void read_ahead(const Client& client, const OpenFile& file, uint64_t index, uint64_t end_offset) {
+  const uint64_t window = std::min(kWidestWindow, kFirstWindow + 4 * index);
+  const uint64_t end = std::min(files::TreeShape(end_offset).count(0), index + 1 + window);
+  while (++index < end) client.session.file_cache().fetcher.get_soon(file, {0, index}, client.timeout);
 }
 
-// With `beyond`, a reader that looks sequential is also read ahead past the end of the range.
-Result<void> read_range(const Client& client, const File& saved, uint64_t offset, uint64_t end, bool beyond,
-                        const std::function<Result<void>(const Bytes&)>& sink) {
-  FileCache& cache = client.session.file_cache();
-  // An entry without the right has no description either, so this comes first.
-  if (!saved.capability.allows(kRead))
+// The caller must ask for the range's first chunk before it blocks.
+Result<OpenFile> open_range(const Client& client, const File& saved, uint64_t offset, uint64_t end) {
+  const auto check = [&] {
     return client.session.permits().check(saved.capability, ObjectKind::file, kRead, client.deadline());
+  };
+  // An entry that lacks the read right has no description either, so this check comes first and gives the
+  // better error.
+  if (!saved.capability.allows(kRead)) WICK_TRY(check());
   const OpenFile file = WICK_TRY(OpenFile::from(saved));
-  if (offset == end || cache.chunks.has_or_expects(file.key({0, offset / kChunkSize}))) {
-    WICK_TRY(client.session.permits().check(file.capability, ObjectKind::file, kRead, client.deadline()));
-  }
-  while (offset < end) {
-    const uint64_t index = offset / kChunkSize;
-    const bool sequential = beyond && offset % kChunkSize == 0 &&
-                            (index == 0 || cache.chunks.has_or_expects(file.key({0, index - 1})));
-    read_ahead(client, file, index + 1, files::TreeShape(sequential ? file.size : end).count(0),
-               std::min(kWidestWindow, kFirstWindow + 4 * index));
-    const Bytes part =
-        WICK_TRY(cache.fetcher.get(file, {0, index}, client.deadline() - client.session.loop().now()))
-            .slice(offset % kChunkSize, end - offset);
-    offset += part.size();
-    WICK_TRY(sink(part));
-  }
-  return {};
+  if (offset == end || client.session.file_cache().chunks.has_or_expects(file.key({0, offset / kChunkSize})))
+    WICK_TRY(check());
+  return file;
+}
+
+// From `offset` to `end`, or to the end of that chunk.
+Result<Bytes> get_part(const Client& client, const OpenFile& file, uint64_t offset, uint64_t end) {
+  const Duration timeout = client.deadline() - client.session.loop().now();
+  return WICK_TRY(client.session.file_cache().fetcher.get(file, {0, offset / kChunkSize}, timeout))
+      .slice(offset % kChunkSize, end - offset);
 }
 
 // A file that came with its commit takes a moment to reach its holders.
 Result<OpenFile> open_once_held(const Client& client, const Capability& capability) {
   Bytes carried;
   const Via via{.deadline = client.deadline(), .reply_bulk = &carried};
-  while (true) {
-    const auto description =
-        WICK_TRY(proto::FileCatalogueStub(client.session.kernel()).open(capability, {}, via));
-    if (carried.empty()) return OpenFile::from(WICK_TRY(files::file_from(description)));
-    client.session.loop().sleep_for(20ms);
-  }
+  proto::FileCatalogueStub catalogue(client.session.kernel());
+  const auto description = WICK_TRY(repeat_until(
+      {client.session.loop(), 20ms}, [&] { return catalogue.open(capability, {}, via); },
+      [&](const auto& opened) { return !opened || carried.empty(); }));
+  return OpenFile::from(WICK_TRY(files::file_from(description)));
 }
 
 }  // namespace
@@ -74,10 +72,18 @@ Result<File> Files::commit(const Upload& upload) {
   proto::UploadProof proof;
   if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");
   const Instant deadline = client_.deadline();
-  const auto group = static_cast<GroupId>(kFirstNameGroup + session.loop().random_below(kNameGroups));
+  const GroupId groups = open_groups(*WICK_TRY(session.locator().map(deadline)));
+  const auto group =
+      static_cast<GroupId>(kFirstNameGroup + session.loop().random_below(groups - kFirstNameGroup));
   const Via via{deadline, WICK_TRY(session.locator().group_port(group, deadline)), upload.bulk};
-  return files::file_from(
-      WICK_TRY(proto::FileCatalogueStub(session.kernel()).create(client_.login.file_pass, proof, via)));
+  while (true) {
+    const auto created =
+        proto::FileCatalogueStub(session.kernel()).create(client_.login.file_pass, proof, via);
+    if (created) return files::file_from(*created);
+    if (!upload.renew || !files::was_upload_lost(created.error(), session.loop().now(), deadline))
+      return fail(created.error());
+    *proof.mutable_receipts() = parse_record<proto::UploadProof>(WICK_TRY(upload.renew())).receipts();
+  }
 }
 
 Result<File> Files::create(const Bytes& data) {
@@ -93,42 +99,61 @@ Result<File> Files::open(const Capability& capability) {
       proto::FileCatalogueStub(client_.session.kernel()).open(capability, {}, {client_.deadline()})));
 }
 
-Result<Bytes> Files::read(const File& file, uint64_t offset, size_t size) {
-  const uint64_t end = end_of(file, offset, size);
-  Bytes whole;
-  std::string parts;
-  WICK_TRY(read_range(client_, file, offset, end, true, [&](const Bytes& part) -> Result<void> {
-    if (part.size() == end - offset) {
-      whole = part;
-    } else {
-      parts.reserve(end - offset);
-      parts += part.view();
-    }
-    return {};
-  }));
-  return parts.empty() ? whole : Bytes(std::move(parts));
+Result<Bytes> Files::read(const File& saved, uint64_t offset, size_t size) {
+  const uint64_t end = end_of(saved, offset, size);
+  const OpenFile file = WICK_TRY(open_range(client_, saved, offset, end));
+  if (offset == end) return Bytes();
+  FileCache& cache = client_.session.file_cache();
+  const uint64_t first = offset / kChunkSize;
+  const uint64_t last = (end - 1) / kChunkSize;
+  if (cache.prefetcher.note_miss(file, first)) {
+    for (uint64_t each = 0; each < file.shape().count(0); ++each)
+      cache.prefetcher.add(file, each, client_.timeout);
+  }
+  const bool sequential =
+      first < last ||
+      (offset % kChunkSize == 0 && (first == 0 || cache.chunks.has_or_expects(file.key({0, first - 1}))));
+  const auto part_in = [&](uint64_t index) {
+    if (sequential && index == last) read_ahead(client_, file, last, file.size);
+    return get_part(client_, file, std::max(offset, index * kChunkSize), end);
+  };
+  if (first == last) return part_in(first);
+
+  // The parts go straight to their places, so even a small cache is no limit on how many are on their way.
+  const auto whole = std::make_shared_for_overwrite<char[]>(end - offset);
+  WICK_TRY(parallel_for(
+      client_.session.loop(), last - first + 1, kWidestWindow, [&](size_t count) -> Result<void> {
+        const Bytes part = WICK_TRY(part_in(first + count));
+        std::ranges::copy(part.view(),
+                          whole.get() + (std::max(offset, (first + count) * kChunkSize) - offset));
+        return {};
+      }));
+  return Bytes(whole, {whole.get(), end - offset});
 }
 
-Result<void> Files::stream(const File& file, uint64_t offset, uint64_t size,
+Result<void> Files::stream(const File& saved, uint64_t offset, uint64_t size,
                            const std::function<Result<void>(const Bytes&)>& sink) {
-  return read_range(client_, file, offset, end_of(file, offset, size), false, sink);
+  const uint64_t end = end_of(saved, offset, size);
+  const OpenFile file = WICK_TRY(open_range(client_, saved, offset, end));
+  while (offset < end) {
+    read_ahead(client_, file, offset / kChunkSize, end);
+    const Bytes part = WICK_TRY(get_part(client_, file, offset, end));
+    offset += part.size();
+    WICK_TRY(sink(part));
+  }
+  return {};
 }
 
 void Files::prefetch(std::span<const File> files) {
-  std::vector<OpenFile> small;
   std::vector<Capability> capabilities;
   for (const File& saved : files) {
     const auto file = OpenFile::from(saved);
     if (!file || !saved.capability.allows(kRead)) continue;
     capabilities.push_back(saved.capability);
-    if (saved.size > kChunkSize) {
-      read_ahead(client_, *file, 0, file->shape().count(0), kFirstWindow);
-    } else if (saved.size > 0) {
-      small.push_back(*file);
-    }
+    for (uint64_t index = 0; index < std::min(file->shape().count(0), kFirstWindow); ++index)
+      client_.session.file_cache().prefetcher.add(*file, index, client_.timeout);
   }
-  client_.session.file_cache().fetcher.get_small_soon(small, client_.timeout);
-  // Each of these reads will need a verdict, and only a lease lets one call bring them all.
+  // Each of these reads needs a verdict on its capability. Under a lease, one call brings them all.
   const std::shared_ptr<void> expected =
       capabilities.size() > 1 ? client_.session.leases().expect_use() : nullptr;
   client_.session.permits().prefetch(capabilities);
@@ -170,7 +195,7 @@ Result<Files::Space> Files::space() {
     return {};
   }));
   if (sum.total == 0) return fail(failure);
-  // Room on one server is of no use without as much on the others.
+  // Every file needs two servers, so room on the emptiest one counts only as far as the others can match it.
   return Space{sum.total / files::kCopies, std::min(sum.free / files::kCopies, sum.free - most_free)};
 }
 

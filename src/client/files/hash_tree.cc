@@ -1,10 +1,4 @@
-// OpenSSL 3's replacement for these calls loads its providers first, which takes a short command
-// milliseconds.
-#define OPENSSL_SUPPRESS_DEPRECATED
-
 #include "client/files/hash_tree.h"
-
-#include <openssl/sha.h>
 
 #include <unordered_set>
 
@@ -13,36 +7,15 @@
 namespace wick::files {
 namespace {
 
-// Hashing this much takes about as long as waking another system thread.
-constexpr size_t kHashOnLoopBytes = 64 << 10;
-constexpr size_t kHashWidth = 4;
-
 uint64_t divide_up(uint64_t amount, uint64_t unit) { return amount / unit + (amount % unit == 0 ? 0 : 1); }
 
 }  // namespace
-
-Hash sha256(std::string_view bytes) {
-  SHA256_CTX state;
-  SHA256_Init(&state);
-  SHA256_Update(&state, bytes.data(), bytes.size());
-  Hash hash;
-  SHA256_Final(hash.data(), &state);
-  return hash;
-}
 
 Hash hash_of(Loop& loop, const Bytes& bytes) {
   if (bytes.size() <= kHashOnLoopBytes) return sha256(bytes.view());
   Hash hash;
   loop.offload([&] { hash = sha256(bytes.view()); });
   return hash;
-}
-
-void fill_hashes(Loop& loop, std::span<Chunk> chunks) {
-  const auto fill = [&](size_t index) -> Result<void> {
-    chunks[index].hash = hash_of(loop, chunks[index].bytes);
-    return {};
-  };
-  WICK_CHECK(chunks.size() == 1 ? fill(0) : parallel_for(loop, chunks.size(), kHashWidth, fill));
 }
 
 Bytes join(std::span<const Chunk> chunks) {

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "client/files/sha256.h"
 #include "wick/bytes.h"
 #include "wick/loop.h"
 
@@ -21,7 +22,8 @@ inline constexpr size_t kChunkSize = 256 << 10;
 inline constexpr size_t kFanOut = 1024;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 40;
 
-using Hash = std::array<uint8_t, 32>;
+// Hashing this much takes about as long as waking another system thread.
+inline constexpr size_t kHashOnLoopBytes = 64 << 10;
 
 // For tables whose keys are hashes already.
 struct FirstWord {
@@ -38,10 +40,8 @@ struct Chunk {
   Bytes bytes;
 };
 
-Hash sha256(std::string_view bytes);
-// These two block while they hash anything large off the loop.
+// Blocks while it hashes anything large off the loop.
 Hash hash_of(Loop& loop, const Bytes& bytes);
-void fill_hashes(Loop& loop, std::span<Chunk> chunks);
 
 // The chunks' bytes, one after another.
 Bytes join(std::span<const Chunk> chunks);

@@ -1,8 +1,9 @@
 #include "client/files/holders.h"
 
-#include "client/cluster_map.h"
-#include "client/locator.h"
+#include "client/locate/cluster_map.h"
+#include "client/locate/locator.h"
 #include "protocol/file.wick.h"
+#include "protocol/retry.h"
 
 namespace wick::files {
 namespace {
@@ -13,8 +14,13 @@ constexpr Duration kTimePerByte = 50ns;
 constexpr size_t kSmallCallBytes = 64 << 10;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kProbeTime = 2s;
-// Peers take no probes, so suspicion of them just lapses.
-constexpr Duration kPeerSuspicion = 10s;
+// A read takes one round trip, and the holder may need another to have the capability judged.
+constexpr int kRoundTripsBeforeAProbe = 2;
+// A probe or its answer may be lost and sent again, and may need a new channel.
+constexpr int kRoundTripsForAProbe = 3;
+// Waking a busy machine's process can take this long, however short the path is.
+constexpr Duration kLeastRoundTrip = 2ms;
+constexpr Duration kShunTime = 10s;
 constexpr size_t kMaxRemembered = 4096;
 
 Result<Candidate> candidate_for(const proto::ServerRecord& server) {
@@ -27,11 +33,11 @@ bool ends_race(Code code) {
          code == Code::invalid || code == Code::too_large;
 }
 
-// Which of several candidates' errors tells the caller most.
+// Ranks errors, so that the caller is given the most informative of its candidates' errors.
 int weight(Code code) {
   if (ends_race(code)) return 4;
   if (code == Code::no_space) return 3;
-  // One bad copy says nothing of the copy on a server that did not answer.
+  // `corrupt` ranks low, because the copy on a server that did not answer may be sound.
   if (code == Code::corrupt) return 1;
   return code == Code::io ? 0 : 2;
 }
@@ -48,14 +54,14 @@ void Patience::learn(Duration took, size_t bytes) {
 
 class Holders::Running {
  public:
-  Running(Holders& holders, const Race& race, const Attempt& attempt)
+  Running(Holders& holders, const Race& race, const Ask& attempt)
       : holders_(holders), race_(race), attempt_(attempt), runners_(race.candidates.size()) {}
 
   Result<void> finish() {
     while (count(State::won) < race_.needed) {
       const bool hopeless = runners_.size() - count(State::failed) < race_.needed;
       if (hopeless || (error_ && ends_race(error_->code))) {
-        // To the caller, `io` would mean its own machine's disk.
+        // `io` is replaced, because the caller would take it to mean its own machine's disk.
         if (error_ && error_->code == Code::io)
           return fail(Code::unavailable, "too few servers have a working disk: " + error_->message);
         return fail(error_.value_or(Error{Code::unavailable, "too few servers are left to hold files"}));
@@ -63,8 +69,9 @@ class Holders::Running {
       const Instant next_due = mark_late();
       if (count(State::won) + count(State::running) < race_.needed && count(State::waiting) > 0) {
         start(best_waiting());
-      } else {
-        changed_.wait(next_due);
+      } else if (!changed_.wait(next_due)) {
+        // If this node was the one that stalled, the answers are waiting in its socket.
+        loop_.yield();
       }
     }
     for (size_t index = 0; index < runners_.size(); ++index) {
@@ -82,16 +89,21 @@ class Holders::Running {
 
   size_t count(State state) const { return std::ranges::count(runners_, state, &Runner::state); }
 
-  // Returns when the next one will be late.
+  // Marks the candidates that are late, and returns when the next one will be.
   Instant mark_late() {
     Instant next = kNever;
     for (size_t index = 0; index < runners_.size(); ++index) {
       Runner& runner = runners_[index];
       if (runner.state != State::running) continue;
-      const Instant heard = std::max(runner.started, holders_.health_of(race_.candidates[index].port).heard);
-      const Instant due = std::min(heard + race_.patience, runner.started + race_.limit);
+      const Candidate& candidate = race_.candidates[index];
+      const Instant heard = std::max(runner.started, holders_.last_heard(candidate.port));
+      Instant due = std::min(heard + race_.patience, runner.started + race_.limit);
+      if (race_.silence == Race::Silence::probed && candidate.kind != Candidate::Kind::last_resort)
+        due = std::min(due, holders_.check_silence(candidate, runner.started));
       if (due <= loop_.now()) {
         runner.state = State::late;
+        // Other reads that start from now on should not try the late holder first.
+        if (race_.silence == Race::Silence::probed) holders_.suspect(candidate.port);
       } else {
         next = std::min(next, due);
       }
@@ -131,14 +143,15 @@ class Holders::Running {
 
   bool run(size_t index) {
     const Candidate& candidate = race_.candidates[index];
-    Result<void> result = attempt_(candidate);
-    while (!result && result.error().code == Code::unavailable &&
-           loop_.now() + kRetryPause < race_.retry_until) {
+    // While this candidate is tried again, the race may start the next one.
+    const auto stays_in_race = [&](const Error& error) {
+      if (error.code != Code::unavailable || loop_.now() + kRetryPause >= race_.retry_until) return false;
       runners_[index].state = State::late;
       changed_.notify_one();
-      loop_.sleep_for(kRetryPause);
-      result = attempt_(candidate);
-    }
+      return true;
+    };
+    const Result<void> result =
+        retry({loop_, kRetryPause}, [&] { return attempt_(candidate); }, stays_in_race);
     if (result) {
       holders_.heard_from(candidate.port);
     } else if (!error_ || weight(result.error().code) > weight(error_->code)) {
@@ -150,14 +163,14 @@ class Holders::Running {
   Holders& holders_;
   Loop& loop_ = holders_.session_.loop();
   const Race& race_;
-  const Attempt& attempt_;
+  const Ask& attempt_;
   std::vector<Runner> runners_;
   std::optional<Error> error_;
   Signal changed_{loop_};
   Threads threads_{loop_};
 };
 
-Result<void> Holders::race(const Race& race, const Attempt& attempt) {
+Result<void> Holders::race(const Race& race, const Ask& attempt) {
   return Running(*this, race, attempt).finish();
 }
 
@@ -186,26 +199,56 @@ Holders::Health& Holders::health_of(const Port& port) {
 }
 
 void Holders::suspect(const Port& port) {
-  health_of(port).suspected_at = session_.loop().now();
+  health_of(port).suspected = true;
   ++session_.loop().counter("file_holders_suspected_total");
 }
 
-bool Holders::suspected(const Candidate& candidate) {
-  Health& health = health_of(candidate.port);
-  if (!health.suspected_at) return false;
-  if (candidate.server == 0) return session_.loop().now() < *health.suspected_at + kPeerSuspicion;
-  if (!std::exchange(health.probing, true)) probes_.spawn([this, port = candidate.port] { probe(port); });
-  return true;
+void Holders::shun(const Port& port) { health_of(port).shunned_until = session_.loop().now() + kShunTime; }
+
+void Holders::learn_round_trip(Duration took) {
+  round_trip_.add(std::min(took, kMostPatience), session_.loop().now());
 }
 
-void Holders::probe(const Port& port) {
+bool Holders::suspected(const Candidate& candidate) {
+  if (candidate.kind == Candidate::Kind::last_resort) return false;
+  const Health& health = health_of(candidate.port);
+  if (health.suspected) probe_soon(candidate);
+  return health.suspected || session_.loop().now() < health.shunned_until;
+}
+
+Instant Holders::check_silence(const Candidate& candidate, Instant asked) {
+  const Instant now = session_.loop().now();
+  const Duration round_trip = std::max(round_trip_.at(now), kLeastRoundTrip);
+  const Health& health = health_of(candidate.port);
+  const Instant alive = std::max({asked, health.heard, health.answered_probe});
+  if (const Instant quiet = alive + kRoundTripsBeforeAProbe * round_trip; now < quiet) return quiet;
+  probe_soon(candidate);
+  return std::max(alive, *health.probing_since) + kRoundTripsForAProbe * round_trip;
+}
+
+void Holders::probe_soon(const Candidate& candidate) {
+  Health& health = health_of(candidate.port);
+  if (health.probing_since) return;
+  health.probing_since = session_.loop().now();
+  probes_.spawn([this, candidate] { probe(candidate); });
+}
+
+void Holders::probe(const Candidate& candidate) {
   Loop& loop = session_.loop();
-  if (proto::StorageStub(session_.kernel()).probe({port}, {}, {loop.now() + kProbeTime})) {
-    health_of(port).suspected_at.reset();
+  const Instant sent = loop.now();
+  const Via via{sent + kProbeTime};
+  const auto answer = candidate.kind == Candidate::Kind::peer
+                          ? proto::PeerCacheStub(session_.kernel()).probe({candidate.port}, {}, via)
+                          : proto::StorageStub(session_.kernel()).probe({candidate.port}, {}, via);
+  if (answer) {
+    learn_round_trip(loop.now() - sent);
+    Health& health = health_of(candidate.port);
+    health.suspected = false;
+    health.answered_probe = loop.now();
   } else {
     loop.sleep_for(kRetryPause);
   }
-  health_of(port).probing = false;
+  health_of(candidate.port).probing_since.reset();
 }
 
 }  // namespace wick::files

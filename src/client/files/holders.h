@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/files/recent_peak.h"
 #include "protocol/cluster.h"
 #include "wick/session.h"
 #include "wick/threads.h"
@@ -15,9 +16,15 @@
 namespace wick::files {
 
 struct Candidate {
+  // A last resort is not a port to call, but some other way to the same bytes.
+  enum class Kind : uint8_t { holder, peer, last_resort };
+
+  static Candidate last_resort() { return {.port = {}, .kind = Kind::last_resort}; }
+
   Port port;
   ServerId server = 0;  // 0 for anything but a server's storage.
   size_t machine = 0;   // Equal for servers that share hardware.
+  Kind kind = Kind::holder;
 };
 
 // How long to wait for one kind of call before trying elsewhere too.
@@ -31,17 +38,22 @@ class Patience {
 };
 
 struct Race {
+  // A candidate that is probed is also late once it has left a probe unanswered for a few round trips.
+  enum class Silence : uint8_t { waited_out, probed };
+
   std::vector<Candidate> candidates;  // Best first.
   size_t needed = 1;
   // Counts from the candidate's last answer to any call, so a long queue is not taken for silence.
   Duration patience{};
-  Duration limit = 600ms;  // However lively it is otherwise.
-  Instant retry_until;     // For candidates that are `unavailable`. Attempts keep their own deadlines.
+  Duration limit = 600ms;  // A candidate is late after this long, even if it is answering other calls.
+  // Until then, a candidate that is `unavailable` is tried again. Each attempt keeps its own deadline.
+  Instant retry_until;
+  Silence silence = Silence::waited_out;
 };
 
 class Holders {
  public:
-  using Attempt = std::function<Result<void>(const Candidate&)>;
+  using Ask = std::function<Result<void>(const Candidate&)>;
 
   explicit Holders(Session& session) : session_(session), probes_(session.loop()) {}
 
@@ -52,10 +64,15 @@ class Holders {
 
   // Succeeds once `needed` attempts have, and cancels the rest. An error about the caller's own request or
   // capability ends the race at once.
-  Result<void> race(const Race& race, const Attempt& attempt);
+  Result<void> race(const Race& race, const Ask& attempt);
 
   bool suspected(const Candidate& candidate);
+  // From now on the port is tried last, until it answers a probe.
   void suspect(const Port& port);
+  // The port has given a wrong answer, so it goes last for a while, however lively it is.
+  void shun(const Port& port);
+  // Records the duration of a call that the server answered without waiting.
+  void learn_round_trip(Duration took);
   Instant last_heard(const Port& port) { return health_of(port).heard; }
   void heard_from(const Port& port) { health_of(port).heard = session_.loop().now(); }
 
@@ -66,15 +83,21 @@ class Holders {
   class Running;
   struct Health {
     Instant heard{};
-    std::optional<Instant> suspected_at;
-    bool probing = false;
+    Instant answered_probe{};
+    std::optional<Instant> probing_since;
+    Instant shunned_until{};
+    bool suspected = false;
   };
 
   Health& health_of(const Port& port);
-  void probe(const Port& port);
+  // When the candidate will count as silent, or else when to ask again. It probes one that has been quiet.
+  Instant check_silence(const Candidate& candidate, Instant asked);
+  void probe_soon(const Candidate& candidate);
+  void probe(const Candidate& candidate);
 
   Session& session_;
   std::unordered_map<Port, Health> health_;
+  RecentPeak round_trip_;
   Patience read_patience_;
   Patience save_patience_;
   Threads probes_;

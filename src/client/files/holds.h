@@ -5,12 +5,11 @@
 #include <list>
 #include <memory>
 
+#include "protocol/safety_times.h"
 #include "wick/session.h"
 #include "wick/threads.h"
 
 namespace wick::files {
-
-inline constexpr Duration kHoldPeriod = 10s;
 
 class Holds {
  public:
@@ -24,7 +23,7 @@ class Holds {
     Instant since;
   };
 
-  void renew();
+  void renew(Threads& calls);
 
   Session& session_;
   // Shared with the holds, which may outlive the session.

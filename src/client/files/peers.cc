@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "capability/random_secret.h"
-#include "client/permits.h"
+#include "client/leases/permits.h"
 
 namespace wick::files {
 namespace {

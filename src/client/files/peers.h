@@ -15,7 +15,7 @@
 
 namespace wick::files {
 
-// Below this, two servers are not the limit, and a peer's extra round trips would only add delay.
+// For a smaller file two servers are not the bottleneck, and a peer's extra round trips would only add delay.
 inline constexpr uint64_t kLeastSharedSize = 8 << 20;
 
 class Peers : private proto::PeerCacheService {
@@ -29,6 +29,7 @@ class Peers : private proto::PeerCacheService {
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
   Result<proto::Nothing> fetch(Call& call, const proto::PeerRequest& request) override;
+  Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
   Session& session_;
   ChunkCache& chunks_;

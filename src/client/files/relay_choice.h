@@ -26,7 +26,7 @@ class RelayChoice {
   }
 
  private:
-  // In chunks. The first of a stretch were sent before it began.
+  // This many chunks at the start of a trial are not timed, since they were sent before it began.
   static constexpr int kSettling = 96;
   static constexpr int kTimed = 160;
   static constexpr uint64_t kStretchesPerTrial = 12;
@@ -35,7 +35,7 @@ class RelayChoice {
   int stored_ = 0;
   uint64_t stretches_ = 0;
   Instant timed_from_;
-  std::array<Duration, 2> took_{};  // Relayed, and not.
+  std::array<Duration, 2> took_{};  // The time that a trial took with relaying, and without.
 };
 
 }  // namespace wick::files

@@ -1,6 +1,8 @@
 #include "client/files/staging.h"
 
-#include "client/file_cache.h"
+#include "client/files/file_cache.h"
+#include "client/locate/locator.h"
+#include "protocol/keep_alive.h"
 
 namespace wick::files {
 namespace {
@@ -10,7 +12,14 @@ constexpr size_t kSecretSize = 16;
 constexpr Duration kStreamPatience = 500ms;
 constexpr Duration kStreamLimit = 5s;
 constexpr Duration kRelayPause = 2s;
+constexpr uint64_t kChunksBeforeCouriers = 16;
 constexpr size_t kCompleteWidth = 32;
+constexpr size_t kBorrowWidth = 4;
+constexpr Duration kRosterCheckPeriod = 1s;
+
+std::unexpected<Error> part_lost() {
+  return fail(Code::corrupt, "the servers have lost part of the unsaved file; write it again");
+}
 
 }  // namespace
 
@@ -30,13 +39,16 @@ Staging::Staging(const Client& client, std::string secret, const Places& preferr
 
 Staging::~Staging() {
   for (const Copy& copy : copies_) {
-    if (copy.chunks.empty()) continue;
-    client_.session.file_cache().errands.spawn([storage = storage_, pass = client_.login.file_pass,
-                                                request = request_for(),
-                                                via = Via{client_.deadline(), copy.holder.port}] {
-      std::ignore = storage.release(pass, request, via);
-    });
+    if (!copy.chunks.empty()) release(copy);
   }
+}
+
+void Staging::release(const Copy& copy) {
+  client_.session.file_cache().errands.spawn([storage = storage_, pass = client_.login.file_pass,
+                                              request = request_for(),
+                                              via = Via{client_.deadline(), copy.holder.port}] {
+    std::ignore = storage.release(pass, request, via);
+  });
 }
 
 proto::UploadChunk Staging::request_for(const Hash& hash) const {
@@ -46,19 +58,34 @@ proto::UploadChunk Staging::request_for(const Hash& hash) const {
   return request;
 }
 
-// Those that have the most of this upload come first.
-Result<Race> Staging::plan_race(size_t more_bytes) {
-  if (copies_.empty()) {
-    std::vector<Candidate> servers = WICK_TRY(holders_.shuffled(client_.deadline()));
-    std::ranges::partition(
-        servers, [&](const Candidate& one) { return std::ranges::count(preferred_, one.server) > 0; });
-    for (size_t index = copies_.size(); index < servers.size(); ++index) copies_.push_back({servers[index]});
+Result<void> Staging::follow_roster() {
+  const auto map = WICK_TRY(client_.session.locator().map(client_.deadline()));
+  if (roster_version_ == map->version()) return {};
+  std::vector<Candidate> servers = WICK_TRY(holders_.shuffled(client_.deadline()));
+  std::ranges::partition(
+      servers, [&](const Candidate& one) { return std::ranges::count(preferred_, one.server) > 0; });
+  for (Copy& copy : copies_) {
+    std::erase_if(servers, [&](const Candidate& one) { return one.server == copy.holder.server; });
+    if (const proto::ServerRecord* server = find_server(*map, copy.holder.server))
+      copy.state = server->state();
   }
-  std::vector<const Copy*> order;
-  order.reserve(copies_.size());
-  for (const Copy& copy : copies_) order.push_back(&copy);
-  std::ranges::sort(order, std::greater(), [&](const Copy* copy) {
-    return std::tuple(!copy->refused, copy->chunks.size(), copies_.data() - copy);
+  for (const Candidate& server : servers) copies_.push_back({server, copies_.size()});
+  roster_version_ = map->version();
+  return {};
+}
+
+// Lists the servers to try, starting with those that already have the most of this upload.
+Result<Race> Staging::plan_race(size_t more_bytes) {
+  WICK_TRY(follow_roster());
+  std::vector<size_t> order;
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    if (copies_[index].state == proto::ServerRecord::ACTIVE) order.push_back(index);
+  }
+  std::ranges::sort(order, std::greater(), [&](size_t index) {
+    const Copy& copy = copies_[index];
+    const bool lends = lender_ && std::ranges::count(lender_->content.places, copy.holder.server) > 0;
+    return std::tuple(!copy.refused, copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0),
+                      copies_.size() - index);
   });
   Race race{.needed = kCopies,
             .patience = holders_.save_patience().for_bytes(puts_ * kChunkSize + more_bytes),
@@ -67,7 +94,7 @@ Result<Race> Staging::plan_race(size_t more_bytes) {
     race.patience = kStreamPatience;
     race.limit = kStreamLimit;
   }
-  for (const Copy* copy : order) race.candidates.push_back(copy->holder);
+  for (const size_t index : order) race.candidates.push_back(copies_[index].holder);
   return race;
 }
 
@@ -76,29 +103,43 @@ Staging::Copy& Staging::copy_at(const Candidate& holder) {
 }
 
 Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks, const Bytes& bulk,
-                                      uint64_t seal_size, Copy* relay_to) {
-  proto::StoreRequest request;
+                                      proto::StoreRequest request, Copy* relay_to) {
+  std::vector<Copy*> takers;
+  if (request.seal_size() == 0)
+    takers = relay_to != nullptr ? std::vector{&copy, relay_to} : std::vector{&copy};
+  const Hash& hash = chunks.front().hash;
+  for (Copy* taker : takers) taker->arriving.insert(hash);
+  const Finally ended([&] {
+    for (Copy* taker : takers) taker->arriving.erase(taker->arriving.find(hash));
+  });
   request.set_secret(secret_);
-  request.set_seal_size(seal_size);
   if (relay_to != nullptr) request.set_relay_to(relay_to->holder.server);
   for (const Chunk& chunk : chunks) request.add_sizes(chunk.bytes.size());
-  auto reply = storage_.store(client_.login.file_pass, request, {client_.deadline(), copy.holder.port, bulk});
+  request.set_in_long_stream(is_long_stream());
+  // A short upload would end before a courier had opened its channel.
+  const size_t expected = puts_ > kChunksBeforeCouriers ? puts_ * kChunkSize : 0;
+  Kernel& kernel = client_.session.file_cache().couriers.kernel_for(copy.lane, bulk.size(), expected);
+  const bool is_small = request.seal_size() == bulk.size() && bulk.size() <= kMaxCarriedSize;
+  auto reply = is_small
+                   ? client_.session.file_cache().small_stores.store(client_, copy.holder.port, request, bulk)
+                   : proto::StorageStub(kernel).store(client_.login.file_pass, request,
+                                                      {client_.deadline(), copy.holder.port, bulk});
   copy.refused = !reply;
   if (!reply) return fail(reply.error());
   for (Copy* taker : {&copy, reply->relayed() ? relay_to : nullptr}) {
     if (taker == nullptr) continue;
     holders_.heard_from(taker->holder.port);
-    if (seal_size == 0) taker->chunks.insert(chunks.front().hash);
+    if (request.seal_size() == 0) taker->chunks.insert(hash);
   }
   return std::move(*reply->mutable_receipt());
 }
 
 // The holder to send the next chunk to, and the one that it should pass it on to; or two nulls.
 std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race) {
-  // A short file would still be waiting for the second hop when it is closed.
+  // A short file is not relayed, because its close would have to wait for the second hop.
   if (!is_stream() || !relay_choice_.relay()) return {};
   if (race.candidates.size() < kCopies || client_.session.loop().now() < relay_paused_until_) return {};
-  // The two that the race will start with.
+  // These are the two holders that the race would start with.
   const Candidate& first = race.candidates.front();
   const auto apart = std::ranges::find_if(race.candidates,
                                           [&](const Candidate& one) { return one.machine != first.machine; });
@@ -107,13 +148,21 @@ std::pair<Staging::Copy*, Staging::Copy*> Staging::choose_relay(const Race& race
   for (const Copy* copy : {head, tail}) {
     if (copy->refused || holders_.suspected(copy->holder)) return {};
   }
-  if ((head < tail) == (++relays_ % 2 == 0)) std::swap(head, tail);
+  if ((head->holder.server < tail->holder.server) == (++relays_ % 2 == 0)) std::swap(head, tail);
   return {head, tail};
+}
+
+void Staging::share_with(const OpenFile& file, Positions chunks) {
+  lender_ = file;
+  shared_ = std::move(chunks);
 }
 
 Result<void> Staging::put(const Chunk& chunk) {
   Loop& loop = client_.session.loop();
-  if (keeper_.size() == 0) keeper_.spawn([this] { keep_alive(); });
+  if (keeper_.size() == 0) {
+    keeper_.spawn([this] { keep_chunks(); });
+    keeper_.spawn([this] { keep_off_departing_servers(); });
+  }
   ++puts_;
   const Race race = WICK_TRY(plan_race(0));
   const std::pair<Copy*, Copy*> relay = choose_relay(race);
@@ -127,7 +176,7 @@ Result<void> Staging::put(const Chunk& chunk) {
       answered.notify_all();
     });
     if (&copy == relay.second) {
-      // For as long as the other shows signs of life, since the chunk may be in a long queue.
+      // Waits for as long as the relaying holder shows signs of life, since the chunk may be in a long queue.
       const Instant limit = loop.now() + kStreamLimit;
       while (!answered.wait_for([&] { return head_answered; }, loop.now() + kRelayTime / 2) &&
              loop.now() < limit && loop.now() < holders_.last_heard(relay.first->holder.port) + kRelayTime) {
@@ -135,33 +184,62 @@ Result<void> Staging::put(const Chunk& chunk) {
       if (!copy.chunks.contains(chunk.hash)) relay_paused_until_ = loop.now() + kRelayPause;
     }
     if (copy.chunks.contains(chunk.hash)) return {};
-    WICK_TRY(store(copy, {&chunk, 1}, chunk.bytes, 0, &copy == relay.first ? relay.second : nullptr));
+    WICK_TRY(store(copy, {&chunk, 1}, chunk.bytes, {}, &copy == relay.first ? relay.second : nullptr));
     return {};
   });
 }
 
 Result<Bytes> Staging::get(const Hash& hash) {
+  if (const auto found = unconfirmed_.find(hash); found != unconfirmed_.end()) return found->second;
   if (auto cached = client_.session.file_cache().chunks.find(ChunkKey::unsaved(hash)))
     return std::move(*cached);
+  if (const auto shared = shared_.find(hash); shared != shared_.end()) {
+    const File file = {lender_->capability, lender_->size, lender_->content.wire()};
+    return Files(client_).read(file, shared->second * kChunkSize, kChunkSize);
+  }
   Race race{.patience = holders_.read_patience().for_bytes(kChunkSize), .retry_until = client_.deadline()};
   for (const Copy& copy : copies_) {
-    if (copy.chunks.contains(hash)) race.candidates.push_back(copy.holder);
+    if (copy.chunks.contains(hash) && copy.state != proto::ServerRecord::GONE)
+      race.candidates.push_back(copy.holder);
   }
+  if (race.candidates.empty()) return part_lost();
   Bytes found;
   WICK_TRY(holders_.race(race, [&](const Candidate& holder) -> Result<void> {
     Bytes bytes;
     WICK_TRY(storage_.read_back(client_.login.file_pass, request_for(hash),
                                 {.deadline = race.retry_until, .to = holder.port, .reply_bulk = &bytes}));
-    if (hash_of(client_.session.loop(), bytes) != hash) {
-      return fail(Code::corrupt, "the servers have lost part of the unsaved file; write it again");
-    }
+    if (hash_of(client_.session.loop(), bytes) != hash) return part_lost();
     found = std::move(bytes);
     return {};
   }));
   return found;
 }
 
+Result<void> Staging::borrow(Copy& copy, std::span<const Hash> hashes) {
+  std::vector<Hash> wanted;
+  std::ranges::copy_if(hashes, std::back_inserter(wanted), [&](const Hash& hash) {
+    return shared_.contains(hash) && !copy.chunks.contains(hash);
+  });
+  const size_t calls = (wanted.size() + kFanOut - 1) / kFanOut;
+  return parallel_for(client_.session.loop(), calls, kBorrowWidth, [&](size_t call) -> Result<void> {
+    const auto page =
+        std::span(wanted).subspan(call * kFanOut).first(std::min(kFanOut, wanted.size() - call * kFanOut));
+    proto::BorrowRequest request;
+    request.set_secret(secret_);
+    *request.mutable_lender() = lender_->request_for(lender_->content.root);
+    for (const Hash& hash : page) request.add_hashes(std::string(view_of(hash)));
+    const auto reply =
+        WICK_TRY(storage_.borrow(client_.login.file_pass, request, {client_.deadline(), copy.holder.port}));
+    holders_.heard_from(copy.holder.port);
+    for (size_t index = 0; index < std::min<size_t>(page.size(), reply.lent_size()); ++index) {
+      if (reply.lent(static_cast<int>(index))) copy.chunks.insert(page[index]);
+    }
+    return {};
+  });
+}
+
 Result<void> Staging::complete(Copy& copy, std::span<const Hash> stored) {
+  if (lender_) WICK_TRY(borrow(copy, stored));
   std::vector<Hash> lacking;
   std::ranges::copy_if(stored, std::back_inserter(lacking),
                        [&](const Hash& hash) { return !copy.chunks.contains(hash); });
@@ -170,10 +248,44 @@ Result<void> Staging::complete(Copy& copy, std::span<const Hash> stored) {
                       [&](size_t index) -> Result<void> {
                         if (copy.chunks.contains(lacking[index])) return {};
                         const Chunk chunk{lacking[index], WICK_TRY(get(lacking[index]))};
-                        WICK_TRY(store(copy, {&chunk, 1}, chunk.bytes, 0));
+                        WICK_TRY(store(copy, {&chunk, 1}, chunk.bytes));
                         ++client_.session.loop().counter("file_chunks_sent_again_total");
                         return {};
                       });
+}
+
+// The first try counts on the chunks that are still arriving. The second sends them again. The third is for a
+// server that has lost chunks that it once had, as after a restart on an empty disk.
+Result<proto::Receipt> Staging::seal_copy(Copy& copy, uint64_t size, std::span<const Hash> stored,
+                                          std::span<const Chunk> rest, const Bytes& bulk) {
+  proto::StoreRequest request;
+  request.set_seal_size(size);
+  std::vector<Hash> others;
+  for (const Hash& hash : stored) {
+    if (unconfirmed_.contains(hash) && copy.arriving.contains(hash) && !copy.chunks.contains(hash)) {
+      request.add_awaited(std::string(view_of(hash)));
+    } else {
+      others.push_back(hash);
+    }
+  }
+  const auto send = [&](std::span<const Hash> needed) -> Result<proto::Receipt> {
+    WICK_TRY(complete(copy, needed));
+    return store(copy, rest, bulk, request);
+  };
+  auto receipt = send(others);
+  const auto lacks_chunks = [&] {
+    return !receipt && receipt.error().code == Code::corrupt && !stored.empty();
+  };
+  if (lacks_chunks() && request.awaited_size() > 0) {
+    request.clear_awaited();
+    receipt = send(stored);
+  }
+  if (lacks_chunks()) {
+    copy.chunks.clear();
+    receipt = send(stored);
+  }
+  if (receipt) copy.chunks.insert(stored.begin(), stored.end());
+  return receipt;
 }
 
 Result<proto::UploadProof> Staging::seal(uint64_t size, std::span<const Hash> stored,
@@ -188,17 +300,8 @@ Result<proto::UploadProof> Staging::seal(uint64_t size, std::span<const Hash> st
   proto::UploadProof proof;
   Instant first_receipt = kNever;
   const auto finish_copy = [&](const Candidate& holder) -> Result<void> {
-    Copy& copy = copy_at(holder);
-    WICK_TRY(complete(copy, stored));
     const Instant started = loop.now();
-    auto receipt = store(copy, rest, bulk, size);
-    if (!receipt && receipt.error().code == Code::corrupt && !stored.empty()) {
-      // It has lost chunks that it once had, as after a restart on an empty disk.
-      copy.chunks.clear();
-      WICK_TRY(complete(copy, stored));
-      receipt = store(copy, rest, bulk, size);
-    }
-    proto::Receipt given = WICK_TRY(std::move(receipt));
+    proto::Receipt given = WICK_TRY(seal_copy(copy_at(holder), size, stored, rest, bulk));
     if (stored.empty()) holders_.save_patience().learn(loop.now() - started, bulk.size());
     first_receipt = std::min(first_receipt, loop.now());
     if (std::cmp_less(proof.receipts_size(), kCopies)) *proof.add_receipts() = std::move(given);
@@ -206,29 +309,69 @@ Result<proto::UploadProof> Staging::seal(uint64_t size, std::span<const Hash> st
   };
   WICK_TRY(holders_.race(race, finish_copy));
   if (loop.now() - first_receipt > kStreamLimit) {
-    // Receipts expire, and the first has waited while the second copy was made.
+    // The first receipt may have expired while the second copy was being made, so both are asked for again.
     proof.clear_receipts();
     race.candidates = WICK_TRY(plan_race(0)).candidates;
     WICK_TRY(holders_.race(race, finish_copy));
   }
+  unconfirmed_.clear();
   proof.set_size(size);
   proof.set_blob(std::string(view_of(blob_of(secret_))));
   proof.set_root(std::string(view_of(rest.back().hash)));
   return proof;
 }
 
-void Staging::keep_alive() {
-  Loop& loop = client_.session.loop();
+Result<Upload> Staging::seal_renewably(uint64_t size, std::vector<Hash> stored, std::vector<Chunk> rest) {
+  Upload upload{WICK_TRY(seal(size, stored, rest)).SerializeAsString()};
+  // The pointer is weak, because an upload may be destroyed on any thread, and a staging only on its loop.
+  upload.renew = [weak = weak_from_this(), size,
+                  chunks = std::make_shared<std::pair<std::vector<Hash>, std::vector<Chunk>>>(
+                      std::move(stored), std::move(rest))]() -> Result<std::string> {
+    const std::shared_ptr<Staging> staging = weak.lock();
+    if (!staging) return fail(Code::timeout, "the upload was not committed in time; save the file again");
+    WICK_TRY(staging->client_.session.locator().refresh(staging->client_.deadline()));
+    ++staging->client_.session.loop().counter("file_uploads_renewed_total");
+    return WICK_TRY(staging->seal(size, chunks->first, chunks->second)).SerializeAsString();
+  };
+  return upload;
+}
+
+// Moves this copy's chunks to two servers that are not leaving, and then gives the copy up.
+Result<void> Staging::leave(Copy& copy) {
+  const std::vector<Hash> hashes(copy.chunks.begin(), copy.chunks.end());
+  WICK_TRY(
+      parallel_for(client_.session.loop(), hashes.size(), kCompleteWidth, [&](size_t index) -> Result<void> {
+        WICK_TRY(put({hashes[index], WICK_TRY(get(hashes[index]))}));
+        copy.chunks.erase(hashes[index]);
+        return {};
+      }));
+  if (copy.chunks.empty()) release(copy);
+  return {};
+}
+
+void Staging::keep_off_departing_servers() {
   while (true) {
-    Threads calls(loop);
+    client_.session.loop().sleep_for(kRosterCheckPeriod);
+    if (!follow_roster()) continue;
+    // The loop uses an index, since copies may be added meanwhile. After a failure the next round tries
+    // again.
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      Copy& copy = copies_[index];
+      if (copy.state != proto::ServerRecord::ACTIVE && !copy.chunks.empty()) std::ignore = leave(copy);
+    }
+  }
+}
+
+void Staging::keep_chunks() {
+  keep_alive(client_.session.loop(), kKeepPeriod, [this](Threads& calls) {
     for (const Copy& copy : copies_) {
       if (copy.chunks.empty()) continue;
       calls.spawn([&] {
         std::ignore = storage_.keep(client_.login.file_pass, request_for(), {kNever, copy.holder.port});
       });
     }
-    loop.sleep_for(kKeepPeriod);
-  }
+    return true;
+  });
 }
 
 }  // namespace wick::files

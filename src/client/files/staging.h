@@ -4,24 +4,37 @@
 // While the same two keep up, each gets every other chunk and passes it on, so the writer sends it once,
 // unless sending it twice proves faster.
 // Sealing then completes two whole copies, reading back from the others whatever those two lack.
+// A seal may leave before the last chunks have been confirmed, and the holder then waits for them.
+// Chunks on a server that is leaving the cluster are moved off it, and it waits for that.
 #pragma once
 
+#include <deque>
 #include <span>
+#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
 #include "client/files/content.h"
 #include "client/files/holders.h"
+#include "client/files/open_file.h"
 #include "client/files/relay_choice.h"
+#include "protocol/common.pb.h"
 #include "protocol/file.wick.h"
+#include "protocol/safety_times.h"
 
 namespace wick::files {
 
-inline constexpr Duration kKeepPeriod = 15s;
 // How long one holder tries to pass a chunk on to the other.
 inline constexpr Duration kRelayTime = 400ms;
 
-class Staging {
+inline constexpr uint64_t kChunksBeforeALongStream = 128;
+
+// Whether a commit failed because its upload had been lost or had expired, with time left to upload it again.
+inline bool was_upload_lost(const Error& error, Instant now, Instant deadline) {
+  return (error.code == Code::corrupt || error.code == Code::timeout) && now < deadline;
+}
+
+class Staging : public std::enable_shared_from_this<Staging> {
  public:
   static std::string new_secret(Loop& loop);
 
@@ -36,35 +49,63 @@ class Staging {
   Result<void> put(const Chunk& chunk);
   Result<Bytes> get(const Hash& hash);
 
-  // `stored` are the file's chunks that have been put, and `rest` are the others, with the root last.
+  // The upload shares these chunks with a saved file, each at that position there. They count as put: a
+  // server that holds the file borrows them, and any other is sent them.
+  using Positions = std::unordered_map<Hash, uint64_t, FirstWord>;
+  void share_with(const OpenFile& file, Positions chunks);
+
+  // Lets the seal count on a chunk whose `put` has begun, whatever becomes of that.
+  void count_on(const Chunk& chunk) { unconfirmed_[chunk.hash] = chunk.bytes; }
+
+  // `stored` are the file's chunks that have been put or are counted on, and `rest` are the others, with the
+  // root last.
   Result<proto::UploadProof> seal(uint64_t size, std::span<const Hash> stored, std::span<const Chunk> rest);
+  // As `seal`, but the result can seal it again for as long as this object lives. A `shared_ptr` must own
+  // this object.
+  Result<Upload> seal_renewably(uint64_t size, std::vector<Hash> stored, std::vector<Chunk> rest);
+  // Whether so much has been put that the rest is best handled in batches, and kept out of caches.
+  bool is_long_stream() const { return puts_ > kChunksBeforeALongStream; }
   // Once sealing has begun, an upload takes no more chunks.
   bool sealed() const { return sealed_; }
 
  private:
   struct Copy {
     Candidate holder;
+    size_t lane = 0;  // It decides which courier carries this copy.
     std::unordered_set<Hash, FirstWord> chunks = {};
+    std::unordered_multiset<Hash, FirstWord> arriving = {};  // The chunks in calls that have not ended.
     bool refused = false;
+    proto::ServerRecord::State state = proto::ServerRecord::ACTIVE;
   };
 
   // Whether so much has been sent that it is worth waiting longer for the servers that have it.
-  bool is_stream() const { return puts_ > 8; }
+  bool is_stream() const { return puts_ + shared_.size() > 8; }
+  Result<void> follow_roster();
   Result<Race> plan_race(size_t more_bytes);
   Copy& copy_at(const Candidate& holder);
   Result<proto::Receipt> store(Copy& copy, std::span<const Chunk> chunks, const Bytes& bulk,
-                               uint64_t seal_size, Copy* relay_to = nullptr);
+                               proto::StoreRequest request = {}, Copy* relay_to = nullptr);
+  Result<proto::Receipt> seal_copy(Copy& copy, uint64_t size, std::span<const Hash> stored,
+                                   std::span<const Chunk> rest, const Bytes& bulk);
   std::pair<Copy*, Copy*> choose_relay(const Race& race);
+  Result<void> borrow(Copy& copy, std::span<const Hash> hashes);
   Result<void> complete(Copy& copy, std::span<const Hash> stored);
   proto::UploadChunk request_for(const Hash& hash = {}) const;
-  void keep_alive();
+  void release(const Copy& copy);
+  void keep_chunks();
+  Result<void> leave(Copy& copy);
+  void keep_off_departing_servers();
 
   Client client_;
   Holders& holders_;
   proto::StorageStub storage_;
   std::string secret_;
   Places preferred_;
-  std::vector<Copy> copies_;  // Fixed at the first use.
+  std::deque<Copy> copies_;  // Copies are never removed, since calls in progress refer to them.
+  std::optional<uint64_t> roster_version_;
+  std::optional<OpenFile> lender_;
+  Positions shared_;
+  std::unordered_map<Hash, Bytes, FirstWord> unconfirmed_;
   bool sealed_ = false;
   uint64_t puts_ = 0;
   RelayChoice relay_choice_;

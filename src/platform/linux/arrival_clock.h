@@ -9,7 +9,8 @@ namespace wick {
 
 class ArrivalClock {
  public:
-  // `apparent` is the wall clock less the stamp. The socket was empty `at_most()` ago.
+  // `apparent` is the wall clock now, less the datagram's timestamp. The socket was empty `at_most()` ago,
+  // which bounds the result.
   Duration waited(Duration apparent, const auto& at_most) {
     const Duration wait = apparent - skew_;
     if (wait >= 0ns && (wait <= kStampToSocket || wait - kStampToSocket <= at_most())) return wait;

@@ -53,7 +53,7 @@ class Arrivals {
   std::array<iovec, kBatch> vectors_{};
   std::array<sockaddr_in, kBatch> senders_{};
   std::array<Notes, kBatch> notes_{};
-  // Not cleared, so not resident until used.
+  // The buffers are not cleared, so they take no memory until they are used.
   std::array<std::array<uint8_t, kLandingSize>, kBatch> landings_;
 };
 

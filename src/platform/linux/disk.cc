@@ -1,4 +1,5 @@
 // A name is removed by moving it into the folder `.removed`, so that a crash cannot leave half of a store.
+// Opening and reading a disk change nothing on it, since it may turn out to be another server's.
 #include "platform/linux/disk.h"
 
 #include <fcntl.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <mutex>
 
 #include "platform/linux/disk_file.h"
 #include "platform/linux/folders.h"
@@ -36,7 +38,8 @@ class LinuxDisk final : public Disk {
       Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
       if (!file) return failure("open", path);
       auto opened = WICK_TRY(make_disk_file(loop_, std::move(file), path));
-      // An empty file may be new, or may have been created just before a crash.
+      // The folder is synced for any empty file, which may be new, or may have been created just before a
+      // crash.
       if (opened->size() == 0) WICK_TRY(sync_folder_of(path));
       return opened;
     });
@@ -44,9 +47,14 @@ class LinuxDisk final : public Disk {
 
   Result<std::unique_ptr<Store>> open_store(std::string_view name) override {
     return offloaded(loop_, [&]() -> Result<std::unique_ptr<Store>> {
+      empty_bin_once();
       WICK_TRY(make_folders(root_ / name, S_IRWXU));
       return stores_.open(root_ / name);
     });
+  }
+
+  Result<std::unique_ptr<StoreReader>> read_store(std::string_view name) override {
+    return offloaded(loop_, [&] { return stores_.open_read_only(root_ / name); });
   }
 
   Result<std::vector<std::string>> list(std::string_view folder) override {
@@ -82,10 +90,9 @@ class LinuxDisk final : public Disk {
 
   Result<void> self_test() override {
     return offloaded(loop_, [&]() -> Result<void> {
-      const fs::path path = root_ / kBin / ("test-" + std::to_string(removals_++));
-      WICK_TRY(make_folders(path.parent_path(), S_IRWXU));
+      const fs::path path = root_ / (".test-" + std::to_string(next_name_++));
       const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-      const Finally tidy([&] { unlink(path.c_str()); });
+      if (file) unlink(path.c_str());
       std::array<char, 4096> block{1};
       if (!file || pwrite(file.get(), block.data(), block.size(), 0) < 0 || fdatasync(file.get()) != 0)
         return failure("write", path);
@@ -96,6 +103,12 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  // An earlier run may have crashed while it was removing something.
+  void empty_bin_once() {
+    std::error_code error;
+    std::call_once(bin_emptied_, [&] { fs::remove_all(root_ / kBin, error); });
+  }
+
   Result<void> rename_now(const fs::path& from, const fs::path& to) {
     WICK_TRY(make_folders(to.parent_path(), S_IRWXU));
     const bool moved = ::rename(from.c_str(), to.c_str()) == 0;
@@ -112,7 +125,8 @@ class LinuxDisk final : public Disk {
   Result<void> remove_now(const fs::path& path) {
     if (unlink(path.c_str()) == 0) return sync_folder_of(path);
     if (errno == ENOENT) return {};
-    const fs::path binned = root_ / kBin / std::to_string(removals_++);
+    empty_bin_once();
+    const fs::path binned = root_ / kBin / std::to_string(next_name_++);
     WICK_TRY(rename_now(path, binned));
     std::error_code error;
     fs::remove_all(binned, error);
@@ -122,7 +136,8 @@ class LinuxDisk final : public Disk {
   Loop& loop_;
   fs::path root_;
   RocksStores stores_;
-  std::atomic<uint64_t> removals_ = 0;
+  std::atomic<uint64_t> next_name_ = 0;
+  std::once_flag bin_emptied_;
 };
 
 }  // namespace
@@ -133,7 +148,6 @@ Result<std::unique_ptr<Disk>> open_linux_disk(Loop& loop, const fs::path& folder
     const fs::path root = fs::absolute(folder, error);
     if (error) return failure("find", folder, error.value());
     WICK_TRY(make_folders(root, S_IRWXU));
-    fs::remove_all(root / kBin, error);
     return std::make_unique<LinuxDisk>(loop, root);
   });
 }

@@ -1,16 +1,19 @@
 #include "platform/linux/disk_file.h"
 
+#include <fcntl.h>
 #include <sys/uio.h>
 
 #include <climits>
 
 #include "platform/linux/offloaded.h"
+#include "platform/spare_time.h"
 
 namespace wick {
 namespace {
 
-// Copying this much takes about as long as a trip off the loop.
-constexpr size_t kLargestReadOnLoop = 256 << 10;
+// Copying this much costs the loop about as much as a trip off it does.
+constexpr size_t kLargestReadOnLoop = 64 << 10;
+constexpr size_t kLargestReadInSpareTime = 256 << 10;
 
 class LinuxFile final : public DiskFile {
  public:
@@ -24,9 +27,17 @@ class LinuxFile final : public DiskFile {
     if (size == 0) return Bytes();
     const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
     const iovec whole{buffer.get(), size};
-    if (size > kLargestReadOnLoop || preadv2(file_.get(), &whole, 1, offset, RWF_NOWAIT) != ssize_t(size)) {
-      size = WICK_TRY(offloaded(loop_, [&] { return read_fully(offset, {buffer.get(), size}); }));
+    bool cached = false;
+    const auto read_cached = [&] {
+      cached = preadv2(file_.get(), &whole, 1, offset, RWF_NOWAIT) == ssize_t(size);
+    };
+    thread_local SpareTime spare_time;
+    if (size <= kLargestReadOnLoop) {
+      read_cached();
+    } else if (size <= kLargestReadInSpareTime) {
+      spare_time.try_to(loop_, read_cached);
     }
+    if (!cached) size = WICK_TRY(offloaded(loop_, [&] { return read_fully(offset, {buffer.get(), size}); }));
     return Bytes(buffer, {buffer.get(), size});
   }
 
@@ -54,6 +65,10 @@ class LinuxFile final : public DiskFile {
       if (ftruncate(file_.get(), size) != 0) return failure("truncate");
       return {};
     });
+  }
+
+  void uncache() override {
+    loop_.offload([this] { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); });
   }
 
  private:

@@ -24,13 +24,20 @@ class EpollLoop final : public LinuxLoop {
 
   Instant now() const override { return Instant(read_clock(CLOCK_BOOTTIME)); }
   int64_t wall_time() const override { return read_clock(CLOCK_REALTIME).count(); }
+  Duration time_worked() const override { return read_clock(CLOCK_THREAD_CPUTIME_ID) - spun_; }
 
   void fill_random(std::span<uint8_t> out) override {
     if (!out.empty()) randombytes_buf(out.data(), out.size());
   }
 
   Result<std::unique_ptr<Socket>> bind(Address address) override {
-    auto socket = WICK_TRY(bind_udp_socket(*this, address, hot_));
+    Descriptor socket = make_udp_socket();
+    const Address bound = WICK_TRY(bind_udp_socket(socket, address));
+    return adopt(socket.release(), bound);
+  }
+
+  std::unique_ptr<Socket> adopt(int descriptor, Address address) override {
+    auto socket = use_udp_socket(*this, Descriptor(descriptor), address, hot_);
     return wrapper_ ? wrapper_(std::move(socket)) : std::move(socket);
   }
 
@@ -38,15 +45,17 @@ class EpollLoop final : public LinuxLoop {
   void offload(Task work) override { pool_.run(std::move(work)); }
 
   void run(Task main) override {
-    prctl(PR_SET_TIMERSLACK, 1);    // The default of 50 microseconds is several round trips.
-    ask_for_slice(kShortestSlice);  // Or a packet waits milliseconds for a job that has the core.
+    // Linux's default timer slack of 50 microseconds is as long as several round trips.
+    prctl(PR_SET_TIMERSLACK, 1);
+    // Without a short time slice, a packet can wait for milliseconds behind a job that has the core.
+    ask_for_slice(kShortestSlice);
     Threads thread(*this);
     thread.spawn(std::move(main));
     for (scheduler().turn(now()); thread.size() > 0; scheduler().turn(now())) await_work();
   }
 
   void post(Task task) override {
-    // Rung under the lock: once the task can run, the loop may be destroyed.
+    // The doorbell is rung under the lock, because the loop may be destroyed as soon as the task can run.
     const std::scoped_lock lock(posted_mutex_);
     posted_.push_back(std::move(task));
     if (posted_.size() == 1) ring();
@@ -85,9 +94,11 @@ class EpollLoop final : public LinuxLoop {
 
   bool spin_until(Instant limit) {
     constexpr unsigned kTriesPerFullPoll = 8;
-    for (;;) {
+    for (Instant polled = now();;) {
       if (++tries_ % kTriesPerFullPoll == 0 ? poller_.poll() : hot_.poll()) return true;
-      if (now() >= limit) return false;
+      const Instant before = std::exchange(polled, now());
+      spun_ += polled - before;
+      if (polled >= limit) return false;
     }
   }
 
@@ -118,6 +129,7 @@ class EpollLoop final : public LinuxLoop {
   SpinPolicy spin_policy_;
   HotSocket hot_;
   unsigned tries_ = 0;
+  Duration spun_{};
   Poller poller_;
   // Edge-triggered, so that it need never be read.
   Descriptor doorbell_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};

@@ -34,10 +34,10 @@ class HotSocket {
     return socket_ != nullptr && socket_->poll();
   }
 
-  // Whether epoll would miss it.
+  // Whether the socket has been taken out of epoll, which would then miss its datagrams.
   bool unwatched() const { return unwatched_; }
 
-  // Before the loop sleeps.
+  // Puts the socket back in epoll. Call it before the loop sleeps.
   void cool() {
     if (unwatched_) socket_->set_watched(true);
     unwatched_ = false;
@@ -45,7 +45,7 @@ class HotSocket {
   }
 
  private:
-  // Long enough to repay the two system calls.
+  // A socket leaves epoll only after a streak that is long enough to repay the two system calls.
   static constexpr int kLongStreak = 64;
 
   Pollable* socket_ = nullptr;

@@ -52,7 +52,7 @@ void OffloadPool::submit(Job& job) {
   std::unique_lock lock(mutex_);
   queued_.push_back(job);
   if (idle_workers_.linked()) {
-    // The most recently used, so that spare ones run out their idle life.
+    // The most recently used worker is woken, so that spare ones stay idle for long enough to end.
     auto& worker = idle_workers_.back<Worker>();
     worker.unlink();
     worker.called.notify_one();

@@ -30,8 +30,8 @@ bool Poller::update(int descriptor, int operation) {
   return epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0;
 }
 
-// A timeout of epoll's own would be cancelled as the loop wakes, and on a virtual machine that delays the
-// work by many microseconds. An alarm stays set, and will do again if it is only a little early.
+// This uses an alarm and not epoll's own timeout. That would be cancelled each time the loop wakes, which on
+// a virtual machine takes many microseconds. An alarm stays set, and is reused if it is only a little early.
 void Poller::sleep(Instant until) {
   constexpr Duration kLittleEarly = 1ms;
   if (until < alarm_at_ || until - alarm_at_ > kLittleEarly) {
@@ -46,7 +46,8 @@ void Poller::sleep(Instant until) {
 bool Poller::wait(int milliseconds) {
   const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), milliseconds);
   for (int i = 0; i < count; ++i) {
-    // Looked up afresh each time, as callbacks change the table. One that is skipped is reported again.
+    // Each listener is looked up afresh, because callbacks change the table. If one is skipped, epoll reports
+    // it again.
     for (size_t next = 0;; ++next) {
       const auto found = listeners_.find(int{events_[i].data.fd});
       if (found == listeners_.end() || next >= found->second.size()) break;

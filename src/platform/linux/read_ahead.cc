@@ -13,7 +13,7 @@ constexpr size_t kMostBytesHeld = 4 << 20;
 constexpr size_t kMostBlocksHeld = 512;
 constexpr Duration kPause = 200us;
 constexpr size_t kMostSpareBlocks = 64;
-// A stream has ended when it brings less than a loop takes with ease: 100 MB/s.
+// A stream has ended once it brings less than 100 MB/s, which the loop can read by itself.
 constexpr Duration kPeriod = 10ms;
 constexpr size_t kLeastInPeriod = 1 << 20;
 
@@ -85,7 +85,7 @@ void ReadAhead::run() {
       spare_.pop_back();
     }
     if (std::exchange(rung_, true)) continue;
-    // Not under the lock, which the loop will want as soon as it wakes.
+    // The doorbell is rung outside the lock, which the loop will want as soon as it wakes.
     lock.unlock();
     eventfd_write(doorbell_.get(), 1);
     lock.lock();

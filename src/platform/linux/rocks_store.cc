@@ -6,6 +6,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <thread>
 
@@ -25,6 +26,10 @@ constexpr size_t kMostChangesOnTheLoop = 32;
 // What a scan brings back from one trip off the loop. It starts small, as most scans stop early.
 constexpr size_t kFirstScanBytes = 16 << 10;
 constexpr size_t kMostScanBytes = 1 << 20;
+// A scan must step over each erased key until a compaction drops it. A table is compacted at once if it has a
+// run of entries of which half are erasures, and a scan that meets many in memory leaves the loop.
+constexpr size_t kErasureWindow = 32'768;
+constexpr size_t kMostSkipsOnTheLoop = 8192;
 
 class NoLog final : public rocksdb::Logger {
  public:
@@ -36,10 +41,11 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   rocksdb::BlockBasedTableOptions tables;
   tables.block_cache = memory->cache();
   tables.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  // Indexes and filters stay whole and outside the cache, where finding their parts was half of a read.
+  // Indexes and filters stay whole and outside the cache, because finding their parts there took half of a
+  // read's time.
   tables.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
   tables.checksum = rocksdb::kXXH3;
-  // Otherwise what was written most recently would leave memory as it is flushed.
+  // Flushed blocks go into the cache, or what was written most recently would leave memory.
   tables.prepopulate_block_cache = rocksdb::BlockBasedTableOptions::PrepopulateBlockCache::kFlushOnly;
 
   rocksdb::Options options;
@@ -55,9 +61,12 @@ rocksdb::Options make_options(const std::shared_ptr<StoreMemory>& memory) {
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.01;
   options.level_compaction_dynamic_level_bytes = true;
+  options.table_properties_collector_factories = {
+      rocksdb::NewCompactOnDeletionCollectorFactory(kErasureWindow, kErasureWindow / 2)};
   options.max_background_jobs = 6;
-  options.bytes_per_sync = 1 << 20;  // So that a log's sync never queues behind a whole table.
-  // Must stay unlimited: a read that may not wait takes an unopened table for an empty value.
+  // Tables are synced as they are written, so that a log's sync never queues behind a whole table.
+  options.bytes_per_sync = 1 << 20;
+  // This must stay unlimited, because a read that may not wait mistakes an unopened table for an empty value.
   options.max_open_files = -1;
   options.max_file_opening_threads = 1;
   options.max_manifest_file_size = 4 << 20;  // It records every flush, and by default grows to 1 GiB.
@@ -155,9 +164,10 @@ class RocksSnapshot final : public StoreReader {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
     options.read_tier = tier;
+    if (tier == rocksdb::kBlockCacheTier) options.max_skippable_internal_keys = kMostSkipsOnTheLoop;
     options.iterate_upper_bound = &bound;
-    // There are none. While it looks for them, RocksDB 7.8 drops the rest of a level, with no error, if a
-    // table's first block is not in the cache or cannot be read.
+    // Wick makes no range deletions. While it looks for them, RocksDB 7.8 skips the rest of a level, with no
+    // error, if a table's first block is not in the cache or cannot be read.
     options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> at(db_.NewIterator(options));
     for (at->Seek(next); at->Valid(); at->Next()) {
@@ -170,6 +180,20 @@ class RocksSnapshot final : public StoreReader {
   Loop& loop_;
   rocksdb::DB& db_;
   const rocksdb::Snapshot* snapshot_;
+};
+
+class ReadOnlyStore final : public StoreReader {
+ public:
+  ReadOnlyStore(Loop& loop, rocksdb::DB* db) : db_(db), view_(loop, *db) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) override { return view_.get(key); }
+  Result<void> scan(std::string_view begin, std::string_view end, const Visitor& visit) override {
+    return view_.scan(begin, end, visit);
+  }
+
+ private:
+  std::unique_ptr<rocksdb::DB> db_;
+  RocksSnapshot view_;
 };
 
 class RocksStore final : public Store {
@@ -260,8 +284,8 @@ class RocksStore final : public Store {
   std::unique_ptr<StoreReader> snapshot() override { return std::make_unique<RocksSnapshot>(loop_, *db_); }
 
  private:
-  // In place of RocksDB's own waits, which would hide a full disk from the caller, who may be able to make
-  // room.
+  // Waits until the property is 0. RocksDB's own waits would hide a full disk from the caller, who may be
+  // able to make room.
   Result<void> await_none(const std::string& property) {
     for (uint64_t count = 0; db_->GetIntProperty(property, &count) && count > 0;
          std::this_thread::sleep_for(1ms)) {
@@ -303,6 +327,14 @@ RocksStores::RocksStores(Loop& loop)
       options_(std::make_unique<rocksdb::Options>(make_options(memory_))) {}
 
 RocksStores::~RocksStores() = default;
+
+Result<std::unique_ptr<StoreReader>> RocksStores::open_read_only(const std::filesystem::path& folder) {
+  rocksdb::Options options = *options_;
+  options.create_if_missing = false;
+  rocksdb::DB* db = nullptr;
+  WICK_TRY(check(rocksdb::DB::OpenForReadOnly(options, folder, &db)));
+  return std::make_unique<ReadOnlyStore>(loop_, db);
+}
 
 Result<std::unique_ptr<Store>> RocksStores::open(const std::filesystem::path& folder) {
   if (WICK_TRY(has_tables_but_no_root(folder)))

@@ -24,6 +24,7 @@ class RocksStores {
 
   // Waits for the disk, so call it off the loop. `folder` must exist.
   Result<std::unique_ptr<Store>> open(const std::filesystem::path& folder);
+  Result<std::unique_ptr<StoreReader>> open_read_only(const std::filesystem::path& folder);
 
  private:
   Loop& loop_;

@@ -6,13 +6,13 @@
 namespace wick {
 namespace {
 
-// With the loop's, that is four cores, which send about as fast as one can receive.
+// With the loop's own core that makes four, which send about as fast as one core can receive.
 constexpr size_t kMostLanes = 3;
-// A burst that costs less than this is sent sooner than another core wakes.
+// A burst that takes less time than this is sent by the loop, since waking another core would take longer.
 constexpr Duration kWorthALane = 40us;
-// Beyond this many the loop sends too, which holds back whoever is making them.
+// Once this many bursts are waiting, the loop sends too, which slows down whoever is making them.
 constexpr size_t kMostWaiting = 3;
-// A lane that has not come by then is waiting for a core, and the loop has one.
+// A lane that has not started by then is waiting for a core, so the loop sends its work instead.
 constexpr Duration kLaneOverdue = 150us;
 
 }  // namespace
@@ -29,7 +29,8 @@ SendLanes::~SendLanes() {
 }
 
 void SendLanes::send(size_t packets, Task sending) {
-  // The fixed cost of the system call would make short bursts look dear.
+  // Only bursts of this many packets are timed, since the fixed cost of the system call would make short ones
+  // look expensive.
   constexpr int64_t kEnoughToJudge = 16;
   const auto count = static_cast<int64_t>(packets);
   Task timed = [this, count, sending = std::move(sending)]() mutable {

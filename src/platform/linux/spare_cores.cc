@@ -8,7 +8,8 @@
 namespace wick {
 namespace {
 
-// Too much is one helper without a core all of the time.
+// Stalls are remembered for this long. They are too frequent once they add up to one helper that never has a
+// core.
 constexpr Duration kStallMemory = 40ms;
 constexpr Duration kShortestRest = 40ms;
 constexpr Duration kLongestRest = 1s;

@@ -31,7 +31,7 @@ class SpareCores {
 
  private:
   static constexpr Duration kStall = 1ms;
-  // Longer ones are the whole process pausing.
+  // A longer stall is a pause of the whole process, and is not counted.
   static constexpr Duration kLongestStall = 6ms;
 
   std::atomic<int64_t> stalled_nanoseconds_ = 0;

@@ -10,7 +10,7 @@ namespace wick {
 
 class SpinPolicy {
  public:
-  // About what it costs to sleep and be woken, so a spin that fails at most doubles the cost.
+  // This is about what it costs to sleep and be woken, so a spin that finds nothing at most doubles the cost.
   static constexpr Duration kSpinTime = 50us;
 
   bool should_spin() const { return score_ >= kEnough; }

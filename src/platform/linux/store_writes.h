@@ -19,7 +19,7 @@ namespace wick {
 class DiskFullness {
  public:
   void note_full() { last_full_ = Clock::now(); }
-  // Longer than the second that RocksDB waits after a failed compaction.
+  // The disk counts as full for longer than the second that RocksDB waits after a failed compaction.
   bool full() const { return Clock::now() < last_full_.load() + std::chrono::milliseconds(1500); }
 
  private:

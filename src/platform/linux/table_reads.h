@@ -38,7 +38,7 @@ class TableReads final : public rocksdb::FileSystemWrapper, public rocksdb::Even
                                         rocksdb::IODebugContext* context) override;
   rocksdb::IOStatus GetFileSize(const std::string& path, const rocksdb::IOOptions& options, uint64_t* size,
                                 rocksdb::IODebugContext* context) override;
-  // The store's folder exists. RocksDB would check, and leave the cause out of its error.
+  // The store's folder is known to exist. RocksDB's own check would leave the cause out of its error.
   rocksdb::IOStatus CreateDirIfMissing(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/,
                                        rocksdb::IODebugContext* /*context*/) override {
     return rocksdb::IOStatus::OK();

@@ -35,6 +35,8 @@ Descriptor make_udp_socket() {
   enlarge_buffer(socket.get(), SO_RCVBUFFORCE, SO_RCVBUF);
   enlarge_buffer(socket.get(), SO_SNDBUFFORCE, SO_SNDBUF);
   set_option(socket.get(), SOL_UDP, UDP_GRO, 1);
+  // This forbids fragments, and ignores what ICMP says of the path, which anyone can forge.
+  set_option(socket.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   return socket;
 }
 
@@ -123,7 +125,7 @@ UdpIntake::~UdpIntake() {
 }
 
 Duration UdpIntake::waited() {
-  // Only from the first question on, so that those who never ask pay nothing.
+  // Timestamps are turned on only when they are first asked for, so that other sockets pay nothing.
   if (!std::exchange(stamping_, true)) set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   if (arrived_ == 0ns) return 0ns;
   return clock_.waited(read_clock(CLOCK_REALTIME) - arrived_,
@@ -134,7 +136,7 @@ void UdpIntake::favour(std::span<const Address> senders) {
   std::erase_if(favoured_, [&](const auto& lane) { return std::ranges::count(senders, lane.first) == 0; });
   for (const Address sender : senders) {
     if (favoured_.contains(sender)) continue;
-    // Without a lane, the sender is still heard in the common one.
+    // If a sender gets no socket of its own, its datagrams still arrive in the common one.
     Descriptor socket = connect_to(sender);
     if (!socket) continue;
     auto lane = std::make_unique<Lane>(*this, socket.get());
@@ -153,6 +155,11 @@ Descriptor UdpIntake::connect_to(Address sender) {
   const sockaddr_in own = to_linux(address_);
   const sockaddr_in other = to_linux(sender);
   set_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // A server with shards has further sockets at the address, which share it in another way.
+  int among_loops = 0;
+  socklen_t size = sizeof among_loops;
+  getsockopt(socket_, SOL_SOCKET, SO_REUSEPORT, &among_loops, &size);
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, among_loops);
   share(1);
   const bool connected = bind(socket.get(), reinterpret_cast<const sockaddr*>(&own), sizeof own) == 0 &&
                          connect(socket.get(), reinterpret_cast<const sockaddr*>(&other), sizeof other) == 0;

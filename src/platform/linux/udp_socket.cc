@@ -88,7 +88,7 @@ class UdpSocket final : public Socket {
       messages[count] = {{&targets[count], sizeof(sockaddr_in), &vectors[count], 1}};
       ++count;
     }
-    // One that cannot be sent is lost, and must not take the rest with it.
+    // A datagram that cannot be sent is skipped, so that the rest are still sent.
     for (int sent = 0; sent < count;)
       sent += std::max(sendmmsg(socket_.get(), &messages[sent], count - sent, 0), 1);
   }
@@ -116,8 +116,7 @@ class UdpSocket final : public Socket {
 
 }  // namespace
 
-Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, HotSocket& hot) {
-  Descriptor socket = make_udp_socket();
+Result<Address> bind_udp_socket(const Descriptor& socket, Address address) {
   if (!socket) return system_error("cannot make a socket");
 
   sockaddr_in bound = to_linux(address);
@@ -129,7 +128,11 @@ Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address
     return system_error("cannot listen on " + address.text(), number);
   }
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&bound), &size);
-  return std::make_unique<UdpSocket>(loop, std::move(socket), from_linux(bound), hot);
+  return from_linux(bound);
+}
+
+std::unique_ptr<Socket> use_udp_socket(LinuxLoop& loop, Descriptor socket, Address address, HotSocket& hot) {
+  return std::make_unique<UdpSocket>(loop, std::move(socket), address, hot);
 }
 
 }  // namespace wick

@@ -9,7 +9,9 @@
 
 namespace wick {
 
-// `exists` if the address is taken.
-Result<std::unique_ptr<Socket>> bind_udp_socket(LinuxLoop& loop, Address address, HotSocket& hot);
+// For the result of `make_udp_socket`. Returns the address that it got, or `exists` if that is taken.
+Result<Address> bind_udp_socket(const Descriptor& socket, Address address);
+
+std::unique_ptr<Socket> use_udp_socket(LinuxLoop& loop, Descriptor socket, Address address, HotSocket& hot);
 
 }  // namespace wick

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "platform/sim/work_meter.h"
+
 namespace wick::sim {
 namespace {
 
@@ -77,6 +79,7 @@ void StoreImage::write(std::span<const StoreChange> batch) {
 }
 
 void StoreImage::make_durable(uint64_t changes) {
+  const Unmetered undo;
   for (; durable_ < changes && !undo_.empty(); ++durable_) undo_.pop_front();
 }
 
@@ -93,8 +96,17 @@ void StoreImage::flip_bit(Random& random) {
   if (!table.empty()) std::next(table.begin(), random.below(table.size()))->second.damaged = true;
 }
 
+// A real store copies nothing for its snapshots, so neither making nor freeing this counts as work.
+std::shared_ptr<StoreImage::Table> StoreImage::copy_of(const Table& table) {
+  const Unmetered copying;
+  return {new Table(table), [](Table* copy) {
+            const Unmetered freeing;
+            delete copy;
+          }};
+}
+
 StoreImage::Table& StoreImage::writable() {
-  if (table_.use_count() > 1) table_ = std::make_shared<Table>(*table_);
+  if (table_.use_count() > 1) table_ = copy_of(*table_);
   return *table_;
 }
 

@@ -65,10 +65,11 @@ class StoreImage {
  private:
   using Undo = std::vector<std::pair<std::string, std::optional<Value>>>;
 
+  static std::shared_ptr<Table> copy_of(const Table& table);
   Table& writable();
   std::optional<Value> replace(const std::string& key, std::optional<Value> value);
 
-  std::shared_ptr<Table> table_ = std::make_shared<Table>();
+  std::shared_ptr<Table> table_ = copy_of({});
   uint64_t size_ = 0;
   std::deque<Undo> undo_;
   uint64_t durable_ = 0;

@@ -1,11 +1,12 @@
 #include "platform/sim/machine_loop.h"
 
 #include "platform/scheduler.h"
+#include "platform/sim/work_meter.h"
 
 namespace wick::sim {
 namespace {
 
-// Between a machine's turns while it stays busy, so that a thread which polls lets time pass.
+// A busy machine's turns are this far apart, so that time passes even while a thread polls.
 constexpr Duration kBusyStep = 1us;
 constexpr Duration kOffloadDelay = 20us;
 
@@ -24,11 +25,13 @@ MachineLoop::~MachineLoop() {
 
 void MachineLoop::offload(Task work) {
   sleep_for(kOffloadDelay);
+  const Unmetered elsewhere;
   work();
 }
 
 void MachineLoop::set_paused(bool paused) {
   paused_ = paused;
+  if (!paused && stopped_at_ != kNever) lost_ += clock_.now - std::exchange(stopped_at_, kNever);
   card_.set_paused(paused);
   schedule(clock_.now);
 }
@@ -42,16 +45,22 @@ void MachineLoop::take_turn() {
   scheduled_ = kNever;
   if (paused_) return;
   in_turn_ = true;
-  scheduler().turn(clock_.now);
+  const uint64_t before = work_done;
+  scheduler().turn(now());
+  largest_turn_ = std::max(largest_turn_, work_done - before);
   in_turn_ = false;
-  if (cost_) busy_until_ = clock_.now + cost_();
+  if (cost_) {
+    busy_until_ = clock_.now + cost_();
+    worked_ += busy_until_ - clock_.now;
+  }
   schedule(clock_.now + kBusyStep);
 }
 
 // `earliest` is when to do work that is already due.
 void MachineLoop::schedule(Instant earliest) {
   Instant when = scheduler().next_turn();
-  if (when <= clock_.now) when = earliest;
+  if (when == kNever) return;
+  when = when <= now() ? earliest : when + lost_;
   when = std::max(when, busy_until_);
   if (paused_ || when >= scheduled_) return;
   scheduled_ = when;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "platform/sim/work_meter.h"
+
 namespace wick::sim {
 namespace {
 
@@ -120,7 +122,12 @@ class MemoryDisk::OpenStore final : public Store {
 
   Result<void> write(std::span<const StoreChange> batch) override {
     if (batch.size() > kLargeBatch) disk_.take_time(kAccessTime);
-    image_->write(batch);
+    {
+      // The write is not metered, because on Linux a large batch is written off the loop. The work of
+      // building it has been counted.
+      const Unmetered by_the_store;
+      image_->write(batch);
+    }
     if (disk_.random_.chance(kWriteStallChance)) disk_.take_time(kSyncTime);
     return {};
   }

@@ -16,6 +16,7 @@ class MemoryDisk final : public Disk {
 
   Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) override;
   Result<std::unique_ptr<Store>> open_store(std::string_view name) override;
+  Result<std::unique_ptr<StoreReader>> read_store(std::string_view name) override { return open_store(name); }
   Result<std::vector<std::string>> list(std::string_view folder) override;
   Result<void> rename(std::string_view from, std::string_view to) override;
   Result<void> remove(std::string_view name) override;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint16_t kFirstFreePort = 32768;
 constexpr uint64_t kHeaderBytes = 66;    // Ethernet, IPv4 and UDP.
-constexpr size_t kMostWaiting = 20'000;  // Small datagrams in a socket's 16 MB.
+constexpr size_t kMostWaiting = 20'000;  // This many small datagrams fit in a socket's 16 MB.
 constexpr size_t kMostInTurn = 256;
 
 }  // namespace

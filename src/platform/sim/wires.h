@@ -24,7 +24,7 @@ struct Wires {
   uint64_t digest = 0;
   bool one_way = false;
   uint32_t next_ip = 0x0a000001;
-  std::unordered_map<uint32_t, NetworkCard*> cards;  // By every address that each has had.
+  std::unordered_map<uint32_t, NetworkCard*> cards;  // Each card, under every address that it has had.
 };
 
 class NetworkCard {

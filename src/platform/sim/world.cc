@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "platform/scheduler.h"
 #include "platform/sim/machine_loop.h"
 #include "platform/sim/memory_disk.h"
 #include "wick/threads.h"
@@ -34,10 +35,15 @@ class SimulatedMachine final : public Machine {
   }
 
   void pause() override { loop_.set_paused(true); }
+  void pause_with_clock() override {
+    loop_.set_paused(true);
+    loop_.stop_clock();
+  }
   void resume() override { loop_.set_paused(false); }
   void move() override { loop_.card().take_new_ip(); }
   void jump_wall_clock(Duration by) override { loop_.jump_wall_clock(by); }
   void charge_for_work(std::function<Duration()> cost) override { loop_.charge_for_work(std::move(cost)); }
+  uint64_t largest_turn() const override { return loop_.largest_turn(); }
 
   void wipe_disk() override { disk_.wipe(); }
   void remember_disk() override { disk_.remember(); }
@@ -66,8 +72,15 @@ class SimulatedWorld final : public World {
   }
 
   Machine& add_machine(std::string name) override {
-    return *machines_.emplace_back(
+    Machine& machine = *machines_.emplace_back(
         std::make_unique<SimulatedMachine>(std::move(name), clock_, wires_, seeds_.next()));
+    machine.loop().scheduler().varies_tuning = loop_.scheduler().varies_tuning;
+    return machine;
+  }
+
+  void vary_tuning() override {
+    loop_.scheduler().varies_tuning = true;
+    for (const auto& machine : machines_) machine->loop().scheduler().varies_tuning = true;
   }
 
   Loop& loop() override { return loop_; }

@@ -43,6 +43,8 @@ class Machine {
   virtual void lose_power() = 0;
   // While paused its clock runs, but not its threads or timers; packets wait in a bounded queue.
   virtual void pause() = 0;
+  // As `pause`, but its clocks stop too, as a virtual machine's do. They stay behind afterwards.
+  virtual void pause_with_clock() = 0;
   virtual void resume() = 0;
   // Sockets bound from now on have a new address.
   virtual void move() = 0;
@@ -50,6 +52,8 @@ class Machine {
   // Makes computing take time. After each of the machine's turns, `cost` says how long that took, from the
   // loop's counters for instance. Meanwhile packets wait in a queue as long as a Linux socket's.
   virtual void charge_for_work(std::function<Duration()> cost) = 0;
+  // The most work that one of its turns has done, in the units of work_meter.h.
+  virtual uint64_t largest_turn() const = 0;
 
   // Disk faults. Wiping and rolling back are for a machine that runs nothing.
   virtual void wipe_disk() = 0;
@@ -70,6 +74,10 @@ class World {
   virtual Loop& loop() = 0;
   // Runs everything until `main`, a thread on `loop()`, returns. Panics if `limit` of virtual time passes.
   virtual void run(Task main, Duration limit = 1h) = 0;
+
+  // Kernels that are opened from now on, on any machine, each get tuning values of their own, chosen by the
+  // seed.
+  virtual void vary_tuning() = 0;
 
   virtual Network& network() = 0;
   // Cuts these off from the rest; with `one_way`, only what they send. Replaces the last partition.

@@ -37,7 +37,8 @@ class {name}Stub {{
 class {name}Service : public ::wick::Service {{
  public:
   using ::wick::Service::Service;
-  uint16_t number() const final {{ return {number}; }}
+  static constexpr uint16_t kNumber = {number};
+  uint16_t number() const final {{ return kNumber; }}
 
  protected:
 {handlers}

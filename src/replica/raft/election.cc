@@ -1,6 +1,7 @@
 // Elections. A member first holds a trial, which changes no term, so one that is cut off or slow disturbs
 // nobody. While a member's promise to a leader lasts it ignores candidates, which makes the lease safe.
 #include "replica/raft/raft.h"
+#include "replica/raft/succession.h"
 
 namespace wick::replica {
 namespace {
@@ -11,7 +12,8 @@ constexpr Duration kTrialTime = 40ms;
 constexpr Duration kElectionTime = 120ms;
 constexpr Duration kLongQuiet = 10s;
 
-// The latest moment that can be meant by `quiet` ago on another's clock.
+// The latest time on this clock that could be `quiet` ago on another member's, whose clock may run at a
+// different rate.
 Instant moment_before(Instant now, int64_t quiet) {
   return now - Duration(quiet) * (kLease / 1ms) / (kPromise / 1ms);
 }
@@ -19,10 +21,7 @@ Instant moment_before(Instant now, int64_t quiet) {
 }  // namespace
 
 void Raft::postpone_election(Instant earliest) {
-  // Each group starts at a different voter, so that a dead server's groups spread over the others.
-  const auto order = [&](ServerId voter) {
-    return std::pair(voter != preferred_, (voter * 0x9e3779b1U + group_ * 0x85ebca6bU) * 0xc2b2ae35U >> 16);
-  };
+  const auto order = [&](ServerId voter) { return place_in_succession(group_, voter, preferred_); };
   const auto ahead = std::ranges::count_if(log_.members().voters(), [&](ServerId voter) {
     return voter != last_leader_ && order(voter) < order(self_);
   });
@@ -52,7 +51,7 @@ void Raft::campaign(Role role, Instant now, bool handed_over) {
   if (!trial) {
     observe_("elections");
     voted_for_ = self_;
-    if (!handed_over) predecessor_ended_ = promised_until_;
+    if (!handed_over) predecessor_ended_ = last_backed_;
     // Slow disks make slow elections, which must be left to finish.
     patience = kElectionTime * (1 << std::min(failed_elections_++, 4));
   }
@@ -72,13 +71,14 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   if (phase_ != Phase::recovered) return;
   if (!request.handed_over() && (role_ == Role::leader || now < promised_until_)) return;
   if (term < term_) {
-    send_once_saved(from).mutable_ack();  // Tells it the term.
+    // The acknowledgement tells the candidate of the newer term.
+    send_once_saved(from).mutable_ack();
     return;
   }
   if (term > term_) follow(term, now);
   if (Position{request.last_term(), request.last_index()} < log_.last()) return;
   if (request.trial()) {
-    // Gives way, unless both are trying at once and this one comes first.
+    // This member gives way to the other candidate, unless both are in a pre-vote and this one comes first.
     if (role_ == Role::trial_candidate && from < self_) follow(term_, now);
     election_due_ = std::max(election_due_, now + kTrialTime);
   } else {
@@ -90,12 +90,13 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   Vote& vote = *(request.trial() ? send(from) : send_once_saved(from)).mutable_vote();
   vote.set_trial(request.trial());
   vote.set_for_term(term);
-  vote.set_quiet(std::min(now - promised_until_, kLongQuiet).count());
+  vote.set_quiet(std::min(now - last_backed_, kLongQuiet).count());
 }
 
 void Raft::on_vote(ServerId from, const Vote& vote, Instant now) {
   if (vote.for_term() != term_ || role_ != (vote.trial() ? Role::trial_candidate : Role::candidate)) return;
-  // Every lease was backed by a majority, and so by one of those who elect this member.
+  // Every earlier lease was backed by a majority, and so by one of this member's voters. Their answers
+  // therefore bound when it began.
   if (!vote.trial() && !handed_over_) {
     predecessor_ended_ = std::max(predecessor_ended_, moment_before(now, vote.quiet()));
   }

@@ -20,6 +20,7 @@ void Raft::on_append(ServerId from, const Append& append, Instant now) {
     leader_round_ = 0;
     failed_elections_ = 0;
   }
+  last_backed_ = now;
   promised_until_ = now + kPromise;
   postpone_election(now);
   give_up_source_at_ = now + kPromise;
@@ -36,7 +37,8 @@ void Raft::on_append(ServerId from, const Append& append, Instant now) {
     if (append.entries().empty() || matched_ <= durable_) ack_due_ = true;
     return finish_if_caught_up(now);
   }
-  // What came before it is most likely being repaired by the kernel. If not, the next heartbeat will tell.
+  // An append that has overtaken another is kept, since the kernel is most likely resending the earlier one.
+  // If not, the next heartbeat shows the gap.
   if (matched_ > 0 && !append.entries().empty() && early_.size() < kMostEarlyAppends) {
     early_[append.previous_index()] = append;
     return observe_("appends_overtaken");

@@ -7,7 +7,8 @@
 namespace wick::replica {
 namespace {
 
-// Kept even when nobody seems to need them, since a restarted member may have lost what it had not synced.
+// This many entries are kept even when nobody seems to need them, since a restarted member may have lost what
+// it had not synced.
 constexpr uint64_t kLeastEntriesKept = 64;
 
 template <typename Message, typename Visit>
@@ -37,7 +38,7 @@ void move_all(std::vector<Outgoing>& from, std::vector<Outgoing>& to) {
 
 }  // namespace
 
-void Remains::replay(const LogRecord& record) {
+void PersistentState::replay(const LogRecord& record) {
   log.replay(record);
   state.set_term(record.term());
   *state.mutable_lives() = record.lives();
@@ -47,7 +48,7 @@ void Remains::replay(const LogRecord& record) {
   state.set_left_index(record.left_index());
 }
 
-void Remains::rest_on(Position position, const Members& members) {
+void PersistentState::rest_on(Position position, const Members& members) {
   if (position.index == 0 || log.base().index > position.index) {
     state.set_trusted(false);
     log = {};
@@ -57,23 +58,25 @@ void Remains::rest_on(Position position, const Members& members) {
   applied = position.index;
 }
 
-Raft::Raft(GroupId group, ServerId self, Remains remains, Instant now, uint64_t seed, Observer observer)
+Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now, uint64_t seed,
+           Observer observer)
     : group_(group),
       self_(self),
       observe_(std::move(observer)),
       random_(seed),
-      term_(std::max(remains.state.term(), remains.log.last().term)),
-      trusted_(remains.state.trusted()),
-      left_at_{remains.state.left_term(), remains.state.left_index()},
-      commit_(std::max(remains.state.commit(), remains.applied)),
-      log_(std::move(remains.log)),
+      term_(std::max(persistent.state.term(), persistent.log.last().term)),
+      trusted_(persistent.state.trusted()),
+      left_at_{persistent.state.left_term(), persistent.state.left_index()},
+      commit_(std::max(persistent.state.commit(), persistent.applied)),
+      log_(std::move(persistent.log)),
       written_(log_.last().index),
       durable_(written_),
-      durable_term_(remains.state.term()),
+      durable_term_(persistent.state.term()),
       voted_for_(self),
       promised_until_(now + kPromise),
+      last_backed_(now),
       nonce_(seed) {
-  for_each_life(remains.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
+  for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
   if (!log_.blank()) begin_round(Phase::numbering, now);
 }
 
@@ -82,7 +85,7 @@ void Raft::step(ServerId from, const RaftMessage& message, Instant now) {
   const uint32_t life = merge_lives(from, message, now);
   if (phase_ < Phase::catching_up && !message.has_answer()) meet(from, now);
 
-  // Answering takes no part in Raft, so it needs no recovery and changes no term.
+  // An inquiry is not part of Raft itself, so answering it needs no recovery and changes no term.
   if (message.has_inquiry()) {
     Answer& answer = *send_once_saved(from).mutable_answer() = own_answer();
     return answer.set_nonce(message.inquiry().nonce());
@@ -103,7 +106,7 @@ void Raft::step(ServerId from, const RaftMessage& message, Instant now) {
   const bool to_this_life = life_in(message, self_) == life_;
   if (message.has_vote() && to_this_life) return on_vote(from, message.vote(), now);
   if (message.term() < term_) {
-    // Tells a deposed leader so.
+    // The acknowledgement tells a deposed leader of the newer term.
     if (message.has_append()) send_once_saved(from).mutable_ack();
     return;
   }
@@ -139,7 +142,8 @@ uint32_t Raft::merge_lives(ServerId from, const RaftMessage& message, Instant no
 }
 
 void Raft::follow(uint64_t term, Instant now) {
-  if (role_ == Role::leader) promised_until_ = std::max(promised_until_, std::min(now, lease_end_));
+  // A group's only voter counts as confirmed for ever, so the time is brought back to the present.
+  last_backed_ = std::min(last_backed_, now);
   if (term > term_) {
     term_ = term;
     voted_for_ = 0;
@@ -192,7 +196,8 @@ RaftMessage& Raft::send_once_saved(ServerId to) {
   std::vector<Outgoing>& queue = state_changed_  ? after_next_save_
                                  : saving_state_ ? after_this_save_
                                                  : ready_;
-  // Behind a stalled disk. Everything is asked for again.
+  // The queue fills only behind a stalled disk. Dropping it is safe, since Raft repeats whatever gets no
+  // answer.
   if (queue.size() >= kMostHeld) queue.clear();
   return address(queue, to);
 }
@@ -240,7 +245,8 @@ void Raft::trim(uint64_t applied, uint64_t most_bytes) {
 }
 
 void Raft::restore(Position applied, const Members& members, uint64_t source_term, Instant now) {
-  // Otherwise a leader of an earlier term could be told that this state matches its log.
+  // The member takes the source's term first. Otherwise it could tell a leader of an earlier term that this
+  // state matches that leader's log.
   if (source_term > term_) follow(source_term, now);
   if (!log_.holds(applied)) written_ = durable_ = applied.index;
   log_.rest_on(applied, members);
@@ -251,8 +257,19 @@ void Raft::restore(Position applied, const Members& members, uint64_t source_ter
   finish_if_caught_up(now);
 }
 
+bool Raft::may_found() const {
+  return !trusted_ && term_ == 0 && left_at_.index == 0 && phase_ <= Phase::numbering;
+}
+
+// From here on it is like a founder of the cluster at its first start.
+void Raft::found(const Members& members, Instant now) {
+  restore({0, 1}, members, 0, now);
+  trusted_ = true;
+  begin_round(Phase::numbering, now);
+}
+
 void Raft::leave(Position committed, Instant now) {
-  // Old news: it may have joined again since.
+  // News that is older than this member's log is ignored, since it may have joined again meanwhile.
   if (committed < log_.last()) return;
   if (!log_.blank()) left_at_ = std::max(left_at_, committed);
   if (!log_.blank() || phase_ != Phase::dormant) forget(now);
@@ -265,6 +282,7 @@ void Raft::forget(Instant now) {
   trusted_ = false;
   log_ = {};
   commit_ = written_ = durable_ = held_by_all_ = 0;
+  checked_commit_ = {};
   snapshot_source_ = 0;
   answers_.clear();
 }

@@ -13,20 +13,16 @@
 #include <string>
 #include <vector>
 
+#include "protocol/safety_times.h"
 #include "replica/raft/log.h"
 #include "wick/time.h"
 
 namespace wick::replica {
 
-inline constexpr Duration kHeartbeat = 50ms;
-// For this long after hearing from a leader, or starting, a member helps to elect no other.
-inline constexpr Duration kPromise = 250ms;
-// What the leader relies on. The rest is the margin for clocks that run at different rates.
-inline constexpr Duration kLease = 245ms;
 inline constexpr Instant kLongAgo = Instant{} - 24h;
 
 // What a member finds on its disk.
-struct Remains {
+struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
   Log log;
   uint64_t applied = 0;
@@ -41,7 +37,7 @@ struct Health {
   bool stalled = false;
   bool full = false;
   bool slow = false;
-  bool copying = false;  // A snapshot, as against waiting for its turn to.
+  bool copying = false;  // It is copying a snapshot, and not just waiting for its turn to.
 };
 
 struct Outgoing {
@@ -71,15 +67,16 @@ class Raft {
   // Told the name of each rare event, for counters.
   using Observer = std::function<void(std::string_view event)>;
 
-  Raft(GroupId group, ServerId self, Remains remains, Instant now, uint64_t seed, Observer observer);
+  Raft(GroupId group, ServerId self, PersistentState persistent, Instant now, uint64_t seed,
+       Observer observer);
 
   void step(ServerId from, const RaftMessage& message, Instant now);
-  // Every `kHeartbeat`.
+  // Call it every `kHeartbeat`.
   void tick(Instant now);
-  // At `election_due`, which ticks are too coarse for.
+  // Call it at `election_due`, for which ticks are too coarse.
   void check_election(Instant now);
   Instant election_due() const;
-  // This member did not run for so long, which must not count against the others.
+  // This member was not running for that long, which must not count as the others' silence.
   void was_paused(Duration time, Instant now);
   void set_health(Health health) { health_ = health; }
   bool trusted() const { return trusted_; }
@@ -110,6 +107,10 @@ class Raft {
   // The server to copy a snapshot from, or 0. The host calls `restore` once that is on disk.
   ServerId snapshot_source() const { return snapshot_source_; }
   void restore(Position applied, const Members& members, uint64_t source_term, Instant now);
+  // Whether, as far as it knows, this member has never taken part in the group.
+  bool may_found() const;
+  // Its state is now the first of a new group.
+  void found(const Members& members, Instant now);
   void snapshot_failed() { snapshot_source_ = 0; }
   // Becomes blank, as on an empty disk.
   void forget(Instant now);
@@ -126,10 +127,12 @@ class Raft {
   const std::map<ServerId, Follower>& followers() const { return followers_; }
   // No other member can be elected before this.
   Instant lease_end() const { return lease_end_; }
-  // No earlier leader held a lease after this.
+  // No majority has answered anything that an earlier leader sent after this time.
   Instant predecessor_ended() const { return predecessor_ended_; }
   // The members whose answers recovery still lacks.
   std::vector<ServerId> unanswered() const;
+  // Aborts unless the state is one that Raft allows, and follows from that at the last check.
+  void check_invariants();
 
  private:
   // raft.cc
@@ -193,7 +196,7 @@ class Raft {
   std::set<ServerId> given_up_;
   Health health_;
 
-  // Saved.
+  // The state that is saved on disk.
   uint64_t term_;
   std::map<ServerId, uint32_t> lives_;
   bool trusted_;
@@ -216,6 +219,7 @@ class Raft {
   ServerId last_leader_ = 0;
   ServerId voted_for_;
   Instant promised_until_;
+  Instant last_backed_;  // When it last heard from a leader, or was confirmed as one.
   Instant election_due_ = kNever;
   int failed_elections_ = 0;
   bool handed_over_ = false;
@@ -230,7 +234,7 @@ class Raft {
   uint64_t held_by_all_ = 0;
 
   // Following.
-  uint64_t matched_ = 0;  // With this term's leader.
+  uint64_t matched_ = 0;  // The last index that is known to match the log of this term's leader.
   uint64_t acked_ = 0;
   bool ack_due_ = false;
   int64_t leader_sent_ = 0;
@@ -251,6 +255,11 @@ class Raft {
   ServerId source_ = 0;
   uint64_t fetch_after_ = 0;
   Instant give_up_source_at_ = kNever;
+
+  // As of the last `check_invariants`.
+  uint64_t checked_term_ = 0;
+  ServerId checked_vote_ = 0;
+  Position checked_commit_;
 };
 
 // The greatest value that a majority of the voters have reached.

@@ -78,7 +78,7 @@ void Raft::on_answer(ServerId from, const Answer& answer, uint32_t life, Instant
 bool Raft::counts(ServerId server) const {
   const auto found = answers_.find(server);
   if (found == answers_.end() || !found->second || !found->second->answer.trusted()) return false;
-  // One that has restarted since may have forgotten this member's new number.
+  // A peer that has restarted since it answered may have forgotten this member's new number.
   return phase_ == Phase::numbering || found->second->life >= life_of(server);
 }
 
@@ -117,7 +117,8 @@ void Raft::count_answers(Instant now) {
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
 
-  // It gave up what it had promised the members of that time, so it must never rejoin them.
+  // When this member left, it erased what it had promised. So it must never rejoin the group as it was before
+  // then.
   if (last_of(best) < left_at_) return;
   if (!is_member(best.members(), self_) && !is_member(best.outgoing(), self_)) {
     if (log_.blank()) forget(now);
@@ -158,7 +159,7 @@ void Raft::on_copy(ServerId from, const Copy& copy, Instant now) {
   send(source_).mutable_fetch()->set_after(fetch_after_);
 }
 
-// Any log at least as up to date as the target has every committed entry that the target has.
+// Any log that is at least as up to date as the target has every committed entry that the target has.
 void Raft::finish_if_caught_up(Instant now) {
   if (phase_ != Phase::catching_up || log_.last() < target_) return;
   observe_("recoveries");
@@ -169,7 +170,7 @@ void Raft::finish_if_caught_up(Instant now) {
   trusted_ = true;
   ack_due_ = leader_ != 0;
   // Nobody has ever led, so there is no lease to wait out.
-  if (term_ == 0) promised_until_ = kLongAgo;
+  if (term_ == 0) promised_until_ = last_backed_ = kLongAgo;
   postpone_election(term_ == 0 && self_ != preferred_ ? now + kPromise : now);
 }
 

@@ -81,8 +81,8 @@ void Raft::send_append(ServerId to, Follower& follower, uint64_t after, bool wit
   follower.entries_sent = now;
 }
 
-// A heartbeat overtakes long messages. If it asked after entries that are still on their way, they would be
-// sent again every time, and on a slow link none would ever arrive.
+// A heartbeat can overtake long messages. So it does not ask about entries that are still on their way, or
+// they would be sent again every time, and on a slow link none would ever arrive.
 void Raft::send_heartbeat(ServerId to, Follower& follower, Instant now) {
   follower.next = std::max(follower.next, log_.base().index + 1);
   const uint64_t settled =
@@ -96,7 +96,8 @@ void Raft::send_heartbeat(ServerId to, Follower& follower, Instant now) {
 void Raft::send_new_entries(Instant now) {
   for (auto& [server, follower] : followers_) {
     while (!follower.needs_snapshot && follower.next <= log_.last().index) {
-      // Past the base, what is in flight is no longer known; heartbeats find out.
+      // For a follower that is behind the log's base, what is in flight is no longer known. Heartbeats find
+      // that out.
       const uint64_t settled = std::max(follower.match, follower.round_start);
       if (settled < log_.base().index ||
           log_.bytes_after(settled) - log_.bytes_after(follower.next - 1) >= kWindowBytes) {
@@ -149,6 +150,7 @@ void Raft::count_acks() {
     return voter == self_ ? kNever - 24h : followers_.at(voter).confirmed;
   });
   lease_end_ = confirmed + kLease;
+  last_backed_ = std::max(last_backed_, confirmed);
 
   held_by_all_ = commit_;
   for (const auto& [server, follower] : followers_) held_by_all_ = std::min(held_by_all_, follower.match);
@@ -159,7 +161,7 @@ void Raft::advance_commit(uint64_t index) {
   const bool was_changing = changing_members();
   commit_ = index;
   if (!was_changing || changing_members()) return;
-  // Saved, so that the next start need not hear from the outgoing members.
+  // The commit is saved, so that the next start need not hear from the outgoing members.
   state_changed_ = true;
   if (role_ == Role::leader) track_members();
 }

@@ -10,8 +10,8 @@
 
 namespace wick {
 
-// One entry's claim on a file, live or in history. Unique among that file's for all time, so that adding or
-// dropping it twice is harmless. Number 0 costs no space.
+// One entry's reference to a file, live or in history. It is unique among that file's references for all
+// time, so that adding or dropping it twice is harmless. Number 0 costs no space.
 struct Reference {
   GroupId group = 0;  // The file's, wherever the entry is, so that a rename can take the reference along.
   uint64_t number = 0;
@@ -48,9 +48,9 @@ class Catalogue {
   // Raises the generation, and invalidates what is cached about the file.
   virtual void revoke(Transaction& transaction, uint64_t file) = 0;
 
-  // A link to another group's file. The leader notes its log index, and then claims the file, which verifies
-  // the capability. The command that makes the name owes the reference, or gets `busy` if the claim has
-  // lapsed.
+  // These make a link to another group's file. The leader notes its log index, and then calls `claim`, which
+  // verifies the capability. The command that makes the name records that it owes the file a reference, or
+  // gets `busy` if the claim is too old.
   virtual Result<File> claim(const Capability& file, Instant deadline) = 0;
   virtual Result<void> owe_reference(Transaction& transaction, GroupId group, uint64_t file,
                                      Reference reference, uint64_t planned_at) = 0;

@@ -6,18 +6,12 @@
 
 #include "platform/disk.h"
 #include "protocol/cluster.h"
-#include "replica/replicas.h"
+#include "protocol/server_settings.h"
+#include "replica/host/replicas.h"
 #include "wick/service.h"
 #include "wick/session.h"
 
 namespace wick {
-
-struct ServerSettings {
-  Duration retention = 24h;      // How long replaced and removed versions stay restorable.
-  Duration repair_after = 1min;  // How long a server may be silent before its copies are made again.
-  Duration job_memory = 168h;    // How long finished jobs are remembered.
-  bool jobs_may_use_network = false;
-};
 
 struct ServerContext {
   Session& session;

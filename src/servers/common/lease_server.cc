@@ -1,8 +1,11 @@
 #include "servers/common/lease_server.h"
 
-#include "client/leases.h"
+#include "client/leases/leases.h"
+#include "client/leases/permits.h"
 #include "protocol/lease.wick.h"
-#include "replica/lease_table.h"
+#include "protocol/request_limits.h"
+#include "protocol/visitor_pass.h"
+#include "replica/leases/lease_table.h"
 
 namespace wick {
 namespace {
@@ -12,14 +15,40 @@ constexpr Duration kServersKeepLeases = 30s;
 
 class GroupLeases final : public proto::LeaseService {
  public:
-  GroupLeases(const Mint& mint, Group& group) : LeaseService(mint), group_(group) {
+  GroupLeases(const ServerContext& context, Group& group, PassGeneration pass_generation)
+      : LeaseService(context.keys.mint()),
+        context_(context),
+        group_(group),
+        pass_generation_(pass_generation) {
     group.add_service(*this);
   }
 
  private:
-  Result<void> verify(Call& /*call*/) override { return {}; }
+  Result<void> verify(Call& call) override {
+    return check_request_size(call.message.body, {.bytes = 1 << 20, .fields = 2 * Leases::kMaxVerdicts});
+  }
 
   Result<proto::Verdicts> judge(Call& call, const proto::VerdictRequest& request) override {
+    proto::Verdicts verdicts = WICK_TRY(judge_each(call, request));
+    // This is read last, so that any later removal reaches the caller as a notice.
+    const RemovedAccounts& removed = context_.session.permits().removed;
+    if (call.pass == context_.keys.server_pass() && request.removed_digest() != removed.digest())
+      verdicts.mutable_removed()->Add(removed.all().begin(), removed.all().end());
+    return verdicts;
+  }
+
+  Result<void> judge_one(Call& call, const Capability& capability) {
+    const bool is_visitor_pass = group_.id() == kLocateGroup && group_of(capability.object) == kLocateGroup &&
+                                 capability.port != group_.port();
+    if (!is_visitor_pass) return call.server->verify(capability);
+    const uint64_t generation =
+        WICK_TRY(group_.query([&](View& view) { return pass_generation_(view, capability.object); }));
+    if (visitor_pass(context_.keys.make(capability.object, generation), capability.port) == capability)
+      return {};
+    return fail(Code::bad_capability);
+  }
+
+  Result<proto::Verdicts> judge_each(Call& call, const proto::VerdictRequest& request) {
     if (request.capabilities_size() > Leases::kMaxVerdicts)
       return fail(Code::too_large, "too many capabilities");
     LeaseTable& table = group_.leases();
@@ -29,7 +58,7 @@ class GroupLeases final : public proto::LeaseService {
     std::vector<uint64_t> readable;
     for (const std::string& wire : request.capabilities()) {
       const Result<Capability> capability = Capability::from_wire(wire);
-      const Result<void> verdict = capability ? call.server->verify(*capability) : fail(capability.error());
+      const Result<void> verdict = capability ? judge_one(call, *capability) : fail(capability.error());
       if (!verdict && verdict.error().code != Code::bad_capability &&
           verdict.error().code != Code::not_found) {
         return fail(verdict.error());
@@ -39,7 +68,8 @@ class GroupLeases final : public proto::LeaseService {
     }
     if (readable.empty() || request.lease().holder() == 0) return verdicts;
     WICK_TRY(group_.read([&](View&) -> Result<void> {
-      // Verifying can block, and a revocation in that time would have gone unnoticed.
+      // Verifying can block. If an object has changed meanwhile, that may have been a revocation, so nothing
+      // is leased.
       if (table.object_changes() != changes_before || table.reign() != reign) return {};
       if (LeaseHolder* holder = table.grant(request.lease(), *verdicts.mutable_grant())) {
         for (const uint64_t object : readable) LeaseTable::cover_object(*holder, object);
@@ -66,7 +96,9 @@ class GroupLeases final : public proto::LeaseService {
     return proto::Nothing();
   }
 
+  const ServerContext& context_;
   Group& group_;
+  PassGeneration pass_generation_;
 };
 
 struct LeaseServer final : Hosted {
@@ -75,12 +107,12 @@ struct LeaseServer final : Hosted {
 
 }  // namespace
 
-std::unique_ptr<Hosted> host_leases(ServerContext& context) {
+std::unique_ptr<Hosted> host_leases(ServerContext& context, PassGeneration pass_generation) {
   context.session.leases().keep_for(kServersKeepLeases);
   auto server = std::make_unique<LeaseServer>();
-  for (GroupId group = 0; group < kGroups; ++group) {
+  for (GroupId group = 0; group < kMostGroups; ++group) {
     server->groups.push_back(
-        std::make_unique<GroupLeases>(context.keys.mint(), context.replicas.group(group)));
+        std::make_unique<GroupLeases>(context, context.replicas.group(group), pass_generation));
   }
   return server;
 }

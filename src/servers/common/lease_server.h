@@ -7,6 +7,9 @@
 
 namespace wick {
 
-std::unique_ptr<Hosted> host_leases(ServerContext& context);
+// Reads a pass's generation from the locate group's state.
+using PassGeneration = Result<uint64_t> (*)(View& view, uint64_t pass);
+
+std::unique_ptr<Hosted> host_leases(ServerContext& context, PassGeneration pass_generation);
 
 }  // namespace wick

@@ -44,6 +44,7 @@ Result<bool> is_attached(NameGroup& names, uint64_t object) {
     if (!parent.has_entry()) return parent.directory().removed() && parent.directory().sealed();
     object = request.object();
     child = std::move(parent);
+    names.loop().yield();  // A tree may have any depth.
   }
   return true;
 }
@@ -68,23 +69,21 @@ Result<proto::CensusReply> take_census(NameGroup& names, const proto::CensusRequ
   if (request.suspects_size() > kCensusPage) return fail(Code::too_large, "too many directories in one call");
   for (const uint64_t object : request.suspects()) {
     if (group_of(object) != names.id()) return fail(Code::invalid, "the directory is another group's");
-    // A move can cross one climb to the root, but hardly three.
+    // A concurrent move can make one climb to the root fail, but is very unlikely to spoil three.
     bool attached = false;
     for (int climb = 0; climb < 3 && !attached; ++climb) attached = WICK_TRY(is_attached(names, object));
     if (!attached) reply.add_directories(object);
   }
   if (!request.suspects().empty()) return reply;
 
-  WICK_TRY(names.group().read([&](View& view) -> Result<void> {
-    view.scan(key::directory(request.after()) + '\0', prefix_end(key::kDirectories),
-              [&](std::string_view key, std::string_view value) {
-                if (!parse_record<stored::Directory>(value).removed()) {
-                  reply.add_directories(key::directory_in(key, names.id()));
-                }
-                return reply.directories_size() < kCensusPage;
-              });
-    return {};
-  }));
+  const auto add = [&](std::string_view key, std::string_view value) {
+    if (!parse_record<stored::Directory>(value).removed())
+      reply.add_directories(key::directory_in(key, names.id()));
+    return reply.directories_size() < kCensusPage;
+  };
+  WICK_TRY(names.scan_in_turns(
+      key::directory(request.after()) + '\0', prefix_end(key::kDirectories),
+      [](View&) { return Result<void>(); }, add));
   return reply;
 }
 

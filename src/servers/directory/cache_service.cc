@@ -1,102 +1,134 @@
 #include "servers/directory/cache_service.h"
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
-#include "replica/lease_table.h"
-#include "servers/directory/reading.h"
+#include "protocol/request_limits.h"
+#include "servers/directory/leased_read.h"
 
 namespace wick::directory {
 namespace {
 
-// Reading this many holds the server's loop for some milliseconds.
-constexpr uint32_t kMostEntries = 8192;
 // Even an empty directory costs the server a read and a record.
 constexpr uint64_t kEntriesForEachDirectory = 8;
+// A directory on a list of paths is sent whole up to this size, which is cheaper to lease than single names.
+constexpr size_t kEntriesSentAnyway = 128;
+constexpr size_t kEntriesForEachName = 16;
+constexpr size_t kPathsInAVisit = 1024;
+constexpr size_t kMostReplyBytes = 32 << 20;
+
+// Breadth first, since a job's next lookup is most likely near the top.
+Result<void> add_subtree(LeasedRead& read, std::vector<Capability> subdirectories, uint64_t budget) {
+  for (size_t next = 0; next < subdirectories.size() && budget > kEntriesForEachDirectory; ++next) {
+    budget -= kEntriesForEachDirectory;
+    const auto child = read.open(subdirectories[next]);
+    const Listing* listing = child ? WICK_TRY(read.add_whole(*child, budget)) : nullptr;
+    if (listing == nullptr) continue;
+    budget -= listing->count;
+    std::ranges::copy(listing->subdirectories, std::back_inserter(subdirectories));
+  }
+  return {};
+}
+
+Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,
+                       const proto::FetchRequest& request) {
+  if (const Listing* listing = WICK_TRY(read.add_whole(directory, request.whole_limit()))) {
+    if (request.subtree_limit() == 0) return {};
+    return add_subtree(read, listing->subdirectories,
+                       std::min<uint64_t>(request.subtree_limit(), kMostEntries));
+  }
+  const std::string_view name = request.name();
+  const std::span names(&name, name.empty() ? 0 : 1);
+  if (request.lists()) return read.add_part(directory, names, request.page_after(), request.page_limit());
+  // A prefetch is not worth waiting for a held name, or recalling a claim.
+  if (!directory.record.held().empty() || read.is_claimed(directory)) return read.add_part(directory, names);
+  if (!read.is_hot(directory))
+    return read.add_part(directory, names, request.page_after(), request.page_limit());
+  // A reader that goes through the directory in order gains from the entries that follow. Writers gain
+  // nothing.
+  const bool reads = request.page_limit() > 0 && !name.empty() && WICK_TRY(read.has(directory, name));
+  return read.add_part(directory, names, request.name(), reads ? request.page_limit() : 0);
+}
+
+// Paths that are still to be followed from one directory.
+struct Visit {
+  Capability directory;
+  std::vector<std::string_view> paths;
+};
+
+Result<std::deque<Visit>> visits_of(const proto::PathsRequest& request) {
+  std::deque<Visit> visits;
+  for (const proto::PathsRequest::Start& start : request.starts()) {
+    const Capability directory = WICK_TRY(Capability::from_wire(start.capability()));
+    visits.push_back({directory, {}});
+    for (std::string_view rest = start.paths(); rest.contains('\0');
+         rest.remove_prefix(rest.find('\0') + 1)) {
+      if (visits.back().paths.size() == kPathsInAVisit) visits.push_back({directory, {}});
+      visits.back().paths.push_back(rest.substr(0, rest.find('\0')));
+    }
+  }
+  return visits;
+}
+
+Result<void> pay_visit(LeasedRead& read, const Visit& visit, std::deque<Visit>& later) {
+  const LeasedRead::Opened directory = WICK_TRY(read.open(visit.directory));
+  if (read.is_claimed(directory)) return {};
+  std::map<std::string_view, std::vector<std::string_view>> below;
+  std::vector<std::string_view> names;
+  bool lists = false;
+  for (const std::string_view path : visit.paths) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    lists |= name.empty();
+    if (name.empty()) continue;
+    if (names.empty() || names.back() != name) names.push_back(name);
+    if (name.size() < path.size()) below[name].push_back(path.substr(name.size() + 1));
+  }
+  const size_t limit = lists ? kMostEntries : kEntriesSentAnyway + kEntriesForEachName * names.size();
+  if (WICK_TRY(read.add_whole(directory, limit)) == nullptr)
+    WICK_TRY(read.add_part(directory, names, {}, lists && !read.is_hot(directory) ? kMostEntries : 0));
+  for (auto& [name, paths] : below) {
+    if (const auto child = WICK_TRY(read.subdirectory(directory, name)))
+      later.push_back({*child, std::move(paths)});
+  }
+  return {};
+}
 
 }  // namespace
 
+Result<void> CacheService::verify(Call& call) {
+  return check_request_size(call.message.body, kPathsRequestLimits);
+}
+
 Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequest& request) {
   ++fetches_;
-  return names_.read([&](View& view) { return read(view, call.capability, request); });
+  return names_.read(
+      [&](View& view) -> Result<proto::FetchReply> {
+        LeasedRead read(names_, view);
+        const LeasedRead::Opened directory = WICK_TRY(read.open(call.capability));
+        WICK_TRY(add_asked(read, directory, request));
+        return read.finish(request.unless_hot() && read.is_hot(directory) ? proto::LeaseRequest()
+                                                                          : request.lease());
+      },
+      Asker{.claimant = request.claimant(), .wants_only_time = request.name().empty() && !request.lists()});
 }
 
-bool CacheService::fits_whole(uint64_t object, const stored::Directory& directory, uint64_t limit) const {
-  return directory.entries() < limit && directory.held().empty() && !names_.group().leases().too_hot(object);
-}
-
-Result<Listing> CacheService::list(View& view, const Capability& capability,
-                                   const stored::Directory& directory) {
-  Listing listing{.record = directory.SerializeAsString()};
-  proto::FetchedDirectory one;
-  WICK_TRY(scan_entries(view, capability.object, directory, {}, [&](auto name, const stored::Entry& entry) {
-    one.Clear();
-    export_entry(names_.keys(), directory, capability.rights, name, entry, *one.add_entries());
-    one.AppendToString(&listing.entries);
-    if (kind_of(entry) == EntryKind::directory && entry.home() && group_of(entry.object()) == names_.id()) {
-      listing.subdirectories.push_back(
-          capability_of(names_.keys(), entry, capability.rights & shown_rights(directory, entry)));
-    }
-    return true;
-  }));
-  return listing;
-}
-
-// Serialised messages merge when they are joined.
-Result<std::string> CacheService::read_whole(View& view, const Capability& capability,
-                                             const stored::Directory& directory,
-                                             std::vector<Capability>& subdirectories) {
-  view.observe({capability.object});
-  const Listing* listing = listings_.find(capability, directory.SerializeAsString());
-  if (listing == nullptr)
-    listing = &listings_.keep(capability, WICK_TRY(list(view, capability, directory)), view.time());
-  std::ranges::copy(listing->subdirectories, std::back_inserter(subdirectories));
-  proto::FetchedDirectory head;
-  head.set_capability(capability.wire());
-  head.set_modified(directory.modified());
-  head.set_whole(true);
-  return head.SerializeAsString() + listing->entries;
-}
-
-Result<proto::FetchReply> CacheService::read(View& view, const Capability& capability,
-                                             const proto::FetchRequest& request) {
-  const stored::Directory directory = WICK_TRY(open_directory(view, names_.keys(), names_.id(), capability));
-  WICK_TRY(require_rights(capability, kRead));
-  proto::FetchReply reply;
-  proto::FetchedDirectory asked;
-  asked.set_modified(directory.modified());
-  std::vector<Topic> covered;
-  std::vector<Capability> subdirectories;
-  if (fits_whole(capability.object, directory, std::min(request.whole_limit(), kMostEntries))) {
-    reply.add_directories(WICK_TRY(read_whole(view, capability, directory, subdirectories)));
-    covered.push_back({capability.object});
-  } else if (!request.name().empty()) {
-    WICK_TRY(check_name(request.name()));
-    if (const auto entry = WICK_TRY(get_entry(view, capability.object, directory, request.name()))) {
-      export_entry(names_.keys(), directory, capability.rights, request.name(), *entry, *asked.add_entries());
-    }
-    covered.push_back({capability.object, request.name()});
-  } else {
-    view.observe({capability.object});
-  }
-  if (reply.directories().empty()) reply.add_directories(asked.SerializeAsString());
-
-  // Breadth first, since a job's next lookup is most likely near the top.
-  uint64_t budget = std::min(request.subtree_limit(), kMostEntries);
-  for (size_t next = 0; next < subdirectories.size() && budget > kEntriesForEachDirectory; ++next) {
-    budget -= kEntriesForEachDirectory;
-    const Capability child = subdirectories[next];
-    const auto record = open_directory(view, names_.keys(), names_.id(), child);
-    if (!record || !child.allows(kRead) || !fits_whole(child.object, *record, budget)) continue;
-    budget -= record->entries();
-    reply.add_directories(WICK_TRY(read_whole(view, child, *record, subdirectories)));
-    covered.push_back({child.object});
-  }
-
-  LeaseTable& leases = names_.group().leases();
-  if (request.unless_hot() && leases.too_hot(capability.object)) return reply;
-  if (LeaseHolder* holder = leases.grant(request.lease(), *reply.mutable_grant())) {
-    LeaseTable::cover_object(*holder, capability.object);
-    for (const Topic& topic : covered) leases.cover_names(*holder, topic);
+Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto::PathsRequest& request) {
+  ++fetches_;
+  std::deque<Visit> visits = WICK_TRY(visits_of(request));
+  proto::PathsReply reply;
+  for (size_t bytes = 0; !visits.empty() && bytes < kMostReplyBytes;) {
+    if (!reply.parts().empty()) names_.loop().yield();
+    proto::FetchReply& part = *reply.add_parts();
+    part = WICK_TRY(names_.group().query([&](View& view) -> Result<proto::FetchReply> {
+      LeasedRead read(names_, view);
+      for (; !visits.empty() && read.cost() < kMostEntries; visits.pop_front()) {
+        // An error can be ignored: the cache meets it again when it needs the name.
+        std::ignore = pay_visit(read, visits.front(), visits);
+      }
+      return read.finish(request.lease());
+    }));
+    bytes += part.ByteSizeLong();
   }
   return reply;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "protocol/directory_cache.wick.h"
-#include "servers/directory/listings.h"
 #include "servers/directory/name_group.h"
 
 namespace wick::directory {
@@ -15,20 +14,13 @@ class CacheService final : public proto::DirectoryCacheService {
         fetches_(names.loop().counter("directory_fetches_total")) {}
 
  private:
-  // `fetch` verifies the capability in the read that it needs anyway.
-  Result<void> verify(Call& /*call*/) override { return {}; }
+  // Capabilities are verified later, in the read that is needed anyway.
+  Result<void> verify(Call& call) override;
   Result<proto::FetchReply> fetch(Call& call, const proto::FetchRequest& request) override;
-
-  Result<proto::FetchReply> read(View& view, const Capability& capability,
-                                 const proto::FetchRequest& request);
-  bool fits_whole(uint64_t object, const stored::Directory& directory, uint64_t limit) const;
-  Result<Listing> list(View& view, const Capability& capability, const stored::Directory& directory);
-  Result<std::string> read_whole(View& view, const Capability& capability, const stored::Directory& directory,
-                                 std::vector<Capability>& subdirectories);
+  Result<proto::PathsReply> fetch_paths(Call& call, const proto::PathsRequest& request) override;
 
   NameGroup& names_;
   int64_t& fetches_;
-  Listings listings_;
 };
 
 }  // namespace wick::directory

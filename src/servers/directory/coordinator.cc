@@ -1,6 +1,7 @@
 #include "servers/directory/coordinator.h"
 
-#include "replica/lease_table.h"
+#include "client/claims/claimant.h"
+#include "replica/leases/lease_table.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -12,6 +13,7 @@ using stored::DirectoryCommand;
 
 constexpr size_t kMaxTransactions = 256;
 constexpr size_t kPartsAtOnce = 32;
+constexpr size_t kAncestorsInATurn = 256;
 constexpr Duration kRecoveryInterval = 1s;
 
 stored::PartId part_id(uint64_t transaction, size_t part) {
@@ -19,6 +21,16 @@ stored::PartId part_id(uint64_t transaction, size_t part) {
   id.set_transaction(transaction);
   id.set_part(part);
   return id;
+}
+
+// Has caches drop what the step will make stale while it is being committed.
+std::shared_ptr<void> forewarn(LeaseTable& leases, const stored::Step& step,
+                               const proto::ChangeOrigin& origin) {
+  if (step.has_take() && step.name().empty())
+    return leases.forewarn({.object = step.object(), .claimed_by = mark_of(step.claimant())});
+  const bool invalidates =
+      step.has_put() || step.has_remove() || (step.has_take() && hides_names(step.claim()));
+  return invalidates ? leases.forewarn(step.object(), step.name(), origin.changer()) : nullptr;
 }
 
 template <typename Record>
@@ -47,7 +59,12 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   };
   std::vector<size_t> parts;
   for (size_t index = 0; index < plan.steps.size(); ++index) {
-    if (is_part(plan.steps[index])) parts.push_back(index);
+    plan.steps[index].set_claimant(origin.claimant());
+    if (is_part(plan.steps[index])) {
+      parts.push_back(index);
+    } else {
+      WICK_TRY(names_.recalls().make_way(plan.steps[index]));
+    }
   }
 
   DirectoryCommand command;
@@ -55,15 +72,15 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   const auto decide = [&] {
     std::vector<std::shared_ptr<void>> warnings;
     for (stored::Step& step : plan.steps) {
-      step.set_reserver(origin.reserver());
       if (is_part(step)) continue;
-      if (step.has_put() || step.has_remove()) {
-        if (auto warning = names_.group().leases().forewarn(step.object(), step.name(), origin.changer()))
-          warnings.push_back(std::move(warning));
-      }
+      if (auto warning = forewarn(names_.group().leases(), step, origin))
+        warnings.push_back(std::move(warning));
       *perform.add_steps() = std::move(step);
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
+    *perform.mutable_locks() = origin.locks();
+    *perform.mutable_directories() = origin.directories();
+    perform.mutable_releases()->Assign(plan.releases.begin(), plan.releases.end());
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
     plan.steps = {};
     return names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
@@ -76,7 +93,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   running_.insert(id);
   const Finally hand_over([&] {
     running_.erase(id);
-    // What does not fit is found in the store later.
+    // A transaction that does not fit in this list is found in the store later.
     if (ended_.size() < kMaxTransactions) ended_.push_back(id);
     one_ended_.notify_all();
   });
@@ -118,9 +135,11 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
   return parallel_for(names_.loop(), left, kPartsAtOnce, prepare);
 }
 
-// No other directory can move now, and one that has just moved is held until its parent is up to date.
+// The check is safe because this holds the lock on moves. No other directory can move now, and one that has
+// just moved is held until its record names its new parent.
 Result<void> Coordinator::check_no_cycle(const Plan::Move& move) {
-  for (uint64_t ancestor = move.into; ancestor != kRootDirectory;) {
+  for (uint64_t ancestor = move.into, steps = 1; ancestor != kRootDirectory; ++steps) {
+    if (steps % kAncestorsInATurn == 0) names_.loop().yield();
     if (ancestor == move.directory) return fail(Code::invalid, "a directory cannot be moved into itself");
     const auto found = WICK_TRY(names_.inspect(ancestor));
     if (!found.exists()) return held_up();
@@ -131,8 +150,8 @@ Result<void> Coordinator::check_no_cycle(const Plan::Move& move) {
 
 Result<void> Coordinator::settle(uint64_t id) {
   auto transaction = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Transaction> {
-    // Finishing a part shows the decision. If an earlier leader took it, caches may still lack this group's
-    // half, and observing anything waits for that leader's leases to end.
+    // Finishing a part reveals the decision. If an earlier leader made it, caches may still lack this group's
+    // half. Observing anything makes the read wait until that leader's leases have ended.
     view.observe({});
     return get_record<stored::Transaction>(view, key::transaction(id)).value_or(stored::Transaction());
   }));

@@ -30,7 +30,8 @@ struct Plan {
 
   std::vector<stored::Step> steps;
   std::optional<Move> move;
-  std::optional<std::string> reply;  // In place of `Changed`.
+  std::optional<std::string> reply;  // If set, this is the reply instead of `Changed`.
+  std::vector<uint64_t> releases;    // Claims that end with it.
 };
 
 class Coordinator {

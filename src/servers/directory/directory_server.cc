@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "servers/directory/cache_service.h"
+#include "servers/directory/claims/claim_service.h"
 #include "servers/directory/directory_service.h"
 #include "servers/directory/machine.h"
 #include "servers/directory/peer_service.h"
@@ -19,6 +20,9 @@ struct HostedGroup {
     group.add_service(service);
     group.add_service(peers);
     group.add_service(cache);
+    group.add_service(claims);
+    group.while_leading([this] { names.recalls().recall_contested(); });
+    group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });
     group.while_leading([this] { coordinator.release_strays(); });
     group.while_leading([this] { sweep(names); });
@@ -30,6 +34,7 @@ struct HostedGroup {
   DirectoryService service{names, coordinator};
   PeerService peers{names};
   CacheService cache{names};
+  ClaimService claims{names};
 };
 
 struct DirectoryServer : Hosted {
@@ -41,7 +46,8 @@ struct DirectoryServer : Hosted {
 
 std::unique_ptr<Hosted> host_directories(ServerContext& context, Catalogue& catalogue) {
   auto server = std::make_unique<directory::DirectoryServer>();
-  for (GroupId id = kFirstNameGroup; id < kGroups; ++id) server->groups.emplace_back(context, catalogue, id);
+  for (GroupId id = kFirstNameGroup; id < kMostGroups; ++id)
+    server->groups.emplace_back(context, catalogue, id);
   return server;
 }
 

@@ -1,8 +1,13 @@
 #include "servers/directory/directory_service.h"
 
-#include "client/permits.h"
-#include "replica/lease_table.h"
+#include "client/claims/claimant.h"
+#include "client/leases/permits.h"
+#include "protocol/claim_limits.h"
+#include "protocol/request_limits.h"
+#include "replica/leases/lease_table.h"
+#include "servers/common/callers.h"
 #include "servers/directory/audit.h"
+#include "servers/directory/claims/batch_planner.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
@@ -13,12 +18,40 @@ namespace {
 // A page ends at this many entries, or bytes of names and contents.
 constexpr int kPageEntries = 1024;
 constexpr size_t kPageBytes = 128 << 10;
+// The files of a batch up to this size are likely to be read next.
+constexpr int kMostAnnounced = 128;
+// A claim that may never be used, or may soon be recalled, must be cheap to grant.
+constexpr size_t kMostClaimedCheaply = 256;
+constexpr size_t kMostReadersForGuess = 4;
+
+// The largest request is a batch of symlinks, and the one with the most fields is a long path.
+constexpr RequestLimits kRequestLimits{.bytes = 8 << 20, .fields = 2 * kMaxPathDepth};
 
 Plan whole_directory_plan(const Call& call) {
   Plan plan;
   plan.add(call.object()).set_generation(call.generation);
   plan.reply.emplace();
   return plan;
+}
+
+void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, Rights rights,
+                google::protobuf::RepeatedPtrField<std::string>& spares) {
+  for (uint64_t object = first; object < first + count; ++object)
+    spares.Add(keys.make(object, 0, rights).wire());
+}
+
+bool is_worth_granting(NameGroup& names, uint64_t directory, uint64_t entries,
+                       const proto::ClaimDirectoryRequest& request) {
+  const auto is_in_the_way = [&](const stored::Claim* claim) {
+    return !claim->lapsed() && (claim->claimant() != request.origin().claimant() || claim->name().empty());
+  };
+  if (names.recalls().contended(directory) ||
+      std::ranges::any_of(names.claims().in_directory(directory, {}), is_in_the_way))
+    return false;
+  const LeaseTable& leases = names.group().leases();
+  const bool hot = leases.too_hot(directory);
+  if (request.guess() && (hot || leases.count_holders_of(directory) > kMostReadersForGuess)) return false;
+  return entries <= (hot || request.guess() ? kMostClaimedCheaply : kMostClaimedEntries);
 }
 
 }  // namespace
@@ -33,6 +66,7 @@ DirectoryService::DirectoryService(NameGroup& names, Coordinator& coordinator)
 
 Result<void> DirectoryService::verify(Call& call) {
   if (call.operation == kRaiseFencesCall) return names_.keys().require_server(call.capability);
+  WICK_TRY(check_request_size(call.message.body, kRequestLimits));
   if (call.operation == kCensusCall) {
     return names_.context().session.permits().check(call.capability, ObjectKind::admin_pass, kRead,
                                                     names_.loop().now() + kPeerTimeout);
@@ -71,10 +105,11 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
 
 Result<proto::LookupReply> DirectoryService::lookup(Call& call, const proto::LookupRequest& request) {
   ++lookups_;
+  call.allow_reuse();
   if (static_cast<size_t>(request.names_size()) > kMaxPathDepth) {
     return fail(Code::name_too_long, "the path has too many names");
   }
-  return names_.read([&](View& view) { return walk(view, call.capability, request); });
+  return names_.read([&](View& view) { return walk(view, call.capability, request); }, request.claimant());
 }
 
 Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& call,
@@ -94,10 +129,13 @@ Result<proto::ListReply> DirectoryService::read_page(View& view, const Call& cal
 }
 
 Result<proto::ListReply> DirectoryService::list(Call& call, const proto::ListRequest& request) {
-  return names_.read([&](View& view) -> Result<proto::ListReply> {
-    const auto directory = WICK_TRY(load_directory(view, call.object(), call.generation));
-    return read_page(view, call, directory, request.after(), nullptr);
-  });
+  call.allow_reuse();
+  return names_.read(
+      [&](View& view) -> Result<proto::ListReply> {
+        const auto directory = WICK_TRY(load_directory(view, call.object(), call.generation));
+        return read_page(view, call, directory, request.after(), nullptr);
+      },
+      request.claimant());
 }
 
 Result<proto::AuditReply> DirectoryService::audit(Call& call, const proto::ListRequest& request) {
@@ -124,25 +162,28 @@ Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::H
   const std::string prefix = key::history_of(call.object(), name);
   const std::string begin =
       std::max(prefix, key::history(call.object(), request.after_name(), request.after_version()) + '\0');
-  return names_.read([&](View& view) -> Result<proto::HistoryReply> {
-    const auto directory = WICK_TRY(load_directory(view, call.object(), call.generation));
+  stored::Directory directory;
+  const auto open = [&](View& view) -> Result<void> {
+    directory = WICK_TRY(load_directory(view, call.object(), call.generation));
     if (name.empty() ? !directory.held().empty() : is_held(directory, name)) return held_up();
     view.observe({call.object(), name});
-    proto::HistoryReply reply;
-    if (begin >= prefix_end(prefix)) return reply;
-    view.scan(begin, prefix_end(prefix), [&](std::string_view key, std::string_view value) {
-      const auto past = parse_record<stored::PastEntry>(value);
-      if (past.forgotten() || key::name_in_history(key).empty()) return true;
-      auto& version = *reply.add_versions();
-      export_entry(names_.keys(), directory, call.capability.rights, key::name_in_history(key), past.entry(),
-                   *version.mutable_entry());
-      version.set_ended(past.wall_time());
-      version.set_removed(past.removed());
-      reply.set_more(reply.versions_size() == kPageEntries);
-      return !reply.more();
-    });
-    return reply;
-  });
+    return {};
+  };
+  proto::HistoryReply reply;
+  const auto add = [&](std::string_view key, std::string_view value) {
+    const auto past = parse_record<stored::PastEntry>(value);
+    if (past.forgotten() || key::name_in_history(key).empty()) return true;
+    auto& version = *reply.add_versions();
+    export_entry(names_.keys(), directory, call.capability.rights, key::name_in_history(key), past.entry(),
+                 *version.mutable_entry());
+    version.set_ended(past.wall_time());
+    version.set_removed(past.removed());
+    version.set_unfinished(past.unfinished());
+    reply.set_more(reply.versions_size() == kPageEntries);
+    return !reply.more();
+  };
+  WICK_TRY(names_.scan_in_turns(begin, prefix_end(prefix), open, add));
+  return reply;
 }
 
 Result<proto::Nothing> DirectoryService::forget(Call& call, const proto::HistoryRequest& request) {
@@ -177,12 +218,9 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
                                                 Result<Plan> (Planner::*make_plan)(const Request&)) {
   ++changes_;
   return names_.persist([&]() -> Result<Reply> {
-    Planner planner(names_, placement_, call);
-    Result<Plan> plan = (planner.*make_plan)(request);
-    Result<Reply> reply =
-        plan ? coordinator_.carry_out<Reply>(std::move(*plan), call, request.origin()) : fail(plan.error());
-    if (!reply && reply.error().code == Code::busy) placement_.note_contention(call.object());
-    return reply;
+    WICK_TRY(require_not_removed(names_.context(), request.origin().account()));
+    Planner planner(names_, placement_, call, request.origin().claimant());
+    return coordinator_.carry_out<Reply>(WICK_TRY((planner.*make_plan)(request)), call, request.origin());
   });
 }
 
@@ -192,7 +230,70 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
     if (const auto file = Capability::from_wire(changed.entries(0).capability()))
       names_.catalogue().announce(*file, changed.entries(0).content());
   }
+  if (changed.entries_size() == 1 && request.edits(0).has_mkdir() && request.edits(0).has_claim()) {
+    // A new directory's spare numbers follow its own.
+    const uint64_t made = WICK_TRY(Capability::from_wire(changed.entries(0).capability())).object;
+    add_spares(names_.keys(), made + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
+               call.capability.rights, *changed.mutable_spares());
+  }
   return changed;
+}
+
+Result<proto::Changed> DirectoryService::batch(Call& call, const proto::BatchRequest& request) {
+  ++changes_;
+  ++names_.loop().counter("directory_batches_total");
+  proto::Changed changed = WICK_TRY(names_.persist([&]() -> Result<proto::Changed> {
+    Plan plan = WICK_TRY(plan_batch(names_, placement_, call, request));
+    plan.releases.assign(request.releases().begin(), request.releases().end());
+    return coordinator_.carry_out(std::move(plan), call, request.origin());
+  }));
+  for (const proto::NameEntry& entry : changed.entries()) {
+    if (changed.entries_size() > kMostAnnounced || entry.kind() != static_cast<uint32_t>(EntryKind::file))
+      continue;
+    if (const auto file = Capability::from_wire(entry.capability()))
+      names_.catalogue().announce(*file, entry.content());
+  }
+  return changed;
+}
+
+Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
+    Call& call, const proto::ClaimDirectoryRequest& request) {
+  const uint64_t claimant = request.origin().claimant();
+  const uint64_t id = request.terms().id();
+  if (names_.claims().find(id) == nullptr) {
+    const stored::Directory before =
+        WICK_TRY(names_.read([&](View& view) { return load_directory(view, call.object()); }));
+    if (!is_worth_granting(names_, call.object(), before.entries(), request)) {
+      return fail(Code::exists, "others are using the directory");
+    }
+    Plan plan = whole_directory_plan(call);
+    plan.steps.back().mutable_take();
+    stored::Claim& claim = *plan.steps.back().mutable_claim();
+    claim = WICK_TRY(new_claim(call, request.terms(), claimant, stored::Claim::DIRECTORY));
+    if (Placement::spreads_children_of(before)) claim.clear_spares();
+    WICK_TRY(coordinator_.carry_out<proto::Nothing>(std::move(plan), call, request.origin()));
+  }
+  const auto read = [&](View& view) -> Result<proto::ClaimedDirectory> {
+    const auto directory = WICK_TRY(load_directory(view, call.object(), call.generation));
+    // A repeat of the call must wait for the claim's notices too.
+    view.observe({.object = call.object(), .claimed_by = mark_of(claimant)});
+    const stored::Claim* claim = names_.claims().on_directory(call.object());
+    proto::ClaimedDirectory reply;
+    const auto add = [&](std::string_view name, const stored::Entry& entry) {
+      export_entry(names_.keys(), directory, call.capability.rights, name, entry, *reply.add_entries());
+      return std::cmp_less_equal(reply.entries_size(), kMostClaimedEntries);
+    };
+    if (claim == nullptr || claim->id() != id ||
+        !WICK_TRY(scan_entries(view, call.object(), directory, {}, add)))
+      return fail(Code::exists, "others are using the directory");
+    reply.set_modified(directory.modified());
+    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
+               claim->spares(), call.capability.rights, *reply.mutable_spares());
+    return reply;
+  };
+  // Its holders stay on record. The claimant may discard the grant, and its mount has kept the names in
+  // Linux.
+  return names_.read(read, claimant);
 }
 
 Result<proto::Changed> DirectoryService::rename(Call& call, const proto::RenameRequest& request) {
@@ -223,11 +324,7 @@ Result<proto::Nothing> DirectoryService::destroy(Call& call) {
 Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const proto::Fences& request) {
   stored::DirectoryCommand command;
   *command.mutable_raise_fences()->mutable_fences() = request.fences();
-  WICK_TRY(names_.commit(command));
-  // A change that got in ahead of the fence must not turn up in some cache afterwards.
-  Group& group = names_.group();
-  const uint64_t index = WICK_TRY(group.latest_index());
-  if (!group.leases().settle_all(index)) return fail(Code::not_here, "the group has changed its leader");
+  WICK_TRY(names_.commit_fence(std::move(command)));
   return proto::Nothing();
 }
 

@@ -24,6 +24,9 @@ class DirectoryService : public proto::DirectoryService {
   Result<proto::DirectoryInfo> describe(Call& call, const proto::Nothing& request) override;
   Result<proto::HistoryReply> history(Call& call, const proto::HistoryRequest& request) override;
   Result<proto::Changed> change(Call& call, const proto::ChangeRequest& request) override;
+  Result<proto::Changed> batch(Call& call, const proto::BatchRequest& request) override;
+  Result<proto::ClaimedDirectory> claim_directory(Call& call,
+                                                  const proto::ClaimDirectoryRequest& request) override;
   Result<proto::Changed> rename(Call& call, const proto::RenameRequest& request) override;
   Result<proto::Granted> revoke_entry(Call& call, const proto::RevokeEntryRequest& request) override;
   Result<proto::Nothing> raise_fences(Call& call, const proto::Fences& request) override;

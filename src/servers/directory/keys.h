@@ -20,6 +20,8 @@ inline constexpr std::string_view kEntries = "e";
 inline constexpr std::string_view kFences = "f";
 inline constexpr std::string_view kHistory = "h";
 inline constexpr std::string_view kReservations = "i";
+inline constexpr std::string_view kClaims = "j";
+inline constexpr std::string_view kRevokedLocks = "k";
 inline constexpr std::string_view kMoveLock = "m";
 
 // A letter and a directory.
@@ -49,6 +51,8 @@ inline std::string history_of(uint64_t object, std::string_view name) {
   return name.empty() ? within(kHistory, object) : within(kHistory, object, name) + '\0';
 }
 
+inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }
+inline std::string revoked_lock(uint64_t id) { return std::string(kRevokedLocks) + big_endian(id); }
 inline std::string transaction(uint64_t id) { return std::string(kTransactions) + big_endian(id); }
 inline std::string part(const stored::PartId& id) {
   return std::string(kParts) + big_endian(id.transaction()) + big_endian(id.part());

@@ -1,10 +1,15 @@
-// Whole directories as they were last sent to a cache, since a job's frames all ask for the same few at once.
+// Pages of directories as they were last sent to a cache, since a job's frames all ask for the same few at
+// once.
 //
-// Every change to a name also changes its directory's record, so a listing is good while that is the same.
+// A page is kept until a name within its span changes, so a directory that is being filled keeps most of
+// them.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+#include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "wick/capability.h"
@@ -13,37 +18,35 @@
 namespace wick::directory {
 
 struct Listing {
-  std::string record;                      // The directory's, serialised.
-  std::string entries;                     // A serialised `FetchedDirectory` that has only entries.
+  std::string entries;  // A serialised `FetchedDirectory` that has only entries.
+  size_t count = 0;
+  std::optional<std::string> through;      // The last name, unless the page reaches the directory's end.
   std::vector<Capability> subdirectories;  // Those in the same group.
 };
 
 class Listings {
  public:
-  const Listing* find(const Capability& directory, const std::string& record) const {
-    const auto found = kept_.find({directory.object, directory.rights});
-    return found != kept_.end() && found->second.record == record ? &found->second : nullptr;
-  }
-
-  // The result lasts until the next call.
-  const Listing& keep(const Capability& directory, Listing listing, Duration log_time) {
-    if (bytes_ > kMostBytes || log_time > cleared_at_ + kLongestKept) {
-      kept_.clear();
-      cleared_at_ = log_time;
-      bytes_ = 0;
-    }
-    bytes_ += sizeof listing + listing.record.size() + listing.entries.size();
-    return kept_[{directory.object, directory.rights}] = std::move(listing);
-  }
+  // A page that starts after the name, and has no more entries than the limit.
+  const Listing* find(const Capability& directory, const std::string& after, size_t limit) const;
+  // The result lasts until the next change to this object.
+  const Listing& keep(const Capability& directory, const std::string& after, size_t limit, Listing&& listing,
+                      Duration log_time);
+  // With no name, all of the directory's pages.
+  void forget(uint64_t directory, std::string_view name);
+  void clear();
 
  private:
-  static constexpr size_t kMostBytes = 4 << 20;
-  // Or those of removed directories would pile up for hours.
+  using Key = std::tuple<uint64_t, std::string, Rights, size_t>;
+
+  static constexpr size_t kMostBytes = 16 << 20;
+  // This is limited because each change to a name checks all the kept pages of its directory.
+  static constexpr size_t kMostPagesOfADirectory = 128;
+  // Pages expire, or those of removed directories would pile up for hours.
   static constexpr Duration kLongestKept = 1min;
 
-  std::map<std::pair<uint64_t, Rights>, Listing> kept_;
+  std::map<Key, Listing> kept_;
   Duration cleared_at_{};
-  size_t bytes_ = 0;  // Counts replaced listings too, which only brings the next clearing nearer.
+  size_t bytes_ = 0;
 };
 
 }  // namespace wick::directory

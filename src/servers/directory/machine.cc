@@ -1,5 +1,6 @@
 #include "servers/directory/machine.h"
 
+#include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
@@ -44,12 +45,20 @@ std::string abandon(Transaction& transaction, uint64_t id) {
 }  // namespace
 
 void Machine::reload(View& view) {
+  names_.listings().clear();
+  names_.claims().reload(view);
   if (const auto counters = get_record<stored::DirectoryCounters>(view, key::kCounters)) {
     require_known_format(counters->format());
   }
 }
 
 Result<std::string> Machine::apply(Transaction& transaction, std::string_view bytes) {
+  Result<std::string> result = execute(transaction, bytes);
+  names_.claims().end_command(result.has_value());
+  return result;
+}
+
+Result<std::string> Machine::execute(Transaction& transaction, std::string_view bytes) {
   alignas(8) std::array<char, 2048> memory;  // Enough for the usual command.
   google::protobuf::Arena arena(memory.data(), memory.size());
   auto& command = *google::protobuf::Arena::CreateMessage<DirectoryCommand>(&arena);
@@ -57,9 +66,9 @@ Result<std::string> Machine::apply(Transaction& transaction, std::string_view by
   require_known_format(command.format());
   switch (command.command_case()) {
     case DirectoryCommand::kPerform:
-      return perform(transaction, command.perform());
+      return perform(transaction, command.perform(), command.format());
     case DirectoryCommand::kPrepare:
-      return prepare(transaction, command.prepare());
+      return prepare(transaction, command.prepare(), command.format());
     case DirectoryCommand::kAbandon:
       return abandon(transaction, command.abandon());
     case DirectoryCommand::kBegin:
@@ -69,7 +78,7 @@ Result<std::string> Machine::apply(Transaction& transaction, std::string_view by
       transaction.erase(key::transaction(command.forget()));
       break;
     case DirectoryCommand::kFinish:
-      finish(transaction, command.finish());
+      finish(transaction, command.finish(), command.format());
       break;
     case DirectoryCommand::kRaiseFences:
       raise_fences(transaction, command.raise_fences());
@@ -81,26 +90,47 @@ Result<std::string> Machine::apply(Transaction& transaction, std::string_view by
       for (const std::string& key : command.forget_versions().keys())
         mark_forgotten(names_, transaction, key);
       break;
+    case DirectoryCommand::kReleaseClaims:
+      for (const uint64_t id : command.release_claims().ids()) release_claim(names_, transaction, id);
+      break;
+    case DirectoryCommand::kRevokeClaims:
+      WICK_TRY(revoke_claims(names_, transaction, command.revoke_claims(), command.format()));
+      break;
+    case DirectoryCommand::kFenceLocks:
+      fence_locks(transaction, command.fence_locks());
+      break;
+    case DirectoryCommand::kChangeLock:
+      return change_lock(names_.claims(), transaction, command.change_lock());
     case DirectoryCommand::COMMAND_NOT_SET:
       panic("a directory command is empty");
   }
   return std::string();
 }
 
-Result<std::string> Machine::perform(Transaction& transaction, const DirectoryCommand::Perform& command) {
+Result<std::string> Machine::perform(Transaction& transaction, const DirectoryCommand::Perform& command,
+                                     uint32_t format) {
   WICK_TRY(check_fence(names_.loop(), transaction, command));
+  for (const uint64_t lock : command.locks()) WICK_TRY(check_lock(transaction, lock));
+  for (const uint64_t id : command.directories()) {
+    if (names_.claims().find(id) == nullptr)
+      return fail(Code::fenced,
+                  "a name that the job had changed was wanted elsewhere while the servers could not reach "
+                  "this machine");
+  }
   if (command.has_decides()) {
     const std::string key = key::transaction(command.decides().id());
     const auto record = get_record<stored::Transaction>(transaction, key);
     if (!record || record->state() != stored::Transaction::UNDECIDED) return held_up();
     transaction.put(key, command.decides().SerializeAsString());
   }
-  Steps steps(names_, transaction);
+  Steps steps(names_, transaction, format);
   for (const stored::Step& step : command.steps()) WICK_TRY(steps.run(step));
+  for (const uint64_t id : command.releases()) release_claim(names_, transaction, id);
   return command.has_reply() ? command.reply() : steps.reply().SerializeAsString();
 }
 
-Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCommand::Prepare& command) {
+Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCommand::Prepare& command,
+                                     uint32_t format) {
   const std::string key = key::part(command.part().id());
   auto part = get_record<stored::PreparedPart>(transaction, key);
   if (part) {
@@ -110,7 +140,7 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
     WICK_TRY(check_fence(names_.loop(), transaction, command));
     part = command.part();
     part->set_ticket(transaction.index());
-    WICK_TRY(Steps(names_, transaction).hold(*part->mutable_step()));
+    WICK_TRY(Steps(names_, transaction, format).hold(*part->mutable_step()));
     transaction.put(key, part->SerializeAsString());
   }
   proto::PrepareReply reply;
@@ -119,11 +149,11 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
   return reply.SerializeAsString();
 }
 
-void Machine::finish(Transaction& transaction, const stored::PartOutcome& outcome) {
+void Machine::finish(Transaction& transaction, const stored::PartOutcome& outcome, uint32_t format) {
   const std::string key = key::part(outcome.id());
   const auto part = get_record<stored::PreparedPart>(transaction, key);
   if (!part) return;
-  Steps(names_, transaction).finish(part->step(), outcome.ticket() == part->ticket());
+  Steps(names_, transaction, format).finish(part->step(), outcome.ticket() == part->ticket());
   transaction.erase(key);
   names_.released();
 }

@@ -13,9 +13,12 @@ class Machine : public StateMachine {
   void reload(View& view) override;
 
  private:
-  Result<std::string> perform(Transaction& transaction, const stored::DirectoryCommand::Perform& command);
-  Result<std::string> prepare(Transaction& transaction, const stored::DirectoryCommand::Prepare& command);
-  void finish(Transaction& transaction, const stored::PartOutcome& outcome);
+  Result<std::string> execute(Transaction& transaction, std::string_view bytes);
+  Result<std::string> perform(Transaction& transaction, const stored::DirectoryCommand::Perform& command,
+                              uint32_t format);
+  Result<std::string> prepare(Transaction& transaction, const stored::DirectoryCommand::Prepare& command,
+                              uint32_t format);
+  void finish(Transaction& transaction, const stored::PartOutcome& outcome, uint32_t format);
 
   NameGroup& names_;
 };

@@ -2,40 +2,20 @@
 
 #include <algorithm>
 
+#include "replica/leases/lease_table.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
 namespace {
 
-// A sealed tree lies in one group, so that it can be taken apart there when it is removed.
-Result<void> check_sealable(View& view, uint64_t object, const stored::Directory& directory) {
-  bool sealable = true;
-  const bool complete = WICK_TRY(scan_entries(view, object, directory, {}, [&](auto, const auto& entry) {
-    sealable = kind_of(entry) != EntryKind::directory ||
-               (entry.home() && entry.sealed() && group_of(entry.object()) == group_of(object));
-    return sealable;
-  }));
-  if (!sealable) return fail(Code::invalid, "the directory has a subdirectory that is not sealed");
-  if (!complete) return held_up();
-  return {};
-}
-
-Result<void> find_home(View& view, uint64_t object, uint64_t child, proto::Inspection& found) {
-  const bool complete =
-      WICK_TRY(scan_entries(view, object, found.directory(), {}, [&](auto, const auto& entry) {
-        if (entry.home() && entry.object() == child) *found.mutable_entry() = entry;
-        return !found.has_entry();
-      }));
-  if (!complete && !found.has_entry()) return held_up();
-  return {};
-}
+constexpr size_t kEntriesInATurn = 1024;
 
 }  // namespace
 
 bool NameGroup::pause(int tries, Instant give_up) {
   if (loop().now() >= give_up || !group_.leading()) return false;
   ++loop().counter("directory_waits_total");
-  // The jitter parts two transactions that keep aborting each other.
+  // The pause is random, to separate two transactions that keep aborting each other.
   const Duration longest = Duration(1ms) * (1 << std::min(tries, 6));
   released_.wait(loop().now() + Duration(loop().random_below(longest.count())));
   return true;
@@ -43,13 +23,40 @@ bool NameGroup::pause(int tries, Instant give_up) {
 
 Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
   command.set_format(kFormat);
-  // Freed before the wait, while it is still in the processor's cache.
+  // The command is freed before the wait, while its memory is still in the CPU's cache.
   std::string bytes = std::exchange(command, {}).SerializeAsString();
   return group_.commit(MachineId::directory, std::move(bytes), options);
 }
 
+Result<void> NameGroup::commit_fence(stored::DirectoryCommand command) {
+  WICK_TRY(commit(std::move(command)));
+  // A change that was accepted just before the fence must be visible in every cache before this returns.
+  const uint64_t index = WICK_TRY(group_.latest_index());
+  if (!group_.leases().settle_all(index)) return fail(Code::not_here, "the group has changed its leader");
+  return {};
+}
+
+Result<void> NameGroup::scan_in_turns(std::string begin, const std::string& end,
+                                      const std::function<Result<void>(View&)>& check,
+                                      const StoreReader::Visitor& visit) {
+  while (begin < end) {
+    WICK_TRY(read([&](View& view) -> Result<bool> {
+      WICK_TRY(check(view));
+      size_t seen = 0;
+      view.scan(std::exchange(begin, end), end, [&](std::string_view key, std::string_view value) {
+        if (seen++ < kEntriesInATurn) return visit(key, value);
+        begin = key;
+        return false;
+      });
+      return true;
+    }));
+    if (begin < end) loop().yield();
+  }
+  return {};
+}
+
 bool NameGroup::is_system(const Capability& capability) const {
-  for (GroupId group = kFirstNameGroup; group < kGroups; ++group) {
+  for (GroupId group = kFirstNameGroup; group < kMostGroups; ++group) {
     if (keys().group_key(group).port == capability.port) return true;
   }
   return false;
@@ -82,33 +89,69 @@ Result<proto::Inspection> NameGroup::inspect_here(View& view, const proto::Inspe
   } else if (auto entry = WICK_TRY(get_entry(view, object, found.directory(), request.name()))) {
     *found.mutable_entry() = std::move(*entry);
   }
-  if (request.home_of() != 0) WICK_TRY(find_home(view, object, request.home_of(), found));
-  if (request.sealable()) WICK_TRY(check_sealable(view, object, found.directory()));
   return found;
 }
 
-Result<proto::Inspection> NameGroup::inspect(const proto::InspectRequest& request) {
-  const GroupId group = group_of(request.object());
-  if (group != id()) return ask(group, &proto::DirectoryPeersStub::inspect, request);
-  return read([&](View& view) { return inspect_here(view, request); });
+// It reads a page at a time, since a directory may have any size.
+Result<void> NameGroup::search(uint64_t directory, const EntryTest& wanted, proto::Inspection& found) {
+  std::string after;
+  while (true) {
+    const bool complete = WICK_TRY(read([&](View& view) -> Result<bool> {
+      size_t seen = 0;
+      return scan_entries(view, directory, WICK_TRY(load_directory(view, directory)), std::string(after),
+                          [&](std::string_view name, const stored::Entry& entry) {
+                            after = name;
+                            if (!wanted(entry)) return ++seen < kEntriesInATurn;
+                            *found.mutable_entry() = entry;
+                            found.set_name(after);
+                            return false;
+                          });
+    }));
+    if (complete || found.has_entry()) return {};
+    loop().yield();
+  }
 }
 
-Result<proto::Inspection> NameGroup::inspect(uint64_t object, std::string_view name) {
+Result<proto::Inspection> NameGroup::inspect(const proto::InspectRequest& request) {
+  const uint64_t object = request.object();
+  if (group_of(object) != id()) return ask(group_of(object), &proto::DirectoryPeersStub::inspect, request);
+  proto::Inspection found =
+      WICK_TRY(read([&](View& view) { return inspect_here(view, request); }, request.claimant()));
+  if (found.exists() && request.home_of() != 0) {
+    const auto is_home = [&](const auto& entry) {
+      return entry.home() && entry.object() == request.home_of();
+    };
+    WICK_TRY(search(object, is_home, found));
+  }
+  if (found.exists() && request.sealable()) {
+    // A sealed tree lies in one group, so that it can be taken apart there when it is removed.
+    const auto is_unsealed = [&](const stored::Entry& entry) {
+      return kind_of(entry) == EntryKind::directory &&
+             !(entry.home() && entry.sealed() && group_of(entry.object()) == id());
+    };
+    WICK_TRY(search(object, is_unsealed, found));
+    if (found.has_entry()) return fail(Code::invalid, "the directory has a subdirectory that is not sealed");
+  }
+  return found;
+}
+
+Result<proto::Inspection> NameGroup::inspect(uint64_t object, std::string_view name, uint64_t claimant) {
   proto::InspectRequest request;
+  request.set_claimant(claimant);
   request.set_object(object);
   request.set_name(std::string(name));
   return inspect(request);
 }
 
 Result<proto::Inspection> NameGroup::inspect(const Capability& capability, Rights needed,
-                                             std::string_view name) {
+                                             std::string_view name, uint64_t claimant) {
   const GroupId group = group_of(capability.object);
   const ObjectKind kind = wick::kind_of(capability.object);
-  if (group < kFirstNameGroup || group >= kGroups || keys().group_key(group).port != capability.port ||
+  if (group < kFirstNameGroup || group >= kMostGroups || keys().group_key(group).port != capability.port ||
       (kind != ObjectKind::file && kind != ObjectKind::directory)) {
     return fail(Code::bad_capability, "the capability is not for a file or directory of this cluster");
   }
-  proto::Inspection found = WICK_TRY(inspect(capability.object, name));
+  proto::Inspection found = WICK_TRY(inspect(capability.object, name, claimant));
   if (!found.exists()) return fail(Code::not_found, "the capability's object does not exist any more");
   WICK_TRY(keys().mint().verify(capability, found.generation()));
   if (kind == ObjectKind::file && !name.empty()) {

@@ -6,14 +6,18 @@
 
 #include "servers/common/catalogue.h"
 #include "servers/common/context.h"
+#include "servers/common/growth.h"
 #include "servers/common/silence.h"
+#include "servers/directory/claims/claim_watch.h"
+#include "servers/directory/claims/recalls.h"
+#include "servers/directory/listings.h"
 #include "servers/directory/peers.wick.h"
 #include "servers/directory/records.pb.h"
 
 namespace wick::directory {
 
 // The format of records and commands that this release writes.
-inline constexpr uint32_t kFormat = 2;
+inline constexpr uint32_t kFormat = 3;
 // How long a server waits for another group before it hands the wait back to its own caller.
 inline constexpr Duration kPeerTimeout = 2s;
 
@@ -30,7 +34,10 @@ class NameGroup {
   ServerContext& context() const { return context_; }
   const ClusterKeys& keys() const { return context_.keys; }
   Catalogue& catalogue() const { return catalogue_; }
+  Listings& listings() { return listings_; }
   Loop& loop() const { return context_.loop(); }
+  ClaimTable& claims() { return claims_; }
+  Recalls& recalls() { return recalls_; }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -45,14 +52,36 @@ class NameGroup {
     return result;
   }
 
-  // `Group::query` that waits for held names.
+  // `Group::query` that waits for held names, and recalls others' claims on what the reader observes.
   template <typename Reader>
-  auto read(Reader reader) {
-    return persist([&] { return group_.query(std::ref(reader)); });
+  auto read(Reader reader, uint64_t claimant = 0) -> decltype(reader(std::declval<View&>())) {
+    return read(std::move(reader), Asker{claimant});
   }
+  template <typename Reader>
+  auto read(Reader reader, Asker asker) -> decltype(reader(std::declval<View&>())) {
+    const auto watched = [&](View& view) {
+      ClaimWatch watch(view, claims_, asker);
+      return reader(watch);
+    };
+    for (;;) {
+      auto result = persist([&] { return group_.query(watched); });
+      // No holder can bring back a directory that is gone or revoked, and one may be waiting for this answer.
+      if (asker.to_recall.empty() || (!result && asker.ended_at_whole_object)) return result;
+      WICK_TRY(recalls_.recall_all(std::exchange(asker.to_recall, {})));
+    }
+  }
+
+  // Visits the keys from `begin` up to `end` until `visit` returns false, a page in each turn of the loop,
+  // since the visitor may pass over any number of them. `check` runs first in each page's read.
+  Result<void> scan_in_turns(std::string begin, const std::string& end,
+                             const std::function<Result<void>(View&)>& check,
+                             const StoreReader::Visitor& visit);
 
   // Returns the serialised reply.
   Result<std::string> commit(stored::DirectoryCommand command, const CommitOptions& options = {});
+
+  // For a command after which some changes are refused.
+  Result<void> commit_fence(stored::DirectoryCommand command);
 
   // The machine calls this when a prepared step lets go.
   void released() { released_.notify_all(); }
@@ -68,9 +97,10 @@ class NameGroup {
 
   // An object of any name group, and perhaps one of its entries, once neither is held.
   Result<proto::Inspection> inspect(const proto::InspectRequest& request);
-  Result<proto::Inspection> inspect(uint64_t object, std::string_view name = {});
+  Result<proto::Inspection> inspect(uint64_t object, std::string_view name = {}, uint64_t claimant = 0);
   // The same, after verifying a capability for a file or directory and that it has the rights.
-  Result<proto::Inspection> inspect(const Capability& capability, Rights needed, std::string_view name = {});
+  Result<proto::Inspection> inspect(const Capability& capability, Rights needed, std::string_view name = {},
+                                    uint64_t claimant = 0);
 
   // Calls a `DirectoryPeers` operation. Silence comes back as `busy`.
   template <typename Reply, typename Request>
@@ -78,25 +108,37 @@ class NameGroup {
                     Result<Reply> (proto::DirectoryPeersStub::*operation)(const Capability&, const Request&,
                                                                           const Via&) const,
                     const Request& request) {
-    if (group >= kGroups) return fail(Code::invalid, "the object is in no group of this cluster");
+    if (group >= kMostGroups) return fail(Code::invalid, "the object is in no group of this cluster");
     const Via via = context_.to_group(group, loop().now() + kPeerTimeout);
     return busy_if_silent(
         (proto::DirectoryPeersStub(context_.kernel()).*operation)(keys().server_pass(), request, via));
+  }
+
+  // Silence comes back as `busy`.
+  Result<void> for_each_group(const std::function<Result<void>(GroupId)>& visit) {
+    return busy_if_silent(for_each_name_group(context_, visit));
   }
 
   // Whether it is on a name group's port, and so must be a real file or directory.
   bool is_system(const Capability& capability) const;
 
  private:
+  using EntryTest = std::function<bool(const stored::Entry&)>;
+
+  // Puts the first entry that passes the test, if there is one, and its name in `found`.
+  Result<void> search(uint64_t directory, const EntryTest& wanted, proto::Inspection& found);
   bool pause(int tries, Instant give_up);
   Result<proto::Inspection> inspect_here(View& view, const proto::InspectRequest& request);
 
   ServerContext& context_;
   Catalogue& catalogue_;
   Group& group_;
+  Listings listings_;
   Signal released_;
   bool sweep_wanted_ = false;
   Signal sweep_signal_{loop()};
+  ClaimTable claims_;
+  Recalls recalls_{*this};
 };
 
 inline Reference reference_of(const stored::Entry& entry) {

@@ -1,5 +1,6 @@
 #include "servers/directory/peer_service.h"
 
+#include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
@@ -11,11 +12,15 @@ Result<proto::Inspection> PeerService::inspect(Call& /*call*/, const proto::Insp
 }
 
 Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::PrepareRequest& request) {
+  // Claims are recalled first only for a step that removes a directory. Any other step would wait for a
+  // claim, but this one would be refused.
+  if (request.part().step().has_retire()) WICK_TRY(names_.recalls().make_way(request.part().step()));
   stored::DirectoryCommand command;
   *command.mutable_prepare()->mutable_part() = request.part();
   if (request.origin().has_fence()) *command.mutable_prepare()->mutable_fence() = request.origin().fence();
   const auto reply = names_.commit(std::move(command), {.changer = request.origin().changer()});
-  // Waiting here, while the transaction holds other names, could deadlock.
+  // The coordinator is told to plan again, because waiting here while the transaction holds other names could
+  // deadlock.
   if (!reply && reply.error().code == Code::busy) return proto::PrepareReply();
   return parse_record<proto::PrepareReply>(WICK_TRY(reply));
 }
@@ -33,6 +38,18 @@ Result<stored::Transaction> PeerService::inquire(Call& /*call*/, const stored::P
     over.set_state(stored::Transaction::ABORTED);
     return get_record<stored::Transaction>(view, key::transaction(id.transaction())).value_or(over);
   });
+}
+
+Result<proto::Nothing> PeerService::fence_locks(Call& /*call*/, const proto::ClaimIds& locks) {
+  stored::DirectoryCommand command;
+  *command.mutable_fence_locks() = locks;
+  WICK_TRY(names_.commit_fence(std::move(command)));
+  return proto::Nothing();
+}
+
+Result<stored::DirectoryCounters> PeerService::read_counters(Call& /*call*/,
+                                                             const proto::Nothing& /*request*/) {
+  return latest_counters(names_);
 }
 
 Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::InspectRequest& request) {

@@ -3,16 +3,17 @@
 // busy.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
+#include "client/locate/locator.h"
+#include "protocol/group_counts.h"
 #include "servers/directory/name_group.h"
 
 namespace wick::directory {
 
 class Placement {
  public:
-  explicit Placement(NameGroup& names) : names_(names), turn_(names.loop().random_below(kNameGroups)) {}
+  explicit Placement(NameGroup& names) : names_(names), turn_(names.loop().random_below(kMostNameGroups)) {}
 
   void count_edits(size_t edits) {
     const Instant now = names_.loop().now();
@@ -23,22 +24,18 @@ class Placement {
     edits_ += edits;
   }
 
-  GroupId group_for_child_of(const stored::Directory& parent) {
-    const bool spreads =
-        parent.depth() < kSpreadDepth || parent.entries() >= kLargeParent || edits_ >= kBusyEdits;
-    return spreads ? kFirstNameGroup + turn_++ % kNameGroups : names_.id();
+  static bool spreads_children_of(const stored::Directory& parent) {
+    return parent.depth() < kSpreadDepth || parent.entries() >= kLargeParent;
   }
 
-  // A directory in which a change has had to wait is not reserved whole for a while.
-  void note_contention(uint64_t directory) {
-    contended_until_[directory % kSlots] = names_.loop().now() + 2s;
-  }
-  bool is_contended(uint64_t directory) const {
-    return names_.loop().now() < contended_until_[directory % kSlots];
+  GroupId group_for_child_of(const stored::Directory& parent) {
+    const bool spreads = spreads_children_of(parent) || edits_ >= kBusyEdits;
+    if (!spreads) return names_.id();
+    const GroupId groups = open_groups(*names_.context().session.locator().known());
+    return kFirstNameGroup + turn_++ % (groups - kFirstNameGroup);
   }
 
  private:
-  static constexpr size_t kSlots = 251;
   static constexpr uint32_t kSpreadDepth = 2;
   static constexpr uint64_t kLargeParent = 128;
   static constexpr Duration kWindow = 5s;
@@ -48,7 +45,6 @@ class Placement {
   uint64_t turn_;
   Instant window_ends_;
   size_t edits_ = 0;
-  std::array<Instant, kSlots> contended_until_{};
 };
 
 }  // namespace wick::directory

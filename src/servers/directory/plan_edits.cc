@@ -1,7 +1,9 @@
 // Plans for the edits within one directory.
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
@@ -15,6 +17,7 @@ using stored::Step;
 
 constexpr uint32_t kModeBits = 07777;
 constexpr size_t kClaimsAtOnce = 64;
+constexpr size_t kSavesAtOnce = 32;
 
 Result<void> check_batch(const proto::ChangeRequest& request) {
   if (static_cast<size_t>(request.edits_size()) > kMaxBatchSize) {
@@ -22,8 +25,7 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
   }
   std::set<std::string_view> seen;
   for (const NameEdit& edit : request.edits()) {
-    if (!edit.name().empty() || !(edit.has_set_attributes() || edit.has_reserve()))
-      WICK_TRY(check_name(edit.name()));
+    if (!edit.name().empty() || !edit.has_set_attributes()) WICK_TRY(check_name(edit.name()));
     if (edit.mode() > kModeBits) return fail(Code::invalid, "a mode has only permission bits, up to 07777");
     if (request.edits_size() > 1 && !seen.insert(edit.name()).second) {
       return fail(Code::invalid, "the batch changes " + quoted_name(edit.name()) + " twice");
@@ -32,10 +34,9 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
   return {};
 }
 
-// What is left goes on working when the disks are full.
+// Whether the edit adds to the stored state. The other edits go on working when the disks are full.
 bool adds_state(const NameEdit& edit) {
-  if (edit.has_reserve()) return edit.reserve() == NameEdit::TAKE;
-  return !edit.has_unlink() && !edit.has_set_attributes();
+  return !edit.has_unlink() && !edit.has_publish() && !edit.has_set_attributes();
 }
 
 }  // namespace
@@ -44,12 +45,40 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   WICK_TRY(check_batch(request));
   placement_.count_edits(request.edits_size());
   size_t bulk_used = 0;
-  for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, request, bulk_used));
+  for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, bulk_used));
+  WICK_TRY(admit_saves(request));
   WICK_TRY(claim_remote_files());
+  if (request.edits_size() > 1) WICK_TRY(merge_directory_steps());
   return std::move(plan_);
 }
 
-Result<void> Planner::edit(const NameEdit& edit, const proto::ChangeRequest& request, size_t& bulk_used) {
+// Merges the steps on one directory. Several names in a batch can lead to it, and a second step would wait
+// for the first one's hold.
+Result<void> Planner::merge_directory_steps() {
+  if (plan_.move) return fail(Code::invalid, "a directory that was moved away must be restored on its own");
+  std::map<uint64_t, Step*> kept;
+  for (Step& step : plan_.steps) {
+    if (!step.name().empty() || step.has_create()) continue;
+    Step*& earlier = kept[step.object()];
+    if (earlier == nullptr) {
+      earlier = &step;
+    } else if (earlier->has_set_time() && step.has_set_time()) {
+      // The later time wins, unless either name's capability has been revoked.
+      step.set_generation(std::min(step.generation(), earlier->generation()));
+      std::exchange(earlier, &step)->clear_action();
+    } else if (earlier->has_set_time() && step.has_retire()) {
+      std::exchange(earlier, &step)->clear_action();
+    } else if (earlier->has_retire() && step.has_set_time()) {
+      step.clear_action();
+    } else {
+      return fail(Code::invalid, "the batch changes one directory through two of its names");
+    }
+  }
+  std::erase_if(plan_.steps, [](const Step& step) { return step.action_case() == Step::ACTION_NOT_SET; });
+  return {};
+}
+
+Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
   if (adds_state(edit)) WICK_TRY(names_.group().require_room());
   switch (edit.action_case()) {
     case NameEdit::kMkdir:
@@ -75,24 +104,21 @@ Result<void> Planner::edit(const NameEdit& edit, const proto::ChangeRequest& req
       return {};
     }
     case NameEdit::kSave: {
-      const Upload upload{edit.save().proof(), call_.message.bulk.slice(bulk_used, edit.save().bulk_size())};
+      Upload upload{edit.save().proof(), call_.message.bulk.slice(bulk_used, edit.save().bulk_size())};
       bulk_used += upload.bulk.size();
-      const Capability pass = WICK_TRY(Capability::from_wire(request.file_pass()));
-      std::string admitted = WICK_TRY(busy_if_silent(names_.catalogue().admit(names_.id(), pass, upload)));
-      add_put(edit, EntryKind::file).set_admitted(std::move(admitted));
-      return {};
+      add_put(edit, EntryKind::file);
+      saves_.emplace_back(plan_.steps.size() - 1, std::move(upload));
+      return take_claim(edit, stored::Claim::PENDING_VERSION);
     }
-    case NameEdit::kReserve: {
-      if (edit.reservation() == 0) return fail(Code::invalid, "a reservation needs a token");
-      if (edit.name().empty() && edit.reserve() != NameEdit::RELEASE &&
-          placement_.is_contended(call_.object())) {
-        return fail(Code::exists, "others are waiting for the directory");
-      }
-      Step::Reserve& reserve = *add_step(edit).mutable_reserve();
-      reserve.set_token(edit.reservation());
-      reserve.set_action(edit.reserve());
+    case NameEdit::kPublish:
+      add_put(edit, EntryKind::file).set_pending(edit.publish());
       return {};
-    }
+    case NameEdit::kReserve:
+      add_step(edit).mutable_take();
+      return take_claim(edit, stored::Claim::RESERVATION);
+    case NameEdit::kClaimName:
+      add_step(edit).mutable_take();
+      return take_claim(edit, stored::Claim::NAME);
     case NameEdit::ACTION_NOT_SET:
       break;
   }
@@ -115,13 +141,32 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
   put.mutable_entry()->set_serial(edit.serial());
   if (edit.has_mode()) put.set_mode(edit.mode());
   if (edit.has_modified()) put.set_modified(edit.modified());
-  put.set_reservation(edit.reservation());
+  if (edit.has_changed()) put.set_changed(edit.changed());
+  put.set_uses_claim(edit.reservation());
+  if (edit.has_save() || edit.has_link() || edit.has_publish()) {
+    put.set_unfinished(edit.unfinished());
+    put.set_outgrows(edit.outgrows());
+    put.mutable_entry()->set_interim(edit.interim());
+  }
+  if (edit.has_links()) put.set_links(edit.links());
   put.set_spares_directory_links(!edit.has_link());
   return put;
 }
 
+Step::Put& Planner::add_put_of_stored(const NameEdit& edit, EntryKind kind) {
+  Step::Put& put = add_put(edit, kind);
+  plan_.steps.back().set_conceals(!call_.capability.allows(kRead));
+  return put;
+}
+
+Result<void> Planner::take_claim(const NameEdit& edit, stored::Claim::Kind kind) {
+  if (!edit.has_claim() && !plan_.steps.back().has_take()) return {};
+  *plan_.steps.back().mutable_claim() = WICK_TRY(new_claim(call_, edit.claim(), claimant_, kind));
+  return {};
+}
+
 Result<proto::Inspection> Planner::look(std::string_view name) {
-  return names_.inspect(call_.capability, 0, name);
+  return names_.inspect(call_.capability, 0, name, claimant_);
 }
 
 Result<stored::Entry> Planner::existing(std::string_view name) {
@@ -140,8 +185,16 @@ Result<void> Planner::mkdir(const NameEdit& edit) {
   child.set_depth(parent.directory().depth() + 1);
   child.set_version(parent.directory().version());
   child.set_modified(edit.modified());
-  add_put(edit, EntryKind::directory).mutable_entry()->set_home(true);
+  WICK_TRY(take_claim(edit, stored::Claim::DIRECTORY));
+  const size_t create = plan_.steps.size() - 1;
+  Step::Put& put = add_put(edit, EntryKind::directory);
+  put.mutable_entry()->set_home(true);
   plan_.steps.back().set_if_version(0);
+  if (may_be_vacated(parent.directory(), edit.name())) WICK_TRY(raise_floor(names_, parent.directory(), put));
+  // In this group, the put itself takes all later versions above the floor and the parent's.
+  if (group == names_.id()) return {};
+  const uint64_t above = std::max(put.version_floor(), WICK_TRY(latest_counters(names_)).last_version());
+  plan_.steps[create].mutable_create()->set_version(std::max(above, parent.directory().version()));
   return {};
 }
 
@@ -156,7 +209,7 @@ Result<void> Planner::link(const NameEdit& edit) {
   const bool is_file = wick::kind_of(capability.object) == ObjectKind::file;
   // Claiming the file checks the generation, so one that was never revoked needs no call of its own.
   const GroupId group = group_of(capability.object);
-  if (!is_file || group >= kGroups ||
+  if (!is_file || group >= kMostGroups ||
       names_.keys().make(capability.object, 0, capability.rights) != capability) {
     const proto::Inspection found = WICK_TRY(names_.inspect(capability, 0));
     entry.set_generation(found.generation());
@@ -194,6 +247,18 @@ void Planner::claim_file() {
   }
 }
 
+// Each may have to wait while a server fetches its bytes, if one of its holders has restarted or is leaving.
+Result<void> Planner::admit_saves(const proto::ChangeRequest& request) {
+  if (saves_.empty()) return {};
+  const Capability pass = WICK_TRY(Capability::from_wire(request.file_pass()));
+  return parallel_for(names_.loop(), saves_.size(), kSavesAtOnce, [&](size_t index) -> Result<void> {
+    const auto& [step, upload] = saves_[index];
+    std::string admitted = WICK_TRY(busy_if_silent(names_.catalogue().admit(names_.id(), pass, upload)));
+    plan_.steps[step].mutable_put()->set_admitted(std::move(admitted));
+    return {};
+  });
+}
+
 Result<void> Planner::claim_remote_files() {
   if (steps_with_remote_files_.empty()) return {};
   const uint64_t log_index = WICK_TRY(names_.group().latest_index());
@@ -216,7 +281,7 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
     if (edit.has_modified()) add_step(edit).set_set_time(edit.modified());
     return {};
   }
-  add_put(edit, EntryKind::other).set_set_attributes(true);
+  add_put_of_stored(edit, EntryKind::other).set_set_attributes(true);
   if (!edit.has_modified()) return {};
   const stored::Entry entry = WICK_TRY(existing(edit.name()));
   if (kind_of(entry) != EntryKind::directory) return {};
@@ -229,19 +294,20 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
   return {};
 }
 
-Result<uint64_t> Planner::retire(const stored::Entry& home, bool even_sealed_tree) {
-  const proto::Inspection child = WICK_TRY(names_.inspect(home.object()));
-  if (!child.exists()) return 0;
+Result<Planner::Floor> Planner::retire(const stored::Entry& home, bool even_sealed_tree) {
+  const proto::Inspection child = WICK_TRY(names_.inspect(home.object(), {}, claimant_));
+  if (!child.exists()) return Floor();
   const stored::Directory& directory = child.directory();
-  if (directory.entries() > 0 && !(even_sealed_tree && directory.sealed())) {
-    // A name that is held may be on its way out.
+  const bool may_be_emptied = changed_earlier_ != nullptr && changed_earlier_->contains(home.object());
+  if (directory.entries() > 0 && !may_be_emptied && !(even_sealed_tree && directory.sealed())) {
+    // The plan waits, because each remaining name is held by a transaction that may be removing it.
     if (std::cmp_less_equal(directory.entries(), directory.held_size())) return held_up();
     return fail(Code::not_empty, "the directory is not empty");
   }
   Step& step = plan_.add(home.object());
-  step.set_planned(directory.version());
+  if (!may_be_emptied) step.set_planned(directory.version());
   step.set_retire(even_sealed_tree);
-  return directory.version();
+  return Floor{directory.version(), directory.entries() == 0 && directory.vacated() == 0};
 }
 
 Result<void> Planner::unlink(const NameEdit& edit) {
@@ -254,28 +320,33 @@ Result<void> Planner::unlink(const NameEdit& edit) {
     return fail(Code::not_directory, quoted_name(edit.name()) + " is not a directory");
   }
   const bool conflicts = edit.has_if_version() && edit.if_version() != entry.version();
-  const uint64_t floor =
-      entry.home() && !conflicts ? WICK_TRY(retire(entry, edit.unlink() == NameEdit::SEALED_TREE)) : 0;
+  const Floor floor =
+      entry.home() && !conflicts ? WICK_TRY(retire(entry, edit.unlink() == NameEdit::SEALED_TREE)) : Floor();
   Step& step = add_step(edit);
   step.set_planned(entry.version());
-  step.mutable_remove()->set_version_floor(floor);
+  step.mutable_remove()->set_version_floor(floor.version);
+  step.mutable_remove()->set_floor_is_whole(floor.is_whole);
   return {};
 }
 
 Result<void> Planner::restore(const NameEdit& edit) {
-  stored::Entry entry = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::Entry> {
-    const auto past =
+  const auto past = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::PastEntry> {
+    auto found =
         get_record<stored::PastEntry>(view, key::history(call_.object(), edit.name(), edit.restore()));
-    if (past && !past->forgotten()) return past->entry();
+    if (found && !found->forgotten()) return *std::move(found);
     return fail(Code::not_found, "the history of " + quoted_name(edit.name()) + " has no such version");
   }));
-  restrict_entry(entry, call_.capability.rights);
+  const stored::Entry& entry = past.entry();
+  if (entry.home() && past.narrowed()) {
+    const proto::Inspection moved = WICK_TRY(names_.inspect(entry.object()));
+    if (moved.exists()) return take_back(edit, entry, moved);
+  }
   if (entry.home()) {
     Step& revive = plan_.add(entry.object());
     revive.set_generation(entry.generation());
     revive.set_revive(call_.object());
   }
-  Step::Put& put = add_put(edit, kind_of(entry));
+  Step::Put& put = add_put_of_stored(edit, kind_of(entry));
   *put.mutable_entry() = entry;
   if (entry.home()) plan_.steps.back().set_if_version(0);
   if (kind_of(entry) == EntryKind::file) claim_file();
@@ -295,7 +366,7 @@ Result<void> Planner::seal(const NameEdit& edit) {
   step.set_planned(version);
   step.mutable_seal();
 
-  Step::Put& put = add_put(edit, EntryKind::directory);
+  Step::Put& put = add_put_of_stored(edit, EntryKind::directory);
   plan_.steps.back().set_planned(entry.version());
   put.set_amends(true);
   entry.set_sealed(true);

@@ -1,4 +1,5 @@
-// Plans for the calls that name a second directory or object: rename, and revoking through an entry.
+// Plans for the calls that name a second directory or object: rename, taking a moved directory back, and
+// revoking through an entry.
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 
@@ -31,7 +32,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   WICK_TRY(names_.group().require_room());
   placement_.count_edits(1);
   const Capability from = WICK_TRY(Capability::from_wire(request.from_directory()));
-  const proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name()));
+  const proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name(), claimant_));
   if (!source.has_entry()) return no_such_name(request.from_name());
   // A symlink has no capability to restrict, so in the caller's own directory it could be read.
   if (kind_of(source.entry()) == EntryKind::symlink && from.object != call_.object() && !from.allows(kRead)) {
@@ -39,43 +40,95 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   }
   const proto::Inspection old = WICK_TRY(look(request.name()));
   stored::Entry entry = source.entry();
-  restrict_entry(entry, from.rights);
+  if (from.object != call_.object()) restrict_entry(entry, from.rights);
 
   const bool conflicts = request.has_if_version() && request.if_version() != old.entry().version();
   if (from.object == call_.object() && request.from_name() == request.name() && !conflicts) {
     proto::Changed unchanged;
     export_entry(names_.keys(), source.directory(), call_.capability.rights, request.name(), entry,
                  *unchanged.add_entries());
+    if (!call_.capability.allows(kRead)) conceal(*unchanged.mutable_entries(0));
     plan_.reply = unchanged.SerializeAsString();
     return std::move(plan_);
   }
-  const auto make_way = [&]() -> Result<uint64_t> {
-    if (!old.has_entry() || conflicts) return 0;
+  const auto make_way = [&]() -> Result<Floor> {
+    if (!old.has_entry() || conflicts) return Floor();
     WICK_TRY(check_replaceable(entry, old.entry(), request.name()));
-    return old.entry().home() ? retire(old.entry(), false) : 0;
+    return old.entry().home() ? retire(old.entry(), false) : Floor();
   };
-  const Result<uint64_t> floor = make_way();
+  const Result<Floor> floor = make_way();
   if (!floor) {
-    // The source was read earlier. It may have gone since, and even be what is in the way.
-    const proto::Inspection now = WICK_TRY(names_.inspect(from, kWrite, request.from_name()));
+    // The source is read again. It may have gone since the first read, and may even be the entry that is now
+    // in the way.
+    const proto::Inspection now = WICK_TRY(names_.inspect(from, kWrite, request.from_name(), claimant_));
     return now.entry().version() == entry.version() ? fail(floor.error()) : held_up();
+  }
+
+  // If the object has gone or has been revoked, the full entry is worth no more than the narrowed one.
+  bool narrows = shown_rights(source.directory(), entry) != shown_rights(source.directory(), source.entry());
+  if (narrows && entry.object() != 0) {
+    const proto::Inspection object = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
+    narrows = object.exists() && object.generation() == entry.generation();
   }
 
   Step& put = add_name_step(plan_, call_.object(), call_.generation, request.name(), old.entry().version());
   if (request.has_if_version()) put.set_if_version(request.if_version());
   put.set_shown_rights(call_.capability.rights);
-  put.mutable_put()->set_reservation(request.reservation());
-  put.mutable_put()->set_version_floor(*floor);
+  put.set_conceals(!call_.capability.allows(kRead));
+  if (request.has_changed()) put.mutable_put()->set_changed(request.changed());
+  put.mutable_put()->set_uses_claim(request.reservation());
+  put.mutable_put()->set_version_floor(floor->version);
   *put.mutable_put()->mutable_entry() = entry;
-  add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version())
-      .mutable_remove()
-      ->set_moves(true);
+  // The entry that stays in history keeps its reference, so the one that moves needs another.
+  if (narrows && kind_of(entry) == EntryKind::file) claim_file();
+  WICK_TRY(claim_remote_files());
+  Step::Remove& remove =
+      *add_name_step(plan_, from.object, source.generation(), request.from_name(), entry.version())
+           .mutable_remove();
+  remove.set_moves(!narrows);
+  remove.set_narrows(narrows);
 
-  if (entry.home() && from.object != call_.object() && WICK_TRY(names_.inspect(entry.object())).exists()) {
+  if (entry.home() && from.object != call_.object() &&
+      WICK_TRY(names_.inspect(entry.object(), {}, claimant_)).exists()) {
     plan_.add(entry.object()).set_reparent(call_.object());
     plan_.move = {entry.object(), call_.object()};
   }
   return std::move(plan_);
+}
+
+// If the restored entry has the owner's rights it becomes the home again, and the mover's becomes a link. Any
+// other entry comes back as a link.
+Result<void> Planner::take_back(const proto::NameEdit& edit, stored::Entry entry,
+                                const proto::Inspection& moved) {
+  if (moved.generation() != entry.generation())
+    return fail(Code::bad_capability, "the directory's capability has been revoked");
+  const uint64_t parent = moved.directory().parent();
+  proto::InspectRequest request;
+  request.set_object(parent);
+  request.set_home_of(entry.object());
+  const proto::Inspection home = WICK_TRY(names_.inspect(request));
+  entry.set_sealed(moved.directory().sealed());
+  const bool in_place = parent == call_.object() && home.name() == edit.name();
+  const bool movable = home.has_entry() && !home.directory().sealed() && (rights_of(entry) & kOwn) != 0;
+  entry.set_home(in_place || movable);
+
+  Step::Put& put = add_put_of_stored(edit, EntryKind::directory);
+  *put.mutable_entry() = entry;
+  if (in_place) {
+    put.set_amends(true);
+    plan_.steps.back().set_planned(home.entry().version());
+    return {};
+  }
+  plan_.steps.back().set_if_version(0);
+  if (!movable) return {};
+  Step::Put& link =
+      *add_name_step(plan_, parent, home.generation(), home.name(), home.entry().version()).mutable_put();
+  link.set_amends(true);
+  *link.mutable_entry() = home.entry();
+  link.mutable_entry()->set_home(false);
+  plan_.add(entry.object()).set_reparent(call_.object());
+  plan_.move = {entry.object(), call_.object()};
+  return {};
 }
 
 Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {

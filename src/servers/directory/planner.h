@@ -2,6 +2,7 @@
 // steps, so that it fails with `busy` if that has changed by the time it is carried out.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "servers/directory/coordinator.h"
@@ -13,8 +14,14 @@ namespace wick::directory {
 // Makes one plan for one call. The call's capability has been verified.
 class Planner {
  public:
-  Planner(NameGroup& names, Placement& placement, const Call& call)
-      : names_(names), placement_(placement), call_(call) {}
+  Planner(NameGroup& names, Placement& placement, const Call& call, uint64_t claimant)
+      : names_(names), placement_(placement), call_(call), claimant_(claimant) {}
+
+  // For a batch: earlier steps may empty these directories, so only the machine can tell if they may go.
+  Planner& after_changes_to(const std::set<uint64_t>& directories) {
+    changed_earlier_ = &directories;
+    return *this;
+  }
 
   Result<Plan> change(const proto::ChangeRequest& request);
   Result<Plan> rename(const proto::RenameRequest& request);
@@ -22,22 +29,36 @@ class Planner {
   Result<Plan> revoke_entry(const proto::RevokeEntryRequest& request);
 
  private:
-  Result<void> edit(const proto::NameEdit& edit, const proto::ChangeRequest& request, size_t& bulk_used);
+  // The highest version in a directory that goes.
+  struct Floor {
+    uint64_t version = 0;
+    bool is_whole = false;  // As in `Step::Remove`.
+  };
+
+  Result<void> edit(const proto::NameEdit& edit, size_t& bulk_used);
   stored::Step& add_step(const proto::NameEdit& edit);
   stored::Step::Put& add_put(const proto::NameEdit& edit, EntryKind kind);
+  // For an entry that the caller has not supplied, and so may not be allowed to see.
+  stored::Step::Put& add_put_of_stored(const proto::NameEdit& edit, EntryKind kind);
+  Result<void> merge_directory_steps();
 
+  // Has the last step take the claim, if the edit asks for one.
+  Result<void> take_claim(const proto::NameEdit& edit, stored::Claim::Kind kind);
   Result<void> mkdir(const proto::NameEdit& edit);
   Result<void> link(const proto::NameEdit& edit);
   Result<void> link_foreign(const Capability& capability, stored::Entry& entry);
   // For the last step.
   void claim_file();
   Result<void> claim_remote_files();
+  Result<void> admit_saves(const proto::ChangeRequest& request);
   Result<void> set_attributes(const proto::NameEdit& edit);
   Result<void> unlink(const proto::NameEdit& edit);
   Result<void> restore(const proto::NameEdit& edit);
+  // Restores the home entry of a directory that a restricted holder has moved away.
+  Result<void> take_back(const proto::NameEdit& edit, stored::Entry entry, const proto::Inspection& moved);
   Result<void> seal(const proto::NameEdit& edit);
-  // Adds the step that goes with the loss of a directory's home entry. Returns its highest version.
-  Result<uint64_t> retire(const stored::Entry& home, bool even_sealed_tree);
+  // Adds the step that goes with the loss of a directory's home entry.
+  Result<Floor> retire(const stored::Entry& home, bool even_sealed_tree);
 
   Result<proto::Inspection> look(std::string_view name);
   Result<stored::Entry> existing(std::string_view name);
@@ -45,7 +66,10 @@ class Planner {
   NameGroup& names_;
   Placement& placement_;
   const Call& call_;
+  uint64_t claimant_;
+  const std::set<uint64_t>* changed_earlier_ = nullptr;
   Plan plan_;
+  std::vector<std::pair<size_t, Upload>> saves_;  // By step.
   std::vector<size_t> steps_with_remote_files_;
 };
 

@@ -52,7 +52,7 @@ Result<stored::Directory> open_directory(View& view, const ClusterKeys& keys, Gr
     return fail(Code::bad_capability, "the capability is not for an object of this service");
   }
   if (wick::kind_of(object) != ObjectKind::directory) {
-    // Only a genuine capability learns that it is of the wrong kind.
+    // The capability is verified first, so that only a genuine one learns that it is of the wrong kind.
     WICK_TRY(keys.mint().verify(capability, 0));
     return fail(Code::not_directory, "the capability is not for a directory");
   }
@@ -79,6 +79,10 @@ Result<std::optional<stored::Entry>> get_entry(View& view, uint64_t object,
 Result<bool> scan_entries(View& view, uint64_t object, const stored::Directory& directory,
                           std::string_view after, const EntryVisitor& visit) {
   view.observe({object});
+  // A scan passes over every name that the store has erased lately, so it is ended by the count where it can
+  // be.
+  if (directory.entries() == 0 && directory.held().empty()) return true;
+  uint64_t unseen = after.empty() && directory.held().empty() ? directory.entries() : UINT64_MAX;
   const std::string* first_held = nullptr;
   for (const std::string& name : directory.held()) {
     if (name > after && (first_held == nullptr || name < *first_held)) first_held = &name;
@@ -90,8 +94,9 @@ Result<bool> scan_entries(View& view, uint64_t object, const stored::Directory& 
   view.scan(key::entry(object, after) + '\0', end, [&](std::string_view key, std::string_view value) {
     visited = true;
     stopped = !visit(key.substr(key::kPrefixSize), parse_record<stored::Entry>(value));
-    return !stopped;
+    return --unseen > 0 && !stopped;
   });
+  if (unseen == 0) return true;
   if (first_held != nullptr && !visited) return held_up();
   return !stopped && first_held == nullptr;
 }
@@ -121,6 +126,16 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_sealed(directory.sealed() || entry.sealed());
   out.set_serial(entry.serial());
   out.set_changed(entry.changed());
+  out.set_links(entry.links());
+}
+
+void conceal(proto::NameEntry& entry) {
+  proto::NameEntry bare;
+  bare.set_name(entry.name());
+  bare.set_capability(Capability().wire());
+  bare.set_version(entry.version());
+  bare.set_kind(entry.kind());
+  entry = std::move(bare);
 }
 
 }  // namespace wick::directory

@@ -62,5 +62,7 @@ void restrict_entry(stored::Entry& entry, Rights keep);
 // The entry as it is shown to a capability with `rights` for the directory. Never blocks.
 void export_entry(const ClusterKeys& keys, const stored::Directory& directory, Rights rights,
                   std::string_view name, const stored::Entry& entry, proto::NameEntry& out);
+// Leaves only what a change tells a caller who may not look the name up: its version and kind.
+void conceal(proto::NameEntry& entry);
 
 }  // namespace wick::directory

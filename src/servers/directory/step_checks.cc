@@ -1,6 +1,8 @@
 // Whether a step may happen. Nothing here changes the state.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
@@ -35,18 +37,57 @@ bool Steps::reserved_whole_by_another(const Subject& subject, uint64_t reserver)
   return whole.token() != reserver && Duration(whole.expires()) > transaction_.time();
 }
 
+bool Steps::has_claim(const Step& step, uint64_t id, stored::Claim::Kind kind) const {
+  const stored::Claim* claim = names_.claims().find(id);
+  return claim != nullptr && claim->kind() == kind && claim->object() == step.object() &&
+         claim->name() == step.name();
+}
+
+// A directory or a name that another has claimed may differ from what the step was planned for.
+Result<void> Steps::check_claims(const Step& step) {
+  if (step.has_reparent()) return {};
+  const bool changes_names = step.name().empty() ? step.has_retire() || step.has_destroy() || step.has_seal()
+                                                 : !step.put().unfinished();
+  for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
+    if (claim->claimant() == step.claimant() || claim->lapsed()) continue;
+    if (claims_name(step)) return fail(Code::exists, "others are using the name");
+    if (claim->kind() == stored::Claim::DIRECTORY ||
+        (claim->kind() == stored::Claim::NAME && changes_names)) {
+      names_.recalls().contest(claim->id());
+      return held_up();
+    }
+  }
+  return {};
+}
+
 Result<void> Steps::check_name_is_free(const Step& step, const Subject& subject, uint64_t token) {
+  for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
+    if (reserves_against(*claim, step)) return already_exists(step.name());
+  }
   if (subject.entry || reserved_by_another(subject, token)) return already_exists(step.name());
   const bool on_record = subject.reservation && subject.reservation->token() == token;
   if (!on_record && reserved_whole_by_another(subject, step.reserver())) return held_up();
   return {};
 }
 
+// It may have been saved after the recalls that made way for the step.
+bool Steps::is_pending_for_another(const Step& step) const {
+  return std::ranges::any_of(names_.claims().in_directory(step.object(), step.name()),
+                             [&](const stored::Claim* claim) {
+                               return claim->kind() == stored::Claim::PENDING_VERSION && !claim->lapsed() &&
+                                      claim->claimant() != step.claimant();
+                             });
+}
+
 Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   const Step::Put& put = step.put();
+  if (put.unfinished()) return {};
   const uint64_t token = put.reservation();
-  const bool lapsed = token != 0 && (!subject.reservation || subject.reservation->token() != token);
+  const bool lapsed =
+      (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||
+      (put.uses_claim() != 0 && !has_claim(step, put.uses_claim(), stored::Claim::RESERVATION));
   const bool exclusive = lapsed || (step.has_if_version() && step.if_version() == 0);
+  if (lapsed && !put.has_pending() && is_pending_for_another(step)) return already_exists(step.name());
   if (exclusive) WICK_TRY(check_name_is_free(step, subject, token));
   if (!subject.entry || step.has_planned() || put.set_attributes()) return {};
   if (subject.entry->home() ||
@@ -63,11 +104,19 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   const uint64_t version = subject.entry ? subject.entry->version() : 0;
   if (step.has_planned() && step.planned() != version) return held_up();
   if (!subject.entry && (step.has_remove() || step.put().set_attributes())) return no_such_name(step.name());
+  if (step.put().has_pending() && !has_claim(step, step.put().pending(), stored::Claim::PENDING_VERSION))
+    return fail(Code::not_found, "the version is not pending any more");
   WICK_TRY(check_condition(step, version));
 
   if (step.has_put()) return check_put(step, subject);
+  if (claims_name(step)) {
+    const bool is_directory = subject.entry && kind_of(*subject.entry) == EntryKind::directory;
+    return is_directory ? already_exists(step.name()) : Result<void>();
+  }
+  if (step.has_take())
+    return is_pending_for_another(step) ? already_exists(step.name()) : check_name_is_free(step, subject, 0);
   if (step.has_remove() && subject.entry->home() && !step.has_planned()) return held_up();
-  if (step.has_reserve() && step.reserve().action() == proto::NameEdit::TAKE) {
+  if (step.has_reserve() && step.reserve().action() == Step::Reserve::TAKE) {
     return check_name_is_free(step, subject, step.reserve().token());
   }
   return {};
@@ -76,8 +125,10 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
 Result<void> Steps::check_empty(const Step& step, const Subject& subject) {
   if (subject.directory.entries() > 0) return fail(Code::not_empty, "the directory is not empty");
   if (reserved_whole_by_another(subject, 0)) return held_up();
-  bool reserved = false;
-  if (subject.directory.reservations() > 0) {
+  bool reserved =
+      std::ranges::any_of(names_.claims().in_directory(step.object(), {}),
+                          [&](const stored::Claim* claim) { return reserves_against(*claim, step); });
+  if (!reserved && subject.directory.reservations() > 0) {
     const std::string prefix = key::reservation(step.object(), {});
     transaction_.scan(prefix, prefix_end(prefix), [&](std::string_view, std::string_view value) {
       reserved = Duration(parse_record<stored::Reservation>(value).expires()) > transaction_.time();
@@ -91,13 +142,15 @@ Result<void> Steps::check_empty(const Step& step, const Subject& subject) {
 Result<void> Steps::check(const Step& step, const Subject& subject) {
   const stored::Directory& directory = subject.directory;
   if (is_held(directory, {})) return held_up();
+  WICK_TRY(check_claims(step));
   if (step.has_revive() && !directory.removed()) {
     return fail(Code::exists, "the directory has been restored already, under another name");
   }
   const bool gone = directory.removed() && !step.has_revive();
   if (gone || (step.has_generation() && step.generation() != directory.generation())) {
     transaction_.observe({step.object()});
-    // A step that no capability stands behind was planned for a directory that existed.
+    // A step with no capability of its own was planned for a directory that existed, so the plan is made
+    // again.
     if (!step.has_generation()) return held_up();
     if (gone) return fail(Code::not_found, "the directory does not exist any more");
     return fail(Code::bad_capability, "the directory's capability has been revoked");
@@ -106,12 +159,22 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
   if (step.has_reserve()) {
     const bool shared =
         directory.reservations() > 0 || reserved_whole_by_another(subject, step.reserve().token());
-    if (step.reserve().action() == proto::NameEdit::RELEASE || !(shared || directory.sealed())) return {};
+    if (step.reserve().action() == Step::Reserve::RELEASE || !(shared || directory.sealed())) return {};
     return fail(Code::exists, "others are creating files in the directory");
   }
 
+  if (step.has_take()) {
+    const auto is_anothers = [&](const stored::Claim* claim) {
+      return !claim->lapsed() && (claim->claimant() != step.claimant() || claim->name().empty());
+    };
+    const bool shared = std::ranges::any_of(names_.claims().in_directory(step.object(), {}), is_anothers);
+    if (!shared && !directory.sealed() && directory.held().empty()) return {};
+    return fail(Code::exists, "others are using the directory");
+  }
+
   transaction_.observe({step.object()});
-  // These two do not care about names, and a stream of renames must not be able to put them off.
+  // These two steps do not wait for held names, which they do not touch. Otherwise a stream of renames could
+  // put them off for ever.
   if (step.has_revoke() || step.has_reparent()) return {};
   if (!directory.held().empty() || (step.has_planned() && step.planned() != directory.version())) {
     return held_up();

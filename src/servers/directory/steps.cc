@@ -3,7 +3,9 @@
 
 #include <algorithm>
 
-#include "client/name_lease.h"
+#include "client/claims/claimant.h"
+#include "servers/directory/claims/claim_commands.h"
+#include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -14,6 +16,14 @@ using stored::Step;
 
 // Every change to a directory rewrites its record, so the list of holds in it stays short.
 constexpr int kMaxHolds = 64;
+// All of a job's outputs must be held at once.
+constexpr int kMaxHoldsOfStaged = 2048;
+// Backups rely on the time of a change, so a client may not set one that is further than this from the
+// server's.
+constexpr Duration kFurthestOwnTime = 1min;
+// For replaying commands of format 2, in log time.
+constexpr Duration kReservationLease = 6s;
+constexpr Duration kWholeDirectoryLease = 900ms;
 
 uint32_t default_mode(EntryKind kind) {
   if (kind == EntryKind::symlink) return 0777;
@@ -29,7 +39,9 @@ void record_history(Transaction& transaction, uint64_t directory, std::string_vi
   *past.mutable_entry() = std::move(entry);
   past.set_log_time(transaction.time().count());
   past.set_wall_time(transaction.wall_time());
-  past.set_removed(ending != Ending::replaced);
+  past.set_removed(ending != Ending::replaced && ending != Ending::unfinished);
+  past.set_unfinished(ending == Ending::unfinished);
+  past.set_narrowed(ending == Ending::narrowed);
   past.set_forgotten(ending == Ending::forgotten);
   transaction.put(key, past.SerializeAsString());
 }
@@ -43,8 +55,21 @@ void retire_directory(Transaction& transaction, uint64_t object, stored::Directo
   record_history(transaction, object, {}, marker, ending);
 }
 
-Topic Steps::outdated_by(const Step& step) {
-  return {step.object(), step.has_set_time() ? std::string(kDirectoryTime) : step.name()};
+void Steps::invalidate(const Step& step, const Subject& subject) {
+  // A changer keeps the result in its cache, but nobody may cache a name that another's claim hides. So the
+  // whole directory is invalidated, since only that notice reaches the changer too.
+  const auto is_anothers = [&](const stored::Claim* claim) {
+    return hides_names(*claim) && claim->claimant() != step.claimant();
+  };
+  if (!step.name().empty() && !step.has_claim() &&
+      std::ranges::any_of(names_.claims().in_directory(step.object(), step.name()), is_anothers)) {
+    transaction_.invalidate({step.object()});
+  }
+  if (step.has_take() && step.name().empty())
+    return transaction_.invalidate({.object = step.object(), .claimed_by = mark_of(step.claimant())});
+  if (step.has_set_time()) return transaction_.invalidate({step.object(), std::string(kDirectoryTime)});
+  transaction_.invalidate({step.object(), step.name(), subject.entry ? subject.entry->version() : 0});
+  names_.listings().forget(step.object(), step.name());
 }
 
 Steps::Subject Steps::load(const Step& step) {
@@ -70,10 +95,7 @@ void Steps::store(const Step& step, const Subject& subject) {
 }
 
 Result<void> Steps::run(const Step& step) {
-  if (step.has_create()) {
-    create(step);
-    return {};
-  }
+  if (step.has_create()) return create(step);
   if (wick::kind_of(step.object()) == ObjectKind::file) return revoke_file(step);
   Subject subject = load(step);
   WICK_TRY(check(step, subject));
@@ -87,15 +109,18 @@ Result<void> Steps::hold(Step& step) {
     return {};
   }
   if (step.has_create()) {
-    create(step);
+    WICK_TRY(create(step));
     step.set_object(created_);
   }
   Subject subject = load(step);
   if (!step.has_create()) {
     WICK_TRY(check(step, subject));
-    transaction_.invalidate(outdated_by(step));
+    invalidate(step, subject);
   }
-  if (subject.directory.held_size() >= kMaxHolds) return held_up();
+  const bool names_version = step.put().has_pending();
+  if (names_version && !names_.claims().find(step.put().pending())->staged())
+    return fail(Code::invalid, "only a staged version can be named from another group");
+  if (subject.directory.held_size() >= (names_version ? kMaxHoldsOfStaged : kMaxHolds)) return held_up();
   subject.directory.add_held(step.name());
   // The caller may be answered before the step is finished, and may then ask for the time.
   if (!step.name().empty()) subject.directory.set_modified(transaction_.wall_time());
@@ -105,7 +130,11 @@ Result<void> Steps::hold(Step& step) {
 
 void Steps::finish(const Step& step, bool commit) {
   if (step.has_serialise()) return transaction_.erase(key::kMoveLock);
-  if (step.has_create() && !commit) return transaction_.erase(key::directory(step.object()));
+  if (step.has_create() && !commit) {
+    if (has_claim(step, step.claim().id(), stored::Claim::DIRECTORY))
+      names_.claims().erase(transaction_, step.claim().id());
+    return transaction_.erase(key::directory(step.object()));
+  }
   Subject subject = load(step);
   auto& held = *subject.directory.mutable_held();
   const auto hold = std::ranges::find(held, step.name());
@@ -120,7 +149,7 @@ void Steps::finish(const Step& step, bool commit) {
 
 Result<void> Steps::perform(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
-  if (!step.has_reserve()) transaction_.invalidate(outdated_by(step));
+  if (!step.has_reserve() && !(step.has_take() && !hides_names(step.claim()))) invalidate(step, subject);
   switch (step.action_case()) {
     case Step::kPut:
       WICK_TRY(put(step, subject));
@@ -130,6 +159,11 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       break;
     case Step::kReserve:
       reserve(step, subject);
+      break;
+    case Step::kTake:
+      WICK_TRY(take_claim(step, step.object()));
+      if (!sets_time_when_granted(step.claim())) return {};
+      directory.set_modified(transaction_.wall_time());
       break;
     case Step::kRetire:
       retire_directory(transaction_, step.object(), directory, Ending::removed);
@@ -163,6 +197,13 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
 Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subject) {
   stored::Entry entry = put.set_attributes() ? *subject.entry : put.entry();
   if (entry.home() && entry.object() == 0) entry.set_object(created_);
+  if (put.has_pending()) {
+    const stored::Entry& saved = names_.claims().find(put.pending())->pending().put().entry();
+    entry.set_object(saved.object());
+    entry.set_size(saved.size());
+    entry.set_content(saved.content());
+    names_.claims().erase(transaction_, put.pending());
+  }
   if (put.has_admitted() || put.add_reference()) {
     Catalogue& catalogue = names_.catalogue();
     File file = WICK_TRY(put.has_admitted()
@@ -187,7 +228,11 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
   }
   if (put.has_mode()) entry.set_mode(put.mode());
   if (put.has_modified()) entry.set_modified(put.modified());
-  entry.set_changed(transaction_.wall_time());
+  if (put.has_links()) entry.set_links(put.links());
+  const int64_t now = transaction_.wall_time();
+  const bool is_recent =
+      put.changed() > now - kFurthestOwnTime.count() && put.changed() < now + kFurthestOwnTime.count();
+  entry.set_changed(put.has_changed() && is_recent ? put.changed() : now);
   return entry;
 }
 
@@ -195,32 +240,79 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   const Step::Put& put = step.put();
   stored::Directory& directory = subject.directory;
   stored::Entry entry = WICK_TRY(new_entry(put, subject));
-  directory.set_version(std::max(directory.version(), put.version_floor()) + 1);
+  if (step.has_claim()) return keep_pending(step, std::move(entry));
+  directory.set_version(versions_.after(std::max(directory.version(), put.version_floor())));
+  note_floor(directory, put);
   entry.set_version(directory.version());
+  if (step.has_shown_rights()) {
+    export_entry(names_.keys(), directory, step.shown_rights(), step.name(), entry, *reply_.add_entries());
+    if (step.conceals()) conceal(*reply_.mutable_entries()->rbegin());
+  }
+  if (put.unfinished()) {
+    record_history(transaction_, step.object(), step.name(), std::move(entry), Ending::unfinished);
+    return {};
+  }
   if (!put.amends() && !put.set_attributes()) {
-    directory.set_modified(transaction_.wall_time());
+    end_lapsed_claims(names_, transaction_, step);
+    // A claim on the name has set the time already.
+    if (std::ranges::count(names_.claims().in_directory(step.object(), step.name()), stored::Claim::NAME,
+                           &stored::Claim::kind) == 0)
+      directory.set_modified(transaction_.wall_time());
     if (subject.entry) {
-      record_history(transaction_, step.object(), step.name(), std::move(*subject.entry), Ending::replaced);
+      if (is_tree_with_ticks(*subject.entry)) note_vacated(directory, step.name());
+      const bool outgrown = subject.entry->interim() && subject.entry->version() == put.outgrows();
+      record_history(transaction_, step.object(), step.name(), std::move(*subject.entry),
+                     outgrown ? Ending::forgotten : Ending::replaced);
     } else {
       directory.set_entries(directory.entries() + 1);
     }
   }
   if (!reserved_by_another(subject, put.reservation())) end_reservation(step, subject);
+  if (has_claim(step, put.uses_claim(), stored::Claim::RESERVATION))
+    names_.claims().erase(transaction_, put.uses_claim());
   transaction_.put(key::entry(step.object(), step.name()), entry.SerializeAsString());
-  if (step.has_shown_rights()) {
-    export_entry(names_.keys(), directory, step.shown_rights(), step.name(), entry, *reply_.add_entries());
-  }
   return {};
+}
+
+Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
+  stored::Claim claim = step.claim();
+  claim.set_object(directory);
+  claim.set_name(step.name());
+  if (claim.spares() > 0) claim.set_first_spare(take_sequences(claim.spares()));
+  return names_.claims().put(transaction_, std::move(claim));
+}
+
+Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
+  export_entry(names_.keys(), {}, step.shown_rights(), step.name(), entry, *reply_.add_entries());
+  if (has_claim(step, step.claim().id(), stored::Claim::PENDING_VERSION))
+    drop_pending(names_, transaction_, names_.claims().find(step.claim().id())->pending());
+  Step later = step;
+  later.clear_claim();
+  later.clear_shown_rights();
+  later.mutable_put()->clear_source();
+  *later.mutable_put()->mutable_entry() = std::move(entry);
+  Step taking = step;
+  *taking.mutable_claim()->mutable_pending() = std::move(later);
+  return take_claim(taking, step.object());
+}
+
+// The versions that earlier formats gave are below all of today's.
+bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
+  return kind_of(entry) == EntryKind::directory && format_ >= kFirstFormatWithTicks;
 }
 
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
   if (!step.remove().moves()) {
-    record_history(transaction_, step.object(), step.name(), *subject.entry, Ending::removed);
+    record_history(transaction_, step.object(), step.name(), *subject.entry,
+                   step.remove().narrows() ? Ending::narrowed : Ending::removed);
   }
+  end_lapsed_claims(names_, transaction_, step);
   transaction_.erase(key::entry(step.object(), step.name()));
   directory.set_entries(directory.entries() - 1);
-  directory.set_version(std::max(directory.version(), step.remove().version_floor()) + 1);
+  directory.set_version(versions_.after(std::max(directory.version(), step.remove().version_floor())));
+  if (is_tree_with_ticks(*subject.entry) && !step.remove().floor_is_whole())
+    note_vacated(directory, step.name());
   directory.set_modified(transaction_.wall_time());
 }
 
@@ -229,10 +321,10 @@ void Steps::reserve(const Step& step, Subject& subject) {
   const uint64_t token = step.reserve().token();
   const bool held = subject.reservation && subject.reservation->token() == token;
   const bool takes =
-      step.reserve().action() == proto::NameEdit::TAKE ||
-      (step.reserve().action() == proto::NameEdit::TAKE_IF_FREE && check_name_is_free(step, subject, token));
+      step.reserve().action() == Step::Reserve::TAKE ||
+      (step.reserve().action() == Step::Reserve::TAKE_IF_FREE && check_name_is_free(step, subject, token));
   if (!takes && !held) return;
-  if (step.reserve().action() == proto::NameEdit::RELEASE) return end_reservation(step, subject);
+  if (step.reserve().action() == Step::Reserve::RELEASE) return end_reservation(step, subject);
   if (!subject.reservation) subject.directory.set_reservations(subject.directory.reservations() + 1);
   stored::Reservation reservation;
   reservation.set_token(token);
@@ -241,7 +333,7 @@ void Steps::reserve(const Step& step, Subject& subject) {
 }
 
 void Steps::reserve_whole(const Step& step, stored::Directory& directory) {
-  if (step.reserve().action() != proto::NameEdit::RELEASE) {
+  if (step.reserve().action() != Step::Reserve::RELEASE) {
     directory.mutable_reserved_whole()->set_token(step.reserve().token());
     directory.mutable_reserved_whole()->set_expires((transaction_.time() + kWholeDirectoryLease).count());
   } else if (directory.reserved_whole().token() == step.reserve().token()) {
@@ -256,16 +348,39 @@ void Steps::end_reservation(const Step& step, Subject& subject) {
   subject.directory.set_reservations(subject.directory.reservations() - 1);
 }
 
-void Steps::create(const Step& step) {
+uint64_t Steps::take_sequences(uint64_t count) {
   auto counters = get_record<stored::DirectoryCounters>(transaction_, key::kCounters)
                       .value_or(stored::DirectoryCounters());
-  counters.set_format(kFormat);
-  counters.set_last_sequence(std::max(counters.last_sequence(), sequence_of(kRootDirectory)) + 1);
+  const uint64_t first = std::max(counters.last_sequence(), sequence_of(kRootDirectory)) + 1;
+  counters.set_format(format_);
+  counters.set_last_sequence(first + count - 1);
   transaction_.put(key::kCounters, counters.SerializeAsString());
-  created_ = object_number(names_.id(), ObjectKind::directory, counters.last_sequence());
+  return first;
+}
+
+Result<void> Steps::use_spare(const Step& step) {
+  const stored::Claim* found = names_.claims().find(step.spare_of());
+  const uint64_t used = found == nullptr ? 0 : sequence_of(step.object()) - found->first_spare() + 1;
+  if (used == 0 || used > found->spares()) return fail(Code::fenced, "a claim on a directory has been lost");
+  stored::Claim claim = *found;
+  claim.set_first_spare(claim.first_spare() + used);
+  claim.set_spares(claim.spares() - used);
+  return names_.claims().put(transaction_, std::move(claim));
+}
+
+Result<void> Steps::create(const Step& step) {
+  // An earlier attempt at the same call keeps the claim's id until its part has been aborted.
+  if (const stored::Claim* earlier = step.has_claim() ? names_.claims().find(step.claim().id()) : nullptr) {
+    const auto directory = find_directory(transaction_, earlier->object());
+    if (directory && is_held(*directory, {})) return held_up();
+  }
+  if (step.spare_of() != 0) WICK_TRY(use_spare(step));
+  created_ = step.spare_of() != 0 ? step.object()
+                                  : object_number(names_.id(), ObjectKind::directory, take_sequences(1));
   stored::Directory directory = step.create();
   if (directory.modified() == 0) directory.set_modified(transaction_.wall_time());
   transaction_.put(key::directory(created_), directory.SerializeAsString());
+  return step.has_claim() ? take_claim(step, created_) : Result<void>();
 }
 
 Result<void> Steps::revoke_file(const Step& step) {

@@ -9,12 +9,18 @@
 
 #include "protocol/directory.pb.h"
 #include "servers/directory/name_group.h"
+#include "servers/directory/versions.h"
 
 namespace wick::directory {
 
 class Steps {
  public:
-  Steps(NameGroup& names, Transaction& transaction) : names_(names), transaction_(transaction) {}
+  // The format is the command's.
+  Steps(NameGroup& names, Transaction& transaction, uint32_t format)
+      : names_(names),
+        transaction_(transaction),
+        format_(format),
+        versions_(transaction, names.id(), format) {}
 
   // `busy` if something that it needs is held, or is not as it was planned.
   Result<void> run(const stored::Step& step);
@@ -40,28 +46,40 @@ class Steps {
   Result<void> check_name_step(const stored::Step& step, const Subject& subject);
   Result<void> check_put(const stored::Step& step, const Subject& subject);
   Result<void> check_empty(const stored::Step& step, const Subject& subject);
-  static Topic outdated_by(const stored::Step& step);
+  bool is_pending_for_another(const stored::Step& step) const;
   Result<void> check_name_is_free(const stored::Step& step, const Subject& subject, uint64_t token);
   bool reserved_whole_by_another(const Subject& subject, uint64_t reserver) const;
   bool reserved_by_another(const Subject& subject, uint64_t token) const;
 
+  void invalidate(const stored::Step& step, const Subject& subject);
+  Result<void> check_claims(const stored::Step& step);
+  bool has_claim(const stored::Step& step, uint64_t id, stored::Claim::Kind kind) const;
+
+  Result<void> take_claim(const stored::Step& step, uint64_t directory);
+  // Gives the first of so many sequence numbers for directories.
+  uint64_t take_sequences(uint64_t count);
+  Result<void> use_spare(const stored::Step& step);
+  Result<void> keep_pending(const stored::Step& step, stored::Entry entry);
   Result<void> perform(const stored::Step& step, Subject& subject);
   Result<void> put(const stored::Step& step, Subject& subject);
   Result<stored::Entry> new_entry(const stored::Step::Put& put, const Subject& subject);
+  bool is_tree_with_ticks(const stored::Entry& entry) const;
   void remove(const stored::Step& step, Subject& subject);
   void reserve(const stored::Step& step, Subject& subject);
   void reserve_whole(const stored::Step& step, stored::Directory& directory);
   void end_reservation(const stored::Step& step, Subject& subject);
-  void create(const stored::Step& step);
+  Result<void> create(const stored::Step& step);
   Result<void> revoke_file(const stored::Step& step);
 
   NameGroup& names_;
   Transaction& transaction_;
+  uint32_t format_;
+  Versions versions_;
   uint64_t created_ = 0;
   proto::Changed reply_;
 };
 
-enum class Ending : uint8_t { replaced, removed, forgotten };
+enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished };
 
 // Keeps an entry until the retention time has passed, unless it is forgotten.
 void record_history(Transaction& transaction, uint64_t directory, std::string_view name, stored::Entry entry,

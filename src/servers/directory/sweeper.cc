@@ -45,7 +45,7 @@ void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory
     transaction.invalidate({entry.object()});
   }
   directory.set_entries(directory.entries() - page.size());
-  // What is left of it must not be restored.
+  // Raising the generation keeps the half-dismantled directory from being restored.
   directory.set_generation(directory.generation() + 1);
   transaction.put(key::directory(object), directory.SerializeAsString());
 }
@@ -87,7 +87,7 @@ Result<void> each_page(NameGroup& names, std::string_view prefix, const Chooser&
       return {};
     }));
     if (!chosen.empty()) WICK_TRY(act(chosen));
-    if (!from.empty()) names.loop().sleep_for(2ms);  // Callers come first.
+    if (!from.empty()) names.loop().sleep_for(2ms);  // The pause gives callers priority.
   }
   return {};
 }
@@ -126,7 +126,7 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
   return {};
 }
 
-// False if it could not end all that it should have.
+// Returns false if something that has expired could not be erased.
 bool sweep_once(NameGroup& names) {
   const Chooser lapsed = [](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
     if (Duration(parse_record<stored::Reservation>(value).expires()) > time) return std::nullopt;

@@ -9,7 +9,7 @@
 
 namespace wick::directory {
 
-// The leader's duty.
+// Runs for as long as this server leads the group.
 void sweep(NameGroup& names);
 
 // On the leader: has the name's versions, or with no name all the directory's, swept now whatever their age.

@@ -69,6 +69,17 @@ proto::AccountList accounts_after(View& view, std::string_view name) {
   return list;
 }
 
+// Numbers are given out in turn, so this also finds those that earlier releases removed.
+std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last) {
+  const uint64_t end = std::min(number_at(view, "c"), last + kAccountsPerPage);
+  if (last >= end) return std::nullopt;
+  std::vector<uint64_t> removed;
+  while (last < end) {
+    if (!load_account(view, ++last)) removed.push_back(last);
+  }
+  return removed;
+}
+
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request) {
   if (request.name().empty() || request.name().size() > kMaxAccountName) {

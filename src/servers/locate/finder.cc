@@ -1,39 +1,84 @@
 #include "servers/locate/finder.h"
 
-#include "client/locator.h"
+#include "client/locate/locator.h"
+#include "replica/raft/succession.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
 namespace {
 
 constexpr std::chrono::milliseconds kLongestWait = 2min;
-// After this long without the leader's answer, a member's own copy of the table is better than nothing.
+// After this long without the leader's answer, a member answers from its own copy of the table.
 constexpr Duration kLeaderPatience = 200ms;
-// Longer than an election takes.
+// This is longer than an election takes.
 constexpr Duration kSuccessorWait = 600ms;
-// A server that has just come back may well complete a majority, and callers gain nothing by asking
-// elsewhere.
+// Queries wait longer just after a server has come back, since it may complete a majority, and callers gain
+// nothing by asking elsewhere.
 constexpr Duration kWaitAfterReturn = 2s;
-constexpr Duration kLookGap = 5ms;
+// A leader that has been silent for this long has failed, and not handed over.
+constexpr Duration kFailedAfter = 100ms;
+// The groups of one failed leader elect at about the same time, and one answer should tell of them all.
+constexpr Duration kWaitForOtherGroups = 100ms;
+constexpr Duration kLookGap = 1ms;
 
 }  // namespace
 
 proto::ClusterMap Finder::map_with_leaders() const {
-  proto::ClusterMap map = *context_.session.locator().known();
+  return with_leaders(*context_.session.locator().known());
+}
+
+proto::ClusterMap Finder::with_leaders(proto::ClusterMap map) const {
   map.clear_group_leaders();
-  for (GroupId group = 0; group < kGroups; ++group)
-    map.add_group_leaders(context_.replicas.status(group).leader);
+  map.clear_group_successors();
+  for (size_t group = 0; group < succession_.size(); ++group) {
+    const ServerId leader = context_.replicas.status(group).leader;
+    const auto next = std::ranges::find_if(succession_[group], [&](ServerId one) { return one != leader; });
+    map.add_group_leaders(leader);
+    map.add_group_successors(next != succession_[group].end() ? *next : 0);
+  }
   return map;
+}
+
+// A leader that handed over tells its callers where to go, so that is not worth an answer to every session.
+void Finder::note_leader(GroupId group, ServerId leader) {
+  const ServerId previous = std::exchange(last_leaders_[group], leader);
+  const bool failed = previous != 0 && context_.replicas.silence(previous) >= kFailedAfter;
+  successors_[group] = failed ? leader : 0;
+  told_[group] = 0;
+  if (!failed) return;
+  if (std::ranges::count(last_leaders_, previous) == 0) {
+    next_news_.start(context_.loop().now());
+  } else if (!next_news_.running()) {
+    next_news_.start(context_.loop().now() + kWaitForOtherGroups);
+  }
+}
+
+void Finder::tell_of_successors() {
+  told_ = successors_;
+  map_changed_.notify_all();
+}
+
+bool Finder::has_new_leader(const proto::MapQuery& query) const {
+  for (GroupId group = 0; group < std::min<int>(query.leaders_size(), kMostGroups); ++group) {
+    if (told_[group] == 0 || told_[group] == query.leaders(group)) continue;
+    const ServerId leader = context_.replicas.status(group).leader;
+    if (leader != 0 && leader != query.leaders(group)) return true;
+  }
+  return false;
 }
 
 Result<proto::ClusterMap> Finder::get_map(Call& /*call*/, const proto::MapQuery& query) {
   ++requests_;
   const auto wait = std::min(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
   if (wait > 0ms) {
-    map_changed_.wait_for([&] { return has_news(*context_.session.locator().known(), query); },
-                          context_.loop().now() + wait);
+    map_changed_.wait_for(
+        [&] { return has_news(*context_.session.locator().known(), query) || has_new_leader(query); },
+        context_.loop().now() + wait);
   }
-  return map_with_leaders();
+  // Every session is told of a failover at once, so that answer is kept small.
+  const auto map = context_.session.locator().known();
+  const bool has_the_rest = !query.leaders().empty() && !is_ahead(*map, query) && !has_news(*map, query);
+  return has_the_rest ? with_leaders({}) : with_leaders(*map);
 }
 
 Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& query) {
@@ -59,11 +104,15 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
 }
 
 Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::LeaderQuery& query) {
-  if (query.group() >= kGroups) return fail(Code::invalid, "there is no such group");
+  if (query.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
   ++requests_;
   const uint64_t& leader = leaders_[query.group()];
   const bool doubted_here = query.doubted() == context_.kernel().address().packed();
-  const auto settled = [&] { return leader == 0 ? doubted_here : leader != query.doubted(); };
+  bool was_leaderless = false;
+  const auto settled = [&] {
+    was_leaderless |= leader == 0;
+    return leader == 0 ? doubted_here : was_leaderless || leader != query.doubted();
+  };
   const Instant asked = context_.loop().now();
   for (Instant until = asked + kSuccessorWait; until > context_.loop().now();) {
     leaders_wanted_until_ = std::max(leaders_wanted_until_, until);
@@ -81,12 +130,20 @@ Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::Leade
 void Finder::on_map_changed(const proto::ClusterMap& map) {
   const uint64_t versions = summary_of(map).address_versions();
   if (std::exchange(address_versions_, versions) != versions) last_return_ = context_.loop().now();
+  succession_ =
+      replica::place_groups(std::vector(map.servers().begin(), map.servers().end()), begun_groups(map));
+  for (size_t group = 0; group < succession_.size(); ++group) {
+    std::vector<ServerId>& members = succession_[group];
+    const ServerId preferred = members.empty() ? 0 : members.front();
+    std::ranges::sort(members, {},
+                      [&](ServerId one) { return replica::place_in_succession(group, one, preferred); });
+  }
   map_changed_.notify_all();
 }
 
 void Finder::look_at_leaders() {
   const auto map = context_.session.locator().known();
-  for (GroupId group = 0; group < kGroups; ++group) {
+  for (GroupId group = 0; group < context_.replicas.groups(); ++group) {
     const proto::ServerRecord* server = find_server(*map, context_.replicas.status(group).leader);
     const uint64_t address = server != nullptr ? server->address() : 0;
     if (std::exchange(leaders_[group], address) != address) leaders_changed_.notify_all();

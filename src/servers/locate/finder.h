@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/locate.wick.h"
+#include "replica/host/placement.h"
 #include "servers/common/context.h"
 
 namespace wick::locate {
@@ -15,7 +16,10 @@ class Finder final : public proto::FinderService {
         map_changed_(map_changed),
         requests_(context.loop().counter("locate_requests_total")),
         leaders_changed_(context.loop()),
-        next_look_(context.loop(), [this] { look_at_leaders(); }) {}
+        next_look_(context.loop(), [this] { look_at_leaders(); }),
+        next_news_(context.loop(), [this] { tell_of_successors(); }) {
+    context.replicas.on_new_leader([this](GroupId group, ServerId leader) { note_leader(group, leader); });
+  }
 
   void on_map_changed(const proto::ClusterMap& map);
 
@@ -28,6 +32,10 @@ class Finder final : public proto::FinderService {
   Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
 
   proto::ClusterMap map_with_leaders() const;
+  proto::ClusterMap with_leaders(proto::ClusterMap map) const;
+  void note_leader(GroupId group, ServerId leader);
+  void tell_of_successors();
+  bool has_new_leader(const proto::MapQuery& query) const;
   void look_at_leaders();
 
   const ServerContext& context_;
@@ -35,11 +43,17 @@ class Finder final : public proto::FinderService {
   int64_t& requests_;
   uint64_t address_versions_ = 0;
   Instant last_return_;  // When a server, perhaps this one, was last heard to have started.
+  // Each group's last known leader, even if it has fallen silent.
+  std::array<ServerId, kMostGroups> last_leaders_{};
+  std::array<ServerId, kMostGroups> successors_{};  // Those that took over from a silent leader, or 0.
+  std::array<ServerId, kMostGroups> told_{};        // The successors that sessions may be told of so far.
   // Packed addresses, or 0. They are kept fresh only while callers may be waiting for a change.
-  std::array<uint64_t, kGroups> leaders_{};
+  std::array<uint64_t, kMostGroups> leaders_{};
+  replica::Placement succession_;  // The members of each group, in the order in which they campaign.
   Instant leaders_wanted_until_;
   Signal leaders_changed_;
   Timer next_look_;
+  Timer next_news_;
 };
 
 }  // namespace wick::locate

@@ -4,8 +4,9 @@
 
 #include <set>
 
-#include "client/locator.h"
+#include "client/locate/locator.h"
 #include "servers/locate/finder.h"
+#include "servers/locate/group_founder.h"
 #include "servers/locate/table_service.h"
 
 namespace wick {
@@ -22,6 +23,7 @@ class LocateServer final : public Hosted {
         map_changed_(context.loop()),
         table_(context.keys, [this](const proto::ClusterMap& roster) { locator_.learn(roster); }),
         table_service_(context_),
+        founder_(context_, map_changed_, [this] { return table_service_.tell_groups_of_removals(); }),
         finder_(context_, map_changed_),
         cluster_port_(context.kernel(), context.keys.cluster_key()),
         threads_(context.loop()) {
@@ -29,6 +31,8 @@ class LocateServer final : public Hosted {
     group.add_machine(MachineId::locate, table_);
     group.add_service(table_service_);
     group.while_leading([this, &group] { keep_table_current(group); });
+    group.while_leading([this] { table_service_.spread_removals(); });
+    group.while_leading([this] { founder_.run(); });
     cluster_port_.add(finder_);
     context.own_port.add(finder_);
 
@@ -43,14 +47,15 @@ class LocateServer final : public Hosted {
  private:
   void learn_ports() {
     proto::ClusterMap ports;
-    for (GroupId group = 0; group < kGroups; ++group) {
+    for (GroupId group = 0; group < kMostGroups; ++group) {
       ports.add_group_ports(context_.keys.group_key(group).port.wire());
     }
     ports.set_locate_key(std::string(view_of(context_.keys.group_key(kLocateGroup).public_key)));
     locator_.learn(ports);
   }
 
-  // The wall clock only saves a second round when this server has forgotten its last version.
+  // The new version is based on the wall clock. That only saves a second round, if this server has forgotten
+  // its last version.
   void claim_address() {
     const auto map = locator_.known();
     const proto::ServerRecord* known = find_server(*map, context_.self);
@@ -121,6 +126,7 @@ class LocateServer final : public Hosted {
   std::set<ServerId> peers_;
   locate::Table table_;
   locate::TableService table_service_;
+  locate::GroupFounder founder_;
   locate::Finder finder_;
   Server cluster_port_;
   Threads threads_;

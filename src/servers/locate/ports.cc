@@ -7,7 +7,7 @@
 namespace wick::locate {
 namespace {
 
-// An instance loads them all before it serves.
+// The number is bounded because an instance loads all of its service's generations before it serves.
 constexpr uint32_t kMaxGenerations = 1'000'000;
 
 std::string port_key(std::string_view port) { return "p" + std::string(port); }

@@ -1,7 +1,8 @@
-// The servers of the cluster. One that is gone stays listed, so that its id is never used again.
+// The servers and groups of the cluster. A server that is gone stays listed, so that its id is never used
+// again.
 #include <algorithm>
 
-#include "client/cluster_map.h"
+#include "client/locate/cluster_map.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -18,6 +19,8 @@ void store(Transaction& transaction, proto::ClusterMap& map) {
   map.clear_group_leaders();
   transaction.put(kRosterKey, map.SerializeAsString());
 }
+
+std::string founders_key(GroupId group) { return "f" + big_endian(group); }
 
 ServerRecord* present_server(proto::ClusterMap& map, std::string_view name) {
   for (ServerRecord& server : *map.mutable_servers()) {
@@ -66,6 +69,28 @@ Result<ServerRecord> set_server_state(Transaction& transaction, const ServerReco
   }
   store(transaction, map);
   return *server;
+}
+
+Result<Founders> founders_of(View& view, GroupId group) {
+  if (auto founders = get_record<Founders>(view, founders_key(group))) return *std::move(founders);
+  return fail(Code::not_found, "the group is not being added");
+}
+
+void begin_groups(Transaction& transaction, const Command::BeginGroups& command) {
+  proto::ClusterMap map = roster(transaction);
+  if (command.groups_size() <= begun_groups(map)) return;
+  for (int group = begun_groups(map); group < command.groups_size(); ++group)
+    transaction.put(founders_key(group), command.groups(group).SerializeAsString());
+  map.set_begun_groups(command.groups_size());
+  store(transaction, map);
+}
+
+void mark_groups_open(Transaction& transaction, GroupId groups) {
+  proto::ClusterMap map = roster(transaction);
+  if (groups <= open_groups(map)) return;
+  for (GroupId group = open_groups(map); group < groups; ++group) transaction.erase(founders_key(group));
+  map.set_open_groups(groups);
+  store(transaction, map);
 }
 
 }  // namespace wick::locate

@@ -44,6 +44,10 @@ Result<std::string> Table::change_roster(Transaction& transaction, const Command
     reply = WICK_TRY(add_server(transaction, command.add_server())).SerializeAsString();
   } else if (command.has_set_server_state()) {
     reply = WICK_TRY(set_server_state(transaction, command.set_server_state())).SerializeAsString();
+  } else if (command.has_begin_groups()) {
+    begin_groups(transaction, command.begin_groups());
+  } else if (command.has_open_groups()) {
+    mark_groups_open(transaction, command.open_groups());
   } else {
     WICK_CHECK(command.has_record_addresses());
     record_addresses(transaction, command.record_addresses());

@@ -6,6 +6,7 @@
 //   b ACCOUNT NAME      the port of a node's present boot
 //   a ACCOUNT           an AccountRecord
 //   n NAME              an account's number
+//   f GROUP             the Founders of a group that is not open yet
 //   c                   the last account number
 #pragma once
 
@@ -35,10 +36,13 @@ Result<void> set_generation(Transaction& transaction, const Command::SetGenerati
 // Accounts.
 Result<uint64_t> pass_generation(View& view, uint64_t pass);
 proto::AccountList accounts_after(View& view, std::string_view name);
+// Those of the next few numbers after `last` whose accounts have been removed. Moves `last` on; nothing at
+// the end.
+std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last);
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request);
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name);
-// No generation destroys the pass.
+// With no generation, the pass is destroyed.
 void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<uint64_t> generation);
 
 // Servers.
@@ -46,6 +50,11 @@ proto::ClusterMap roster(View& view);
 void record_addresses(Transaction& transaction, const proto::ClusterMap& news);
 Result<proto::ServerRecord> add_server(Transaction& transaction, proto::ServerRecord server);
 Result<proto::ServerRecord> set_server_state(Transaction& transaction, const proto::ServerRecord& change);
+
+// Groups.
+Result<Founders> founders_of(View& view, GroupId group);
+void begin_groups(Transaction& transaction, const Command::BeginGroups& command);
+void mark_groups_open(Transaction& transaction, GroupId groups);
 
 class Table final : public StateMachine {
  public:

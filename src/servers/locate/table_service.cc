@@ -1,12 +1,21 @@
 #include "servers/locate/table_service.h"
 
+#include <fmt/format.h>
+
+#include "protocol/group_counts.h"
 #include "protocol/port_proof.h"
+#include "protocol/retry.h"
+#include "servers/common/callers.h"
+#include "servers/common/silence.h"
+#include "servers/locate/group_founder.h"
+#include "servers/storage/roster_news.h"
 
 namespace wick::locate {
 namespace {
 
-constexpr uint32_t kGenerationsPerPage = 50'000;
+constexpr uint32_t kGenerationsPerPage = 4096;
 constexpr size_t kMaxNodeName = 255;
+constexpr Duration kRemovalRetryPause = 200ms;
 
 Result<void> require_admin(const Call& call) {
   if (kind_of(call.object()) == ObjectKind::admin_pass) return {};
@@ -69,7 +78,8 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
   command.mutable_enlist()->set_port(WICK_TRY(proven(registration.proof())));
   command.mutable_enlist()->set_address(call.from.packed());
   command.mutable_enlist()->set_node_name(registration.node_name());
-  // A service that moves, or a node that restarts, replaces its record, and must be found again.
+  // An existing record may be replaced even when the disks are full, because a service that moves or a node
+  // that restarts must be found again.
   WICK_TRY(group_.read([&](View& view) -> Result<void> {
     return was_enlisted(view, sequence_of(call.object()), command.enlist()) ? Result<void>()
                                                                             : group_.require_room();
@@ -120,7 +130,44 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
   WICK_TRY(require_admin(call));
   Command command;
   command.set_remove_account(request.name());
-  return commit<proto::Account>(call, command);
+  Result<proto::Account> account = commit<proto::Account>(call, command);
+  ++removals_;
+  removed_.notify_all();
+  return account;
+}
+
+Result<proto::Nothing> TableService::finish_removals(Call& call, const proto::Nothing& /*request*/) {
+  WICK_TRY(require_admin(call));
+  WICK_TRY(busy_if_silent(tell_groups_of_removals()));
+  return proto::Nothing();
+}
+
+Result<proto::ClusterMap> TableService::read_roster() {
+  return group_.query([](View& view) -> Result<proto::ClusterMap> { return roster(view); });
+}
+
+Result<void> TableService::tell_groups_of_removals() {
+  WICK_TRY(shut_out_removed());
+  return files::announce_departures(context_, WICK_TRY(read_roster()));
+}
+
+Result<void> TableService::shut_out_removed() {
+  using Page = std::optional<std::vector<uint64_t>>;
+  for (uint64_t last = kFounderAccount;; context_.loop().yield()) {
+    const Page page =
+        WICK_TRY(group_.query([&](View& view) -> Result<Page> { return removed_after(view, last); }));
+    if (!page) return {};
+    if (!page->empty()) WICK_TRY(shut_out(context_, *page));
+  }
+}
+
+void TableService::spread_removals() {
+  while (true) {
+    const uint64_t known = removals_;
+    std::ignore =
+        retry({context_.loop(), kRemovalRetryPause}, [this] { return shut_out_removed(); }, any_error);
+    removed_.wait_for([&] { return removals_ != known; });
+  }
 }
 
 Result<proto::AccountList> TableService::list_accounts(Call& call, const proto::AccountRequest& request) {
@@ -143,6 +190,27 @@ Result<proto::ServerRecord> TableService::set_server_state(Call& call, const pro
   Command command;
   *command.mutable_set_server_state() = server;
   return commit<proto::ServerRecord>(call, command);
+}
+
+Result<proto::NameGroups> TableService::add_name_groups(Call& call, const proto::NameGroups& wanted) {
+  WICK_TRY(require_admin(call));
+  WICK_TRY(require_roster());
+  const proto::ClusterMap map = WICK_TRY(read_roster());
+  proto::NameGroups open;
+  open.set_count(open_groups(map) - kFirstNameGroup);
+  if (wanted.count() > kMostNameGroups)
+    return fail(Code::too_large, fmt::format("a cluster can have at most {} name groups", kMostNameGroups));
+  if (wanted.count() < open.count()) {
+    return fail(Code::invalid,
+                fmt::format("the cluster has {} name groups, and none can be taken away", open.count()));
+  }
+  const auto groups = static_cast<GroupId>(kFirstNameGroup + wanted.count());
+  if (groups > begun_groups(map)) {
+    WICK_TRY(group_.require_room());
+    Command command = WICK_TRY(begin_groups_command(context_, map, groups));
+    WICK_TRY(commit<proto::Nothing>(call, command));
+  }
+  return open;
 }
 
 }  // namespace wick::locate

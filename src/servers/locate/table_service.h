@@ -14,6 +14,11 @@ class TableService final : public proto::LocateService {
 
   bool owns(uint64_t object) const override { return group_of(object) == kLocateGroup; }
 
+  // The leader's duty: tells the other groups of removed accounts, even if whoever removed them has gone.
+  void spread_removals();
+  // Blocks until every group knows the removed accounts and the servers that have left.
+  Result<void> tell_groups_of_removals();
+
  private:
   Result<uint64_t> generation(uint64_t object) override;
   Result<proto::Info> info(Call& call) override;
@@ -28,17 +33,23 @@ class TableService final : public proto::LocateService {
   Result<proto::GenerationPage> get_generations(Call& call, const proto::GenerationQuery& query) override;
   Result<proto::Account> add_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> remove_account(Call& call, const proto::AccountRequest& request) override;
+  Result<proto::Nothing> finish_removals(Call& call, const proto::Nothing& request) override;
   Result<proto::AccountList> list_accounts(Call& call, const proto::AccountRequest& request) override;
   Result<proto::ServerRecord> add_server(Call& call, const proto::ServerRecord& server) override;
   Result<proto::ServerRecord> set_server_state(Call& call, const proto::ServerRecord& server) override;
+  Result<proto::NameGroups> add_name_groups(Call& call, const proto::NameGroups& wanted) override;
 
+  Result<proto::ClusterMap> read_roster();
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
+  Result<void> shut_out_removed();
   template <typename Reply>
   Result<Reply> commit(Call& call, Command& command);
 
   const ServerContext& context_;
   Group& group_;
+  uint64_t removals_ = 0;
+  Signal removed_{context_.loop()};
 };
 
 }  // namespace wick::locate

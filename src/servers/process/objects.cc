@@ -3,7 +3,9 @@
 #include <ranges>
 #include <set>
 
-#include "client/passes.h"
+#include "client/leases/passes.h"
+#include "client/service/gateway_stream.h"
+#include "protocol/descriptor.h"
 #include "servers/process/order.h"
 #include "wick/entry.h"
 
@@ -15,8 +17,10 @@ constexpr size_t kMostSpawnedKept = 4096;
 constexpr size_t kMostLogBytesKept = 256 << 20;
 constexpr size_t kMostSegments = 4096;
 constexpr size_t kMostSegmentsInProcess = 64;
-constexpr uint64_t kMemoryShareOfSegments = 4;  // A quarter.
+// Segments may take a quarter of the processor's memory.
+constexpr uint64_t kMemoryShareOfSegments = 4;
 constexpr Duration kOwnerCheckInterval = 1s;
+constexpr const char* kGatewayName = "gateway";
 
 std::unexpected<Error> no_such_object() {
   return fail(Code::not_found, "the processor no longer has this process or segment");
@@ -29,6 +33,7 @@ Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descr
   Order order = WICK_TRY(read_order(descriptor, node_));
   order.login.fence = fence;
   WICK_TRY(add_segments(descriptor, order));
+  WICK_TRY(add_gateway(descriptor, order));
   return std::make_shared<Process>(session_, sandboxes_, std::move(order));
 }
 
@@ -48,7 +53,8 @@ Result<Capability> Objects::spawn(const std::string& owner, const proto::Descrip
                 fmt::format("{} already runs {} spawned processes: wait for some, or submit a job", node_,
                             kMostSpawnedRunning));
   }
-  start(next_object_, WICK_TRY(prepare(descriptor, std::nullopt)));
+  std::shared_ptr<Process> process = WICK_TRY(prepare(descriptor, std::nullopt));
+  start(next_object_, std::move(process));
   return hand_out(owner);
 }
 
@@ -135,6 +141,24 @@ Result<void> Objects::destroy(uint64_t object, uint64_t from) {
   const Object* found = WICK_TRY(at_generation(object, from));
   if (found->process) found->process->kill(proto::Ending::KILLED, "it was destroyed");
   forget(object);
+  return {};
+}
+
+Result<void> Objects::add_gateway(const proto::Descriptor& descriptor, Order& order) {
+  if (!has_gateway(descriptor)) return {};
+  if (std::ranges::count(descriptor.segments(), kGatewayName, &proto::SegmentMapping::name) > 0)
+    return fail(Code::invalid, "a process that is given a service cannot have a segment named gateway");
+  std::vector<Port> callable;
+  for (const std::string& service : descriptor.callable())
+    callable.push_back(WICK_TRY(Capability::from_wire(service)).port);
+  Client client{session_, {.file_pass = order.login.file_pass, .fence = order.login.fence}};
+  if (!descriptor.run_pass().empty())
+    client.login.run_pass = WICK_TRY(Capability::from_wire(descriptor.run_pass()));
+  proto::Plan::Segment& shown = *order.plan.add_segments();
+  shown.set_name(kGatewayName);
+  shown.set_id(next_object_++);
+  order.plan.add_environment(fmt::format("{}=/segments/{}", kGatewayVariable, kGatewayName));
+  order.gateway = WICK_TRY(sandboxes_.make_gateway(shown.id(), client, std::move(callable)));
   return {};
 }
 

@@ -49,6 +49,7 @@ class Objects final : public Generations {
     std::string owner = {};  // Empty for an attempt.
   };
 
+  Result<void> add_gateway(const proto::Descriptor& descriptor, Order& order);
   Result<void> add_segments(const proto::Descriptor& descriptor, Order& order);
   Result<Object*> at_generation(uint64_t object, uint64_t generation);
   // Forgets the oldest ended processes while too many are kept, and returns how many are running.

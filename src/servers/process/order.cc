@@ -4,12 +4,14 @@
 #include <filesystem>
 #include <map>
 
+#include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
 
 namespace wick::process {
 namespace {
 
 constexpr uint64_t kLongestTimeLimitMs = std::chrono::years(100) / 1ms;
+constexpr uint32_t kUsualUmask = 022;
 
 // `..` never climbs above the root.
 std::string from_root(const std::string& directory, const std::string& path) {
@@ -37,19 +39,29 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.login.file_pass = WICK_TRY(Capability::from_wire(descriptor.file_pass()));
   order.network = descriptor.network();
   order.time_limit = std::chrono::milliseconds(std::min(descriptor.time_limit_ms(), kLongestTimeLimitMs));
+  order.grace = std::chrono::milliseconds(descriptor.grace_ms());
   order.input = descriptor.input();
   order.input_open = descriptor.input_open();
   order.whole_output = descriptor.whole_output();
-  for (const std::string& path : descriptor.outputs())
-    order.outputs.push_back(from_root(descriptor.directory(), path));
+  for (const std::string& path : descriptor.outputs()) {
+    // It may be written as the command's own arguments are.
+    const std::string name = is_within(path, "/wick") ? rebased(path, "/wick", "/").string() : path;
+    order.outputs.push_back(from_root(descriptor.directory(), name));
+  }
 
   *order.plan.mutable_arguments() = descriptor.arguments();
   add_environment(descriptor, node, order.plan);
   order.plan.set_directory(from_root(descriptor.directory(), ""));
-  if (!descriptor.alias().empty()) {
-    order.plan.set_alias(from_root(descriptor.alias(), ""));
-    order.plan.set_alias_of(from_root(descriptor.alias_of(), ""));
+  *order.plan.mutable_mounts() = descriptor.mounts();
+  if (can_show_mount_at(descriptor.alias())) {
+    proto::MountedFolder& mount = *order.plan.add_mounts();
+    mount.set_folder(descriptor.alias());
+    mount.set_shows(from_root(descriptor.alias_of(), ""));
   }
+  order.plan.set_intended_program(descriptor.intended_program());
+  order.plan.set_umask(descriptor.has_umask() ? descriptor.umask() : kUsualUmask);
+  order.plan.mutable_outputs()->Add(order.outputs.begin(), order.outputs.end());
+  order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());
   order.plan.set_memory(descriptor.memory());
   return order;

@@ -13,14 +13,16 @@ struct Order {
   Login login;
   bool network = false;
   Duration time_limit = {};  // Zero for none.
+  Duration grace = {};
   std::string input = {};
   bool input_open = false;
   bool whole_output = false;
   std::vector<std::string> outputs = {};                      // From the root.
   std::vector<std::shared_ptr<SegmentMemory>> segments = {};  // Kept for as long as it runs.
+  std::shared_ptr<Gateway> gateway = {};
 };
 
-// Leaves out the segments and the fence.
+// Leaves out the segments, the gateway and the fence.
 Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node);
 
 }  // namespace wick::process

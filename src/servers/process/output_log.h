@@ -1,5 +1,6 @@
 // What a process has written to one stream: exact up to `kLogLimit`, and then visibly cut. For a reader who
-// wants the whole, what lies beyond is kept until they have taken it.
+// wants the whole, what lies beyond is kept until they have taken it. New bytes are held back, and
+// become part of the log when they are released.
 #pragma once
 
 #include <fmt/core.h>
@@ -17,15 +18,16 @@ class OutputLog {
  public:
   explicit OutputLog(bool whole) : whole_(whole) {}
 
-  void append(std::string_view bytes) {
-    const size_t room = kLogLimit - std::min<uint64_t>(written_, kLogLimit);
-    written_ += bytes.size();
-    text_ += bytes.substr(0, room);
-    if (bytes.size() <= room) return;
-    if (text_.size() == kLogLimit)
-      text_ += fmt::format("\nwick: the log is cut here, at its limit of {} MiB\n", kLogLimit >> 20);
-    if (whole_) untaken_ += bytes.substr(room);
+  void hold(std::string_view bytes) { held_ += bytes; }
+  size_t held() const { return held_.size(); }
+  uint64_t end_of_held() const { return written_ + held_.size(); }
+  void release_until(uint64_t offset) {
+    if (offset <= written_) return;
+    const size_t size = offset - written_;
+    append(std::string_view(held_).substr(0, size));
+    held_.erase(0, size);
   }
+  void drop_held() { std::string().swap(held_); }
 
   const std::string& text() const { return text_; }
   uint64_t size(bool whole) const { return whole ? written_ : text_.size(); }
@@ -58,12 +60,23 @@ class OutputLog {
   }
 
  private:
+  void append(std::string_view bytes) {
+    const size_t room = kLogLimit - std::min<uint64_t>(written_, kLogLimit);
+    written_ += bytes.size();
+    text_ += bytes.substr(0, room);
+    if (bytes.size() <= room) return;
+    if (text_.size() == kLogLimit)
+      text_ += fmt::format("\nwick: the log is cut here, at its limit of {} MiB\n", kLogLimit >> 20);
+    if (whole_) untaken_ += bytes.substr(room);
+  }
+
   uint64_t taken() const { return written_ - untaken_.size(); }
 
   bool whole_;
   uint64_t written_ = 0;
   std::string text_;
   std::string untaken_;
+  std::string held_;
 };
 
 }  // namespace wick::process

@@ -1,12 +1,11 @@
 #include "servers/process/pool_member.h"
 
-#include "client/channels.h"
-#include "client/locator.h"
-#include "protocol/file.pb.h"
+#include "client/connect/channels.h"
+#include "client/locate/locator.h"
 #include "protocol/outage.h"
-#include "protocol/record.h"
+#include "protocol/retry.h"
+#include "protocol/safety_times.h"
 #include "servers/process/endings.h"
-#include "wick/files.h"
 
 namespace wick::process {
 namespace {
@@ -19,17 +18,6 @@ constexpr Duration kLeavingTimeout = 1s;
 constexpr Duration kPreparedLife = 1s;
 constexpr Duration kPatienceWithLogs = 15s;
 
-// It goes by itself unless the run service keeps it, so no crash or repeated save can leak one.
-Result<File> create_provisional(Files files, std::string_view text) {
-  const std::unique_ptr<Draft> draft = files.draft();
-  WICK_TRY(draft->write(0, text));
-  Upload upload = WICK_TRY(draft->upload());
-  auto proof = parse_record<proto::UploadProof>(upload.proof);
-  proof.set_provisional(true);
-  upload.proof = proof.SerializeAsString();
-  return files.commit(upload);
-}
-
 }  // namespace
 
 PoolMember::PoolMember(Session& session, Objects& objects, const Capability& pool_pass, proto::Boot boot)
@@ -38,6 +26,7 @@ PoolMember::PoolMember(Session& session, Objects& objects, const Capability& poo
       objects_(objects),
       pool_pass_(pool_pass),
       boot_(std::move(boot)),
+      shipper_(loop_, [this](proto::LogPieces pieces) { return send_pieces(std::move(pieces)); }),
       reporters_(loop_),
       pulser_(loop_) {
   pulser_.spawn([this] { keep_pulsing(); });
@@ -66,7 +55,7 @@ Result<void> PoolMember::start(const proto::Launch& launch) {
   if (WICK_TRY(claim_slot(fence))) {
     const std::shared_ptr<Process> process = process_for(launch);
     objects_.start(fence.epoch(), process);
-    follow(fence, process);
+    follow(fence, process, launch.holds_units());
   }
   objects_.follow_job(fence.epoch(), launch.generation());
   return {};
@@ -77,7 +66,7 @@ Result<void> PoolMember::stop(const proto::Fence& fence) {
   if (WICK_TRY(claim_slot(fence))) {
     follow(fence, std::make_shared<Process>(session_, make_ending(Ending::KILLED, reason, kKilledStatus)));
   } else if (const auto found = attempts_.find(fence.epoch()); found != attempts_.end()) {
-    found->second.process->kill(Ending::KILLED, reason);
+    found->second.process->terminate(Ending::KILLED, reason);
   }
   return {};
 }
@@ -90,7 +79,8 @@ void PoolMember::leave() {
   }
   objects_.kill_all("its processor was stopped");
   const Instant deadline = loop_.now() + kLeavingTimeout;
-  reporters_.join(deadline - kLeavingTimeout / 2);  // Finished work need not be lost.
+  // Attempts that have finished get a moment to be reported.
+  reporters_.join(deadline - kLeavingTimeout / 2);
   std::ignore = pulse(deadline);
 }
 
@@ -110,15 +100,29 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
   return true;
 }
 
-void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process) {
-  Attempt& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
-  reporters_.spawn([this, &attempt] {
+void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units) {
+  Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
+  reporters_.spawn([this, &attempt, holds_units] {
+    shipper_.add(attempt.fence.epoch(), attempt.process);
+    if (holds_units) wait_within_lease(*attempt.process);
     attempt.process->wait();
+    shipper_.remove(attempt.fence.epoch());
     report(attempt);
     const uint64_t epoch = attempt.fence.epoch();
     objects_.forget(epoch);
     attempts_.erase(epoch);
   });
+}
+
+void PoolMember::wait_within_lease(Process& process) {
+  const auto lease_end = [&, started = loop_.now()] {
+    return std::max(started, last_answered_pulse_) + kUnitsLease;
+  };
+  while (loop_.now() < lease_end()) {
+    if (process.wait(lease_end())) return;
+  }
+  process.kill(Ending::KILLED,
+               "it held units of a counted limit, and its processor lost touch with the servers");
 }
 
 void PoolMember::give_up(uint64_t epoch) {
@@ -128,7 +132,7 @@ void PoolMember::give_up(uint64_t epoch) {
   found->second.process->kill(Ending::KILLED, "the run service has given it up");
 }
 
-void PoolMember::report(Attempt& attempt) {
+void PoolMember::report(Assignment& attempt) {
   if (attempt.given_up) return;
   proto::Finished finished;
   *finished.mutable_boot() = boot_;
@@ -136,30 +140,38 @@ void PoolMember::report(Attempt& attempt) {
   Ending& ending = *finished.mutable_ending() = *attempt.process->ending();
   const std::array holds = {save_long_log(attempt, Stream::out, *ending.mutable_out()),
                             save_long_log(attempt, Stream::err, *ending.mutable_err())};
-  while (!attempt.given_up) {
-    const Result<Via> via = to_run_service(loop_.now() + kCallTimeout);
-    if (via && proto::PoolStub(session_.kernel()).report(pool_pass_, finished, *via)) return;
+  const auto send = [&]() -> Result<proto::Nothing> {
+    if (attempt.given_up) return {};
+    const Via via = WICK_TRY(to_run_service(loop_.now() + kCallTimeout));
+    return proto::PoolStub(session_.kernel()).report(pool_pass_, finished, via);
+  };
+  std::ignore = retry({loop_, kRetryPause}, send, [this](const Error&) {
     ++loop_.counter("process_report_retries_total");
-    pause_about(kRetryPause);
-  }
+    return true;
+  });
 }
 
-// If it cannot be saved, the summary keeps its end. While the run service is away too, waiting costs nothing.
-std::shared_ptr<void> PoolMember::save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary) {
+// If the log cannot be saved, the summary keeps its end. The save is retried while the run service is also
+// out of reach, since the report must wait anyway.
+std::shared_ptr<void> PoolMember::save_long_log(const Assignment& attempt, Stream stream,
+                                                proto::Log& summary) {
   if (summary.size() <= kInlineLog) return nullptr;
-  Client client = attempt.process->client();
-  client.timeout = kCallTimeout;
   const Instant began = loop_.now();
-  while (!attempt.given_up && loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs) {
-    const Result<File> file = create_provisional(Files(client), attempt.process->log(stream).text());
-    if (file) {
-      summary.set_file(file->capability.wire());
-      return Files(client).hold(*file);
-    }
-    if (!is_outage(file.error())) break;
-    pause_about(kRetryPause);
-  }
-  return nullptr;
+  const auto save = [&] {
+    return save_log_as_file(attempt.process->client(), attempt.process->log(stream).text(), summary);
+  };
+  const auto is_worth_waiting = [&](const Error& error) {
+    return is_outage(error) && !attempt.given_up &&
+           loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs;
+  };
+  return retry({loop_, kRetryPause}, save, is_worth_waiting).value_or(nullptr);
+}
+
+Result<void> PoolMember::send_pieces(proto::LogPieces pieces) {
+  *pieces.mutable_boot() = boot_;
+  const Via via = WICK_TRY(to_run_service(loop_.now() + kCallTimeout));
+  WICK_TRY(proto::PoolStub(session_.kernel()).save_pieces(pool_pass_, pieces, via));
+  return {};
 }
 
 void PoolMember::keep_pulsing() {
@@ -168,14 +180,14 @@ void PoolMember::keep_pulsing() {
     const Result<void> answered = pulse(loop_.now() + kCallTimeout);
     waiting_for_ = answered ? "" : "the run service: " + answered.error().message;
     if (!answered) last_failed_pulse_ = loop_.now();
-    // Expelled, or replaced by another boot.
+    // A refusal means that this processor has been expelled, or replaced by another boot.
     const bool refused =
         !answered && (answered.error().code == Code::denied || answered.error().code == Code::bad_capability);
     if (answered && !std::exchange(joined, true)) keep_channels_open(session_);
     if (refused) {
       for (const auto& [epoch, attempt] : attempts_) give_up(epoch);
     }
-    pause_about(answered || refused ? kPulseInterval : kRetryPause);
+    loop_.sleep_for(Backoff(loop_, answered || refused ? kPulseInterval : kRetryPause).next());
   }
 }
 
@@ -185,9 +197,11 @@ Result<void> PoolMember::pulse(Instant deadline) {
   *heartbeat.mutable_boot() = boot_;
   heartbeat.set_leaving(leaving_);
   for (const auto& [epoch, attempt] : attempts_) {
-    if (!attempt.given_up) *heartbeat.add_running() = attempt.fence;
+    if (!attempt.given_up || !attempt.process->ending()) *heartbeat.add_running() = attempt.fence;
   }
+  const Instant sent = loop_.now();
   const proto::Orders orders = WICK_TRY(proto::PoolStub(session_.kernel()).pulse(pool_pass_, heartbeat, via));
+  last_answered_pulse_ = sent;
   network_allowed_ = orders.network_allowed();
   for (const proto::Fence& fence : orders.given_up()) give_up(fence.epoch());
   return {};
@@ -196,11 +210,6 @@ Result<void> PoolMember::pulse(Instant deadline) {
 Result<Via> PoolMember::to_run_service(Instant deadline) {
   const Port port = WICK_TRY(session_.locator().group_port(kRunGroup, deadline));
   return Via{.deadline = deadline, .to = port};
-}
-
-// Up to a quarter less, so that processors which started together drift apart.
-void PoolMember::pause_about(Duration time) {
-  loop_.sleep_for(time - Duration(loop_.random_below(time.count() / 4)));
 }
 
 }  // namespace wick::process

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "protocol/process.wick.h"
+#include "servers/process/log_shipper.h"
 #include "servers/process/objects.h"
 
 namespace wick::process {
@@ -29,7 +30,7 @@ class PoolMember {
   bool network_allowed() const { return network_allowed_; }
 
  private:
-  struct Attempt {
+  struct Assignment {
     proto::Fence fence;
     std::shared_ptr<Process> process;
     bool given_up = false;
@@ -45,16 +46,18 @@ class PoolMember {
   std::shared_ptr<Process> process_for(const proto::Launch& launch);
   // False if the slot has already been told about this epoch or a later one.
   Result<bool> claim_slot(const proto::Fence& fence);
-  void follow(const proto::Fence& fence, std::shared_ptr<Process> process);
+  void follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units = false);
+  void wait_within_lease(Process& process);
   void give_up(uint64_t epoch);
-  void report(Attempt& attempt);
+  void report(Assignment& attempt);
   // The file is held for as long as the result lives.
-  std::shared_ptr<void> save_long_log(const Attempt& attempt, Stream stream, proto::Log& summary);
+  std::shared_ptr<void> save_long_log(const Assignment& attempt, Stream stream, proto::Log& summary);
+
+  Result<void> send_pieces(proto::LogPieces pieces);
 
   void keep_pulsing();
   Result<void> pulse(Instant deadline);
   Result<Via> to_run_service(Instant deadline);
-  void pause_about(Duration time);
 
   Session& session_;
   Loop& loop_;
@@ -62,12 +65,14 @@ class PoolMember {
   Capability pool_pass_;
   proto::Boot boot_;
   std::map<uint32_t, uint64_t> slot_epochs_;
-  std::map<uint64_t, Attempt> attempts_;   // By epoch.
-  std::map<uint32_t, Prepared> prepared_;  // By slot.
+  std::map<uint64_t, Assignment> attempts_;  // By epoch.
+  std::map<uint32_t, Prepared> prepared_;    // By slot.
   std::string waiting_for_ = "the run service to answer";
   Instant last_failed_pulse_;
+  Instant last_answered_pulse_;  // When the last pulse that got an answer was sent.
   bool network_allowed_ = false;
   bool leaving_ = false;
+  LogShipper shipper_;
   Threads reporters_;
   Threads pulser_;
 };

@@ -1,7 +1,9 @@
 #include "servers/process/process.h"
 
-#include "protocol/outage.h"
+#include "client/leases/passes.h"
+#include "platform/clock_stops.h"
 #include "protocol/process_objects.h"
+#include "protocol/retry.h"
 #include "servers/process/endings.h"
 #include "wick/names.h"
 
@@ -12,12 +14,22 @@ using proto::Ending;
 
 constexpr size_t kMostOutputAtOnce = 1 << 20;
 constexpr size_t kMostUntakenOutput = 2 * kMostOutputAtOnce;
+// Output passes the gate when somebody asks for it, or when there is this much, so printing causes few pings.
+constexpr size_t kHeldOutputWorthReleasing = 256 << 10;
+constexpr Duration kPatienceWithGate = 250ms;
 constexpr Duration kPatienceWithReader = 1min;
 constexpr size_t kOutputsCheckedAtOnce = 16;
 constexpr Duration kPatienceWithOutputs = 10min;
 constexpr Duration kPatienceWithInput = 12 * kInputPulse;
 constexpr Duration kLookupTimeout = 2s;  // A kill is noticed only between tries.
+constexpr Duration kOwnerCheckPause = 1s;
 constexpr Duration kLookupPause = 100ms;
+
+std::string reason_with(const Ending& ending, const std::string& more) {
+  if (!ending.reason().empty()) return ending.reason() + ". " + more;
+  return ending.cause() == Ending::EXITED ? fmt::format("it exited with status {}. {}", ending.status(), more)
+                                          : more;
+}
 
 }  // namespace
 
@@ -48,6 +60,21 @@ bool Process::wait(Instant deadline) {
   return ended_.wait_for([this] { return ending_.has_value(); }, deadline);
 }
 
+void Process::release_output() {
+  if (held_output() == 0) return;
+  const uint64_t out_end = out_.end_of_held();
+  const uint64_t err_end = err_.end_of_held();
+  if (gate_->pass(loop_.now() + kPatienceWithGate)) {
+    out_.release_until(out_end);
+    err_.release_until(err_end);
+    output_grew_.notify_all();
+  } else if (gate_->shut()) {
+    out_.drop_held();
+    err_.drop_held();
+  }
+  pace_output(false);
+}
+
 Result<proto::Output> Process::read_output(const proto::OutputRequest& request, Instant deadline) {
   const bool whole = request.whole();
   if (whole) {
@@ -58,8 +85,10 @@ Result<proto::Output> Process::read_output(const proto::OutputRequest& request, 
   const auto has_more = [&](uint64_t out_offset, uint64_t err_offset) {
     return out_offset < out_.size(whole) || err_offset < err_.size(whole);
   };
-  output_grew_.wait_for([&] { return ending_ || has_more(request.out_offset(), request.err_offset()); },
-                        deadline);
+  output_grew_.wait_for(
+      [&] { return ending_ || held_output() > 0 || has_more(request.out_offset(), request.err_offset()); },
+      deadline);
+  release_output();
   proto::Output output;
   *output.mutable_out() = WICK_TRY(out_.from(request.out_offset(), kMostOutputAtOnce, whole));
   *output.mutable_err() = WICK_TRY(err_.from(request.err_offset(), kMostOutputAtOnce, whole));
@@ -70,7 +99,7 @@ Result<proto::Output> Process::read_output(const proto::OutputRequest& request, 
 
 void Process::pace_output(bool taken) {
   const size_t untaken = out_.untaken() + err_.untaken();
-  if (sandbox_) sandbox_->hold_output(untaken > kMostUntakenOutput);
+  if (sandbox_) sandbox_->hold_output(!killed_ && untaken + held_output() > kMostUntakenOutput);
   if (untaken == 0) {
     reader_watch_.stop();
     output_taken_.notify_all();
@@ -99,6 +128,17 @@ Result<void> Process::write_input(uint64_t offset, std::string_view data, bool l
   return {};
 }
 
+// Linux does not tell a pipe's writer when the pipe becomes empty.
+Result<void> Process::wait_until_read(uint64_t size, Instant deadline) {
+  for (const Instant began = loop_.now(); !ending_ && sandbox_->input_read() < size;) {
+    if (loop_.now() >= deadline) return fail(Code::timeout, "the process has not read its input yet");
+    wait(loop_.now() + std::clamp<Duration>((loop_.now() - began) / 8, 1ms, 100ms));
+  }
+  if (ending_ && ending_->input_read() < size)
+    return fail(Code::invalid, "the process has ended without reading its input");
+  return {};
+}
+
 void Process::signal(int number) {
   if (!ending_) sandbox_->signal(number);
 }
@@ -107,8 +147,30 @@ void Process::set_paused(bool paused) {
   if (!ending_) sandbox_->set_paused(paused);
 }
 
+void Process::terminate(Ending::Cause cause, std::string reason) {
+  if (killed_ || terminated_) return;
+  if (!running_ || order_.grace == 0s) return kill(cause, std::move(reason));
+  terminated_ = make_ending(cause, std::move(reason), kKilledStatus);
+  sandbox_->terminate();
+  give_up_reader();
+  threads_.spawn([this] { wait_out_grace(); });
+}
+
+// The grace period is cut short if the job's user has been removed.
+void Process::wait_out_grace() {
+  const Instant deadline = loop_.now() + order_.grace;
+  const std::string pass = client_.login.file_pass.wire();
+  while (running_ && loop_.now() < deadline &&
+         !is_revoked(check_pass(client_.session, pass, ObjectKind::file_pass,
+                                std::min(deadline - loop_.now(), kOwnerCheckPause)))) {
+    wait(std::min(deadline, loop_.now() + kOwnerCheckPause));
+  }
+  if (running_) kill(terminated_->cause(), terminated_->reason());
+}
+
 void Process::kill(Ending::Cause cause, std::string reason) {
   if (ending_ || killed_) return;
+  if (publishes_outputs_) return give_up_reader();
   killed_ = make_ending(cause, std::move(reason), kKilledStatus);
   sandbox_->kill();
   give_up_reader();
@@ -118,28 +180,51 @@ void Process::live() {
   sandbox_->prepare(order_.plan, client_);
   started_.wait_for([this] { return may_start_; });
   ++loop_.counter("processes_started_total");
+  const ClockStopWatch clock_stop(loop_, [this](const ClockStop& stop) {
+    if (stop.leased)
+      kill(Ending::LOST, "its processor was paused with its clock stopped, so it may have read stale names");
+  });
+  running_ = true;
+  gate_->start();
   Ending ending = run();
+  running_ = false;
+  ending.set_input_read(sandbox_->input_read());
   ending.set_exited_us(age_in_microseconds());
+  await_last_pass();
   for (const std::shared_ptr<SegmentMemory>& segment : order_.segments) segment->trim();
-  if (!killed_ && (ending.cause() == Ending::EXITED || ending.cause() == Ending::SIGNALLED))
-    judge_files(ending);
+  const std::string unfinished = judge_files(ending);
   output_taken_.wait_for([this] { return out_.untaken() + err_.untaken() == 0; });
+  if (terminated_) ending.MergeFrom(*terminated_);
   if (killed_) ending.MergeFrom(*killed_);
+  if (!unfinished.empty()) ending.set_reason(reason_with(ending, unfinished));
+  ending.set_unfinished(unfinished);
   ending.set_settled_us(age_in_microseconds());
   end(std::move(ending));
 
-  loop_.yield();  // The result goes out first.
+  loop_.yield();  // Yielding lets the result be sent first.
   sandbox_.reset();
   order_ = {};
+}
+
+// If this machine was paused, the command may have read stale names under leases that only seemed valid. So
+// its result waits for a server's packet to confirm the clock. If it was killed, only its output waits, and
+// briefly.
+void Process::await_last_pass() {
+  while (!killed_ && !gate_->pass_for_good(loop_.now() + kLookupTimeout) && !gate_->shut()) continue;
+  if (held_output() > 0 && gate_->pass_for_good(loop_.now() + kLookupTimeout)) release_output();
+  out_.drop_held();
+  err_.drop_held();
 }
 
 Ending Process::run() {
   const uint64_t started = age_in_microseconds();
   Timer time_limit(loop_, [this] {
-    kill(Ending::TIME_LIMIT, fmt::format("it ran past its time limit of {:g} s", order_.time_limit / 1.0s));
+    terminate(Ending::TIME_LIMIT,
+              fmt::format("it ran past its time limit of {:g} s", order_.time_limit / 1.0s));
   });
   if (order_.time_limit > 0s) time_limit.start(born_ + order_.time_limit);
-  // Ending the input instead would pass a part of it off as the whole.
+  // A command whose input has gone silent is killed. Ending its input instead would make a part of it pass
+  // for the whole.
   Timer input_watch(loop_, [&] {
     if (input_ended_) return;
     if (loop_.now() > input_heard_ + kPatienceWithInput && sandbox_->awaits_input()) {
@@ -148,8 +233,13 @@ Ending Process::run() {
     input_watch.start(loop_.now() + kInputPulse);
   });
   if (order_.input_open) input_watch.start(born_ + kPatienceWithInput);
+  Threads releaser(loop_);
+  releaser.spawn([this] {
+    for (;; release_output())
+      output_grew_.wait_for([this] { return held_output() >= kHeldOutputWorthReleasing; });
+  });
   Ending ending = sandbox_->run(order_.plan, [this](Stream stream, std::string_view bytes) {
-    (stream == Stream::out ? out_ : err_).append(bytes);
+    (stream == Stream::out ? out_ : err_).hold(bytes);
     pace_output(false);
     output_grew_.notify_all();
   });
@@ -158,28 +248,32 @@ Ending Process::run() {
 }
 
 // Programs ignore errors from `close`, so an exit status of 0 is not enough.
-void Process::judge_files(Ending& ending) {
-  const Result<void> saved = sandbox_->settle();
-  if (ending.cause() != Ending::EXITED) return;
-  if (!saved) {
-    ending.MergeFrom(make_ending(Ending::NOT_SAVED, saved.error().message));
-  } else if (ending.status() == 0) {
-    const Result<void> found = check_outputs();
-    if (!found) ending.MergeFrom(make_ending(Ending::OUTPUT_MISSING, found.error().message));
+std::string Process::judge_files(Ending& ending) {
+  Result<void> found;
+  const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
+    if (killed_ || terminated_) return false;
+    found = check_outputs(held);
+    publishes_outputs_ = found && !killed_ && !held.empty();
+    return found && !killed_;
+  });
+  *ending.mutable_waits() = files.waits;
+  if (ending.cause() == Ending::EXITED && !files.saved) {
+    const std::string& cause = files.saved.error().message;
+    ending.MergeFrom(make_ending(Ending::NOT_SAVED, files.unfinished.starts_with(cause) ? "" : cause));
+  } else if (!found) {
+    ending.MergeFrom(make_ending(Ending::OUTPUT_MISSING, found.error().message));
   }
+  return files.unfinished;
 }
 
-Result<void> Process::check_outputs() const {
+Result<void> Process::check_outputs(const HeldOutputs& held) const {
   return parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) -> Result<void> {
     const auto missing = [&](std::string_view why) {
       return fail(Code::not_found, fmt::format("its output {} {}", quoted_name(order_.outputs[i]), why));
     };
-    const std::string& path = order_.outputs[i];
-    Result<Entry> entry = look_up_patiently(path);
-    // It may be written as the command's own arguments are.
-    if (!entry && entry.error().code == Code::not_found && path.starts_with("/wick/")) {
-      entry = look_up_patiently(path.substr(path.find('/', 1)));
-    }
+    const auto ours = held.find(order_.outputs[i]);
+    if (ours != held.end() && !ours->second) return missing("was removed");
+    const Result<Entry> entry = ours != held.end() ? *ours->second : look_up_patiently(order_.outputs[i]);
     if (!entry && entry.error().code == Code::not_found) return missing("was not written");
     if (!entry) return missing("could not be checked: " + entry.error().message);
     if (entry->kind != EntryKind::file) return missing("is not a file");
@@ -191,10 +285,10 @@ Result<void> Process::check_outputs() const {
 Result<Entry> Process::look_up_patiently(const std::string& path) const {
   Names names({client_.session, client_.login, kLookupTimeout});
   const Target target = WICK_TRY(names.target(path));
-  for (const Instant deadline = loop_.now() + kPatienceWithOutputs;; loop_.sleep_for(kLookupPause)) {
-    Result<Entry> entry = names.lookup(target);
-    if (entry || !is_outage(entry.error()) || killed_ || loop_.now() > deadline) return entry;
-  }
+  const Instant deadline = loop_.now() + kPatienceWithOutputs;
+  return retry(
+      {loop_, kLookupPause}, [&] { return names.lookup(target); },
+      [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
 }
 
 void Process::end(Ending ending) {

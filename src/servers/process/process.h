@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/leases/output_gate.h"
 #include "servers/process/order.h"
 #include "servers/process/output_log.h"
 #include "servers/process/sandbox.h"
@@ -14,9 +15,9 @@ namespace wick::process {
 
 class Process {
  public:
-  // Prepares it.
+  // Prepares the process, without starting it.
   Process(Session& session, Sandboxes& sandboxes, Order order);
-  // One that never ran.
+  // Makes a process that has ended without running.
   Process(Session& session, proto::Ending ending);
 
   void start();
@@ -27,30 +28,42 @@ class Process {
   const Client& client() const { return client_; }
 
   const OutputLog& log(Stream stream) const { return stream == Stream::out ? out_ : err_; }
+  // Adds what it has printed so far to its logs, once that has passed its gate. Gives up after a moment.
+  void release_output();
   // Blocks until there is something new, or the end, or the deadline.
   Result<proto::Output> read_output(const proto::OutputRequest& request, Instant deadline);
   // Blocks while the process is not reading.
   Result<void> write_input(uint64_t offset, std::string_view data, bool last);
 
+  // Blocks until it has read that much of its input.
+  Result<void> wait_until_read(uint64_t size, Instant deadline);
+
   // These do nothing once it has ended.
   void signal(int number);
   void set_paused(bool paused);
+  // Asks it to end, and kills it after its grace period.
+  void terminate(proto::Ending::Cause cause, std::string reason);
   void kill(proto::Ending::Cause cause, std::string reason);
 
  private:
   void live();
+  void wait_out_grace();
   void give_up_reader();
   void end(proto::Ending ending);
   proto::Ending run();
+  void await_last_pass();
+  size_t held_output() const { return out_.held() + err_.held(); }
   void pace_output(bool taken);
-  void judge_files(proto::Ending& ending);
-  Result<void> check_outputs() const;
+  // Returns the line that names the unfinished ones.
+  std::string judge_files(proto::Ending& ending);
+  Result<void> check_outputs(const HeldOutputs& held) const;
   Result<Entry> look_up_patiently(const std::string& path) const;
   uint64_t age_in_microseconds() const;
 
   Loop& loop_;
   Order order_;
   Client client_;
+  std::shared_ptr<OutputGate> gate_ = OutputGate::create(client_);
   Instant born_ = loop_.now();
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};
@@ -58,7 +71,11 @@ class Process {
   uint64_t input_taken_ = 0;
   bool input_ended_ = false;
   bool may_start_ = false;
+  bool running_ = false;
+  std::optional<proto::Ending> terminated_;
   std::optional<proto::Ending> killed_;
+  // It has succeeded, so it is too late for a kill to keep the old versions of its outputs.
+  bool publishes_outputs_ = false;
   std::optional<proto::Ending> ending_;
   Signal started_{loop_};
   Signal output_grew_{loop_};

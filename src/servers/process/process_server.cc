@@ -4,9 +4,9 @@
 #include <csignal>
 
 #include "capability/random_secret.h"
-#include "client/locator.h"
-#include "client/permits.h"
-#include "client/registration.h"
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
+#include "client/locate/registration.h"
 #include "servers/process/pool_member.h"
 
 namespace wick {
@@ -17,6 +17,7 @@ using proto::Granted;
 using proto::Nothing;
 
 constexpr Duration kLongestWait = 60s;
+constexpr Duration kLongestInputWait = 10s;
 constexpr Duration kPassTimeout = 10s;
 constexpr uint64_t kMostSegmentBytesAtOnce = 64 << 20;
 
@@ -63,6 +64,15 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     return boot;
   }
 
+  // Only the run service holds the pool's object. Anyone else must be a user who has not been removed.
+  Result<void> verify(Call& call) override {
+    if (call.object() != kPoolObject) {
+      if (!call.pass) return fail(Code::bad_capability, "the call shows no login of this cluster");
+      WICK_TRY(session_.permits().check_visitor(*call.pass, key_.port, session_.loop().now() + kPassTimeout));
+    }
+    return ProcessService::verify(call);
+  }
+
   Result<proto::Info> info(Call& call) override {
     proto::Info info;
     const Result<Segment> segment = objects_.segment(call.object());
@@ -71,7 +81,8 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     return info;
   }
 
-  // All the servers may have moved while this node was away, and then only one that calls can tell it where.
+  // Asks a server that has called for the cluster's map. If all the servers moved while this node was away,
+  // that is its only way to find them.
   void ask_the_way(Address server) {
     if (asking_.size() > 0) return;
     asking_.spawn([this, server] {
@@ -143,6 +154,11 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     return {};
   }
 
+  Result<Nothing> terminate(Call& call, const Nothing& /*request*/) override {
+    WICK_TRY(objects_.process(call.object()))->terminate(proto::Ending::KILLED, "it was killed");
+    return {};
+  }
+
   Result<Nothing> set_paused(const Call& call, bool paused) {
     WICK_TRY(objects_.process(call.object()))->set_paused(paused);
     return {};
@@ -170,6 +186,8 @@ class Processor final : public ProcessServer, private proto::ProcessService {
   Result<Nothing> write_input(Call& call, const proto::Input& input) override {
     const auto process = WICK_TRY(objects_.process(call.object()));
     WICK_TRY(process->write_input(input.offset(), input.data(), input.last()));
+    if (input.offset() == 0)
+      WICK_TRY(process->wait_until_read(input.data().size(), deadline_after(kLongestInputWait / 1ms)));
     return {};
   }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "client/jobs/job_files.h"
 #include "protocol/process.pb.h"
 #include "servers/process/plan.pb.h"
 #include "wick/session.h"
@@ -28,21 +29,26 @@ class Sandbox {
   // Starts the prepared command. Blocks until every process has gone and its output has been passed on. Gives
   // the cause, status, reason, processor time and peak memory.
   virtual proto::Ending run(const proto::Plan& plan, const OutputSink& sink) = 0;
-  // After `run`: blocks until the files that it wrote are saved and named, or are known not to be.
-  virtual Result<void> settle() = 0;
+  // After `run`: blocks until the files that it wrote are saved and named, or are known not to be. If the
+  // command succeeded and they are, `verdict` decides whether its declared outputs are published too.
+  virtual SettledFiles settle(const Verdict& verdict) = 0;
 
   // The rest are for other threads, and may come before `run` has started the command.
 
   // Blocks while the command is not reading. Returns how much it took: all, if it will never read again.
   virtual size_t write_input(std::string_view data) = 0;
   virtual void close_input() = 0;
+  // How many bytes of its input it has read so far.
+  virtual uint64_t input_read() const = 0;
   // Whether one of its processes is blocked in a read of its input.
   virtual bool awaits_input() const = 0;
   // While it is held no output is passed on, so a command that goes on writing waits.
   virtual void hold_output(bool held) = 0;
   virtual void signal(int number) = 0;
   virtual void set_paused(bool paused) = 0;
-  // Makes `run` and `settle` return soon. Nothing more is published.
+  // Sends SIGTERM to every process. From then on the command cannot succeed, and `run` waits for them all.
+  virtual void terminate() = 0;
+  // Makes `run` return soon. Nothing more is published, except logs.
   virtual void kill() = 0;
 };
 
@@ -57,13 +63,22 @@ class SegmentMemory {
   virtual void trim() = 0;
 };
 
+// Makes a command's calls to users' services, and serves its ports, for as long as it lives.
+class Gateway {
+ public:
+  virtual ~Gateway() = default;
+};
+
 class Sandboxes {
  public:
   virtual ~Sandboxes() = default;
 
-  // Neither blocks. What they make must not outlive this.
+  // None blocks. What they make must not outlive this.
   virtual Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) = 0;
   virtual Result<std::unique_ptr<SegmentMemory>> make_segment(uint64_t id, uint64_t size) = 0;
+  // A command is shown it as the segment `id`. It serves ports only if the client has a run pass.
+  virtual Result<std::unique_ptr<Gateway>> make_gateway(uint64_t id, const Client& client,
+                                                        std::vector<Port> callable) = 0;
 
   virtual uint32_t cores() const = 0;
   virtual uint64_t memory() const = 0;

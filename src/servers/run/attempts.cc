@@ -2,39 +2,26 @@
 
 #include <fmt/format.h>
 
-#include "client/fences.h"
-#include "client/passes.h"
+#include "client/jobs/frame_tokens.h"
+#include "client/leases/passes.h"
+#include "client/names/fences.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
+#include "protocol/retry.h"
+#include "servers/run/endings.h"
 #include "servers/run/keys.h"
+#include "servers/run/preemption.h"
 
 namespace wick::run {
 namespace {
 
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
-// Orders sent in a burst delay each other's answers, which lengthens the retry timers just when a few of so
-// many are sure to be lost. So an unanswered order is also sent afresh.
-constexpr std::array kCopiesAfter = {4ms, 16ms};
-// A command that never ran costs no retry, until it has failed on this many processors.
-constexpr size_t kFalseStarts = 8;
+constexpr int kMostPlacedAtOnce = 128;
 
 using Ending = proto::Ending;
 
-bool never_ran(const Ending& ending) {
-  return ending.cause() == Ending::REFUSED || ending.cause() == Ending::NOT_STARTED;
-}
-
-bool has_succeeded(const Ending& ending) { return ending.cause() == Ending::EXITED && ending.status() == 0; }
-
-// A command may fail because a change timed out, and that change may still be on its way. A processor reports
-// success only once every change has had its answer.
-bool needs_fence(const Ending& ending) { return !never_ran(ending) && !has_succeeded(ending); }
-
-// Whether it says more than LOST, and owes nothing to the fence that the loss is raising.
-bool stands_alone(const Ending& ending) {
-  return never_ran(ending) || ending.cause() == Ending::EXITED || ending.cause() == Ending::OUTPUT_MISSING;
-}
+using Stage = Placement::Stage;
 
 void apply_frames(proto::Descriptor& process, Chunk chunk) {
   for (std::string& argument : *process.mutable_arguments()) argument = with_frames(argument, chunk);
@@ -47,17 +34,20 @@ void apply_frames(proto::Descriptor& process, Chunk chunk) {
 
 }  // namespace
 
-Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Backlog& backlog, Pool& pool)
+Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Backlog& backlog, Pool& pool,
+                   Limits& limits)
     : context_(context),
       loop_(context.loop()),
       journal_(journal),
       jobs_(jobs),
       backlog_(backlog),
       pool_(pool),
-      scheduler_(loop_, backlog, pool),
+      limits_(limits),
+      scheduler_(loop_, backlog, pool, limits),
       fence_needed_(loop_),
       fenced_(loop_),
       launched_(loop_),
+      dispatch_later_(loop_, [this] { dispatch(); }),
       threads_(loop_) {}
 
 Result<void> Attempts::load() {
@@ -66,15 +56,17 @@ Result<void> Attempts::load() {
     const auto record = parse_record<stored::Placement>(bytes);
     const std::shared_ptr<Job>& job = jobs_.unfinished().at(record.job());
     const proto::Fence& fence = record.fence();
-    pool_.occupy(pool_.at(fence.processor()), fence.epoch(), need_of(*job), fence.slot());
-    enter(record, job);
+    pool_.occupy(pool_.at(fence.processor()), job->id(), fence.epoch(), need_of(*job), fence.slot());
+    Placement& inherited = *enter(record, job);
+    inherited.stage = Stage::ordered;
+    inherited.may_have_pieces = true;
   }));
   threads_.spawn([this] { fence_ended(); });
   for (const auto& [epoch, attempt] : attempts_) {
     const Processor& processor = processor_of(*attempt);
     if (processor.record.down() || attempt->record.port() != processor.boot().port()) {
-      lose(attempt, "was lost");
-    } else if (has_ended(attempt->record.stop_as())) {
+      lose(attempt, processor.record.expelled() ? "was expelled" : "was lost");
+    } else if (attempt->stopping()) {
       send_stop(attempt);
     } else {
       threads_.spawn([this, attempt] { launch(*attempt); });
@@ -89,35 +81,64 @@ void Attempts::close() {
   fenced_.notify_all();
 }
 
-std::shared_ptr<Attempt> Attempts::find(uint64_t epoch) const {
+std::shared_ptr<Placement> Attempts::find(uint64_t epoch) const {
   const auto found = attempts_.find(epoch);
   return found == attempts_.end() ? nullptr : found->second;
 }
 
-std::shared_ptr<Attempt> Attempts::enter(stored::Placement record, std::shared_ptr<Job> job) {
-  auto attempt = std::make_shared<Attempt>(Attempt{std::move(record), std::move(job)});
-  attempt->job->epochs.insert(attempt->epoch());
-  backlog_.charge(*attempt->job);
+std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::shared_ptr<Job>& job) {
+  auto attempt = std::make_shared<Placement>(
+      Placement{std::move(record), job, need_of(*job), Stage::placed, loop_.now()});
+  limits_.take(job->record.uses());
+  job->running.emplace(attempt->task(), attempt->epoch());
+  backlog_.charge(job->record.account(), attempt->need.cores);
   attempts_.emplace(attempt->epoch(), attempt);
   return attempt;
 }
 
-void Attempts::leave(Attempt& attempt) {
+void Attempts::leave(Placement& attempt) {
   Job& job = *attempt.job;
-  attempt.ending = attempt.gone = true;
+  attempt.stage = Stage::gone;
   journal_.erase(key(Table::placement, attempt.epoch()));
-  pool_.release(processor_of(attempt), attempt.record.fence().slot(), need_of(job));
-  backlog_.refund(job);
-  job.epochs.erase(attempt.epoch());
-  if (job.tasks()[attempt.task()].state == proto::WAITING) job.make_ready(attempt.task());
-  jobs_.changed(job);
+  pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
+  backlog_.refund(job.record.account(), attempt.need.cores);
+  if (attempt.ending().cause() == Ending::LOST) {
+    limits_.withhold(attempt.processor(), attempt.epoch(), job.record.uses());
+  } else {
+    limits_.give_back(job.record.uses());
+  }
+  job.running.erase(attempt.task());
+  jobs_.review(job, Span::of(attempt.task()));
   attempts_.erase(attempt.epoch());
   dispatch();
 }
 
 void Attempts::dispatch() {
   if (journal_.closed()) return;
-  while (const std::optional<Scheduler::Choice> choice = scheduler_.next()) place(*choice);
+  for (int placed = 0; placed < kMostPlacedAtOnce; ++placed) {
+    const std::optional<Scheduler::Choice> choice = scheduler_.next();
+    if (!choice) return;
+    place(*choice);
+  }
+  dispatch_later_.start(loop_.now());
+}
+
+void Attempts::preempt() {
+  std::shared_ptr<Job> rushed;
+  std::vector<uint64_t> victims;
+  backlog_.offer_urgent([&](Job& job) {
+    if (!job.record.preempts()) return Backlog::Answer::job_waits;
+    victims = choose_victims(job, attempts_, pool_, limits_);
+    if (victims.empty()) return Backlog::Answer::lane_waits;
+    rushed = jobs_.unfinished().at(job.id());
+    return Backlog::Answer::taken;
+  });
+  for (const uint64_t epoch : victims) {
+    attempts_.at(epoch)->record.set_preempted_for(rushed->id());
+    processor_of(*attempts_.at(epoch)).preempted.insert(epoch);
+    stop(epoch, proto::WAITING);
+    ++loop_.counter("run_attempts_preempted_total");
+  }
 }
 
 void Attempts::place(const Scheduler::Choice& choice) {
@@ -128,24 +149,25 @@ void Attempts::place(const Scheduler::Choice& choice) {
   record.set_port(processor.boot().port());
   record.mutable_fence()->set_processor(processor.id());
   record.mutable_fence()->set_epoch(++last_epoch_);
-  record.mutable_fence()->set_slot(pool_.occupy(processor, last_epoch_, need_of(job)));
+  record.mutable_fence()->set_slot(pool_.occupy(processor, job.id(), last_epoch_, need_of(job)));
   proto::Attempt& shown = *record.mutable_attempt();
   shown.set_task(choice.task);
-  shown.set_number(++job.set_state(choice.task, proto::RUNNING).attempts);
+  shown.set_epoch(last_epoch_);
+  shown.set_number(job.tasks[choice.task].attempts + 1);
+  job.tasks.set(choice.task, {proto::RUNNING, job.tasks[choice.task].retries, shown.number()});
   if (!job.chunks().empty()) shown.set_frames(chunk_text(job.chunks()[choice.task]));
   shown.set_node(processor.boot().name());
   shown.set_queued(job.record.submitted());
   shown.set_placed(loop_.wall_time());
   journal_.put(key(Table::placement, last_epoch_), record);
 
-  const std::shared_ptr<Attempt> attempt = enter(std::move(record), jobs_.unfinished().at(job.id()));
-  attempt->never_started = true;
+  const std::shared_ptr<Placement> attempt = enter(std::move(record), jobs_.unfinished().at(job.id()));
   threads_.spawn([this, attempt] { launch(*attempt); });
   jobs_.changed(job);
   ++loop_.counter("run_attempts_total");
 }
 
-Result<proto::Launch> Attempts::describe(Attempt& attempt) {
+Result<proto::Launch> Attempts::describe(Placement& attempt) {
   Job& job = *attempt.job;
   proto::Launch launch;
   *launch.mutable_fence() = attempt.record.fence();
@@ -155,23 +177,30 @@ Result<proto::Launch> Attempts::describe(Attempt& attempt) {
   } else {
     const std::string stored_at = key(Table::descriptor, job.id());
     auto stored = WICK_TRY(journal_.get_committed<proto::Descriptor>(stored_at));
-    // The job itself may be that new.
+    // The descriptor is read again once the journal has caught up, since the job may not have been committed
+    // yet.
     if (!stored) stored = WICK_TRY(journal_.get<proto::Descriptor>(stored_at));
     process = stored.value_or(process);
-    if (job.has_ready()) job.descriptor = std::make_shared<proto::Descriptor>(process);
+    if (job.tasks.has_ready()) job.descriptor = std::make_shared<proto::Descriptor>(process);
   }
+  process.set_cores(attempt.need.cores);
+  process.set_memory(attempt.need.memory);
+  if (job.record.has_time_limit_ms()) process.set_time_limit_ms(job.record.time_limit_ms());
+  if (job.record.service()) process.set_run_pass(job.record.run_pass());
+  launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
   if (!job.chunks().empty()) apply_frames(process, job.chunks()[attempt.task()]);
   process.add_environment(fmt::format("WICK_ATTEMPT={}", attempt.record.attempt().number()));
   return launch;
 }
 
-// The processor gets ready during the commit's round trip. Its answer also keeps a task from being spent on
-// one that has died unnoticed or been expelled, which gives false.
-Result<bool> Attempts::commit_and_prepare(Attempt& attempt) {
+// Commits the attempt while its processor prepares. It returns false if the processor has died unnoticed or
+// been expelled, or if the owner's pass is in doubt, so that the task is not spent on it.
+Result<bool> Attempts::commit_and_prepare(Placement& attempt) {
   Processor& processor = processor_of(attempt);
   const Capability server = processor.capability(kPoolObject);
   bool answered = false;
+  Result<void> owner;
   Threads preparing(loop_);
   preparing.spawn([&] {
     // An order holds its owner's capabilities, so the pass comes first. A busy leader has the verdict cached.
@@ -181,10 +210,18 @@ Result<bool> Attempts::commit_and_prepare(Attempt& attempt) {
     answered =
         launch && proto::ProcessStub(context_.kernel()).prepare(server, *launch, {loop_.now() + kAnswerTime});
   });
+  preparing.spawn([&] {
+    owner = check_pass(context_.session, attempt.job->record.run_pass(), ObjectKind::run_pass, kAnswerTime);
+  });
   WICK_TRY(journal_.flush());
   attempt.record.mutable_attempt()->set_committed(loop_.wall_time());
   preparing.join();
-  if (answered) return true;
+  if (is_revoked(owner) && !attempt.has_ended()) {
+    attempt.record.set_stop_as(proto::KILLED);
+    attempt.job->record.set_why(std::string(kOwnerRemoved));
+    attempt.job->record_changed = true;
+  }
+  if (answered) return owner.has_value();
   if (server.port == processor.port) {
     processor.answering = false;
     pool_.update(processor);
@@ -192,74 +229,77 @@ Result<bool> Attempts::commit_and_prepare(Attempt& attempt) {
   return false;
 }
 
-void Attempts::launch(Attempt& attempt) {
-  if (attempt.never_started) {
+void Attempts::launch(Placement& attempt) {
+  if (attempt.stage == Stage::placed) {
     const Result<bool> answered = commit_and_prepare(attempt);
     if (!answered) return;  // The next reign takes the attempt over.
     if (!*answered) withdraw(attempt);
   }
-  Result<proto::Launch> launch = describe(attempt);
-  for (; !launch; launch = describe(attempt)) loop_.sleep_for(kPauseAfterFailure);
-  attempt.never_started = false;
-  // A revocation that is only in memory may yet be lost.
+  Result<proto::Launch> launch =
+      retry({loop_, kPauseAfterFailure}, [&] { return describe(attempt); }, any_error);
+  attempt.stage = std::max(attempt.stage, Stage::ordered);
+  // The journal is flushed first, because a revocation that is only in memory may yet be lost.
   if (launch->generation() != 0 && !journal_.flush()) return;
   deliver(attempt, [&](const Capability& server, const Via& via) {
     return proto::ProcessStub(context_.kernel()).start(server, *launch, via);
   });
-  attempt.started = true;
+  attempt.stage = std::max(attempt.stage, Stage::started);
   attempt.generation = std::max(attempt.generation, launch->generation());
   launched_.notify_all();
   jobs_.wake(*attempt.job);
-  if (attempt.gone) std::ignore = journal_.flush();
+  if (attempt.stage == Stage::gone) std::ignore = journal_.flush();
 }
 
 bool Attempts::revoke_processes(const Job& job) {
   const uint64_t generation = job.record.generation();
-  std::vector<std::shared_ptr<Attempt>> told;
-  for (const uint64_t epoch : job.epochs) {
-    const std::shared_ptr<Attempt> attempt = find(epoch);
-    if (journal_.closed() || attempt->never_started) continue;
+  std::vector<std::shared_ptr<Placement>> told;
+  for (const auto& [task, epoch] : job.running) {
+    const std::shared_ptr<Placement> attempt = find(epoch);
+    if (journal_.closed() || attempt->stage == Stage::placed) continue;
     told.push_back(attempt);
     threads_.spawn([this, attempt] { launch(*attempt); });
   }
-  for (const std::shared_ptr<Attempt>& attempt : told) {
+  for (const std::shared_ptr<Placement>& attempt : told) {
     launched_.wait_for([&] { return attempt->generation >= generation || journal_.closed(); });
   }
   return !journal_.closed();
 }
 
 // Only for an attempt that no leader has told to start. It leaves no trace.
-void Attempts::withdraw(Attempt& attempt) {
-  if (attempt.ending) return;
-  --attempt.job->set_state(attempt.task(), attempt.record.stop_as()).attempts;
+void Attempts::withdraw(Placement& attempt) {
+  if (attempt.has_ended()) return;
+  TaskTable& tasks = attempt.job->tasks;
+  tasks.set(attempt.task(),
+            {proto::WAITING, tasks[attempt.task()].retries, tasks[attempt.task()].attempts - 1});
+  attempt.job->set_state(attempt.task(), attempt.record.stop_as());
   ++loop_.counter("run_attempts_withdrawn_total");
   leave(attempt);
 }
 
-void Attempts::deliver(Attempt& attempt,
+void Attempts::deliver(Placement& attempt,
                        const std::function<Result<proto::Nothing>(const Capability&, Via)>& send) {
-  const auto send_once = [&] {
+  const auto send_unless_ended = [&]() -> Result<proto::Nothing> {
+    if (attempt.has_ended()) return {};
     return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime});
   };
-  Threads copies(loop_);
-  for (const Duration delay : kCopiesAfter) {
-    copies.spawn([&, at = loop_.now() + delay] {
-      loop_.sleep_until(at);
-      if (!attempt.ending) std::ignore = send_once();
-    });
-  }
-  while (!attempt.ending && !send_once()) loop_.sleep_for(kPauseAfterFailure);
+  std::ignore = retry({loop_, kPauseAfterFailure}, send_unless_ended, any_error);
 }
 
-void Attempts::stop(const std::shared_ptr<Attempt>& attempt, Progress as) {
-  const bool stopping = has_ended(attempt->record.stop_as());
-  attempt->record.set_stop_as(as);
-  if (attempt->never_started) return withdraw(*attempt);
+void Attempts::stop(uint64_t epoch, Progress as) {
+  const std::shared_ptr<Placement> attempt = attempts_.at(epoch);
+  const bool stopping = attempt->stopping();
+  if (as != proto::WAITING) {
+    attempt->record.set_stop_as(as);
+    attempt->record.clear_requeue();
+  } else if (!stopping) {
+    attempt->record.set_requeue(true);
+  }
+  if (attempt->stage == Stage::placed) return withdraw(*attempt);
   journal_.put(key(Table::placement, attempt->epoch()), attempt->record);
   if (!stopping) send_stop(attempt);
 }
 
-void Attempts::send_stop(const std::shared_ptr<Attempt>& attempt) {
+void Attempts::send_stop(const std::shared_ptr<Placement>& attempt) {
   threads_.spawn([this, attempt] {
     if (!journal_.flush()) return;
     deliver(*attempt, [&](const Capability& server, const Via& via) {
@@ -268,8 +308,8 @@ void Attempts::send_stop(const std::shared_ptr<Attempt>& attempt) {
   });
 }
 
-void Attempts::lose(const std::shared_ptr<Attempt>& attempt, std::string_view what_happened) {
-  if (attempt->never_started) return withdraw(*attempt);
+void Attempts::lose(const std::shared_ptr<Placement>& attempt, std::string_view what_happened) {
+  if (attempt->stage == Stage::placed) return withdraw(*attempt);
   Ending lost;
   lost.set_cause(Ending::LOST);
   lost.set_reason(fmt::format("processor {} {} while it had the command, which ran once or not at all",
@@ -281,9 +321,10 @@ void Attempts::lose_all(const Processor& processor, std::string_view what_happen
   for (const auto& [slot, epoch] : std::map(processor.epochs)) lose(attempts_.at(epoch), what_happened);
 }
 
-void Attempts::end(const std::shared_ptr<Attempt>& attempt, Ending ending) {
+void Attempts::end(const std::shared_ptr<Placement>& attempt, Ending ending) {
   Ending& kept = *attempt->record.mutable_attempt()->mutable_ending();
-  const bool first = !std::exchange(attempt->ending, true);
+  const bool first = !attempt->has_ended();
+  attempt->stage = std::max(attempt->stage, Stage::ending);
   if (first || (kept.cause() == Ending::LOST && stands_alone(ending))) kept = std::move(ending);
   if (!first) return;
   if (!needs_fence(kept)) return record(*attempt);
@@ -291,60 +332,50 @@ void Attempts::end(const std::shared_ptr<Attempt>& attempt, Ending ending) {
   fence_needed_.notify_one();
 }
 
-void Attempts::wait_until_recorded(const Attempt& attempt) {
-  fenced_.wait_for([&] { return attempt.gone || journal_.closed(); });
+void Attempts::wait_until_recorded(const Placement& attempt) {
+  fenced_.wait_for([&] { return attempt.stage == Stage::gone || journal_.closed(); });
 }
 
 void Attempts::fence_ended() {
   while (fence_needed_.wait_for([&] { return !to_fence_.empty(); })) {
-    // So that a later leader, too, will give these up.
+    // The endings are committed first, so that a later leader will also give these attempts up.
     if (!journal_.flush()) return;
-    const std::vector<std::shared_ptr<Attempt>> batch = std::exchange(to_fence_, {});
+    const std::vector<std::shared_ptr<Placement>> batch = std::exchange(to_fence_, {});
     std::vector<Fence> fences;
     fences.reserve(batch.size());
-    for (const std::shared_ptr<Attempt>& attempt : batch) {
+    for (const std::shared_ptr<Placement>& attempt : batch) {
       fences.push_back(
           {attempt->record.fence().processor(), attempt->record.fence().slot(), attempt->epoch() + 1});
     }
-    while (!raise_fences(context_.session, context_.keys.server_pass(), fences, loop_.now() + 5s)) {
-      loop_.sleep_for(kPauseAfterFailure);
-    }
+    const auto raise = [&] {
+      return raise_fences(context_.session, context_.keys.server_pass(), fences, loop_.now() + 5s);
+    };
+    std::ignore = retry({loop_, kPauseAfterFailure}, raise, any_error);
     loop_.counter("run_attempts_fenced_total") += std::ssize(batch);
-    for (const std::shared_ptr<Attempt>& attempt : batch) record(*attempt);
+    for (const std::shared_ptr<Placement>& attempt : batch) {
+      if (!journal_.pace()) return;
+      record(*attempt);
+    }
     fenced_.notify_all();
     std::ignore = journal_.flush();
   }
 }
 
-// Gives the task's next state, and keeps each processor's score.
-Progress Attempts::judge(Attempt& attempt) {
-  Job& job = *attempt.job;
-  Processor& processor = processor_of(attempt);
-  const Ending& ending = attempt.record.attempt().ending();
-  std::vector<uint64_t>& failed_on = job.failed_on[attempt.task()];
-  if (has_succeeded(ending)) {
-    pool_.count_success(processor);
-    for (const uint64_t other : failed_on) pool_.strike(pool_.at(other));
-    return proto::SUCCEEDED;
-  }
-  if (has_ended(attempt.record.stop_as())) return attempt.record.stop_as();
-  if (ending.cause() != Ending::LOST) pool_.count_failure(processor);
-  failed_on.push_back(processor.id());
-  if (ending.cause() == Ending::NOT_STARTED) {
-    pool_.strike(processor);
-    if (failed_on.size() < kFalseStarts) return proto::WAITING;
-  }
-  if (job.tasks()[attempt.task()].retries >= job.record.retries()) return proto::FAILED;
-  ++job.set_state(attempt.task(), proto::RUNNING).retries;
-  return proto::WAITING;
-}
-
-void Attempts::record(Attempt& attempt) {
+void Attempts::record(Placement& attempt) {
   Job& job = *attempt.job;
   proto::Attempt& shown = *attempt.record.mutable_attempt();
   shown.set_recorded(loop_.wall_time());
+  if (attempt.may_have_pieces && shown.ending().cause() != Ending::LOST)
+    journal_.put(key(Table::spent_pieces, job.id(), attempt.epoch()));
+  if (attempt.record.requeue() && shown.ending().cause() == Ending::KILLED) {
+    const uint64_t rushed = attempt.record.preempted_for();
+    shown.mutable_ending()->set_reason(rushed == 0 ? "it was stopped, to start again"
+                                                   : fmt::format("it was pre-empted for job {}", rushed));
+    if (const std::string& unfinished = shown.ending().unfinished(); !unfinished.empty())
+      shown.mutable_ending()->mutable_reason()->append(". " + unfinished);
+  }
   journal_.put(key(Table::attempt, job.id(), shown.task(), shown.number()), shown);
-  job.set_state(attempt.task(), judge(attempt));
+  job.set_state(attempt.task(), judge(attempt, pool_, loop_.now()));
   if (has_ended(job.state())) job.last_attempt = std::make_unique<proto::Attempt>(shown);
   leave(attempt);
 }

@@ -14,58 +14,51 @@
 
 namespace wick::run {
 
-struct Attempt {
-  stored::Placement record;
-  std::shared_ptr<Job> job;
-  bool never_started = false;  // This leader placed it, and has not yet told it to start.
-  bool started = false;        // Its processor has said so.
-  uint64_t generation = 0;     // That its processor has confirmed.
-  bool ending = false;
-  bool gone = false;
-
-  uint64_t epoch() const { return record.fence().epoch(); }
-  uint32_t task() const { return record.attempt().task(); }
-};
+inline constexpr std::string_view kOwnerRemoved = "its owner's login was revoked";
 
 class Attempts {
  public:
-  Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Backlog& backlog, Pool& pool);
+  using Placements = std::map<uint64_t, std::shared_ptr<Placement>>;  // By epoch.
+
+  Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Backlog& backlog, Pool& pool,
+           Limits& limits);
 
   // Takes over those that earlier leaders placed.
   Result<void> load();
   // Cancels every thread, once the journal has closed.
   void close();
 
-  // Fills free slots with ready tasks. Never blocks.
+  // Fills free slots with ready tasks, in later turns if there are many. Never blocks.
   void dispatch();
+  // Stops tasks to make room for the first rushed job that may do so and is still waiting. Never blocks.
+  void preempt();
 
-  std::shared_ptr<Attempt> find(uint64_t epoch) const;
-  // Its task becomes `as`, unless it has already succeeded.
-  void stop(const std::shared_ptr<Attempt>& attempt, Progress as);
+  std::shared_ptr<Placement> find(uint64_t epoch) const;
+  // Its task becomes `as`. KILLED and SKIPPED give way if it has already succeeded.
+  void stop(uint64_t epoch, Progress as);
   // Blocks until the job's processes are at its present generation or have ended. False if the reign ends.
   bool revoke_processes(const Job& job);
   // Never blocks. The first ending stands, except that the processor's own replaces LOST.
-  void end(const std::shared_ptr<Attempt>& attempt, proto::Ending ending);
-  void wait_until_recorded(const Attempt& attempt);
-  // Ends every attempt on the processor as LOST.
+  void end(const std::shared_ptr<Placement>& attempt, proto::Ending ending);
+  void wait_until_recorded(const Placement& attempt);
+  // These end one attempt, or all on the processor, as LOST.
+  void lose(const std::shared_ptr<Placement>& attempt, std::string_view what_happened);
   void lose_all(const Processor& processor, std::string_view what_happened);
 
  private:
   void place(const Scheduler::Choice& choice);
-  std::shared_ptr<Attempt> enter(stored::Placement record, std::shared_ptr<Job> job);
-  void leave(Attempt& attempt);
-  Processor& processor_of(const Attempt& attempt) { return pool_.at(attempt.record.fence().processor()); }
+  std::shared_ptr<Placement> enter(stored::Placement record, const std::shared_ptr<Job>& job);
+  void leave(Placement& attempt);
+  Processor& processor_of(const Placement& attempt) { return pool_.at(attempt.processor()); }
 
-  Result<proto::Launch> describe(Attempt& attempt);
-  void launch(Attempt& attempt);
-  Result<bool> commit_and_prepare(Attempt& attempt);
-  void withdraw(Attempt& attempt);
-  void deliver(Attempt& attempt, const std::function<Result<proto::Nothing>(const Capability&, Via)>& send);
-  void send_stop(const std::shared_ptr<Attempt>& attempt);
-  void lose(const std::shared_ptr<Attempt>& attempt, std::string_view what_happened);
+  Result<proto::Launch> describe(Placement& attempt);
+  void launch(Placement& attempt);
+  Result<bool> commit_and_prepare(Placement& attempt);
+  void withdraw(Placement& attempt);
+  void deliver(Placement& attempt, const std::function<Result<proto::Nothing>(const Capability&, Via)>& send);
+  void send_stop(const std::shared_ptr<Placement>& attempt);
   void fence_ended();
-  void record(Attempt& attempt);
-  Progress judge(Attempt& attempt);
+  void record(Placement& attempt);
 
   ServerContext& context_;
   Loop& loop_;
@@ -73,14 +66,16 @@ class Attempts {
   JobTable& jobs_;
   Backlog& backlog_;
   Pool& pool_;
+  Limits& limits_;
   Scheduler scheduler_;
 
   uint64_t last_epoch_ = 0;
-  std::map<uint64_t, std::shared_ptr<Attempt>> attempts_;
-  std::vector<std::shared_ptr<Attempt>> to_fence_;
+  Placements attempts_;
+  std::vector<std::shared_ptr<Placement>> to_fence_;
   Signal fence_needed_;
   Signal fenced_;
   Signal launched_;
+  Timer dispatch_later_;
   Threads threads_;
 };
 

@@ -2,65 +2,59 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include "servers/run/work_budget.h"
 
 namespace wick::run {
 namespace {
 
-struct Gate {
-  bool closed = false;
-  uint64_t failed_parent = 0;
-
-  void add(const Job& parent, Progress state) {
-    if (is_done(state)) return;
-    closed = true;
-    if (has_ended(state)) failed_parent = parent.id();
-  }
-};
+void explain(Job& job, std::string why) {
+  // If tasks were killed, the reason for that is kept instead.
+  if (job.tasks.count(proto::KILLED) > 0 || job.record.why() == why) return;
+  job.record.set_why(std::move(why));
+  job.record_changed = true;
+}
 
 }  // namespace
 
-void review_tasks(Job& job, uint32_t first, uint32_t end) {
-  Gate whole_jobs;
-  std::vector<const Job*> by_frame;
+Prerequisites::Prerequisites(const Job& job) : job_(job) {
   for (const Job::Parent& parent : job.parents) {
     if (parent.frame_by_frame) {
-      by_frame.push_back(parent.job.get());
-    } else {
-      whole_jobs.add(*parent.job, parent.job->state());
-    }
-  }
-  for (uint32_t task = first; task < end; ++task) {
-    if (job.tasks()[task].state != proto::WAITING || job.tasks()[task].ready) continue;
-    Gate gate = whole_jobs;
-    for (const Job* parent : by_frame) {
-      const auto [from, to] = overlapping(parent->chunks(), job.chunks()[task]);
-      for (const Job::Task& needed : parent->tasks().subspan(from, to - from))
-        gate.add(*parent, needed.state);
-    }
-    if (!gate.closed) job.make_ready(task);
-    if (gate.failed_parent == 0) continue;
-    job.set_state(task, proto::CANCELLED);
-    if (job.record.why().empty()) {
-      job.record.set_why(fmt::format("job {}, which it depends on, did not succeed", gate.failed_parent));
-      job.record_changed = true;
+      by_frame_.push_back(parent.job.get());
+    } else if (const Verdict verdict = parent.job->verdict(); verdict > whole_.verdict) {
+      whole_ = {verdict, parent.job->id()};
     }
   }
 }
 
-void review_child(Job& child, const Job& parent, std::span<const uint32_t> ended) {
-  if (parent.finished()) return review_tasks(child, 0, child.size());
-  const bool by_frame = std::ranges::any_of(child.parents, [&](const Job::Parent& each) {
-    return each.frame_by_frame && each.job.get() == &parent;
-  });
-  if (!by_frame) return;
-  // Each task once, however many of its frames have ended.
-  uint32_t reviewed = 0;
-  for (const uint32_t task : std::set(ended.begin(), ended.end())) {
-    const auto [first, end] = overlapping(child.chunks(), parent.chunks()[task]);
-    if (end > reviewed) review_tasks(child, std::max(first, reviewed), end);
-    reviewed = end;
+Prerequisites::Outcome Prerequisites::of(uint32_t task) const {
+  Outcome worst = whole_;
+  for (const Job* parent : by_frame_) {
+    const Verdict verdict = parent->verdict(parent->matching(job_, Span::of(task)));
+    if (verdict > worst.verdict) worst = {verdict, parent->id()};
   }
+  return worst;
+}
+
+uint64_t review_slice(Job& job, Span& span) {
+  using enum TaskTable::Readiness;
+  const Prerequisites prerequisites(job);
+  const Span slice = span.take(std::max(kSlice / prerequisites.cost(), 1U));
+  const bool had_cancelled = job.tasks.count(proto::CANCELLED) > 0;
+  uint64_t failed_parent = 0;
+  for (uint32_t task = slice.first; task < slice.end; ++task) {
+    const Progress state = job.tasks[task].state;
+    if (state != proto::WAITING && state != proto::CANCELLED) continue;
+    const auto [verdict, parent] = prerequisites.of(task);
+    const Progress due = verdict == Verdict::failed ? proto::CANCELLED : proto::WAITING;
+    if (state != due) job.set_state(task, due);
+    if (verdict == Verdict::failed) failed_parent = parent;
+    const TaskTable::Readiness ready = job.failed_on.contains(task) ? after_failure : fresh;
+    job.tasks.set_readiness(task, verdict == Verdict::done ? ready : not_ready);
+  }
+  if (failed_parent != 0)
+    explain(job, fmt::format("job {}, which it depends on, did not succeed", failed_parent));
+  if (had_cancelled && job.tasks.count(proto::CANCELLED) == 0) explain(job, "");
+  return job.parents.size() + uint64_t{slice.end - slice.first} * prerequisites.cost();
 }
 
 }  // namespace wick::run

@@ -1,15 +1,42 @@
-// A task may start once all that it depends on has succeeded or been skipped, and is cancelled once any of
-// that has ended otherwise.
+// The one rule of dependencies. A task's prerequisites are the whole of each `--after` parent, and the tasks
+// with the same frames in each `--after-frames` parent. Until a task starts or is steered by hand, its state
+// is a function of theirs and of nothing else:
+//
+//   any has failed, or was killed or cancelled    cancelled
+//   otherwise, any has not ended                  waiting
+//   otherwise                                     waiting, and ready to start
+//
+// A parent that is destroyed keeps the outcome that it had. Whoever changes a task reviews those after it:
+// `Propagator` when tasks end, and `Steering` when a failure is taken back.
 #pragma once
 
 #include "servers/run/job.h"
 
 namespace wick::run {
 
-// Makes ready, or cancels, those of the waiting tasks from `first` up to `end` whose parents allow it.
-void review_tasks(Job& job, uint32_t first, uint32_t end);
+class Prerequisites {
+ public:
+  struct Outcome {
+    Verdict verdict = Verdict::done;
+    uint64_t parent = 0;  // A parent that has that verdict, unless all are done.
+  };
 
-// Reviews the tasks of `child` that may have been waiting for the tasks of `parent` that have just ended.
-void review_child(Job& child, const Job& parent, std::span<const uint32_t> ended);
+  // Valid until a parent changes. The job's parents must be attached.
+  explicit Prerequisites(const Job& job);
+
+  Outcome of(uint32_t task) const;
+  // Of the `--after` parents alone.
+  Outcome of_whole_parents() const { return whole_; }
+  // The cost of asking about one task, in the work budget's units.
+  uint32_t cost() const { return 1 + static_cast<uint32_t>(by_frame_.size()); }
+
+ private:
+  const Job& job_;
+  Outcome whole_;
+  std::vector<const Job*> by_frame_;
+};
+
+// Applies the rule to one slice from the front of `span`, and removes that from it. Returns the cost.
+uint64_t review_slice(Job& job, Span& span);
 
 }  // namespace wick::run

@@ -6,6 +6,9 @@
 
 #include "servers/run/attempts.h"
 #include "servers/run/membership.h"
+#include "servers/run/propagator.h"
+#include "servers/run/service_watch.h"
+#include "servers/run/steering.h"
 
 namespace wick::run {
 
@@ -17,38 +20,33 @@ class Farm {
   // Stops all work, and wakes the calls in progress, which keep the farm alive until they have failed.
   void close();
 
-  // Each returns how many tasks it changed. Running ones end once their processes have.
-  uint32_t kill(Job& job, std::string why);
-  // For the tasks that `frames` touches, or all. Tasks of other jobs that were cancelled for want of these
-  // wait again. Both may block, before they change anything.
-  Result<uint32_t> retry(const std::shared_ptr<Job>& job, std::span<const Chunk> frames);
-  Result<uint32_t> skip(const std::shared_ptr<Job>& job, std::span<const Chunk> frames);
+  // Blocks until they have ended, or gives `busy` at the deadline.
+  Result<void> end_jobs_of_removed_users(Instant deadline);
+
+  // Frees the queue off the loop. For a farm that has closed, and that nobody else uses.
+  void dismantle();
 
   ServerContext& context;
   Journal journal;
   Backlog backlog;
   JobTable jobs;
   Pool pool;
+  Limits limits;
   Attempts attempts;
   Membership membership;
+  Steering steering;
 
  private:
-  struct Revival {
-    std::shared_ptr<Job> job;
-    std::vector<Job::Parent> parents;
-  };
-  using Revivals = std::map<uint64_t, Revival>;  // By id, so parents come first.
+  // Returns their passes.
+  Result<std::vector<std::string>> kill_jobs_of_removed_users();
+  Result<void> kill_jobs_of(const std::string& run_pass);
 
-  uint32_t end_tasks(Job& job, Progress as, std::span<const Chunk> frames = {});
-  Result<Revivals> cancelled_descendants(const Job& job);
-  uint32_t revive(Revival revival, std::span<const Chunk> frames, bool only_cancelled);
-  Result<void> check_pass(const std::string& run_pass);
-  void kill_jobs_of_removed_users();
-
+  Propagator propagator_;
+  ServiceWatch service_watch_;
   Threads threads_;
 };
 
-// The farm of the present reign, if this server leads.
+// A *reign* is one span of this server's leadership. This holds the present reign's farm, if there is one.
 class Reign {
  public:
   explicit Reign(ServerContext& context);
@@ -58,12 +56,14 @@ class Reign {
 
  private:
   void lead();
+  void retire(std::shared_ptr<Farm> farm);
 
   ServerContext& context_;
   Group& group_;
   JournalMachine machine_;
   std::shared_ptr<Farm> farm_;
   Signal changed_;
+  Threads dismantling_;
 };
 
 }  // namespace wick::run

@@ -1,7 +1,6 @@
-// A job in the leader's memory: its record, the state of each task, and which tasks may start now.
+// A job in the leader's memory: its record, its tasks, and its links to the jobs before and after it.
 #pragma once
 
-#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,87 +8,86 @@
 #include <span>
 #include <vector>
 
-#include "client/frames.h"
-#include "servers/run/records.pb.h"
-#include "wick/time.h"
+#include "client/jobs/frames.h"
+#include "servers/run/task_table.h"
+#include "wick/loop.h"
 
 namespace wick::run {
 
-using proto::Progress;
-
-inline bool has_ended(Progress state) { return state != proto::WAITING && state != proto::RUNNING; }
-inline bool is_done(Progress state) { return state == proto::SUCCEEDED || state == proto::SKIPPED; }
+// What some tasks mean to those that depend on them. Of several verdicts, the greatest counts.
+enum class Verdict : uint8_t { done, pending, failed };
 
 class Job {
  public:
-  struct Task {
-    Progress state = proto::WAITING;
-    bool ready = false;   // Waiting, and for nothing but a slot.
-    uint8_t retries = 0;  // Used since it was submitted or last retried by hand.
-    uint32_t attempts = 0;
-  };
-
   struct Parent {
     std::shared_ptr<Job> job;
     bool frame_by_frame = false;
   };
+  using Parents = std::vector<Parent>;
 
-  // The record's frames must be valid.
-  explicit Job(stored::Job from);
+  // The unfinished jobs that depend on this one.
+  struct Children {
+    std::set<uint64_t> whole;
+    std::set<uint64_t> frame_by_frame;
+  };
+
+  // What the children have yet to be told.
+  struct News {
+    Span tasks;            // For those that depend frame by frame.
+    bool verdict = false;  // For the others: the verdict on the whole job has changed.
+
+    bool empty() const { return tasks.empty() && !verdict; }
+  };
+
+  // `chunks` are those of the record's frames.
+  Job(stored::Job from, std::vector<Chunk> chunks);
 
   uint64_t id() const { return record.id(); }
   bool finished() const { return record.finished_at() != 0; }
   Progress state() const;
+  Verdict verdict() const;
+  Verdict verdict(Span span) const;
 
-  std::span<const Task> tasks() const { return tasks_; }
-  uint32_t size() const { return static_cast<uint32_t>(tasks_.size()); }
-  uint32_t count(Progress state) const { return counts_.at(state); }
   // Empty for a job without frames.
   std::span<const Chunk> chunks() const { return chunks_; }
+  // The tasks that share a frame with some tasks of another job. Both must have frames.
+  Span matching(const Job& other, Span span) const;
   // The first task that did not succeed, or else the last; one that has run, if there is a choice.
   uint32_t deciding_task() const;
 
-  // Returns the task for its other fields to be changed.
-  Task& set_state(uint32_t task, Progress state);
-  // The tasks that have ended since this was last called.
-  std::vector<uint32_t> take_ended() { return std::exchange(ended_, {}); }
-
-  void make_ready(uint32_t task);
-  bool has_ready() const { return ready_count_ > 0; }
-  // The lowest ready task that has not failed anywhere, and the lowest that has.
-  std::optional<uint32_t> next_fresh() { return lowest_ready(fresh_, false); }
-  std::optional<uint32_t> next_again() { return lowest_ready(again_, true); }
-
-  void load(const stored::TaskPage& page);
-  std::vector<stored::TaskPage> take_changed_pages();
+  void set_state(uint32_t task, Progress state);
 
   stored::Job record;
+  TaskTable tasks;
   bool record_changed = false;
-  bool forgotten = false;
-  bool foreground = false;
-  uint64_t version = 0;  // Changes with anything that a client can see.
+  uint64_t saved_in = 0;   // The number of the journal's command that has its latest change.
+  uint64_t linked_in = 0;  // The number of the command that added its latest child.
+  uint64_t version = 0;    // Changes with anything that a client can see.
+
+  Parents parents;  // Only while it is unfinished.
+  Children children;
+  Span unreviewed;                       // Tasks that may not yet agree with the parents.
+  std::optional<Verdict> whole_parents;  // The verdict of its `--after` parents, when last looked at.
+  Verdict announced = Verdict::pending;  // The verdict that `news` or the children have.
+  News news;
+  bool propagating = false;  // The propagator has work to do for it.
 
   std::shared_ptr<const proto::Descriptor> descriptor;  // Null while it is only in the store.
-  std::unique_ptr<proto::Attempt> last_attempt;         // Saves the waiter a read.
-  std::vector<Parent> parents;
-  std::vector<uint64_t> children;
-  std::set<uint64_t> epochs;                            // Of its running attempts.
+  std::unique_ptr<proto::Attempt> last_attempt;         // It is kept to save a waiter from reading the store.
+  std::map<uint32_t, uint64_t> running;                 // Epochs, by task.
   std::map<uint32_t, std::vector<uint64_t>> failed_on;  // Processors, by unfinished task.
-  Instant retry_waiting_since = kNever;                 // For a better processor than those that are free.
-  uint64_t held_processor = 0;                          // Kept idle until the next task fits there.
+  // Since when a retry has waited for a better processor than those that are free.
+  Instant retry_waiting_since = kNever;
+  Instant not_before;           // A service that keeps ending is not started again before this time.
+  uint64_t held_processor = 0;  // A processor that is kept idle until the job's next task fits there.
 
  private:
-  std::optional<uint32_t> lowest_ready(std::vector<uint32_t>& heap, bool failed);
-
   std::vector<Chunk> chunks_;
-  std::vector<Task> tasks_;
-  std::array<uint32_t, proto::Progress_ARRAYSIZE> counts_{};
-  uint32_t ready_count_ = 0;
-  // Heaps, which may also hold tasks that are no longer ready.
-  std::vector<uint32_t> fresh_;
-  std::vector<uint32_t> again_;
-  std::vector<uint32_t> ended_;
-  std::vector<uint32_t> changed_pages_;
 };
+
+// As `parse_frames`, but a long list is read off the loop, and no text gives no chunks. May block.
+Result<std::vector<Chunk>> read_frames(Loop& loop, const std::string& text, uint32_t chunk_size);
+// The record's frames must be valid. May block.
+std::shared_ptr<Job> make_job(Loop& loop, stored::Job record);
 
 }  // namespace wick::run

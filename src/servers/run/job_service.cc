@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "client/passes.h"
-#include "client/permits.h"
+#include "client/leases/passes.h"
+#include "client/leases/permits.h"
 #include "protocol/process_objects.h"
+#include "servers/run/job_changes.h"
 #include "servers/run/keys.h"
+#include "servers/run/logs.h"
 #include "servers/run/submission.h"
 #include "servers/run/views.h"
+#include "servers/run/wranglers.h"
 
 namespace wick::run {
 namespace {
@@ -23,44 +26,8 @@ Result<Reply> once_committed(Farm& farm, Reply reply) {
 
 // No later leader would run it again, so its success is a fact whether or not the record of it commits.
 bool has_succeeded_for_good(const Job& job) {
-  return job.foreground && job.size() == 1 && job.record.retries() == 0 && job.count(proto::SUCCEEDED) == 1;
-}
-
-Result<Processor*> named(Farm& farm, const std::string& name) {
-  Processor* processor = farm.pool.find(name);
-  if (processor == nullptr) {
-    return fail(Code::not_found, fmt::format("no processor is called {}; `wick pool` lists them", name));
-  }
-  return processor;
-}
-
-Result<uint32_t> apply(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change) {
-  std::vector<Chunk> frames;
-  if (!change.frames().empty()) {
-    if (job->chunks().empty()) return fail(Code::invalid, "the job has no frames");
-    frames = WICK_TRY(parse_frames(change.frames()));
-  }
-  switch (change.action()) {
-    case proto::JobChange::KILL:
-      return farm.kill(*job, "killed");
-    case proto::JobChange::SKIP:
-      return farm.skip(job, frames);
-    case proto::JobChange::RETRY:
-      return farm.retry(job, frames);
-    case proto::JobChange::PAUSE:
-    case proto::JobChange::RESUME:
-      job->record.set_paused(change.action() == proto::JobChange::PAUSE);
-      break;
-    case proto::JobChange::SET_PRIORITY:
-      job->record.set_priority(change.priority());
-      break;
-    default:
-      return fail(Code::invalid, "this run service does not know that change; upgrade the servers");
-  }
-  job->record_changed = true;
-  farm.jobs.changed(*job);
-  farm.attempts.dispatch();
-  return job->count(proto::WAITING);
+  return job.record.foreground() && job.tasks.size() == 1 && job.record.retries() == 0 && job.finished() &&
+         job.tasks.count(proto::SUCCEEDED) == 1;
 }
 
 }  // namespace
@@ -82,6 +49,8 @@ Result<JobService::Subject> JobService::subject(const Call& call) {
   if (!owns(call.object())) return fail(Code::invalid, "that capability is not for a job");
   std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
   std::shared_ptr<Job> job = WICK_TRY(farm->jobs.find(sequence_of(call.object())));
+  farm->steering.wait_until_settled(*job);
+  if (job->record.forgotten()) return no_such_job();
   WICK_TRY(mint().verify(call.capability, job->record.generation()));
   return Subject{std::move(farm), std::move(job)};
 }
@@ -98,7 +67,7 @@ Result<proto::Info> JobService::info(Call& call) {
   const auto [farm, job] = WICK_TRY(subject(call));
   proto::Info info;
   info.set_kind("job");
-  info.set_size(job->size());
+  info.set_size(job->tasks.size());
   return once_committed(*farm, info);
 }
 
@@ -121,12 +90,12 @@ Result<proto::Nothing> JobService::destroy(Call& call) {
   const auto interrupted =
       fail(Code::outcome_unknown, "the job is being killed, but has not been destroyed yet");
   if (!job->finished()) {
-    farm->kill(*job, "destroyed");
+    WICK_TRY(farm->steering.kill(job, "destroyed"));
     if (!farm->journal.sync()) return interrupted;
     farm->jobs.wait(*job, [&] { return job->finished(); }, context_.loop().now() + kLongestWait);
     if (!job->finished()) return interrupted;
   }
-  if (!job->forgotten) farm->jobs.forget(*job);
+  if (!job->record.forgotten()) farm->jobs.forget(*job);
   return farm->journal.answer(call, proto::Nothing{});
 }
 
@@ -141,7 +110,7 @@ Result<proto::Granted> JobService::submit(Call& call, const proto::Submission& s
 Result<proto::JobPage> JobService::list_jobs(Call& call, const proto::JobQuery& query) {
   const bool everyone = kind_of(call.object()) == ObjectKind::admin_pass;
   const auto farm = WICK_TRY(farm_for(call, everyone ? ObjectKind::admin_pass : ObjectKind::run_pass));
-  const uint64_t account = everyone ? kEveryone : sequence_of(call.object());
+  const uint64_t account = everyone ? query.account() : sequence_of(call.object());
   return once_committed(*farm, WICK_TRY(job_page(*farm, account, query, call.capability.rights)));
 }
 
@@ -152,7 +121,7 @@ Result<proto::PoolStatus> JobService::list_processors(Call& call, const proto::N
 
 Result<proto::ProcessorAccess> JobService::find_processor(Call& call, const proto::ProcessorName& wanted) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::run_pass));
-  const Processor& processor = *WICK_TRY(named(*farm, wanted.name()));
+  const Processor& processor = *WICK_TRY(farm->pool.named(wanted.name()));
   if (processor.record.down() ||
       is_revoked(check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass))) {
     return fail(Code::unavailable,
@@ -166,17 +135,54 @@ Result<proto::ProcessorAccess> JobService::find_processor(Call& call, const prot
 
 Result<proto::Nothing> JobService::drain(Call& call, const proto::Draining& draining) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
-  farm->membership.drain(*WICK_TRY(named(*farm, draining.name())), draining.drain());
+  farm->membership.drain(*WICK_TRY(farm->pool.named(draining.name())), draining.drain());
   return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::rush(Call& call, const proto::Rushing& rushing) {
+  const bool administrator = kind_of(call.object()) == ObjectKind::admin_pass;
+  const auto farm = WICK_TRY(farm_for(call, administrator ? ObjectKind::admin_pass : ObjectKind::run_pass));
+  WICK_TRY(rush_job(*farm, call.capability, rushing));
+  return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::tag(Call& call, const proto::Tagging& tagging) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  WICK_TRY(check_label(tagging.tag()));
+  WICK_TRY(farm->pool.tag(tagging));
+  farm->attempts.dispatch();
+  return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::set_limit(Call& call, const proto::LimitSetting& setting) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  WICK_TRY(check_label(setting.name()));
+  WICK_TRY(farm->limits.set(setting));
+  farm->attempts.dispatch();
+  return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::set_wrangler(Call& call, const proto::Wrangling& wrangling) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  run::set_wrangler(farm->journal, wrangling.account(), wrangling.granted());
+  return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::end_removed(Call& call, const proto::Nothing& /*nothing*/) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  WICK_TRY(farm->end_jobs_of_removed_users(context_.loop().now() + kLongestWait));
+  return proto::Nothing{};
 }
 
 Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& request) {
   const auto [farm, job] = WICK_TRY(subject(call));
   const auto revoked = [&] { return job->record.generation() != call.generation; };
-  farm->jobs.wait(
-      *job,
-      [&] { return job->finished() || revoked() || (request.seen() != 0 && request.seen() != job->version); },
-      context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
+  const auto has_news = [&] {
+    return job->finished() || revoked() || (request.seen() != 0 && request.seen() != job->version);
+  };
+  farm->jobs.wait(*job, has_news,
+                  context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
+  farm->steering.wait_until_settled(*job);
   if (revoked()) return fail(Code::bad_capability, "the job's capability has been revoked");
   if (has_succeeded_for_good(*job) && context_.replicas.group(kRunGroup).leading())
     return job_news(*farm, *job);
@@ -193,11 +199,21 @@ Result<proto::TaskPage> JobService::list_running(Call& call, const proto::Nothin
   return once_committed(*farm, running_tasks(*farm, *job, call.capability.rights));
 }
 
+Result<proto::LogPiecePage> JobService::list_log_pieces(Call& call, const proto::LogPieceQuery& query) {
+  const auto [farm, job] = WICK_TRY(subject(call));
+  return list_pieces(farm->journal, *job, query);
+}
+
 Result<proto::TaskCount> JobService::change(Call& call, const proto::JobChange& change) {
   const auto [farm, job] = WICK_TRY(subject(call));
   proto::TaskCount count;
-  count.set_tasks(WICK_TRY(apply(*farm, job, change)));
-  return farm->journal.answer(call, count);
+  count.set_tasks(WICK_TRY(change_job(*farm, job, change)));
+  count = WICK_TRY(farm->journal.answer(call, count));
+  // The call waits, so that the caller's next look also finds the effects on the job's children.
+  farm->steering.wait_until_settled(*job);
+  if (job->finished())
+    farm->jobs.wait(*job, [&] { return !job->propagating; }, context_.loop().now() + kLongestWait);
+  return count;
 }
 
 }  // namespace wick::run

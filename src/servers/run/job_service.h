@@ -33,9 +33,15 @@ class JobService : public proto::RunService {
   Result<proto::PoolStatus> list_processors(Call& call, const proto::Nothing& nothing) override;
   Result<proto::ProcessorAccess> find_processor(Call& call, const proto::ProcessorName& wanted) override;
   Result<proto::Nothing> drain(Call& call, const proto::Draining& draining) override;
+  Result<proto::Nothing> rush(Call& call, const proto::Rushing& rushing) override;
+  Result<proto::Nothing> tag(Call& call, const proto::Tagging& tagging) override;
+  Result<proto::Nothing> set_limit(Call& call, const proto::LimitSetting& setting) override;
+  Result<proto::Nothing> set_wrangler(Call& call, const proto::Wrangling& wrangling) override;
+  Result<proto::Nothing> end_removed(Call& call, const proto::Nothing& nothing) override;
   Result<proto::JobNews> wait(Call& call, const proto::WaitRequest& request) override;
   Result<proto::TaskPage> list_tasks(Call& call, const proto::TaskRange& range) override;
   Result<proto::TaskPage> list_running(Call& call, const proto::Nothing& nothing) override;
+  Result<proto::LogPiecePage> list_log_pieces(Call& call, const proto::LogPieceQuery& query) override;
   Result<proto::TaskCount> change(Call& call, const proto::JobChange& change) override;
 
   ServerContext& context_;

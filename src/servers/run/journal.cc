@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "protocol/retry.h"
 #include "servers/run/keys.h"
 
 namespace wick::run {
@@ -9,12 +10,16 @@ namespace {
 
 constexpr uint32_t kFormat = 1;
 constexpr uint64_t kMaxInFlight = 64;
-constexpr size_t kKeysPerScan = 1000;
-// One failure can cancel any number of jobs, and a log entry takes at most 8 MiB.
+constexpr size_t kKeysPerScan = 128;
+// A few large records can add up to more than the 8 MiB that a log entry takes.
 constexpr size_t kPartBytes = 2 << 20;
+constexpr uint64_t kMostStagedCost = 8 * uint64_t{kSlice};
+constexpr Duration kLeisure = 50ms;
 constexpr Duration kPauseWhenBusy = 10ms;
 
-// Refusing would leave this member's state different from the others'.
+uint64_t cost_of(size_t bytes) { return kJobCost + bytes / 16; }
+
+// The server stops, since refusing the command would leave this member's state different from the others'.
 void require_known_format(uint32_t format) {
   if (format > kFormat) panic("the job queue was written by a later release of Wick: upgrade this server");
 }
@@ -29,7 +34,7 @@ void perform(Transaction& transaction, stored::Command& command) {
   }
 }
 
-// A new reign discards them.
+// Takes the stored parts of a large command. A new reign discards them.
 void take_parts(Transaction& transaction, stored::Head& head, bool discard) {
   for (uint32_t number = 0; number < head.parts(); ++number) {
     auto part = parse_record<stored::Command>(transaction.get(key(Table::part, number)).value_or(""));
@@ -58,7 +63,8 @@ Result<std::string> JournalMachine::apply(Transaction& transaction, std::string_
     head.set_reign(head.reign() + 1);
     command.set_reply(head.SerializeAsString());
   } else if (command.reign() != head.reign() || command.sequence() != head.sequence() + 1) {
-    return fail(Code::busy, "the run service is changing leader");  // Not stored, so the call is made again.
+    // A `busy` reply is not stored, so the caller's kernel makes the call again.
+    return fail(Code::busy, "the run service is changing leader");
   }
   if (command.partial()) {
     transaction.put(key(Table::part, head.parts()), std::string(command_bytes));
@@ -74,7 +80,13 @@ Result<std::string> JournalMachine::apply(Transaction& transaction, std::string_
 }
 
 Journal::Journal(Loop& loop, Group& group, const JournalMachine& machine)
-    : loop_(loop), group_(group), machine_(machine), advanced_(loop), ended_(loop) {}
+    : loop_(loop),
+      group_(group),
+      machine_(machine),
+      commands_(loop.counter("run_commands_total")),
+      budget_(loop),
+      advanced_(loop),
+      ended_(loop) {}
 
 Result<void> Journal::begin_reign() {
   stored::Command takeover;
@@ -86,12 +98,28 @@ Result<void> Journal::begin_reign() {
   });
 }
 
+void Journal::stage(std::string key, std::optional<std::string> value) {
+  const uint64_t cost = cost_of(value ? value->size() : 0);
+  budget_.charge(cost);
+  staged_cost_ += cost;
+  staged_[std::move(key)] = std::move(value);
+}
+
+Result<void> Journal::pace() {
+  if (staged_cost_ >= kMostStagedCost) WICK_TRY(flush());
+  budget_.wait();
+  if (closed_) return not_leading();
+  return {};
+}
+
 bool Journal::has_room() const { return proposed_ < committed_ + kMaxInFlight; }
 
 Result<std::string> Journal::commit(const Call* call, std::string reply) {
   const uint64_t sequence = ++numbered_;
+  ++commands_;
   std::vector<stored::Command> parts(1);
   size_t bytes = 0;
+  staged_cost_ = 0;
   for (auto& [key, value] : std::exchange(staged_, {})) {
     if (bytes > kPartBytes) {
       parts.back().set_partial(true);
@@ -105,7 +133,7 @@ Result<std::string> Journal::commit(const Call* call, std::string reply) {
   }
   parts.back().set_reply(std::move(reply));
 
-  // Also on cancellation, or when the group recognised a repeated call and applied nothing.
+  // This also runs on cancellation, and when the group recognised a repeated call and applied nothing.
   const Finally account([&] {
     if (!machine_.has_applied(reign_, sequence)) return close();
     committed_ = std::max(committed_, sequence);
@@ -122,15 +150,19 @@ Result<std::string> Journal::propose(stored::Command& command, uint64_t sequence
   command.set_format(kFormat);
   command.set_reign(reign_);
   command.set_sequence(sequence);
-  for (; !closed_; loop_.sleep_for(kPauseWhenBusy)) {
+  const auto send = [&]() -> Result<std::string> {
+    if (closed_) return not_leading();
     if (!command.partial()) proposed_ = sequence;
     if (numbered_ > proposed_) advanced_.notify_all();
-    Result<std::string> reply = group_.commit(MachineId::run, command.SerializeAsString(), {.answers = call});
-    // A group that is behind refuses at once, so this can keep its turn.
-    if (reply || reply.error().code != Code::busy || proposed_ > sequence) return reply;
+    return group_.commit(MachineId::run, command.SerializeAsString(), {.answers = call});
+  };
+  // A group that is behind refuses at once, before a later command is proposed, so this one keeps its turn.
+  const auto take_turn_back = [&](const Error& error) {
+    if (error.code != Code::busy || proposed_ > sequence) return false;
     proposed_ = sequence - 1;
-  }
-  return not_leading();
+    return true;
+  };
+  return retry({loop_, kPauseWhenBusy}, send, take_turn_back);
 }
 
 Result<void> Journal::flush() {
@@ -152,6 +184,15 @@ Result<void> Journal::sync() {
   return {};
 }
 
+Result<void> Journal::sync_at_leisure() {
+  if (staged_.empty()) return sync();
+  const uint64_t needed = staged_command();
+  if (staged_cost_ < kMostStagedCost) loop_.sleep_for(kLeisure - loop_.now().time_since_epoch() % kLeisure);
+  if (!has_committed(needed)) WICK_TRY(flush());
+  if (!group_.leading()) return not_leading();
+  return {};
+}
+
 Result<std::optional<std::string>> Journal::get_bytes(const std::string& key) {
   WICK_TRY(flush());
   return read(key);
@@ -164,6 +205,11 @@ Result<std::optional<std::string>> Journal::read(const std::string& key) {
 Result<std::string> Journal::scan(const std::string& begin, const std::string& end, size_t limit,
                                   const Visitor& visit) {
   WICK_TRY(flush());
+  return scan_committed(begin, end, limit, visit);
+}
+
+Result<std::string> Journal::scan_committed(const std::string& begin, const std::string& end, size_t limit,
+                                            const Visitor& visit) {
   std::vector<std::pair<std::string, std::string>> found;
   WICK_TRY(group_.read([&](View& view) -> Result<void> {
     found.clear();
@@ -173,15 +219,19 @@ Result<std::string> Journal::scan(const std::string& begin, const std::string& e
     });
     return {};
   }));
-  for (const auto& [key, value] : found) visit(key, value);
+  for (const auto& [key, value] : found) {
+    budget_.charge(cost_of(value.size()));
+    visit(key, value);
+  }
   return found.size() < limit ? end : found.back().first + '\0';
 }
 
 Result<void> Journal::scan_all(const std::string& prefix, const Visitor& visit) {
   const std::string end = prefix_end(prefix);
-  for (std::string next = prefix;; loop_.yield()) {
-    next = WICK_TRY(scan(next, end, kKeysPerScan, visit));
+  for (std::string next = prefix;;) {
+    next = WICK_TRY(scan_committed(next, end, kKeysPerScan, visit));
     if (next == end) return {};
+    WICK_TRY(pace());
   }
 }
 

@@ -13,6 +13,7 @@
 #include "protocol/record.h"
 #include "replica/group.h"
 #include "servers/run/records.pb.h"
+#include "servers/run/work_budget.h"
 
 namespace wick::run {
 
@@ -41,23 +42,40 @@ class Journal {
   Duration time() const { return loop_.now() - time_zero_; }
 
   // Writes staged without blocking in between commit together.
-  void put(std::string key, std::string value = {}) { staged_[std::move(key)] = std::move(value); }
+  void put(std::string key, std::string value = {}) { stage(std::move(key), std::move(value)); }
   void put(std::string key, const google::protobuf::MessageLite& record) {
     put(std::move(key), record.SerializeAsString());
   }
-  void erase(std::string key) { staged_[std::move(key)] = std::nullopt; }
+  void erase(std::string key) { stage(std::move(key), std::nullopt); }
+  // The number of the command that will carry what is staged now.
+  uint64_t staged_command() const { return numbered_ + 1; }
+  bool has_committed(uint64_t command) const { return command <= committed_; }
+
+  // Writes and scans are charged for here; the caller charges for its other work.
+  void charge(uint64_t units) { budget_.charge(units); }
+  WorkBudget& budget() { return budget_; }
+  // Call it before each slice of a long piece of work. It also commits what has piled up, since each command
+  // is one step for every member. It fails only if the journal closes.
+  Result<void> pace();
 
   // Blocks until all that has been staged is committed. It fails only if the journal closes.
   Result<void> flush();
   // The same, but `not_here` too unless this server surely still leads, so that memory is not out of date.
   Result<void> sync();
+  // The same, but it first waits for others to stage more, so that callers in no hurry share a few commits.
+  Result<void> sync_at_leisure();
   // A flush with the durable reply to `call` in the same entry as what is staged now.
   template <typename Reply>
   Result<Reply> answer(const Call& call, const Reply& reply) {
     return parse_record<Reply>(WICK_TRY(commit(&call, reply.SerializeAsString())));
   }
 
-  // For a record that is known to have been committed, and never changes.
+  // At most `limit` keys from `begin` up to `end`. Returns where to go on, which is `end` if they ran out.
+  // This and the next two read what has committed, so are for records with no change on its way.
+  Result<std::string> scan_committed(const std::string& begin, const std::string& end, size_t limit,
+                                     const Visitor& visit);
+  // Lets other threads run between slices.
+  Result<void> scan_all(const std::string& prefix, const Visitor& visit);
   template <typename Record>
   Result<std::optional<Record>> get_committed(const std::string& key) {
     return WICK_TRY(read(key)).transform(parse_record<Record>);
@@ -68,11 +86,8 @@ class Journal {
     return WICK_TRY(get_bytes(key)).transform(parse_record<Record>);
   }
   Result<std::optional<std::string>> get_bytes(const std::string& key);
-  // At most `limit` keys from `begin` up to `end`. Returns where to go on, which is `end` if they ran out.
   Result<std::string> scan(const std::string& begin, const std::string& end, size_t limit,
                            const Visitor& visit);
-  // Lets other threads run between pages.
-  Result<void> scan_all(const std::string& prefix, const Visitor& visit);
 
   void close();
   bool closed() const { return closed_; }
@@ -81,6 +96,7 @@ class Journal {
   }
 
  private:
+  void stage(std::string key, std::optional<std::string> value);
   Result<std::string> commit(const Call* call, std::string reply);
   Result<std::string> propose(stored::Command& command, uint64_t sequence, const Call* call);
   Result<std::optional<std::string>> read(const std::string& key);
@@ -89,14 +105,17 @@ class Journal {
   Loop& loop_;
   Group& group_;
   const JournalMachine& machine_;
+  int64_t& commands_;
   uint64_t reign_ = 0;
   Instant time_zero_;
 
   std::map<std::string, std::optional<std::string>> staged_;
+  uint64_t staged_cost_ = 0;
   uint64_t numbered_ = 0;
   uint64_t proposed_ = 0;
   uint64_t committed_ = 0;
   bool closed_ = false;
+  WorkBudget budget_;
   Signal advanced_;
   Signal ended_;
 };

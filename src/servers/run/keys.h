@@ -9,20 +9,25 @@
 namespace wick::run {
 
 enum class Table : char {
-  head = 'h',        // -> Head
-  part = 'w',        // number -> a partial Command
-  last_job = 'n',    // -> the highest job id so far
-  unfinished = 'q',  // job -> Job
-  finished = 'j',    // job -> Job
-  child = 'c',       // job, a job that depends on it -> nothing
-  descriptor = 'd',  // job -> Descriptor
-  tasks = 't',       // job, page -> TaskPage
-  attempt = 'a',     // job, task, number -> Attempt
-  logs = 'l',        // job, epoch -> an Attempt with only its logs' files
-  placement = 'r',   // epoch -> Placement
-  processor = 'p',   // id -> Processor
-  listing = 'u',     // account or kEveryone, the complement of the job -> nothing
-  expiry = 'f',      // log time of its end or 0 if destroyed, job -> nothing
+  head = 'h',          // -> Head
+  part = 'w',          // number -> a partial Command
+  last_job = 'n',      // -> the highest job id so far
+  unfinished = 'q',    // job -> Job
+  finished = 'j',      // job -> Job
+  child = 'c',         // job, a job that depends on it -> nothing
+  descriptor = 'd',    // job -> Descriptor
+  tasks = 't',         // job, page -> TaskPage
+  attempt = 'a',       // job, task, number -> Attempt
+  logs = 'l',          // job, epoch -> an Attempt with only its logs' files
+  piece = 'o',         // job, epoch, bytes printed so far -> an Attempt with only a piece of its logs
+  spent_pieces = 'x',  // job, epoch -> nothing: that attempt's pieces are no longer needed
+  placement = 'r',     // epoch -> Placement
+  processor = 'p',     // id -> Processor
+  limit = 'm',         // its name, as text -> LimitSetting
+  withheld = 'g',      // processor, epoch -> Withheld
+  wrangler = 'v',      // account -> nothing
+  listing = 'u',       // account or kEveryone, the complement of the job -> nothing
+  expiry = 'f',        // log time of its end or 0 if destroyed, job -> nothing
 };
 
 inline constexpr uint64_t kEveryone = 0;
@@ -33,6 +38,8 @@ std::string key(Table table, Numbers... numbers) {
   (append_big_endian(bytes, static_cast<uint64_t>(numbers)), ...);
   return bytes;
 }
+
+inline uint64_t first_number(std::string_view key) { return get_big_endian<uint64_t>(key.substr(1).data()); }
 
 inline uint64_t last_number(std::string_view key) {
   return get_big_endian<uint64_t>(key.substr(key.size() - sizeof(uint64_t)).data());

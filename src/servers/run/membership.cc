@@ -3,38 +3,38 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "client/passes.h"
+#include "client/leases/passes.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 
 namespace wick::run {
 namespace {
 
-// Channels to processors are opened ahead, or 240 frames would first wait 30 ms for their key exchanges. No
-// faster than this, since a new leader has other work.
+// Channels to processors are opened in advance, or a job of 240 frames would first wait 30 ms for key
+// exchanges. They are opened no faster than this, since a new leader has other work.
 constexpr Duration kOpeningGap = 1ms;
 constexpr Duration kTick = 250ms;
 constexpr Duration kOverdue = kPulseInterval + 1s;
 // With a change of leader and the fence on top, a loss is still reported within 15 s.
 constexpr Duration kGivenUpAfter = 8s;
-// What is left to a processor when its judge is new, or has been cut off.
+// A processor gets at least this long to be heard after the leader has changed, or has itself been cut off.
 constexpr Duration kLastChance = 3s;
 constexpr Duration kIsolatedAfter = 4s;
 constexpr Duration kMostExcused = 30s;
-// In one tick, of processors that are not overdue. A new leader has handshakes enough, and pulses bring the
-// rest.
+// At most this many processors that are not overdue are probed in one tick. A new leader has enough
+// handshakes to do, and the rest send pulses anyway.
 constexpr int kMostEarlyProbes = 32;
 constexpr size_t kMaxProcessors = 20'000;
 constexpr int kEarlierPorts = 8;
 
 }  // namespace
 
-Membership::Membership(ServerContext& context, Journal& journal, Backlog& backlog, Pool& pool,
+Membership::Membership(ServerContext& context, Journal& journal, Pool& pool, Limits& limits,
                        Attempts& attempts)
     : context_(context),
       journal_(journal),
-      backlog_(backlog),
       pool_(pool),
+      limits_(limits),
       attempts_(attempts),
       threads_(context.loop()) {}
 
@@ -49,7 +49,9 @@ void Membership::start() {
       isolation_ += kTick;
       early_probes_ = 0;
       for (auto& [id, processor] : pool_.all()) tick(processor);
-      attempts_.dispatch();  // A retry may have run out of patience.
+      limits_.expire();
+      attempts_.dispatch();  // A retry may have run out of patience, or a service waited long enough.
+      attempts_.preempt();
       std::ignore = journal_.flush();
     }
   });
@@ -75,7 +77,11 @@ void Membership::tick(Processor& processor) {
     }
   }
   if (processor.answering || probing_.contains(processor.id())) return;
-  if (processor.silence <= kOverdue && ++early_probes_ > kMostEarlyProbes) return;
+  if (processor.silence <= kOverdue) {
+    // In a large pool the few early probes go to processors that could take a waiting job.
+    const bool full = processor.slots_in_use() >= processor.boot().slots();
+    if ((full && std::ssize(pool_.all()) > kMostEarlyProbes) || ++early_probes_ > kMostEarlyProbes) return;
+  }
   probing_.insert(processor.id());
   threads_.spawn([this, &processor] { probe(processor); });
 }
@@ -94,7 +100,8 @@ void Membership::probe(Processor& processor) {
     return give_up(processor, "was expelled");
   }
   if (!answer) return;
-  // One that answers but cannot call could never report. While no pass can be checked, nobody can call.
+  // An answer to a probe excuses silence only for a while, since a processor that cannot make calls could
+  // never report. Time in which no pass can be checked does not count, because nobody can call then.
   if (member) processor.excused += processor.silence;
   if (processor.excused > kMostExcused) return give_up(processor, "lost touch with the servers");
   end_silence(processor);
@@ -111,7 +118,6 @@ void Membership::end_silence(Processor& processor) {
 
 void Membership::take_back(Processor& processor) {
   pool_.update(processor);
-  backlog_.unpark_all();
   attempts_.dispatch();
 }
 
@@ -146,18 +152,18 @@ void Membership::replace_boot(Processor& processor, const proto::Boot& boot, con
   processor.strikes = processor.failures_in_a_row = 0;
 }
 
-bool Membership::is_from(const Attempt& attempt, const proto::Boot& boot) {
+bool Membership::is_from(const Placement& attempt, const proto::Boot& boot) {
   return attempt.record.port() == boot.port() &&
          pool_.at(attempt.record.fence().processor()).boot().secret() == boot.secret();
 }
 
-Result<void> Membership::leave(const proto::Boot& boot) {
+Result<Processor*> Membership::leave(const proto::Boot& boot) {
   Processor* processor = pool_.find(boot.name());
   if (processor == nullptr || processor->boot().secret() != boot.secret()) {
     return fail(Code::denied, "that processor is not in the pool");
   }
   if (!processor->record.down()) give_up(*processor, "was stopped");
-  return {};
+  return processor;
 }
 
 Result<void> Membership::require_name(const std::string& name, const Capability& pool_pass) {

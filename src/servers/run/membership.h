@@ -9,7 +9,7 @@ namespace wick::run {
 
 class Membership {
  public:
-  Membership(ServerContext& context, Journal& journal, Backlog& backlog, Pool& pool, Attempts& attempts);
+  Membership(ServerContext& context, Journal& journal, Pool& pool, Limits& limits, Attempts& attempts);
 
   void start();
   void close() { threads_.cancel(); }
@@ -19,9 +19,9 @@ class Membership {
   // Notes a sign of life, and takes a new boot into the pool. `denied` for one that has been replaced, or
   // whose name is another's. May block, before it changes anything.
   Result<Processor*> hear(const proto::Boot& boot, const Capability& pool_pass, Address from);
-  Result<void> leave(const proto::Boot& boot);
+  Result<Processor*> leave(const proto::Boot& boot);
   // Whether the attempt was given to this boot.
-  bool is_from(const Attempt& attempt, const proto::Boot& boot);
+  bool is_from(const Placement& attempt, const proto::Boot& boot);
   void drain(Processor& processor, bool draining);
 
  private:
@@ -35,8 +35,8 @@ class Membership {
 
   ServerContext& context_;
   Journal& journal_;
-  Backlog& backlog_;
   Pool& pool_;
+  Limits& limits_;
   Attempts& attempts_;
   Duration isolation_ = {};
   int early_probes_ = 0;

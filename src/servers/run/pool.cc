@@ -1,8 +1,11 @@
 #include "servers/run/pool.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/process_objects.h"
 #include "servers/run/keys.h"
 
 namespace wick::run {
@@ -10,6 +13,8 @@ namespace {
 
 constexpr uint32_t kStrikesToSetAside = 3;
 constexpr Duration kSetAsideFor = 10min;
+constexpr uint32_t kMaxServices = 16;  // On one processor.
+constexpr int kMaxTags = 64;
 
 }  // namespace
 
@@ -21,8 +26,15 @@ proto::ProcessorStatus::State Processor::state() const {
   return aside_for > 0s ? Status::SET_ASIDE : Status::UP;
 }
 
+bool Processor::can_run(const stored::Job& job) const {
+  return is_large_enough({job.cores(), job.memory()}) && std::ranges::includes(record.tags(), job.tags());
+}
+
 bool Processor::has_room(Need need) const {
-  return state() == proto::ProcessorStatus::UP && epochs.size() < boot().slots() && is_large_enough(need) &&
+  const bool has_place =
+      need.kind == Need::Kind::service ? services < kMaxServices : slots_in_use() < boot().slots();
+  return state() == proto::ProcessorStatus::UP && has_place && epochs.size() < kMaxSlots &&
+         is_large_enough(need) &&
          is_large_enough({reserved.cores + need.cores, reserved.memory + need.memory});
 }
 
@@ -51,6 +63,30 @@ Processor* Pool::find(const std::string& name) {
   return id == ids_.end() ? nullptr : &at(id->second);
 }
 
+Result<Processor*> Pool::named(const std::string& name) {
+  if (Processor* processor = find(name)) return processor;
+  return fail(Code::not_found, fmt::format("no processor is called {}; `wick pool` lists them", name));
+}
+
+Result<void> Pool::tag(const proto::Tagging& tagging) {
+  std::map<uint64_t, std::set<std::string>> tags;
+  for (const std::string& name : tagging.processors()) {
+    const Processor& processor = *WICK_TRY(named(name));
+    if (tags.contains(processor.id())) continue;
+    std::set<std::string>& its =
+        tags[processor.id()] = {processor.record.tags().begin(), processor.record.tags().end()};
+    its.erase(tagging.tag());
+    if (tagging.present()) its.insert(tagging.tag());
+    if (its.size() > kMaxTags)
+      return fail(Code::no_space, fmt::format("{} has {} tags already", name, kMaxTags));
+  }
+  for (const auto& [id, its] : tags) {
+    at(id).record.mutable_tags()->Assign(its.begin(), its.end());
+    save(at(id));
+  }
+  return {};
+}
+
 Processor& Pool::add(const std::string& name) {
   stored::Processor record;
   record.set_id(processors_.size() + 1);
@@ -77,7 +113,7 @@ void Pool::update(Processor& processor) {
   if (processor.record.down() || processor.boot().slots() == 0) return;
   Part& part = parts_[processor.id()];
   part.ip = Address::unpack(processor.record.address()).ip;
-  part.tasks = processor.epochs.size();
+  part.tasks = processor.slots_in_use();
   part.slots = processor.boot().slots();
   part.rank = {(part.tasks << 16) / part.slots, processor.last_used, processor.id()};
   change_machine(part.ip, [&](Machine& machine) {
@@ -99,7 +135,7 @@ Processor* Pool::idlest(const Filter& passes) const {
 
 bool Pool::is_busier(const Processor& one, const Processor& other) const {
   const auto on_machine = [&](const Processor& each) { return machines_.at(parts_.at(each.id()).ip).tasks; };
-  return one.epochs.size() > other.epochs.size() || on_machine(one) > on_machine(other);
+  return one.slots_in_use() > other.slots_in_use() || on_machine(one) > on_machine(other);
 }
 
 void Pool::save(Processor& processor) {
@@ -107,9 +143,12 @@ void Pool::save(Processor& processor) {
   update(processor);
 }
 
-uint32_t Pool::occupy(Processor& processor, uint64_t epoch, Need need, std::optional<uint32_t> slot) {
+uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need need,
+                      std::optional<uint32_t> slot) {
   uint32_t chosen = slot.value_or(0);
   while (!processor.epochs.try_emplace(chosen, epoch).second) ++chosen;
+  ++processor.tasks_by_job[job];
+  if (need.kind == Need::Kind::service) ++processor.services;
   processor.reserved.cores += need.cores;
   processor.reserved.memory += need.memory;
   processor.last_used = ++uses_;
@@ -117,8 +156,10 @@ uint32_t Pool::occupy(Processor& processor, uint64_t epoch, Need need, std::opti
   return chosen;
 }
 
-void Pool::release(Processor& processor, uint32_t slot, Need need) {
-  processor.epochs.erase(slot);
+void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need) {
+  processor.preempted.erase(processor.epochs.extract(slot).mapped());
+  if (--processor.tasks_by_job.at(job) == 0) processor.tasks_by_job.erase(job);
+  if (need.kind == Need::Kind::service) --processor.services;
   processor.reserved.cores -= need.cores;
   processor.reserved.memory -= need.memory;
   update(processor);
@@ -143,7 +184,7 @@ void Pool::count_failure(Processor& processor) {
 
 void Pool::strike(Processor& processor) {
   if (processor.failures_in_a_row == 0 || ++processor.strikes < kStrikesToSetAside) return;
-  // With no better one left, a job should fail and say why rather than wait.
+  // The last sound processor is not set aside, since a job should fail and say why rather than wait.
   if (!any_up([&](const Processor& other) { return other.strikes < kStrikesToSetAside; })) return;
   processor.aside_for = kSetAsideFor;
   update(processor);

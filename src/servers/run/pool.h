@@ -12,23 +12,33 @@
 
 namespace wick::run {
 
-// What one task reserves, besides a slot.
+// What one attempt reserves.
 struct Need {
+  // A service takes no slot, so that a full pool cannot keep it from moving.
+  enum class Kind : uint8_t { task, service };
+
   uint32_t cores = 0;
   uint64_t memory = 0;
+  Kind kind = Kind::task;
 };
 
 struct Processor {
   stored::Processor record;
   Port port;
 
-  std::map<uint32_t, uint64_t> epochs;  // By slot in use.
+  std::map<uint32_t, uint64_t> epochs;  // The epoch of the attempt in each slot that is in use.
+  std::map<uint64_t, uint32_t> tasks_by_job;
+  uint32_t services = 0;
+  std::set<uint64_t>
+      // The epochs of pre-empted attempts. Until they have all gone, the room that they leave is kept for
+      // rushed jobs.
+      preempted;
   Need reserved;
   uint64_t last_used = 0;
 
   bool answering = false;
   Duration silence = {};  // Counts only while this server runs and leads.
-  Duration excused = {};  // Silence that only its answers to probes have ended, since its last pulse.
+  Duration excused = {};  // The silence since its last pulse that was excused because it answered probes.
 
   uint32_t failures_in_a_row = 0;
   uint32_t strikes = 0;  // Failures since its last success that were shown not to be the task's fault.
@@ -42,6 +52,9 @@ struct Processor {
   bool is_large_enough(Need need) const {
     return need.cores <= boot().cores() && need.memory <= boot().memory();
   }
+  // Whether it has the job's tags and is large enough, busy or not.
+  bool can_run(const stored::Job& job) const;
+  uint32_t slots_in_use() const { return static_cast<uint32_t>(epochs.size()) - services; }
   bool has_room(Need need) const;
   Capability capability(uint64_t object, Rights rights = kAllRights, uint64_t generation = 0) const;
 };
@@ -57,16 +70,20 @@ class Pool {
   std::map<uint64_t, Processor>& all() { return processors_; }
   Processor& at(uint64_t id) { return processors_.at(id); }
   Processor* find(const std::string& name);
+  Result<Processor*> named(const std::string& name);
   Processor& add(const std::string& name);
 
   // After any change to a processor. `save` is for changes to its record.
   void update(Processor& processor);
   void save(Processor& processor);
 
+  // All of them are tagged, or none.
+  Result<void> tag(const proto::Tagging& tagging);
+
   // Takes the lowest free slot unless told which.
-  uint32_t occupy(Processor& processor, uint64_t epoch, Need need,
+  uint32_t occupy(Processor& processor, uint64_t job, uint64_t epoch, Need need,
                   std::optional<uint32_t> slot = std::nullopt);
-  void release(Processor& processor, uint32_t slot, Need need);
+  void release(Processor& processor, uint64_t job, uint32_t slot, Need need);
 
   // Whether any is up and has a free slot.
   bool any_open() const { return !open_.empty(); }
@@ -79,7 +96,7 @@ class Pool {
 
   void count_success(Processor& processor);
   void count_failure(Processor& processor);
-  // Enough of these set it aside for a while.
+  // Counts a failure that was the processor's fault. Enough of them set it aside for a while.
   void strike(Processor& processor);
 
  private:

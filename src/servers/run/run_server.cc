@@ -1,24 +1,14 @@
 // Puts the run service together, and serves its processors.
 #include "servers/run/run_server.h"
 
-#include "client/permits.h"
+#include "client/leases/permits.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
 #include "servers/run/job_service.h"
-#include "servers/run/sweeper.h"
+#include "servers/run/logs.h"
 
 namespace wick::run {
 namespace {
-
-// Cut and not refused, or the processor would report it for ever.
-proto::Ending within_bounds(proto::Ending ending) {
-  for (std::string* text :
-       {ending.mutable_reason(), ending.mutable_out()->mutable_text(), ending.mutable_err()->mutable_text(),
-        ending.mutable_out()->mutable_file(), ending.mutable_err()->mutable_file()}) {
-    text->resize(std::min(text->size(), kInlineLog));
-  }
-  return ending;
-}
 
 bool is_saved(const proto::Log& log) { return !log.file().empty() || log.text().size() == log.size(); }
 
@@ -37,26 +27,26 @@ class PoolService : public proto::PoolService {
     const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
     proto::Orders orders;
     orders.set_network_allowed(context_.settings.jobs_may_use_network);
-    if (heartbeat.leaving()) {
-      WICK_TRY(farm->membership.leave(heartbeat.boot()));
-    } else {
-      context_.kernel().warm(
-          WICK_TRY(farm->membership.hear(heartbeat.boot(), call.capability, call.from))->port);
-    }
+    const Processor& processor =
+        *WICK_TRY(heartbeat.leaving() ? farm->membership.leave(heartbeat.boot())
+                                      : farm->membership.hear(heartbeat.boot(), call.capability, call.from));
+    if (farm->limits.hear(processor.id(), heartbeat)) farm->attempts.dispatch();
     for (const proto::Fence& fence : heartbeat.running()) {
       if (!farm->attempts.find(fence.epoch())) *orders.add_given_up() = fence;
     }
-    WICK_TRY(farm->journal.sync());
+    WICK_TRY(heartbeat.leaving() ? farm->journal.sync() : farm->journal.sync_at_leisure());
     return orders;
   }
 
   Result<proto::Nothing> report(Call& /*call*/, const proto::Finished& finished) override {
     const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
-    const std::shared_ptr<Attempt> attempt = farm->attempts.find(finished.fence().epoch());
+    const std::shared_ptr<Placement> attempt = farm->attempts.find(finished.fence().epoch());
     // Otherwise it has been recorded already, or given up with the boot that it was given to.
     if (attempt && farm->membership.is_from(*attempt, finished.boot())) {
-      proto::Ending ending = within_bounds(finished.ending());
-      WICK_TRY(keep_logs(context_.kernel(), farm->journal, attempt->job->id(), attempt->epoch(), ending));
+      proto::Ending ending = finished.ending();
+      ending.mutable_unfinished()->resize(std::min(ending.unfinished().size(), kInlineLog));
+      ending.mutable_reason()->resize(std::min(ending.reason().size(), kInlineLog));
+      WICK_TRY(keep_logs(context_.kernel(), farm->journal, *attempt, ending));
       if (ending.cause() == proto::Ending::EXITED && !(is_saved(ending.out()) && is_saved(ending.err()))) {
         ending.set_cause(proto::Ending::NOT_SAVED);
         ending.set_reason("what it printed could not be saved; see `wick status` for full or silent servers");
@@ -66,6 +56,20 @@ class PoolService : public proto::PoolService {
       farm->attempts.wait_until_recorded(*attempt);
     }
     WICK_TRY(farm->journal.sync());
+    return proto::Nothing{};
+  }
+
+  Result<proto::Nothing> save_pieces(Call& /*call*/, const proto::LogPieces& pieces) override {
+    if (std::cmp_greater(pieces.pieces_size(), kMaxLogPieces))
+      return fail(Code::too_large, "too many pieces");
+    const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+    farm->journal.budget().wait();
+    for (const proto::LogPiece& piece : pieces.pieces()) {
+      const std::shared_ptr<Placement> attempt = farm->attempts.find(piece.epoch());
+      if (attempt && farm->membership.is_from(*attempt, pieces.boot()))
+        WICK_TRY(keep_piece(context_.kernel(), farm->journal, *attempt, piece));
+    }
+    WICK_TRY(farm->journal.sync_at_leisure());
     return proto::Nothing{};
   }
 

@@ -12,10 +12,12 @@ constexpr uint32_t kDoubtfulAfter = 3;
 
 }  // namespace
 
-// A warm cache only breaks ties: sharing a processor while another idles costs more than a cold start.
+// A warm cache only breaks ties, because sharing a processor while another idles costs more than a cold
+// start.
 Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   const auto fits = [&](const Processor& processor) {
-    return processor.has_room(need_of(job)) && suits(processor);
+    if (!processor.preempted.empty() && job.record.rushed_at() == 0) return false;
+    return processor.has_room(need_of(job)) && processor.can_run(job.record) && suits(processor);
   };
   Processor* idlest = pool_.idlest(fits);
   if (idlest == nullptr) return nullptr;
@@ -28,7 +30,21 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   return idlest;
 }
 
-// Newcomers go last, so that the work keeps to the few processors that have read most of its inputs.
+// Services are spread out, so that the loss of one processor interrupts few.
+Processor* Scheduler::place_service(const Job& job) {
+  const auto load = [](const Processor& each) {
+    return std::tuple(each.services, each.slots_in_use(), each.last_used);
+  };
+  Processor* best = nullptr;
+  for (auto& [id, each] : pool_.all()) {
+    if (!each.has_room(need_of(job)) || !each.can_run(job.record)) continue;
+    if (best == nullptr || load(each) < load(*best)) best = &each;
+  }
+  return best;
+}
+
+// A processor that is new to this work is listed last, so that the work keeps to the few that have read most
+// of its inputs.
 void Scheduler::remember(uint64_t similarity, uint64_t processor) {
   std::vector<uint64_t>& processors = warm_[similarity];
   if (processors.empty()) warm_order_.push_back(similarity);
@@ -49,19 +65,18 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
     return std::ranges::count(job.failed_on.at(task), each.id()) == 0;
   };
   const auto clean = [&](const Processor& each) { return untried(each) && each.failures_in_a_row == 0; };
-  const auto runs_job = [&](const Processor& each) {
-    return std::ranges::any_of(each.epochs,
-                               [&](const auto& slot) { return job.epochs.contains(slot.second); });
-  };
+  const auto runs_job = [&](const Processor& each) { return each.tasks_by_job.contains(job.id()); };
   const std::array<std::pair<Pool::Filter, Duration>, 2> preferences = {{{clean, 10s}, {untried, 1min}}};
   for (const auto& [suits, patience] : preferences) {
     Processor* found = place(job, [&](const Processor& each) { return each.id() != held && suits(each); });
     if (found != nullptr) return found;
     const bool worth_waiting = pool_.any_up([&](const Processor& each) {
       const bool patient = job.retry_waiting_since > loop_.now() - patience;
-      return each.is_large_enough(need_of(job)) && suits(each) && (patient || runs_job(each));
+      return each.can_run(job.record) && suits(each) && (patient || runs_job(each));
     });
-    if (!worth_waiting) continue;
+    // A pre-empting job takes any processor. Room is made for it anywhere, and would be made again and again
+    // if it declined.
+    if (!worth_waiting || job.record.preempts()) continue;
     job.retry_waiting_since = std::min(job.retry_waiting_since, loop_.now());
     return nullptr;
   }
@@ -69,15 +84,16 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
 }
 
 std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
-  const std::optional<uint32_t> again = job.next_again();
+  const std::optional<uint32_t> again = job.tasks.first_after_failure();
   if (!again) job.retry_waiting_since = kNever;
   if (Processor* processor = again ? place_again(job, *again, held) : nullptr)
     return Choice{&job, *again, processor};
-  const std::optional<uint32_t> fresh = job.next_fresh();
+  const std::optional<uint32_t> fresh = job.tasks.first_fresh();
   if (!fresh) return std::nullopt;
-  Processor* processor = place(job, [&](const Processor& each) {
+  const auto suits = [&](const Processor& each) {
     return each.id() != held && (!again || each.failures_in_a_row < kDoubtfulAfter);
-  });
+  };
+  Processor* processor = job.record.service() ? place_service(job) : place(job, suits);
   if (processor == nullptr) return std::nullopt;
   return Choice{&job, *fresh, processor};
 }
@@ -86,7 +102,7 @@ std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
 // none is large enough.
 uint64_t Scheduler::hold_for(Job& job) {
   const auto able = [&](const Processor& processor) {
-    return processor.state() == proto::ProcessorStatus::UP && processor.is_large_enough(need_of(job));
+    return processor.state() == proto::ProcessorStatus::UP && processor.can_run(job.record);
   };
   if (job.held_processor != 0 && able(pool_.at(job.held_processor))) return job.held_processor;
   const Processor* emptiest = nullptr;
@@ -99,22 +115,37 @@ uint64_t Scheduler::hold_for(Job& job) {
   return job.held_processor;
 }
 
+// Tasks that take one unit would keep one that takes four waiting for ever, so the units that a job ahead is
+// waiting for are left to add up.
+bool Scheduler::lacks_units(const Job& job, std::set<std::string_view>& awaited) const {
+  const Uses& uses = job.record.uses();
+  if (const proto::LimitUse* lacking = limits_.lacking(uses)) {
+    const Limits::Limit& limit = limits_.at(lacking->name());
+    const auto attainable = [&](const proto::LimitUse& use) {
+      return limits_.at(use.name()).count.value_or(UINT32_MAX) >= use.units();
+    };
+    if (limit.free() > 0 && std::ranges::all_of(uses, attainable) &&
+        pool_.any_up([&](const Processor& each) { return each.can_run(job.record); })) {
+      awaited.insert(lacking->name());
+    }
+    return true;
+  }
+  return std::ranges::any_of(uses, [&](const proto::LimitUse& use) { return awaited.contains(use.name()); });
+}
+
 std::optional<Scheduler::Choice> Scheduler::next() {
   std::optional<Choice> choice;
   uint64_t held = 0;
+  std::set<std::string_view> awaited;
   const auto take = [&](Job& job) {
+    if (job.record.service() && loop_.now() < job.not_before) return Backlog::Answer::job_waits;
+    if (lacks_units(job, awaited)) return Backlog::Answer::lane_waits;
     choice = choose(job, held);
-    if (choice) return true;
-    if (job.record.cores() == 0 && job.record.memory() == 0) return false;
-    const uint64_t wanted = hold_for(job);
-    if (held == 0) held = wanted;
-    if (wanted == 0) backlog_.park(job);
-    return wanted == 0;
+    if (choice) return Backlog::Answer::taken;
+    if (held == 0 && (job.record.cores() != 0 || job.record.memory() != 0)) held = hold_for(job);
+    return job.tasks.first_after_failure() ? Backlog::Answer::job_waits : Backlog::Answer::lane_waits;
   };
-  while (!choice && pool_.any_open()) {
-    held = 0;
-    if (!backlog_.offer(take)) break;
-  }
+  pool_.any_open() ? backlog_.offer(take) : backlog_.offer_urgent(take);
   if (choice) {
     choice->job->held_processor = 0;
     remember(choice->job->record.similarity(), choice->processor->id());

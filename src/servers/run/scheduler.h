@@ -6,11 +6,10 @@
 #include <unordered_map>
 
 #include "servers/run/backlog.h"
-#include "servers/run/pool.h"
+#include "servers/run/limits.h"
+#include "servers/run/placement.h"
 
 namespace wick::run {
-
-inline Need need_of(const Job& job) { return {job.record.cores(), job.record.memory()}; }
 
 class Scheduler {
  public:
@@ -20,7 +19,8 @@ class Scheduler {
     Processor* processor = nullptr;
   };
 
-  Scheduler(Loop& loop, Backlog& backlog, Pool& pool) : loop_(loop), backlog_(backlog), pool_(pool) {}
+  Scheduler(Loop& loop, Backlog& backlog, Pool& pool, const Limits& limits)
+      : loop_(loop), backlog_(backlog), pool_(pool), limits_(limits) {}
 
   // The caller must place what it is given.
   std::optional<Choice> next();
@@ -28,13 +28,16 @@ class Scheduler {
  private:
   std::optional<Choice> choose(Job& job, uint64_t held);
   Processor* place(const Job& job, const Pool::Filter& suits);
+  Processor* place_service(const Job& job);
   Processor* place_again(Job& job, uint32_t task, uint64_t held);
+  bool lacks_units(const Job& job, std::set<std::string_view>& awaited) const;
   uint64_t hold_for(Job& job);
   void remember(uint64_t similarity, uint64_t processor);
 
   Loop& loop_;
   Backlog& backlog_;
   Pool& pool_;
+  const Limits& limits_;
   // Where jobs of each similarity ran lately, the earliest first, and the order in which to forget that.
   std::unordered_map<uint64_t, std::vector<uint64_t>> warm_;
   std::deque<uint64_t> warm_order_;

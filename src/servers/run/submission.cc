@@ -5,17 +5,19 @@
 
 #include <algorithm>
 
+#include "client/jobs/frame_tokens.h"
 #include "protocol/descriptor.h"
 
 namespace wick::run {
 namespace {
 
 constexpr size_t kMaxSubmissionSize = 1 << 20;
-constexpr size_t kMaxFramesText = 64 << 10;
 constexpr size_t kMaxNameSize = 255;
 constexpr int kMaxParents = 1000;
-// A review of a job looks at this many tasks without letting anything else run.
+// This bounds the review of one task, which may have all these among its prerequisites.
 constexpr size_t kMaxTasksReviewed = 2'000'000;
+constexpr int kMaxLabels = 16;
+constexpr size_t kMaxLabelSize = 63;
 constexpr uint32_t kMaxRetries = 100;
 constexpr size_t kMaxUnfinishedJobs = 2'000'000;
 constexpr uint64_t kMaxUnfinishedTasks = 20'000'000;
@@ -35,9 +37,7 @@ Result<void> check_limits(const proto::Submission& submission) {
   if (submission.ByteSizeLong() > kMaxSubmissionSize) {
     return fail(Code::too_large, "a command with its environment and input takes at most 1 MiB; use a file");
   }
-  if (submission.frames().size() > kMaxFramesText) {
-    return fail(Code::too_large, "a list of frames takes at most 64 KiB; use ranges");
-  }
+  if (submission.frames().size() > kMaxFramesText) return frames_too_long();
   if (submission.name().size() > kMaxNameSize)
     return fail(Code::too_large, "a job's name takes at most 255 bytes");
   if (submission.after_size() > kMaxParents) {
@@ -46,13 +46,15 @@ Result<void> check_limits(const proto::Submission& submission) {
   uint64_t outputs = 0;
   uint64_t output_bytes = 0;
   for (const std::string& pattern : submission.process().outputs()) {
-    const uint64_t paths = pattern.contains("{frame_each") ? submission.chunk() : 1;
+    const uint64_t paths = is_for_each_frame(pattern) ? submission.chunk() : 1;
     outputs += paths;
     output_bytes += paths * pattern.size();
   }
   if (outputs > kMaxOutputs || output_bytes > kMaxSubmissionSize) {
     return fail(Code::too_large, "a task can have at most 1000 declared outputs; use smaller chunks");
   }
+  if (submission.service() && (!submission.frames().empty() || submission.retries() != 0))
+    return fail(Code::invalid, "a service has no frames, and needs no retries: it is always started again");
   if (submission.retries() > kMaxRetries) {
     return fail(Code::invalid, fmt::format("a task can be retried at most {} times", kMaxRetries));
   }
@@ -65,12 +67,7 @@ Result<void> check_room(Farm& farm, Need need, size_t tasks) {
       farm.jobs.unfinished_tasks() + tasks > kMaxUnfinishedTasks) {
     return fail(Code::no_space, "the job queue is full; wait for some jobs to finish, or kill some");
   }
-  const auto& processors = farm.pool.all();
-  const auto able = [&](const auto& each) { return each.second.is_large_enough(need); };
-  if (!processors.empty() && std::ranges::none_of(processors, able)) {
-    return fail(Code::invalid, "no processor has that many cores and that much memory; see `wick pool`");
-  }
-  return {};
+  return check_fit(farm.pool, need);
 }
 
 Result<Job::Parent> find_parent(Farm& farm, const proto::Dependency& dependency, bool has_frames) {
@@ -85,6 +82,27 @@ Result<Job::Parent> find_parent(Farm& farm, const proto::Dependency& dependency,
     return fail(Code::invalid, "to depend frame by frame, both jobs need frames");
   }
   return Job::Parent{std::move(job), dependency.frame_by_frame()};
+}
+
+Result<void> add_tags_and_uses(const proto::Submission& submission, const Limits& limits,
+                               stored::Job& record) {
+  if (submission.tags_size() > kMaxLabels || submission.uses_size() > kMaxLabels)
+    return fail(Code::too_large,
+                fmt::format("a job can ask for at most {0} tags and {0} limits", kMaxLabels));
+  for (const std::string& tag : std::set(submission.tags().begin(), submission.tags().end())) {
+    WICK_TRY(check_label(tag));
+    record.add_tags(tag);
+  }
+  std::map<std::string, proto::LimitUse> uses;
+  for (const proto::LimitUse& use : submission.uses()) {
+    WICK_TRY(check_label(use.name()));
+    if (!limits.at(use.name()).count)
+      return fail(Code::not_found, fmt::format("there is no limit {}; `wick limit` lists them", use.name()));
+    if (use.units() == 0 || !uses.emplace(use.name(), use).second)
+      return fail(Code::invalid, fmt::format("ask for {} once, and for at least 1 unit", use.name()));
+  }
+  for (const auto& [name, use] : uses) *record.add_uses() = use;
+  return {};
 }
 
 std::string default_name(const proto::Descriptor& process) {
@@ -103,14 +121,38 @@ uint64_t similarity(uint64_t account, const proto::Descriptor& process) {
 
 }  // namespace
 
+std::unexpected<Error> frames_too_long() {
+  return fail(Code::too_large, "a list of frames takes at most 64 KiB; use ranges");
+}
+
+Result<void> check_label(std::string_view label) {
+  const auto allowed = [](unsigned char each) {
+    return std::isalnum(each) != 0 || each == '-' || each == '_' || each == '.';
+  };
+  if (!label.empty() && label.size() <= kMaxLabelSize && std::ranges::all_of(label, allowed)) return {};
+  return fail(Code::invalid,
+              fmt::format("the name of a tag or a limit is 1 to {} letters, digits, '-', '_' and '.'",
+                          kMaxLabelSize));
+}
+
+Result<void> check_fit(Pool& pool, Need need) {
+  const auto able = [&](const auto& each) { return each.second.is_large_enough(need); };
+  if (!pool.all().empty() && std::ranges::none_of(pool.all(), able)) {
+    return fail(Code::invalid, "no processor has that many cores and that much memory; see `wick pool`");
+  }
+  return {};
+}
+
 Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
                                     const proto::Submission& submission) {
   proto::Descriptor process = submission.process();
+  process.clear_run_pass();
   WICK_TRY(check_limits(submission));
   WICK_TRY(check_process(process, farm.context.settings));
   const bool has_frames = !submission.frames().empty();
-  const size_t tasks =
-      has_frames ? WICK_TRY(parse_frames(submission.frames(), submission.chunk())).size() : 1;
+  farm.journal.budget().wait();
+  const size_t tasks = std::max<size_t>(
+      WICK_TRY(read_frames(farm.context.loop(), submission.frames(), submission.chunk())).size(), 1);
 
   stored::Job record;
   std::vector<Job::Parent> parents;
@@ -120,12 +162,11 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
     stored::Parent& parent = *record.add_parents();
     parent.set_job(parents.back().job->id());
     parent.set_frame_by_frame(dependency.frame_by_frame());
-    if (dependency.frame_by_frame()) reviewed += tasks + parents.back().job->size();
+    if (dependency.frame_by_frame()) reviewed += tasks + parents.back().job->tasks.size();
   }
   if (reviewed > kMaxTasksReviewed) {
     return fail(Code::too_large, "frame-by-frame dependencies join at most 2 million tasks; use chunks");
   }
-  WICK_TRY(check_room(farm, {process.cores(), process.memory()}, tasks));
 
   record.set_run_pass(run_pass.wire());
   record.set_account(sequence_of(run_pass.object));
@@ -136,15 +177,22 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
   record.set_retries(submission.retries());
   record.set_cores(process.cores());
   record.set_memory(process.memory());
+  record.set_foreground(submission.foreground() && !submission.service());
+  record.set_service(submission.service());
+  WICK_TRY(add_tags_and_uses(submission, farm.limits, record));
   record.set_paused(submission.paused());
   record.set_submitted(farm.context.loop().wall_time());
   record.set_similarity(similarity(record.account(), process));
 
-  std::shared_ptr<Job> job = farm.jobs.add(std::move(record), std::move(process), std::move(parents));
-  job->foreground = submission.foreground();
+  std::shared_ptr<Job> job = make_job(farm.context.loop(), std::move(record));
+  if (tasks > kSlice) farm.journal.budget().wait();
+  WICK_TRY(check_room(farm, need_of(*job), tasks));
+  if (std::ranges::any_of(parents, [](const Job::Parent& each) { return each.job->record.forgotten(); }))
+    return no_such_job();
+  farm.jobs.add(job, std::move(process), std::move(parents));
   farm.attempts.dispatch();
-  // Behind a long queue, descriptors wait on disk.
-  if (job->epochs.empty() && farm.jobs.unfinished().size() > 1000) job->descriptor.reset();
+  // With a long queue, a waiting job's descriptor is kept only on disk.
+  if (job->running.empty() && farm.jobs.unfinished().size() > 1000) job->descriptor.reset();
   ++farm.context.loop().counter("run_jobs_total");
   return job;
 }

@@ -1,5 +1,4 @@
-// Forgets jobs that finished long ago or were destroyed. A log's file is written down before it is kept, and
-// destroyed before that is erased, so that a crash leaks nothing.
+// Erases what is no longer needed: jobs that finished long ago or were destroyed, and spent pieces of logs.
 #pragma once
 
 #include "servers/common/context.h"
@@ -7,10 +6,7 @@
 
 namespace wick::run {
 
-// Makes the ending's log files last as long as the job. A log whose file has gone is left with only its end.
-Result<void> keep_logs(Kernel& kernel, Journal& journal, uint64_t job, uint64_t epoch, proto::Ending& ending);
-
-// Sweeps up some of the jobs that are due, and returns how many.
+// Sweeps up some of what is due, and returns how much.
 Result<size_t> sweep(ServerContext& context, Journal& journal, JobTable& jobs);
 
 }  // namespace wick::run

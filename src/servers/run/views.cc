@@ -4,45 +4,100 @@
 
 #include <algorithm>
 
+#include "servers/run/dependencies.h"
 #include "servers/run/keys.h"
+#include "servers/run/logs.h"
 
 namespace wick::run {
 namespace {
 
 constexpr uint32_t kMaxJobsPerPage = 1000;
 constexpr uint32_t kMaxTasksPerPage = 4096;
+constexpr size_t kMaxPageBytes = 1 << 20;
 constexpr size_t kAttemptsPerPage = 256;
-constexpr size_t kMaxJobsPassedOver = 100'000;
+constexpr size_t kMaxJobsPassedOver = 4096;
+
+// Why the job's ready tasks have not started.
+std::string why_unplaced(Farm& farm, const Job& job) {
+  const stored::Job& record = job.record;
+  if (farm.context.loop().now() < job.not_before) return "it keeps ending, and will be started again shortly";
+  if (!farm.pool.any_up([](const Processor&) { return true; })) return "no processor is taking work";
+  const std::string tags =
+      fmt::format("the {} {}", record.tags_size() == 1 ? "tag" : "tags", fmt::join(record.tags(), ", "));
+  if (!farm.pool.any_up(
+          [&](const Processor& each) { return std::ranges::includes(each.record.tags(), record.tags()); }))
+    return "no processor that is taking work has " + tags;
+  const std::string with_tags = record.tags().empty() ? "" : " on a processor with " + tags;
+  if (!farm.pool.any_up([&](const Processor& each) { return each.can_run(record); }))
+    return fmt::format("no processor that is taking work has enough cores and memory{}",
+                       record.tags().empty() ? "" : " and " + tags);
+  if (const proto::LimitUse* use = farm.limits.lacking(record.uses())) {
+    const Limits::Limit& limit = farm.limits.at(use->name());
+    return fmt::format(
+        "waiting for {} of the limit {}: {} of {} are in use{}", use->units(), use->name(), limit.in_use,
+        limit.count.value_or(0),
+        limit.withheld == 0
+            ? ""
+            : fmt::format(", {} by tasks that were lost and may still be running", limit.withheld));
+  }
+  const auto any_with_room = [&](Need need) {
+    return farm.pool.any_up(
+        [&](const Processor& each) { return each.can_run(record) && each.has_room(need); });
+  };
+  if (!any_with_room({.kind = need_of(job).kind})) return "waiting for a free slot" + with_tags;
+  if (!job.failed_on.empty()) return "waiting to retry on another processor";
+  if (!record.uses().empty() && any_with_room(need_of(job)))
+    return fmt::format("waiting for the limit {}, behind a job that needs more of it", record.uses(0).name());
+  return "waiting for cores or memory" + with_tags;
+}
 
 std::string why_waiting(Farm& farm, const Job& job) {
   if (job.record.paused()) return "paused";
-  if (!job.has_ready()) {
+  if (!job.tasks.has_ready()) {
     for (const Job::Parent& parent : job.parents) {
       if (!parent.job->finished()) return fmt::format("waiting for job {}", parent.job->id());
     }
   }
-  if (!farm.pool.any_up([](const Processor&) { return true; })) return "no processor is taking work";
-  if (!farm.pool.any_up([&](const Processor& each) { return each.is_large_enough(need_of(job)); })) {
-    return "no processor that is taking work has enough cores and memory";
-  }
-  if (!farm.pool.any_open()) return "waiting for a free slot";
-  return job.failed_on.empty() ? "waiting for cores or memory" : "waiting to retry on another processor";
+  return why_unplaced(farm, job);
 }
 
-// The logs' files become read-only.
-proto::Attempt for_readers(proto::Attempt attempt) {
-  for (proto::Log* log : {attempt.mutable_ending()->mutable_out(), attempt.mutable_ending()->mutable_err()}) {
-    const Result<Capability> file = Capability::from_wire(log->file());
-    const std::optional<Capability> readable = file ? file->restricted(kRead) : std::nullopt;
-    log->set_file(readable ? readable->wire() : "");
+// For the tasks that have no attempt to explain their state.
+void explain_tasks(Farm& farm, const Job& job, proto::TaskPage& page) {
+  const Prerequisites prerequisites(job);
+  const std::string unplaced = job.record.paused() ? "paused" : why_unplaced(farm, job);
+  for (proto::TaskStatus& task : *page.mutable_tasks()) {
+    if (task.state() == proto::KILLED || task.state() == proto::CANCELLED) task.set_why(job.record.why());
+    if (task.state() != proto::WAITING) continue;
+    const auto [verdict, parent] = prerequisites.of(task.index());
+    task.set_why(verdict == Verdict::done ? unplaced : fmt::format("waiting for job {}", parent));
   }
+}
+
+void add_outcome(proto::TaskStatus& task, const proto::Attempt& attempt) {
+  if (attempt.number() != task.attempts()) return;
+  task.set_node(attempt.node());
+  if (task.state() != proto::FAILED) return;
+  const proto::Ending& ending = attempt.ending();
+  task.set_why(ending.reason().empty() ? fmt::format("exit status {}", ending.status()) : ending.reason());
+}
+
+bool matches(const Job& job, const proto::JobQuery& query) {
+  const auto same_letter = [](unsigned char one, unsigned char other) {
+    return std::tolower(one) == std::tolower(other);
+  };
+  return (query.states().empty() || std::ranges::count(query.states(), job.state()) > 0) &&
+         (query.name().empty() || !std::ranges::search(job.record.name(), query.name(), same_letter).empty());
+}
+
+proto::Attempt for_readers(proto::Attempt attempt) {
+  restrict_logs(*attempt.mutable_ending());
   return attempt;
 }
 
-proto::Attempt running_attempt(Farm& farm, const Attempt& attempt, Rights rights) {
+proto::Attempt running_attempt(Farm& farm, const Placement& attempt, Rights rights) {
   proto::Attempt shown = attempt.record.attempt();
   shown.clear_ending();
-  if (attempt.started && !attempt.ending) {
+  if (attempt.stage == Placement::Stage::started) {
     const Processor& processor = farm.pool.at(attempt.record.fence().processor());
     const uint64_t generation = attempt.job->record.generation();
     shown.set_process(processor.capability(attempt.epoch(), rights & (kRead | kWrite), generation).wire());
@@ -54,8 +109,8 @@ proto::Attempt running_attempt(Farm& farm, const Attempt& attempt, Rights rights
 proto::TaskStatus task_status(const Job& job, uint32_t index) {
   proto::TaskStatus status;
   status.set_index(index);
-  status.set_state(job.tasks()[index].state);
-  status.set_attempts(job.tasks()[index].attempts);
+  status.set_state(job.tasks[index].state);
+  status.set_attempts(job.tasks[index].attempts);
   if (!job.chunks().empty()) {
     status.set_first_frame(job.chunks()[index].first);
     status.set_last_frame(job.chunks()[index].last);
@@ -66,9 +121,11 @@ proto::TaskStatus task_status(const Job& job, uint32_t index) {
 // Up to `limit` ids, newest first, and where the next page starts.
 Result<uint64_t> list_ids(Farm& farm, uint64_t account, const proto::JobQuery& query,
                           std::vector<uint64_t>& ids) {
-  const size_t limit = std::clamp(query.limit(), 1U, kMaxJobsPerPage);
+  const bool searching = !query.name().empty() || !query.states().empty();
+  const size_t limit = searching ? kMaxJobsPerPage : std::clamp(query.limit(), 1U, kMaxJobsPerPage);
   const uint64_t newest = query.before() - 1;  // 0 wraps round to the highest.
-  if (!query.unfinished()) {
+  const auto is_open = [](int state) { return !has_ended(static_cast<Progress>(state)); };
+  if (!query.unfinished() && (query.states().empty() || !std::ranges::all_of(query.states(), is_open))) {
     WICK_TRY(
         farm.journal.scan(key(Table::listing, account, ~newest), key(Table::listing, account + 1), limit,
                           [&](std::string_view key, std::string_view) { ids.push_back(~last_number(key)); }));
@@ -97,14 +154,20 @@ proto::JobStatus job_status(Farm& farm, const Job& job) {
   status.set_account(record.account());
   status.set_name(record.name());
   status.set_state(job.state());
-  status.set_why(job.count(proto::WAITING) > 0 ? why_waiting(farm, job) : record.why());
+  status.set_why(job.tasks.count(proto::WAITING) > 0 ? why_waiting(farm, job) : record.why());
   if (job.state() == proto::SUCCEEDED) status.clear_why();
   status.set_paused(record.paused());
   status.set_priority(record.priority());
   status.set_frames(record.frames());
-  status.set_tasks(job.size());
+  *status.mutable_tags() = record.tags();
+  *status.mutable_uses() = record.uses();
+  status.set_rushed(record.rushed_at() != 0);
+  status.set_service(record.service());
+  status.set_cores(record.cores());
+  status.set_memory(record.memory());
+  status.set_tasks(job.tasks.size());
   for (int state = 0; state < proto::Progress_ARRAYSIZE; ++state) {
-    status.add_counts(job.count(static_cast<Progress>(state)));
+    status.add_counts(job.tasks.count(static_cast<Progress>(state)));
   }
   status.set_submitted(record.submitted());
   status.set_finished(record.finished());
@@ -117,7 +180,7 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
   news.set_version(job.version);
   if (!job.finished()) return news;
   const uint32_t task = job.deciding_task();
-  const uint32_t number = job.tasks()[task].attempts;
+  const uint32_t number = job.tasks[task].attempts;
   *news.mutable_deciding_task() = task_status(job, task);
   if (job.last_attempt && job.last_attempt->task() == task && job.last_attempt->number() == number) {
     *news.mutable_deciding() = for_readers(*job.last_attempt);
@@ -132,8 +195,8 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
 
 proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights) {
   proto::TaskPage page;
-  for (const uint64_t epoch : job.epochs) {
-    const std::shared_ptr<Attempt> attempt = farm.attempts.find(epoch);
+  for (const auto& [task, epoch] : job.running) {
+    const std::shared_ptr<Placement> attempt = farm.attempts.find(epoch);
     *page.add_tasks() = task_status(job, attempt->task());
     page.mutable_tasks()->rbegin()->set_node(attempt->record.attempt().node());
     *page.add_attempts() = running_attempt(farm, *attempt, rights);
@@ -142,42 +205,63 @@ proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights) {
 }
 
 Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskRange& range, Rights rights) {
+  farm.journal.budget().wait();
   proto::TaskPage page;
-  const uint32_t first = std::min(range.first(), job.size());
-  const uint32_t limit = std::min({range.limit(), kMaxTasksPerPage, job.size() - first});
+  const uint32_t first = std::min(range.first(), job.tasks.size());
+  const uint32_t most =
+      range.outcomes() ? std::max(kSlice / Prerequisites(job).cost(), 1U) : kMaxTasksPerPage;
+  const uint32_t limit = std::min({range.limit(), most, job.tasks.size() - first});
   size_t attempts = 0;
-  for (uint32_t task = first; task < first + limit && attempts < kAttemptsPerPage; ++task) {
+  for (uint32_t task = first; task < first + limit; ++task) {
+    const uint32_t more = range.attempts() || range.outcomes() ? job.tasks[task].attempts : 0;
+    if (task > first && attempts + more > kAttemptsPerPage) break;
     *page.add_tasks() = task_status(job, task);
-    if (range.attempts()) attempts += job.tasks()[task].attempts;
+    attempts += more;
   }
+  if (range.outcomes()) explain_tasks(farm, job, page);
   const uint32_t end = first + static_cast<uint32_t>(page.tasks_size());
+  farm.journal.charge(uint64_t{end - first} * 4);
 
   std::map<std::pair<uint32_t, uint32_t>, proto::Attempt> found;
-  for (const uint64_t epoch : job.epochs) {
-    const std::shared_ptr<Attempt> attempt = farm.attempts.find(epoch);
-    if (attempt->task() < first || attempt->task() >= end) continue;
+  for (auto each = job.running.lower_bound(first); each != job.running.lower_bound(end); ++each) {
+    const std::shared_ptr<Placement> attempt = farm.attempts.find(each->second);
     page.mutable_tasks(static_cast<int>(attempt->task() - first))->set_node(attempt->record.attempt().node());
     found[{attempt->task(), attempt->record.attempt().number()}] = running_attempt(farm, *attempt, rights);
   }
   if (attempts == 0) return page;
-  WICK_TRY(farm.journal.scan(key(Table::attempt, job.id(), first), key(Table::attempt, job.id(), end),
-                             SIZE_MAX, [&](std::string_view, std::string_view bytes) {
+  // A task with too many attempts for one page gets a page to itself, with only the latest.
+  const uint64_t oldest = attempts - std::min(attempts, kAttemptsPerPage) + 1;
+  WICK_TRY(farm.journal.scan(key(Table::attempt, job.id(), first, oldest), key(Table::attempt, job.id(), end),
+                             2 * kAttemptsPerPage, [&](std::string_view, std::string_view bytes) {
                                const auto attempt = parse_record<proto::Attempt>(bytes);
                                found[{attempt.task(), attempt.number()}] = for_readers(attempt);
                              }));
-  for (auto& [order, attempt] : found) *page.add_attempts() = std::move(attempt);
+  for (auto& [order, attempt] : found) {
+    if (range.outcomes()) add_outcome(*page.mutable_tasks(static_cast<int>(attempt.task() - first)), attempt);
+    if (range.attempts()) *page.add_attempts() = std::move(attempt);
+  }
   return page;
 }
 
 Result<proto::JobPage> job_page(Farm& farm, uint64_t account, const proto::JobQuery& query, Rights rights) {
+  if (query.states_size() > proto::Progress_ARRAYSIZE) return fail(Code::invalid, "name each state once");
   proto::JobPage page;
   std::vector<uint64_t> ids;
+  size_t bytes = 0;
   page.set_next(WICK_TRY(list_ids(farm, account, query, ids)));
   for (const uint64_t id : ids) {
+    farm.journal.budget().wait();
+    farm.journal.charge(kJobCost + farm.pool.all().size() / 8);
     const Result<std::shared_ptr<Job>> job = farm.jobs.find(id);
     if (!job && job.error().code == Code::not_found) continue;
-    proto::JobStatus& status = *page.add_jobs() = job_status(farm, *WICK_TRY(job));
+    farm.steering.wait_until_settled(*WICK_TRY(job));
+    if (!matches(**job, query)) continue;
+    proto::JobStatus& status = *page.add_jobs() = job_status(farm, **job);
     status.set_capability(job_capability(farm, **job, rights).wire());
+    bytes += status.ByteSizeLong();
+    if (bytes < kMaxPageBytes && std::cmp_less(page.jobs_size(), query.limit())) continue;
+    page.set_next(id);
+    break;
   }
   return page;
 }
@@ -192,13 +276,23 @@ proto::PoolStatus pool_status(Farm& farm) {
     status.set_state(processor.state());
     status.set_address(processor.record.address());
     status.set_slots(processor.boot().slots());
-    status.set_running(static_cast<uint32_t>(processor.epochs.size()));
+    status.set_running(processor.slots_in_use());
+    status.set_services(processor.services);
+    *status.mutable_tags() = processor.record.tags();
     status.set_cores(processor.boot().cores());
     status.set_cores_reserved(processor.reserved.cores);
     status.set_memory(processor.boot().memory());
     status.set_memory_reserved(processor.reserved.memory);
     status.set_succeeded(processor.succeeded);
     status.set_failed(processor.failed);
+  }
+  for (const auto& [name, limit] : farm.limits.all()) {
+    if (!limit.count) continue;
+    proto::LimitStatus& status = *pool.add_limits();
+    status.set_name(name);
+    status.set_count(*limit.count);
+    status.set_in_use(limit.in_use);
+    status.set_withheld(limit.withheld);
   }
   return pool;
 }

@@ -26,7 +26,12 @@ export async function request(name, parameters, signal) {
   throw Object.assign(new Error((await response.json()).error), { status: response.status });
 }
 
-export const ask = async (...what) => (await request(...what)).json();
+// The reply to a question that has been dropped never reaches the page.
+export async function ask(name, parameters, signal) {
+  const reply = await (await request(name, parameters, signal)).json();
+  signal?.throwIfAborted();
+  return reply;
+}
 
 // Runs `look(signal)` over and over. The function returned drops the look in progress and starts another.
 export function repeat(milliseconds, look, onError) {

@@ -1,6 +1,6 @@
 // One job, with a cell for each task. Choosing a task shows its log.
 import { ask, repeat } from './api.js';
-import { byId, colour, fill, keyItem } from './dom.js';
+import { byId, choice, colour, fill, fillKeyed, keyItem, make } from './dom.js';
 import { count } from './format.js';
 import { Grid } from './grid.js';
 import { showLog } from './log.js';
@@ -9,7 +9,10 @@ import { showLog } from './log.js';
 const STATES = ['waiting', 'running', 'succeeded', 'failed', 'killed', 'skipped', 'cancelled'];
 const MARKS = { failed: '×', killed: '×', skipped: '–' };
 
+const MOST_FAILED_LISTED = 500;
+
 let wanted = null;
+let owner = '';
 let listAgrees = false;
 let job = null;
 let task = null;
@@ -57,11 +60,23 @@ function follow() {
   task = ['running', 'failed'].map(firstIn).find((index) => index >= 0) ?? task ?? 0;
 }
 
+function drawFailed() {
+  const failed = [...job.states].map((_, index) => index).filter((index) => stateOf(index) === 'failed');
+  const listed = job.has_frames ? failed.slice(0, MOST_FAILED_LISTED) : [];
+  byId('failed').hidden = listed.length === 0;
+  fill(byId('failed-title'), `${count(failed.length)} failed${failed.length > listed.length ? `, the first ${listed.length}` : ''}`);
+  const label = (index) => [...new Set([job.first[index], job.last[index]])].join('–');
+  fillKeyed(byId('failed-frames'), listed, (index) => `${job.id}.${index}`,
+    (index) => choice(false, () => choose(index), label(index)))
+    .forEach((element, at) => { element.ariaCurrent = listed[at] === task; });
+}
+
 function draw() {
   byId('job').hidden = false;
   fill(byId('job-name'), job.name);
   fill(byId('job-why'), job.why);
-  byId('job-why').title = job.why;
+  fill(byId('job-id'), `#${job.id} `, make('bdi', '', owner));
+  drawFailed();
   fill(byId('job-key'), ...STATES.filter((name) => job.counts[name]).map(
     (name) => keyItem(name, `${count(job.counts[name])} ${name}`)));
   grid.draw(job.states.length);
@@ -90,6 +105,8 @@ const look = repeat(2000, async (signal) => {
 export function showJob(id, summary) {
   const isNew = id !== wanted;
   wanted = id;
+  if (summary || isNew) owner = summary?.user ?? '';
+  if (isNew) byId('job').hidden = true;
   listAgrees = summary?.finished === job?.finished && JSON.stringify(summary?.counts) === JSON.stringify(job?.counts);
   if (isNew) look();
 }

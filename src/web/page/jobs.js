@@ -3,6 +3,7 @@ import { recall, remember } from './api.js';
 import { bar, button, byId, fill, fillKeyed, make } from './dom.js';
 import { count, duration } from './format.js';
 import { showJob } from './frames.js';
+import { onSearch, search } from './search.js';
 
 const BAR_ORDER = ['succeeded', 'skipped', 'failed', 'killed', 'cancelled', 'running'];
 let state = null;
@@ -18,7 +19,7 @@ function cellsOf(job) {
   const { counts, tasks } = job;
   const status = job.paused && !job.finished ? 'paused' : job.state;
   return [
-    make('span', 'cut', make('bdi', '', job.name), make('span', 'note', `#${job.id} `, make('bdi', '', job.user ?? ''))),
+    make('span', 'name', make('bdi', '', job.name), ' ', make('span', 'note', `#${job.id} `, make('bdi', '', job.user ?? ''))),
     make('span', `note state ${status}`, status),
     bar(BAR_ORDER.map((name) => [name, counts[name] / tasks])),
     make('span', 'note', `${count(counts.succeeded + counts.skipped)} / ${count(tasks)}`),
@@ -28,7 +29,7 @@ function cellsOf(job) {
 
 export function showJobs(news) {
   state = news;
-  const { jobs } = state;
+  const jobs = search.found ?? state.jobs;
   chosen ||= (jobs.find((job) => job.state === 'running') ?? jobs[0])?.id;
   fill(byId('job-summary'), state.queue_answers ? `${count(state.unfinished_jobs)} unfinished in the cluster` : '');
   const rows = fillKeyed(byId('job-list'), jobs, (job) => job.id, ({ id }) => button(() => choose(id)));
@@ -38,7 +39,9 @@ export function showJobs(news) {
   });
   if (jobs.length === 0) {
     const text = state.queue_answers ? 'No jobs yet. Queue one with wick submit.' : 'The run service does not answer.';
-    fill(byId('job-list'), make('p', 'empty', text));
+    fill(byId('job-list'), make('p', 'empty', search.found ? search.whyEmpty : text));
   }
-  if (chosen) showJob(chosen, jobs.find((job) => job.id === chosen));
+  if (chosen) showJob(chosen, [...jobs, ...state.jobs].find((job) => job.id === chosen));
 }
+
+onSearch(() => state && showJobs(state));

@@ -10,6 +10,8 @@ let last = null;
 
 function chooseAttempt(number) {
   [chosenAttempt, last] = [number, null];
+  fill(byId('log-note'));
+  fill(byId('log'), make('span', 'stream', 'Loading…'));
   look();
 }
 
@@ -29,7 +31,6 @@ function draw(log, fresh) {
   const attempt = log.attempts.find((each) => each.number === log.shown);
   const outcome = attempt?.ending ? `${attempt.ending}, after ${duration(attempt.ended - attempt.placed)}` : 'running';
   fill(byId('log-note'), attempt ? `on ${attempt.node} · ${outcome}` : '');
-  byId('log-note').title = byId('log-note').textContent;
   const numbers = log.attempts.length > 1 ? log.attempts.map((each) => each.number) : [];
   fill(byId('attempts'), ...numbers.map(
     (number) => choice(number === log.shown, () => chooseAttempt(number), `Attempt ${number}`)));
@@ -56,5 +57,6 @@ export function showLog(id, task, title) {
   fill(byId('log-title'), title);
   if (source?.id === id && source.task === task) return;
   source = { id, task };
+  fill(byId('attempts'));
   chooseAttempt(0);
 }

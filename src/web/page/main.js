@@ -35,6 +35,7 @@ function show(state) {
     ([label, seconds]) => choice(seconds === span, () => chooseSpan(seconds), label)));
   showPlots(state, span);
   showPool(state);
+  byId('job-user').hidden = !state.jobs.some((job) => 'user' in job);
   showJobs(state);
   refreshTip();
 }

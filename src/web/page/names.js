@@ -17,6 +17,8 @@ function go(keys, starts = []) {
   [trail, pageStarts, chosen] = [keys, starts, null];
   remember('path', trail.join('.'));
   byId('entries').scrollTop = 0;
+  [listing, labels] = [{ entries: [] }, labels.slice(0, keys.length)];
+  draw('Loading…');
   showNames();
 }
 

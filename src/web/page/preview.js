@@ -25,6 +25,8 @@ async function contentOf(entry) {
 export async function showPreview(entry) {
   if (shown === (entry?.id ?? null) || document.fullscreenElement) return;
   const id = (shown = entry?.id ?? null);
+  byId('preview').replaceChildren(note('Loading…'));
+  fill(byId('caption'));
   let failedForNow = false;
   const content = await contentOf(entry).catch((error) => {
     failedForNow = error.status === 503 || error instanceof TypeError;

@@ -14,8 +14,8 @@
 
 #include <csignal>
 
-#include "node/node_process.h"
-#include "node/observer.h"
+#include "admin/observer.h"
+#include "node/local/node_process.h"
 #include "wick/connection.h"
 #include "wick/names.h"
 

@@ -22,7 +22,7 @@ bool is_reading(const fs::path& thread, const std::string& pipe_name) {
   unsigned long descriptor = 0;
   if (!(call >> number >> std::hex >> descriptor)) return false;
   if (number != SYS_read && number != SYS_readv && number != SYS_splice && number != SYS_tee) return false;
-  // Not `stat`: the file may be in a mount that this very loop serves.
+  // This avoids `stat`, because the file may be in a mount that this same loop serves.
   std::error_code error;
   return fs::read_symlink(thread / "fd" / std::to_string(descriptor), error) == pipe_name;
 }

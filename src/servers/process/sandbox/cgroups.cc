@@ -13,7 +13,7 @@
 namespace wick::process {
 namespace {
 
-// Against the 100 of `shared`, which must still be able to build sandboxes when every core is reserved.
+// The `shared` cgroup has a weight of 100, so it can still build sandboxes when every core is reserved.
 constexpr uint64_t kWeightOfACore = 900;
 constexpr uint64_t kMostWeight = 10'000;
 
@@ -80,7 +80,8 @@ Result<Cgroups::Job> Cgroups::add(const proto::Plan& plan) {
   return job;
 }
 
-// A kill alone could be for the whole machine's want of memory.
+// Whether the job reached its own limit. A kill alone does not show that, since the whole machine may have
+// been short of memory.
 bool Cgroups::went_over_memory(const Job& job) const {
   const std::string events = read_file(subtree_.get(), job.name + "/memory.events");
   return number_after(events, "\noom ") > 0 && number_after(events, "\noom_kill ") > 0;

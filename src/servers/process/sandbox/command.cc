@@ -7,11 +7,13 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <cstring>
 
 #include "platform/linux/string_list.h"
 #include "platform/linux/time_slice.h"
+#include "protocol/descriptor.h"
 #include "servers/process/sandbox/notes.h"
 
 namespace wick::process {
@@ -22,19 +24,20 @@ constexpr int kCannotRun = 126;
 constexpr int kNotFound = 127;
 
 Result<void> drop_privileges(const Template& shared) {
-  if (shared.changes_identity) {
+  if (shared.root.changes_identity) {
     setgroups(0, nullptr);  // Refused inside some user namespaces.
     WICK_TRY(must(setresgid(kJobAccount.gid, kJobAccount.gid, kJobAccount.gid), "change the group"));
     WICK_TRY(must(setresuid(kJobAccount.uid, kJobAccount.uid, kJobAccount.uid), "change the user"));
-    prctl(PR_SET_DUMPABLE, 1);  // Changing ids has given its files in /proc to root.
+    // Changing ids gave this process's files in /proc to root, and this takes them back.
+    prctl(PR_SET_DUMPABLE, 1);
   }
-  // This one owns none of the other namespaces, and its privileges end at the `exec`. A machine may refuse it
-  // to the jobs' account, which has no privileges anyway.
+  // The new user namespace owns none of the other namespaces, and its privileges end at the `exec`. A machine
+  // may refuse it to the jobs' account, which has no privileges anyway.
   const int unshared = unshare(CLONE_NEWUSER);
-  if (!shared.changes_identity) WICK_TRY(must(unshared, "make a user namespace"));
+  if (!shared.root.changes_identity) WICK_TRY(must(unshared, "make a user namespace"));
   if (unshared == 0) {
-    const Result<void> mapped = map_identity(shared.proc.get(), "self", shared.outside, kJobIdentity);
-    if (!mapped && !shared.changes_identity) return mapped;
+    const Result<void> mapped = map_identity(shared.root.proc.get(), "self", shared.outside(), kJobIdentity);
+    if (!mapped && !shared.root.changes_identity) return mapped;
   }
   for (const auto& [resource, most] :
        {std::pair(RLIMIT_NPROC, kMostTasks), std::pair(RLIMIT_CORE, rlim_t{0})}) {
@@ -70,6 +73,12 @@ Result<void> pin(const Template& shared, const proto::Plan& plan) {
   const std::vector<char*> arguments = as_pointers(plan.arguments());
   std::vector<char*> environment = as_pointers(plan.environment());
   environ = environment.data();
+  if (const char* intended = plan.intended_program().c_str();
+      *intended != '\0' && access(intended, F_OK) != 0) {
+    dprintf(STDERR_FILENO,
+            "wick: jobs cannot see %s, so the processor's own %s is tried; install it in the name space\n",
+            intended, arguments[0]);
+  }
   execvp(arguments[0], arguments.data());
   const int error = errno;
   const bool searched = error == ENOENT && std::strchr(arguments[0], '/') == nullptr;
@@ -97,13 +106,15 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   }
 
   // When the machine runs out of memory, Linux should kill a job and not a node.
-  std::ignore = write_file(shared.proc.get(), "self/oom_score_adj", "1000");
+  std::ignore = write_file(shared.root.proc.get(), "self/oom_score_adj", "1000");
   const proto::Plan plan = read_plan(descriptors.plan);
   if (const Result<void> pinned = plan.pinned_to().empty() ? Result<void>() : pin(shared, plan); !pinned) {
     give_up(descriptors.node, Note::failure(pinned.error().message));
   }
-  if (chdir(("/wick" + plan.directory()).c_str()) != 0)
+  if (chdir(path_in_job(plan.directory(), plan.mounts()).c_str()) != 0) {
     give_up(descriptors.node, {Note::Kind::no_directory, errno});
+  }
+  umask(plan.umask());
   eventfd_t raised = 0;
   if (eventfd_read(descriptors.gate, &raised) != 0) _exit(kCannotRun);
   if (!send_note(descriptors.node, {.kind = Note::Kind::executing})) _exit(kCannotRun);

@@ -17,15 +17,18 @@
 
 #include "platform/linux/read_file.h"
 #include "preload/index_layout.h"
-#include "servers/process/sandbox/alias.h"
 #include "servers/process/sandbox/command.h"
+#include "servers/process/sandbox/folder_lister.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/own_root.h"
+#include "servers/process/sandbox/temporary_folders.h"
 
 namespace wick::process {
 namespace {
 
-// At the few GB a second with which a process can touch new memory, this lets it overshoot by tens of MB.
+// Memory is measured this often. A process can touch a few GB of new memory a second, so it can overshoot by
+// tens of MB.
 constexpr int kMeterMilliseconds = 20;
 
 Result<DescriptorPair> make_pipe(Identity owner) {
@@ -53,7 +56,8 @@ Result<Descriptor> make_empty_network() {
   const pid_t helper = fork_into(CLONE_NEWUSER | CLONE_FILES);
   if (helper == 0) {
     Result<Descriptor> made = make_network_here();
-    _exit(made ? made->release() : 0);  // The two share their descriptors, which are few.
+    // The helper shares its parent's descriptors, and their numbers are small enough for an exit status.
+    _exit(made ? made->release() : 0);
   }
   int status = 0;
   if (helper > 0) waitpid(helper, &status, 0);
@@ -61,7 +65,8 @@ Result<Descriptor> make_empty_network() {
   return Descriptor(WEXITSTATUS(status));
 }
 
-// A connection outlives its job by a minute, and the next job would see it and find its port taken.
+// Whether closed connections remain in the namespace. They outlive their job by a minute, and the next job
+// would see them and find their ports taken.
 bool connections_linger() {
   const std::string counts =
       read_file(AT_FDCWD, "/proc/self/net/sockstat") + read_file(AT_FDCWD, "/proc/self/net/sockstat6");
@@ -76,6 +81,18 @@ Result<Descriptor> enter_empty_network(Descriptor used) {
   return made;
 }
 
+// Programs name scratch files after their process id, so jobs that share a directory must not share ids.
+// Steps of the golden ratio spread any run of turns evenly over the range.
+Result<void> choose_process_ids(uint32_t turn) {
+  constexpr uint32_t kGoldenStep = 0x9e3779b9;
+  // Linux also restarts from here when process ids wrap around.
+  constexpr uint64_t kLowest = 300;
+  const uint64_t limit =
+      std::max(number_after(read_file(AT_FDCWD, "/proc/sys/kernel/pid_max"), ""), kLowest + 1);
+  const uint64_t last = kLowest + ((limit - kLowest - 1) * uint32_t{turn * kGoldenStep} >> 32);
+  return write_file(AT_FDCWD, "/proc/sys/kernel/ns_last_pid", std::to_string(last));
+}
+
 Result<void> cover_with_text(const std::string& path, std::string_view text) {
   const std::string staged = "/tmp/staged";
   WICK_TRY(write_file(AT_FDCWD, staged, text));
@@ -87,40 +104,53 @@ class Keeper {
  public:
   Keeper(const Template& shared, int socket) : shared_(shared), socket_(socket) {}
 
-  Result<void> build(bool network, Descriptor empty_network) {
-    WICK_TRY(mount_memory("/tmp", "mode=1777"));
+  Result<void> build(uint32_t turn, bool network, Descriptor empty_network) {
+    // The machine's own, for a job that has its network.
+    const std::string hosts = network ? read_file(AT_FDCWD, "/etc/hosts") : "";
+    const std::string resolver = network ? read_file(AT_FDCWD, "/etc/resolv.conf") : "";
+    WICK_TRY(shared_.root.enter());
+    WICK_TRY(enter_own_root());
+    WICK_TRY(mount_temporary_folders());
+    WICK_TRY(
+        must(mount("devpts", "/dev/pts", "devpts", MS_RDONLY | MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
+             "give the job pseudo-terminals of its own"));
     if (network) {
-      WICK_TRY(cover_with_text("/etc/hosts", shared_.hosts));
-      WICK_TRY(cover_with_text("/etc/resolv.conf", shared_.resolver));
+      WICK_TRY(cover_with_text("/etc/hosts", hosts + "\n" + read_file(AT_FDCWD, "/etc/hosts")));
+      WICK_TRY(cover_with_text("/etc/resolv.conf", resolver));
     } else {
       empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
     }
     WICK_TRY(mount_proc());
+    WICK_TRY(choose_process_ids(turn));
     WICK_TRY(make_read_only("/proc"));
     all_segments_ = WICK_TRY(must_open(AT_FDCWD, "/segments", O_PATH));
     WICK_TRY(mount_memory("/segments", "mode=755"));
     WICK_TRY(make_read_only("/segments"));
 
-    const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside));
-    const DescriptorPair out = WICK_TRY(make_pipe(shared_.outside));
-    const DescriptorPair err = WICK_TRY(make_pipe(shared_.outside));
+    const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
+    const DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
+    const DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
     const Descriptor gate(eventfd(0, EFD_CLOEXEC));
     WICK_TRY(must(gate.get(), "make an eventfd"));
     WICK_TRY(fork_command({input[0].get(), out[1].get(), err[1].get()}, gate.get()));
-    // Every spare's descriptors wait in a socket, and all of one user's count against the sender's limit.
+    // The limit is raised because every spare's descriptors wait in a socket, and all of one user's count
+    // against the sender's limit.
     if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
       files.rlim_cur = files.rlim_max;
       setrlimit(RLIMIT_NOFILE, &files);
     }
-    // Made after the fork, so that the node's descriptor is the only one: its death must end the connection.
+    // The mount is made after the fork, so that only the node has its descriptor, and the node's death ends
+    // the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
+    const Descriptor lister = WICK_TRY(start_folder_lister());
     const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_RDONLY | O_DIRECTORY));
     return send_note(socket_,
-                     {Note::Kind::ready, static_cast<int32_t>(shared_.outside.uid), shared_.outside.gid},
-                     {fuse.get(), proc.get(), plan_.get(), gate.get(), input[1].get(), out[0].get(),
-                      err[0].get(), empty_network.get()});
+                     {Note::Kind::ready, static_cast<int32_t>(shared_.outside().uid), shared_.outside().gid,
+                      shared_.edition},
+                     {fuse.get(), lister.get(), proc.get(), plan_.get(), gate.get(), input[1].get(),
+                      input[0].get(), out[0].get(), err[0].get(), empty_network.get()});
   }
 
   // Returns once every process has gone.
@@ -169,7 +199,7 @@ class Keeper {
     // Linux ignores attributes that an invalidation overtakes, so the mode that the root starts with may be
     // used.
     const std::string options = fmt::format("fd={},rootmode=40777,user_id={},group_id={},allow_other",
-                                            fuse.get(), shared_.outside.uid, shared_.outside.gid);
+                                            fuse.get(), shared_.outside().uid, shared_.outside().gid);
     WICK_TRY(must(mount("wick", "/wick", "fuse.wick", MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
                   "mount /wick"));
     return fuse;
@@ -178,6 +208,12 @@ class Keeper {
   Result<void> obey(const Received& received) {
     const Note& order = received.note;
     if (order.kind == Note::Kind::start) return start(received.descriptors);
+    if (order.kind == Note::Kind::terminate) {
+      terminating_ = true;
+      kill(-1, SIGTERM);
+      kill(-1, SIGCONT);
+      return {};
+    }
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
@@ -186,12 +222,12 @@ class Keeper {
   Result<void> start(const std::vector<Descriptor>& cgroup) {
     const proto::Plan plan = read_plan(plan_.get());
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
-    if (!plan.index_file().empty()) {
-      WICK_TRY(bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), plan.index_file()),
-                    preload::kIndexPath));
+    if (const std::string& index = plan.index_file(); !index.empty()) {
+      const std::string name = index.substr(0, index.find(preload::kBeforeJobPage));
+      WICK_TRY(bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
-    if (!plan.alias().empty()) WICK_TRY(show_alias(plan));
+    WICK_TRY(finish_own_root(plan));
     if (!cgroup.empty()) {
       WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));
     } else if (plan.memory() != 0) {
@@ -214,30 +250,33 @@ class Keeper {
                 "make /segments read-only");
   }
 
-  // True once the command itself has exited.
+  // True once the command has exited. After a SIGTERM the others count too: a shell dies of it at once, while
+  // the program that it started is still saving its state.
   bool reap() {
     signalfd_siginfo ignored;
     std::ignore = read(child_signals_.get(), &ignored, sizeof ignored);
-    for (pid_t pid = 0; (pid = waitpid(-1, &status_, WNOHANG | __WALL)) > 0;) {
-      if (pid == command_) return true;
+    pid_t pid = 0;
+    for (int status = 0; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
+      if (pid == command_ && !status_) status_ = status;
     }
-    return false;
+    return status_ && (!terminating_ || pid < 0);
   }
 
   Result<void> sweep_up() {
-    // Orphans become this process's children. Without any, spare Linux a walk over every process of the
-    // machine.
+    // Orphans become this process's children. If there are none, the kill is skipped, since it makes Linux
+    // visit every process of the machine.
     if (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) kill(-1, SIGKILL);
     while (waitpid(-1, nullptr, __WALL) > 0) continue;
     rusage usage{};
     getrusage(RUSAGE_CHILDREN, &usage);
     const auto microseconds = [](timeval time) -> uint64_t { return time.tv_sec * 1'000'000 + time.tv_usec; };
     const uint64_t largest_process = usage.ru_maxrss * 1024;
-    return send_note(socket_,
-                     {.kind = Note::Kind::exited,
-                      .value = status_,
-                      .cpu_us = microseconds(usage.ru_utime) + microseconds(usage.ru_stime),
-                      .peak_memory = std::max(meter_ ? meter_->peak() : peak_memory_, largest_process)});
+    Note exited{.kind = Note::Kind::exited,
+                .value = *status_,
+                .cpu_us = microseconds(usage.ru_utime) + microseconds(usage.ru_stime),
+                .peak_memory = std::max(meter_ ? meter_->peak() : peak_memory_, largest_process)};
+    find_leftover().copy(exited.text.data(), exited.text.size() - 1);
+    return send_note(socket_, exited);
   }
 
   const Template& shared_;
@@ -247,20 +286,22 @@ class Keeper {
   Descriptor command_socket_;
   Descriptor child_signals_;
   pid_t command_ = 0;
-  int status_ = 0;
+  std::optional<int> status_;
+  bool terminating_ = false;
   std::optional<MemoryMeter> meter_;
   uint64_t peak_memory_ = 0;
 };
 
 }  // namespace
 
-void keep_sandbox(const Template& shared, int socket, bool network, Descriptor empty_network) {
+void keep_sandbox(const Template& shared, int socket, uint32_t turn, bool network, Descriptor empty_network) {
   signal(SIGCHLD, SIG_DFL);
   Keeper keeper(shared, socket);
-  Result<void> kept = keeper.build(network, std::move(empty_network));
+  Result<void> kept = keeper.build(turn, network, std::move(empty_network));
   if (kept) kept = keeper.watch();
   if (!kept) std::ignore = send_note(socket, Note::failure(kept.error().message));
-  // Leaving would unmount /wick, whose last requests the node may not have read yet.
+  // The keeper stays until the node closes the socket. Leaving would unmount /wick, whose last requests the
+  // node may not have read yet.
   while (kept && receive_note(socket)) continue;
   _exit(0);
 }

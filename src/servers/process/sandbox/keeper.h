@@ -6,7 +6,10 @@
 
 namespace wick::process {
 
-// Runs in new mount, pid, ipc and uts namespaces, until `socket` closes.
-[[noreturn]] void keep_sandbox(const Template& shared, int socket, bool network, Descriptor empty_network);
+// Its processes are numbered from a place in the range of process ids that `turn` chooses. Sandboxes with
+// consecutive turns start far apart.
+// Runs in new pid, ipc and uts namespaces, until `socket` closes.
+[[noreturn]] void keep_sandbox(const Template& shared, int socket, uint32_t turn, bool network,
+                               Descriptor empty_network);
 
 }  // namespace wick::process

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -12,6 +13,8 @@
 #include <climits>
 #include <csignal>
 #include <cstring>
+#include <deque>
+#include <random>
 
 #include "platform/linux/read_file.h"
 #include "servers/process/sandbox/keeper.h"
@@ -22,10 +25,11 @@ namespace wick::process {
 namespace {
 
 constexpr int kNodeSocket = 3;
-constexpr uint64_t kLauncherNamespaces = CLONE_NEWNS | CLONE_NEWPID | CLONE_NEWUTS;
-constexpr uint64_t kSandboxNamespaces = CLONE_NEWNS | CLONE_NEWPID | CLONE_NEWIPC | CLONE_NEWUTS;
+constexpr size_t kMostInHand = 32;
+constexpr uint64_t kLauncherNamespaces = CLONE_NEWPID | CLONE_NEWUTS;
+constexpr uint64_t kSandboxNamespaces = CLONE_NEWPID | CLONE_NEWIPC | CLONE_NEWUTS;
 
-// So that `ps` tells these processes from the node, and jobs do not see the node's command line.
+// Renames the process, so that `ps` tells it from the node, and jobs do not see the node's command line.
 void rename_process() {
   constexpr std::string_view kName = "wick-sandbox";
   const size_t size = read_file(AT_FDCWD, "/proc/self/cmdline").size();
@@ -41,7 +45,8 @@ void forget_the_node(int socket) {
   const Descriptor null(open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null.get(), standard);
 
-  // Not `signal`, which will not reset the two that the C library keeps for itself.
+  // This uses the system call, because `signal` will not reset the two signals that the C library keeps for
+  // itself.
   const std::array<uint64_t, 4> default_action{};
   for (int number = 1; number < NSIG; ++number) {
     syscall(SYS_rt_sigaction, number, default_action.data(), nullptr, NSIG / CHAR_BIT);
@@ -80,26 +85,63 @@ Result<void> grant_identity(int socket) {
   return send_note(socket, {.kind = Note::Kind::start});
 }
 
+// For the first of the requests.
+Result<void> start_sandbox(const Template& shared, std::deque<Received>& requests, uint32_t turn) {
+  const pid_t pid = fork_into(kSandboxNamespaces);
+  if (pid == 0) {
+    close(kNodeSocket);
+    Received request = std::move(requests.front());
+    requests.clear();  // No sandbox may hold another's socket or network.
+    keep_sandbox(shared, request.descriptors[0].get(), turn, request.note.value != 0,
+                 std::move(request.descriptors[1]));
+  }
+  return must(pid, "make a sandbox");
+}
+
+// An *edition* numbers a build of the jobs' root. One check of the machine answers everyone who asked before
+// it.
+void tell_edition(Template& shared, const LauncherOptions& options, const std::vector<Descriptor>& askers) {
+  if (askers.empty()) return;
+  const Result<void> current = shared.refresh(options);
+  const Note answer = current ? Note{.kind = Note::Kind::ready, .edition = shared.edition}
+                              : Note::failure(current.error().message);
+  for (const Descriptor& socket : askers) std::ignore = send_note(socket.get(), answer);
+}
+
+bool has_request() {
+  pollfd node{kNodeSocket, POLLIN, 0};
+  return poll(&node, 1, 0) > 0;
+}
+
 Result<void> serve_node(const LauncherOptions& options, bool own_users) {
   if (own_users) WICK_TRY(ask_for_identity());
-  const Template shared = WICK_TRY(Template::build(options));
-  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready},
-                     {WICK_TRY(must_open(AT_FDCWD, "/segments", O_PATH)).get()}));
   signal(SIGCHLD, SIG_IGN);
+  Template shared = WICK_TRY(Template::build(options));
+  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready}, {shared.root.segments.get()}));
 
-  while (std::optional<Received> request = receive_note(kNodeSocket)) {
-    request->descriptors.resize(2);
-    const int socket = request->descriptors[0].get();
-    const pid_t pid = fork_into(kSandboxNamespaces);
-    if (pid == 0) {
-      close(kNodeSocket);
-      keep_sandbox(shared, socket, request->note.value != 0, std::move(request->descriptors[1]));
+  uint32_t turn = std::random_device()();
+  // Editions are told before sandboxes are built, because a job is waiting for each edition, and most
+  // sandboxes are only spares.
+  std::deque<Received> builds;
+  for (;;) {
+    std::vector<Descriptor> askers;
+    while ((builds.empty() && askers.empty()) ||
+           (builds.size() + askers.size() < kMostInHand && has_request())) {
+      std::optional<Received> request = receive_note(kNodeSocket);
+      if (!request) return {};
+      request->descriptors.resize(2);
+      if (request->note.kind == Note::Kind::build) {
+        builds.push_back(std::move(*request));
+      } else {
+        askers.push_back(std::move(request->descriptors[0]));
+      }
     }
-    if (const Result<void> forked = must(pid, "make a sandbox"); !forked) {
-      std::ignore = send_note(socket, Note::failure(forked.error().message));
-    }
+    tell_edition(shared, options, std::exchange(askers, {}));
+    if (builds.empty()) continue;
+    if (const Result<void> started = start_sandbox(shared, builds, turn++); !started)
+      std::ignore = send_note(builds.front().descriptors[0].get(), Note::failure(started.error().message));
+    builds.pop_front();
   }
-  return {};
 }
 
 }  // namespace
@@ -152,6 +194,12 @@ Result<Descriptor> Launcher::request_sandbox(bool network, int empty_network) {
   DescriptorPair sockets = WICK_TRY(make_note_sockets());
   WICK_TRY(send_note(socket_.get(), {.kind = Note::Kind::build, .value = network},
                      {sockets[1].get(), empty_network}));
+  return std::move(sockets[0]);
+}
+
+Result<Descriptor> Launcher::request_edition() {
+  DescriptorPair sockets = WICK_TRY(make_note_sockets());
+  WICK_TRY(send_note(socket_.get(), {.kind = Note::Kind::refresh}, {sockets[1].get()}));
   return std::move(sockets[0]);
 }
 

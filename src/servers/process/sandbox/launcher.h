@@ -1,4 +1,5 @@
 // The launcher: a small single-threaded process that makes a node's sandboxes, so that the node never forks.
+// It stays in the machine's mount namespace, where it can see the machine change.
 //
 // It is the first process of a pid namespace that holds all of them, and it exits when its socket to the node
 // closes. So however the node ends, Linux kills every job.
@@ -18,16 +19,13 @@ namespace wick::process {
 
 struct LauncherOptions {
   std::string host_name;
-  // Never shown to a job, even if they lie among the installed programs: the node's keys and disks.
-  std::vector<std::filesystem::path> hidden = {};
-  // Shown read-only besides the usual places. Each has passed `check_shown_path`.
+  // The cluster's folder, which is never shown to a job.
+  std::filesystem::path hidden = {};
+  // Shown read-only besides the usual places.
   std::vector<std::string> shown = {};
   // From `delegated_cgroup`.
   std::optional<std::filesystem::path> cgroup = std::nullopt;
 };
-
-// The error completes the sentence "The list ...".
-Result<void> check_shown_path(const std::string& path);
 
 class Launcher {
  public:
@@ -40,6 +38,10 @@ class Launcher {
   // Asks for a sandbox, and returns at once with the socket on which it will answer. Without `network` it
   // has the empty network namespace given, or a new one if that is -1.
   Result<Descriptor> request_sandbox(bool network, int empty_network);
+
+  // Asks whether the machine has changed, and returns at once with the socket on which the answer comes: the
+  // edition of the root that is current.
+  Result<Descriptor> request_edition();
 
   // The folder in memory from which sandboxes take segments, by number.
   int segment_folder() const { return segment_folder_.get(); }

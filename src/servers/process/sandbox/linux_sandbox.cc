@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -11,6 +12,7 @@
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/system.h"
+#include "wick/entry.h"
 #include "wick/threads.h"
 
 namespace wick::process {
@@ -21,34 +23,58 @@ using proto::Ending;
 // A killed process cannot die while it waits for an answer from its mount. After this long it gets an error.
 constexpr Duration kPatienceAfterKill = 200ms;
 constexpr Duration kLongestBuild = 30s;
+constexpr size_t kMostEarlyNotes = 64;
 
-// Passes on what arrives in a pipe.
+// Passes on what arrives in a pipe, once the files that were closed before it was written are published.
 class OutputPipe {
  public:
-  OutputPipe(LinuxLoop& loop, int pipe, Stream stream, const OutputSink& sink)
-      : loop_(loop), pipe_(pipe), stream_(stream), sink_(sink) {
-    hold(false);
+  OutputPipe(LinuxLoop& loop, int pipe, Stream stream, const OutputSink& sink, const JobMount& mount)
+      : pipe_(pipe), stream_(stream), sink_(sink), mount_(mount), let_go_(loop), thread_(loop) {
+    thread_.spawn([this, &loop] {
+      do {
+        pass_on();
+        loop.wait_readable(pipe_);
+        let_go_.wait_for([this] { return !held_; });
+      } while (take() != 0);
+    });
   }
 
   void hold(bool held) {
-    if (held) watch_.reset();
-    if (!held && !watch_) watch_ = loop_.watch(pipe_, [this] { pass_some(); });
+    held_ = held;
+    let_go_.notify_all();
   }
 
-  bool pass_some() {
-    std::array<char, 64 << 10> buffer;
-    const ssize_t size = read(pipe_, buffer.data(), buffer.size());
-    if (size == 0) watch_.reset();
-    if (size > 0) sink_(stream_, {buffer.data(), static_cast<size_t>(size)});
-    return size > 0;
+  // For when the writers have gone. Blocks.
+  void finish() {
+    thread_.cancel();
+    do {
+      pass_on();
+    } while (take() > 0);
   }
 
  private:
-  LinuxLoop& loop_;
+  ssize_t take() {
+    std::array<char, 64 << 10> buffer;
+    const ssize_t size = read(pipe_, buffer.data(), buffer.size());
+    if (size > 0) taken_.assign(buffer.data(), size);
+    return size;
+  }
+
+  void pass_on() {
+    if (taken_.empty()) return;
+    const bool passes = mount_.lets_output_pass();
+    const std::string bytes = std::exchange(taken_, {});
+    if (passes) sink_(stream_, bytes);
+  }
+
   int pipe_;
   Stream stream_;
   const OutputSink& sink_;
-  std::unique_ptr<LinuxLoop::Watch> watch_;
+  const JobMount& mount_;
+  std::string taken_;
+  bool held_ = false;
+  Signal let_go_;
+  Threads thread_;
 };
 
 Ending ending_for_status(int status) {
@@ -72,19 +98,22 @@ Ending ending_for_memory(const proto::Plan& plan) {
 
 class LinuxSandbox final : public Sandbox {
  public:
-  LinuxSandbox(Workshop& workshop, Descriptor socket)
-      : workshop_(workshop),
-        loop_(workshop.loop),
+  LinuxSandbox(SandboxContext& context, bool network, Descriptor edition, Descriptor socket)
+      : context_(context),
+        loop_(context.loop),
+        network_(network),
+        edition_(std::move(edition)),
         socket_(std::move(socket)),
         built_(loop_),
-        hurry_(loop_, [this] { mount_ = {}; }) {}
+        hurry_(loop_, [this] {
+          if (mount_.connection) mount_.disconnect();
+        }) {}
 
   ~LinuxSandbox() override {
-    if (mount_.connection && !settled_) mount_.abandon();
-    if (emptied_) workshop_.stock.retire(std::move(socket_), std::move(descriptors_[kNetwork]));
+    if (emptied_) context_.spares.retire(std::move(socket_), std::move(descriptors_[kNetwork]));
     socket_ = {};
-    workshop_.cores.give_back(cores_);
-    if (cgroup_.entrance) workshop_.cgroups->remove(cgroup_.name);
+    context_.cores.give_back(cores_);
+    if (cgroup_.entrance) context_.cgroups->remove(cgroup_.name);
   }
 
   void prepare(const proto::Plan& plan, const Client& client) override {
@@ -99,29 +128,32 @@ class LinuxSandbox final : public Sandbox {
                                      : prepared_;
     if (!started) {
       std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
+      descriptors_[kInputExit] = {};
       return make_ending(Ending::NOT_STARTED, started.error().message);
     }
-    OutputPipe out(loop_, descriptors_[kOut].get(), Stream::out, sink);
-    OutputPipe err(loop_, descriptors_[kErr].get(), Stream::err, sink);
+    OutputPipe out(loop_, descriptors_[kOut].get(), Stream::out, sink, mount_);
+    OutputPipe err(loop_, descriptors_[kErr].get(), Stream::err, sink, mount_);
     pipes_ = {&out, &err};
     const Finally let_go([this] { pipes_.clear(); });
     Ending ending = wait_for_exit(plan);
-    succeeded_ = ending.cause() == Ending::EXITED && ending.status() == 0;
+    succeeded_ = ending.cause() == Ending::EXITED && ending.status() == 0 && !terminated_;
+    input_read_at_exit_ = input_read();
+    descriptors_[kInputExit] = {};  // A write that is waiting for room now fails.
     hurry_.stop();
-    while (out.pass_some() || err.pass_some()) continue;
+    out.finish();
+    err.finish();
     return ending;
   }
 
-  Result<void> settle() override {
-    settled_ = true;
-    const JobMount mount = mount_;  // Outlives the timer of a kill that comes meanwhile.
-    return mount.connection ? mount.settle(succeeded_) : Result<void>();
+  SettledFiles settle(const Verdict& verdict) override {
+    return mount_.connection ? mount_.settle(succeeded_, verdict) : SettledFiles();
   }
 
   size_t write_input(std::string_view data) override {
     built_.wait_for([this] { return waited_for_build_; });
     while (descriptors_[kInput]) {
       const ssize_t size = write(descriptors_[kInput].get(), data.data(), data.size());
+      if (size > 0) input_written_ += size;
       if (size >= 0) return size;
       if (errno != EAGAIN) break;
       loop_.wait_writable(descriptors_[kInput].get());
@@ -132,6 +164,12 @@ class LinuxSandbox final : public Sandbox {
   void close_input() override {
     input_closed_ = true;
     descriptors_[kInput] = {};
+  }
+
+  uint64_t input_read() const override {
+    int unread = 0;
+    return ioctl(descriptors_[kInputExit].get(), FIONREAD, &unread) == 0 ? input_written_ - unread
+                                                                         : input_read_at_exit_;
   }
 
   bool awaits_input() const override {
@@ -145,40 +183,72 @@ class LinuxSandbox final : public Sandbox {
 
   void signal(int number) override {
     signalled_ = true;
-    std::ignore = send_note(socket_.get(), {Note::Kind::signal, number});
+    tell({Note::Kind::signal, number});
   }
 
-  void set_paused(bool paused) override {
-    std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT});
+  void set_paused(bool paused) override { tell({Note::Kind::signal_all, paused ? SIGSTOP : SIGCONT}); }
+
+  void terminate() override {
+    signalled_ = terminated_ = true;
+    std::ignore = send_note(socket_.get(), {.kind = Note::Kind::terminate});
   }
 
   void kill() override {
     if (std::exchange(killed_, true)) return;
-    if (mount_.connection) mount_.abandon();
-    std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
+    if (mount_.connection) mount_.stop();
+    tell({Note::Kind::signal_all, SIGKILL});
     hurry_.start(loop_.now() + kPatienceAfterKill);
   }
 
  private:
-  Result<void> set_up(proto::Plan plan, const Client& client) {
-    if (!loop_.wait_readable(socket_.get(), loop_.now() + kLongestBuild)) {
+  // Until it is known which sandbox will run the command, the note is kept.
+  void tell(const Note& note) {
+    if (!edition_) {
+      std::ignore = send_note(socket_.get(), note);
+    } else if (early_notes_.size() < kMostEarlyNotes ||
+               (note.kind == Note::Kind::signal_all && note.value == SIGKILL)) {
+      early_notes_.push_back(note);
+    }
+  }
+
+  Result<Received> wait_until_ready(const Descriptor& socket) {
+    if (!loop_.wait_readable(socket.get(), loop_.now() + kLongestBuild)) {
       return fail(Code::timeout, "the sandbox was not built in time");
     }
-    Received ready = WICK_TRY(expect_note(socket_.get(), Note::Kind::ready));
+    return expect_note(socket.get(), Note::Kind::ready);
+  }
+
+  // A spare may have been built before the machine last changed.
+  Result<Received> wait_for_current_sandbox() {
+    const uint32_t edition = WICK_TRY(wait_until_ready(edition_)).note.edition;
+    Received ready = WICK_TRY(wait_until_ready(socket_));
+    if (ready.note.edition < edition) {
+      ++loop_.counter("sandboxes_outdated_total");
+      context_.spares.discard_spares();
+      socket_ = WICK_TRY(context_.spares.take(network_));
+      ready = WICK_TRY(wait_until_ready(socket_));
+    }
+    edition_ = {};
+    for (const Note& note : std::exchange(early_notes_, {})) tell(note);
+    return ready;
+  }
+
+  Result<void> set_up(proto::Plan plan, const Client& client) {
+    Received ready = WICK_TRY(wait_for_current_sandbox());
     if (ready.descriptors.size() < kNetwork) return fail(Code::io, "the processor has too many open files");
     std::ranges::move(ready.descriptors, descriptors_.begin());
     for (const auto pipe : {kInput, kOut, kErr}) fcntl(descriptors_[pipe].get(), F_SETFL, O_NONBLOCK);
     if (input_closed_) close_input();
     if (killed_) return {};
 
-    mount_ = WICK_TRY(workshop_.mounts(client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
-                                                static_cast<uint32_t>(ready.note.value), ready.note.gid}));
-    const JobMount mount = mount_;  // Outlives the timer of a kill that comes meanwhile.
-    plan.set_index_file(mount.prepare(plan));
+    mount_ = WICK_TRY(context_.mounts(
+        client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
+                 static_cast<uint32_t>(ready.note.value), ready.note.gid, descriptors_[kLister].release()}));
+    plan.set_index_file(mount_.prepare(plan));
     if (killed_) return {};
-    if (plan.cores() != 0) cores_ = workshop_.cores.take(plan.cores());
-    if (workshop_.cgroups != nullptr && (plan.cores() != 0 || plan.memory() != 0)) {
-      cgroup_ = WICK_TRY(workshop_.cgroups->add(plan));
+    if (plan.cores() != 0) cores_ = context_.cores.take(plan.cores());
+    if (context_.cgroups != nullptr && (plan.cores() != 0 || plan.memory() != 0)) {
+      cgroup_ = WICK_TRY(context_.cgroups->add(plan));
     }
     plan.mutable_pinned_to()->Add(cores_.begin(), cores_.end());
     const std::string bytes = plan.SerializeAsString();
@@ -195,7 +265,7 @@ class LinuxSandbox final : public Sandbox {
       loop_.wait_readable(socket_.get());
       const std::optional<Received> received = receive_note(socket_.get());
       const bool over = !received || received->note.kind == Note::Kind::exited;
-      if (over && cgroup_.entrance && workshop_.cgroups->went_over_memory(cgroup_)) {
+      if (over && cgroup_.entrance && context_.cgroups->went_over_memory(cgroup_)) {
         kill();
         cut_short = ending_for_memory(plan);
       }
@@ -227,13 +297,23 @@ class LinuxSandbox final : public Sandbox {
   Ending conclude(Ending ending, const Note& exited) {
     ending.set_cpu_us(exited.cpu_us);
     ending.set_peak_memory(exited.peak_memory);
+    const bool succeeded = ending.cause() == Ending::EXITED && ending.status() == 0;
+    if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
+      ending.set_reason(
+          fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "
+                      "the name space",
+                      quoted_name(exited.text.data())));
+    }
     emptied_ = true;
     return ending;
   }
 
-  Workshop& workshop_;
+  SandboxContext& context_;
   LinuxLoop& loop_;
+  bool network_;
+  Descriptor edition_;  // From `Launcher::request_edition`.
   Descriptor socket_;
+  std::vector<Note> early_notes_;
   std::array<Descriptor, kReadyDescriptors> descriptors_;
   std::vector<uint32_t> cores_;
   Cgroups::Job cgroup_;
@@ -241,21 +321,26 @@ class LinuxSandbox final : public Sandbox {
   Result<void> prepared_;
   bool waited_for_build_ = false;
   std::vector<OutputPipe*> pipes_;
+  uint64_t input_written_ = 0;
+  uint64_t input_read_at_exit_ = 0;
   bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;
+  bool terminated_ = false;
   bool killed_ = false;
   bool emptied_ = false;
   bool succeeded_ = false;
-  bool settled_ = false;
   Signal built_;
   Timer hurry_;
 };
 
 }  // namespace
 
-std::unique_ptr<Sandbox> make_linux_sandbox(Workshop& workshop, Descriptor socket) {
-  return std::make_unique<LinuxSandbox>(workshop, std::move(socket));
+Result<std::unique_ptr<Sandbox>> make_linux_sandbox(SandboxContext& context, bool network) {
+  // The edition is asked for first, so that the answer does not wait behind the building of a new spare.
+  Descriptor edition = WICK_TRY(context.launcher.request_edition());
+  return std::make_unique<LinuxSandbox>(context, network, std::move(edition),
+                                        WICK_TRY(context.spares.take(network)));
 }
 
 }  // namespace wick::process

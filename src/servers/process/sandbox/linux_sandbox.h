@@ -3,20 +3,21 @@
 
 #include "servers/process/sandbox/core_table.h"
 #include "servers/process/sandbox/linux_sandboxes.h"
-#include "servers/process/sandbox/stock.h"
+#include "servers/process/sandbox/spare_sandboxes.h"
 
 namespace wick::process {
 
 // What a node's sandboxes share.
-struct Workshop {
+struct SandboxContext {
   LinuxLoop& loop;
   MountFactory mounts;
   CoreTable cores;
-  Stock stock;
+  Launcher& launcher;
+  SpareSandboxes spares;
   Cgroups* cgroups;
 };
 
-// `socket` is from the stock.
-std::unique_ptr<Sandbox> make_linux_sandbox(Workshop& workshop, Descriptor socket);
+// Never blocks.
+Result<std::unique_ptr<Sandbox>> make_linux_sandbox(SandboxContext& context, bool network);
 
 }  // namespace wick::process

@@ -7,6 +7,7 @@
 
 #include "platform/linux/disk_file.h"
 #include "platform/linux/offloaded.h"
+#include "servers/process/sandbox/gateway.h"
 #include "servers/process/sandbox/linux_sandbox.h"
 #include "servers/process/sandbox/system.h"
 
@@ -31,7 +32,7 @@ class SegmentFile final : public SegmentMemory {
     const auto file = WICK_TRY(open());
     Bytes bytes = WICK_TRY(file->read(offset, size));
     if (bytes.size() == size) return bytes;
-    // A process has truncated it.
+    // A process has truncated the file, so the missing bytes read as zeros.
     return Bytes(std::string(bytes.view()).append(size - bytes.size(), '\0'));
   }
 
@@ -61,32 +62,40 @@ class SegmentFile final : public SegmentMemory {
 class LinuxSandboxes final : public Sandboxes {
  public:
   LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts)
-      : launcher_(launcher),
-        workshop_{loop, std::move(mounts), CoreTable(loop), Stock(loop, launcher), launcher.cgroups()} {}
+      : launcher_(launcher), context_{loop,
+                                      std::move(mounts),
+                                      CoreTable(loop),
+                                      launcher,
+                                      SpareSandboxes(loop, launcher),
+                                      launcher.cgroups()} {}
 
   Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) override {
-    Descriptor socket = WICK_TRY(workshop_.stock.take(network));
-    return make_linux_sandbox(workshop_, std::move(socket));
+    return make_linux_sandbox(context_, network);
   }
 
   Result<std::unique_ptr<SegmentMemory>> make_segment(uint64_t id, uint64_t size) override {
     auto segment =
-        std::make_unique<SegmentFile>(workshop_.loop, launcher_.segment_folder(), std::to_string(id));
+        std::make_unique<SegmentFile>(context_.loop, launcher_.segment_folder(), std::to_string(id));
     WICK_TRY(segment->create(size));
     return segment;
   }
 
-  uint32_t cores() const override { return workshop_.cores.size(); }
+  Result<std::unique_ptr<Gateway>> make_gateway(uint64_t id, const Client& client,
+                                                std::vector<Port> callable) override {
+    return make_linux_gateway(context_.loop, launcher_.segment_folder(), std::to_string(id), client,
+                              std::move(callable));
+  }
+
+  uint32_t cores() const override { return context_.cores.size(); }
   uint64_t memory() const override {
     const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-    return workshop_.cgroups == nullptr
-               ? installed
-               : std::min(installed, workshop_.cgroups->memory().value_or(installed));
+    return context_.cgroups == nullptr ? installed
+                                       : std::min(installed, context_.cgroups->memory().value_or(installed));
   }
 
  private:
   Launcher& launcher_;
-  Workshop workshop_;
+  SandboxContext context_;
 };
 
 }  // namespace

@@ -14,17 +14,21 @@ namespace wick::process {
 // What the mount layer does for one job: see `Mount` and `MountOptions`, which this layer may not include.
 struct JobMount {
   std::shared_ptr<void> connection;  // Dropping it ends the connection.
-  std::function<Result<void>(bool command_succeeded)> settle;
-  std::function<void()> abandon;
-  // Gives the shared index's name in the launcher's folder of segments.
+  std::function<bool()> lets_output_pass;
+  std::function<SettledFiles(bool command_succeeded, const Verdict&)> settle;
+  std::function<void()> stop;
+  std::function<void()> disconnect;
+  // Gives the shared index's name in the launcher's folder of segments, and the job's page in it.
   std::function<std::string(const proto::Plan&)> prepare;
+  std::function<bool()> was_written;
 };
 
 struct FuseConnection {
-  int fuse_descriptor;  // Taken over.
+  int fuse_descriptor;  // The mount takes this over.
   int proc_descriptor;
   uint32_t uid;
   uint32_t gid;
+  int lister_descriptor;  // The mount takes this over.
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

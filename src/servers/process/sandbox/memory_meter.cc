@@ -46,7 +46,8 @@ uint64_t measure(const Source& source) {
   }
   struct statvfs temporary{};
   statvfs("/tmp", &temporary);
-  // Shared memory is usually a mapped file in /tmp, which a sum would count twice.
+  // The larger of the two counts, because shared memory is usually a mapped file in /tmp, which a sum would
+  // count twice.
   return own + std::max(shared, (temporary.f_blocks - temporary.f_bfree) * temporary.f_frsize);
 }
 

@@ -17,12 +17,16 @@ struct Note {
   enum class Kind : uint8_t {
     // To the launcher, with the new sandbox's socket and perhaps a network namespace. `value`: has network.
     build,
+    // To the launcher, with a socket on which it answers `ready` once its root shows the machine as it is
+    // now.
+    refresh,
     // To a sandbox.
     // The plan has been written. The command enters the cgroup that may come with this, does all but the
     // `exec`, and waits at its gate.
     start,
     signal,
     signal_all,
+    terminate,  // SIGTERM for all, and the command's exit no longer ends the others.
     // To the node.
     failed,        // `text` says why.
     map_me,        // From a launcher in a new user namespace. `value`: its pid in the node's /proc.
@@ -30,12 +34,13 @@ struct Note {
     no_directory,  // `value`: the error from entering the working directory.
     executing,     // Sent before the `exec`, so without it the command has certainly not run.
     over_memory,
-    exited,  // Every process has gone. `value`: the command's wait status.
+    exited,  // Every process has gone. `value`: the command's wait status. `text`: from `find_leftover`.
   };
 
   Kind kind = Kind::failed;
   int32_t value = 0;
   uint32_t gid = 0;
+  uint32_t edition = 0;  // With `ready`, the edition of the root.
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};
@@ -45,10 +50,12 @@ struct Note {
 
 enum ReadyDescriptor : uint8_t {
   kFuse,
+  kLister,
   kProc,
   kPlan,
   kGate,
   kInput,
+  kInputExit,  // The command's end of that pipe, in which the node counts what is unread.
   kOut,
   kErr,
   kNetwork,

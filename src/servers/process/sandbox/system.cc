@@ -43,6 +43,15 @@ Result<void> map_identity(int proc, const std::string& process, Identity outside
   return write_file(proc, process + "/gid_map", fmt::format("{} {} 1", inside.gid, outside.gid));
 }
 
+std::vector<std::filesystem::directory_entry> entries_of(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::directory_entry> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator at(folder, error), end; at != end; at.increment(error)) {
+    entries.push_back(*at);
+  }
+  return entries;
+}
+
 Result<void> make_unsynced_folders(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);

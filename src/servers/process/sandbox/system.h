@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "platform/linux/descriptor.h"
 
@@ -33,6 +34,8 @@ struct Identity {
 // `inside`.
 Result<void> map_identity(int proc, const std::string& process, Identity outside, Identity inside);
 
+// As many as can be read.
+std::vector<std::filesystem::directory_entry> entries_of(const std::filesystem::path& folder);
 Result<void> make_unsynced_folders(const std::filesystem::path& path);
 Result<void> make_mount_point(const std::string& path, bool folder);
 // For every process of this mount namespace.

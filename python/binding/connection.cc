@@ -1,0 +1,106 @@
+// The crossing between Python's threads and the loop, which must survive Ctrl-C, fork and the interpreter's
+// end.
+#include <unistd.h>
+
+#include "binding.h"
+
+namespace wick::python {
+namespace {
+
+void take_gil(PyThreadState* state) {
+  unless_python_ends([state] { PyEval_RestoreThread(state); });
+}
+
+// Never destroyed, since daemon threads may use it to the very end. A fork's child makes its own.
+std::shared_ptr<BackgroundLoop> process_loop() {
+  static std::shared_ptr<BackgroundLoop>* loop = nullptr;
+  static pid_t process = 0;
+  if (process != ::getpid()) {
+    process = ::getpid();
+    loop = new std::shared_ptr(std::make_shared<BackgroundLoop>());
+  }
+  return *loop;
+}
+
+// Python runs signal handlers only on the main thread.
+bool is_main_thread() { return ::gettid() == ::getpid(); }
+
+}  // namespace
+
+void raise(const Error& error) {
+  const py::module_ errors = py::module_::import("wick.errors");
+  const std::string_view code = code_name(error.code);
+  const py::str message = str_from(error.message.empty() ? code : error.message);
+  const py::object exception = error.code == Code::outcome_unknown ? errors.attr("OutcomeUnknown")(message)
+                                                                   : errors.attr("Error")(code, message);
+  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+void without_gil(const std::function<void()>& work) {
+  PyThreadState* state = PyEval_SaveThread();
+  work();
+  take_gil(state);
+}
+
+void with_gil(const std::function<void()>& work) {
+  // The thread keeps its state between calls, which saves making one each time.
+  thread_local PyThreadState* state = nullptr;
+  if (state == nullptr) state = PyThreadState_New(PyInterpreterState_Main());
+  take_gil(state);
+  work();
+  PyEval_SaveThread();
+}
+
+void unless_python_ends(const std::function<void()>& work) {
+  bool returned = false;
+  const Finally stop([&] {
+    while (!returned) ::pause();  // NOLINT(bugprone-infinite-loop): that is the point.
+  });
+  work();
+  returned = true;
+}
+
+PyConnection::PyConnection(ConnectOptions options) : options_(std::move(options)) { connect(); }
+
+void PyConnection::connect() {
+  options_.loop = process_loop();
+  connection_ = value_or_raise(Connection::open(options_));
+  options_.node = connection_->node();
+  process_ = ::getpid();
+}
+
+std::shared_ptr<Connection> PyConnection::connection() {
+  if (!connection_) raise({Code::invalid, "the connection has been closed"});
+  if (process_ != ::getpid()) {
+    close();
+    connect();
+  }
+  return connection_;
+}
+
+void PyConnection::close() {
+  if (process_ != ::getpid()) abandon(connection_);
+  connection_.reset();
+}
+
+void PyConnection::leave() {
+  if (connection_ && process_ == ::getpid()) run([](Client& client) { client.session.leave(); });
+}
+
+void PyConnection::run(const std::function<void(Client&)>& body) {
+  const std::shared_ptr<Connection> held = connection();
+  PyThreadState* state = PyEval_SaveThread();
+  const std::function<bool()> interrupted = [&] {
+    take_gil(state);
+    const bool raised = PyErr_CheckSignals() != 0;
+    state = PyEval_SaveThread();
+    return raised;
+  };
+  const bool finished =
+      held->background().run([&] { body(held->client()); }, is_main_thread() ? interrupted : nullptr);
+  take_gil(state);
+  if (!finished) throw py::error_already_set();
+}
+
+}  // namespace wick::python

@@ -1,0 +1,120 @@
+// A node counts as started once its monitor says so.
+#include "admin/supervise.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <map>
+
+#include "admin/observer.h"
+#include "node/local/node_process.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kLookInterval = 10ms;
+constexpr Duration kAnswerTime = 250ms;
+constexpr Duration kTimeToStop = 5s;
+constexpr Duration kTimeToDie = 30s;
+
+class Starter {
+ public:
+  Starter(const Folder& folder, Observer observer, std::span<const std::string> lost)
+      : folder_(folder), observer_(std::move(observer)), lost_(lost) {}
+
+  // Starts each node that is not running, including one that was still dying at the last check. It fails if a
+  // node that was started here has ended.
+  Result<void> keep_running(std::span<const ListedNode> nodes) {
+    for (const ListedNode& node : nodes) {
+      const auto started = started_.find(node.name);
+      if (started == started_.end()) {
+        if (!node_pid(folder_, node.name))
+          started_.emplace(node.name, WICK_TRY(NodeProcess::start(folder_, node.name, lost_)));
+      } else if (started->second.wait_for_exit(0s)) {
+        return fail(Code::unavailable,
+                    fmt::format("{} ended: {}", node.name, last_words(folder_, node.name)));
+      }
+    }
+    return {};
+  }
+
+  // Leaves in `pending` the nodes that must be asked again, and returns the first reason.
+  std::string look(std::vector<ListedNode>& pending, Goal goal) {
+    const auto answers = observer_.statuses(pending, kAnswerTime);
+    std::vector<std::string> reasons;
+    std::vector<ListedNode> again;
+    std::vector<bool> led(kFoundedGroups);
+    for (size_t index = 0; index < answers.size(); ++index) {
+      const auto& answer = answers[index];
+      const std::string reason = answer ? answer->waiting_for() : "no answer yet";
+      if (!reason.empty()) reasons.push_back(fmt::format("{} ({})", pending[index].name, reason));
+      if (!reason.empty() || pending[index].role == Role::server) again.push_back(pending[index]);
+      for (int group = 0; answer && group < answer->groups_size(); ++group) {
+        if (group == std::ssize(led)) led.push_back(false);
+        if (answer->groups(group).leading()) led[group] = true;
+      }
+    }
+    pending = std::move(again);
+
+    constexpr size_t kMostNamed = 3;
+    if (reasons.size() > kMostNamed + 1) {
+      reasons[kMostNamed] = fmt::format("{} more", reasons.size() - kMostNamed);
+      reasons.resize(kMostNamed + 1);
+    }
+    const size_t leaderless = std::ranges::find(led, false) - led.begin();
+    if (reasons.empty() && goal == Goal::cluster_serves && leaderless < led.size()) {
+      return "a leader for " + group_name(leaderless);
+    }
+    return fmt::format("{}", fmt::join(reasons, ", "));
+  }
+
+ private:
+  const Folder& folder_;
+  Observer observer_;
+  std::span<const std::string> lost_;
+  std::map<std::string, NodeProcess> started_;
+};
+
+}  // namespace
+
+Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> nodes,
+                                Goal goal, Instant deadline, std::span<const std::string> lost) {
+  raise_descriptor_limit();
+  std::error_code ignored;
+  std::filesystem::remove(folder.stopped_mark(), ignored);
+  Starter starter(folder, WICK_TRY(Observer::open(loop, folder)), lost);
+  std::vector<ListedNode> pending(nodes.begin(), nodes.end());
+  WICK_TRY(starter.keep_running(pending));
+  while (true) {
+    loop.sleep_for(kLookInterval);
+    std::string reason = starter.look(pending, goal);
+    WICK_TRY(starter.keep_running(pending));
+    if (reason.empty() || loop.now() >= deadline) return reason;
+  }
+}
+
+Result<size_t> stop_nodes(const Folder& folder, std::span<const ListedNode> nodes, int signal) {
+  raise_descriptor_limit();
+  std::vector<std::pair<std::string, NodeProcess>> running;
+  for (const ListedNode& node : nodes) {
+    auto process = NodeProcess::find(folder, node.name);
+    if (!process && process.error().code == Code::not_found) continue;
+    running.emplace_back(node.name, WICK_TRY(std::move(process)));
+  }
+  for (const auto& [name, process] : running) {
+    WICK_TRY(process.signal(signal));
+    WICK_TRY(process.signal(SIGCONT));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToStop;
+  for (const auto& [name, process] : running) {
+    if (!process.wait_for_exit(deadline - std::chrono::steady_clock::now()))
+      WICK_TRY(process.signal(SIGKILL));
+  }
+  for (const auto& [name, process] : running) {
+    if (!process.wait_for_exit(kTimeToDie))
+      return fail(Code::timeout, name + " was killed, but is stuck in Linux");
+  }
+  return running.size();
+}
+
+}  // namespace wick

@@ -1,0 +1,51 @@
+// The state of a cluster's nodes and groups, pieced together from whichever nodes answer.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/observer.h"
+#include "node/local/node_folders.h"
+#include "protocol/common.pb.h"
+#include "wick/linux_loop.h"
+
+namespace wick {
+
+struct Survey {
+  struct Node : ListedNode {
+    bool here = false;  // The node is in this machine's folder.
+    std::optional<pid_t> pid;
+    bool up = false;  // For a node that is here, its process exists. For any other, it answers.
+    std::string waiting_for;
+    std::string version;
+    // These fields apply only to servers.
+    bool retiring = false;
+    std::optional<uint64_t> files_to_move;
+    std::vector<std::string> leads;
+    DiskSpace disk;
+  };
+  struct Group {
+    std::string name;
+    std::vector<std::string> members;
+    std::optional<std::string> leader;
+  };
+
+  std::vector<Node> nodes;
+  std::vector<Group> groups;
+  std::optional<uint64_t> files_short_of_copies;  // Unknown while a name group has no leader.
+};
+
+inline constexpr Duration kUsualPatience = 1s;
+
+// Call it on the loop. `patience` is for each of its few steps.
+Result<Survey> survey_cluster(LinuxLoop& loop, const Folder& folder, Duration patience = kUsualPatience);
+// Two of those steps, for a caller that surveys again and again.
+Result<void> add_servers(Survey& survey, const proto::ClusterMap& map);
+void question_nodes(Survey& survey, Observer& observer, Duration patience);
+// Waits until every server votes and every group has a leader, so that one server can be stopped.
+Result<Survey> survey_when_whole(LinuxLoop& loop, const Folder& folder, Instant deadline);
+
+}  // namespace wick

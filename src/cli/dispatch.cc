@@ -1,0 +1,78 @@
+#include "cli/dispatch.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/output.h"
+
+namespace wick::cli {
+namespace {
+
+using Words = std::vector<std::string>;
+using Commands = std::span<const Listed>;
+
+// The lines of the commands whose names start with `prefix`.
+std::string listing(Commands commands, std::string_view prefix) {
+  std::string text;
+  for (const Listed& listed : commands) {
+    if (listed.name.starts_with(prefix)) text += fmt::format("  {:<17} {}\n", listed.name, listed.summary);
+  }
+  return text;
+}
+
+int print_help(Commands commands, std::string_view prefix) {
+  const std::string text =
+      fmt::format("Usage: wick COMMAND [OPTIONS]\n\nCommands:\n{}\n`wick COMMAND --help` says more.\n",
+                  listing(commands, prefix));
+  return write_out(text) ? 0 : kExitError;
+}
+
+// The options that every command takes may also come before its name.
+Words::iterator find_name(Words& words) {
+  auto word = words.begin();
+  while (word != words.end()) {
+    const bool takes_value = (*word == "--dir" || *word == "--timeout") && word + 1 != words.end();
+    if (!takes_value && *word != "--json" && !word->starts_with("--dir=") &&
+        !word->starts_with("--timeout=")) {
+      break;
+    }
+    word += takes_value ? 2 : 1;
+  }
+  return word;
+}
+
+bool asks_for_help(std::string_view word) { return word == "--help" || word == "-h" || word == "help"; }
+
+}  // namespace
+
+int dispatch(Commands commands, Words words) {
+  const auto name = find_name(words);
+  if (name == words.end()) {
+    print_help(commands, "");
+    return kExitUsage;
+  }
+  if (asks_for_help(*name)) return print_help(commands, "");
+  const std::string first = *name == "--version" ? "version" : *name;
+  const std::string second = name + 1 == words.end() ? "" : name[1];
+
+  auto chosen = std::ranges::find(commands, first + ' ' + second, &Listed::name);
+  const bool two_words = chosen != commands.end();
+  if (!two_words) chosen = std::ranges::find(commands, first, &Listed::name);
+  if (chosen != commands.end()) {
+    words.erase(name, name + (two_words ? 2 : 1));
+    Command command(chosen->name, chosen->timing, chosen->summary, std::move(words));
+    return command.finish(chosen->function(command));
+  }
+
+  if (listing(commands, first + ' ').empty()) {
+    print_error(fmt::format("there is no command '{}'; see `wick --help`", first));
+  } else if (asks_for_help(second)) {
+    return print_help(commands, first + ' ');
+  } else {
+    print_error(fmt::format("`wick {0}` needs one of the commands that `wick {0} --help` lists", first));
+  }
+  return kExitUsage;
+}
+
+}  // namespace wick::cli

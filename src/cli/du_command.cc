@@ -1,0 +1,97 @@
+// `wick du`: the bytes and files under each name of a directory, largest first.
+#include <fmt/format.h>
+
+#include <unordered_set>
+
+#include "cli/file_transfer.h"
+#include "cli/output.h"
+#include "cli/with_target.h"
+#include "client/connect/text.h"
+#include "client/names/tree_walk.h"
+
+namespace wick::cli {
+namespace {
+
+struct Usage {
+  std::string name;
+  uint64_t bytes = 0;
+  uint64_t files = 0;
+};
+
+// Counts each file once, however many names it has, and follows no link to a directory.
+class Meter {
+ public:
+  explicit Meter(const Client& client) : walk_(client) {}
+
+  Result<std::vector<Usage>> measure_each(const Capability& directory) {
+    std::vector<Usage> found;
+    WICK_TRY(walk_.each_page(directory, [&](std::span<const Entry> page) -> Result<void> {
+      for (const Entry& entry : page) WICK_TRY(add({&entry, 1}, 0, found.emplace_back(entry.name)));
+      return {};
+    }));
+    return found;
+  }
+
+  size_t unreadable() const { return unreadable_; }
+
+ private:
+  Result<void> add(std::span<const Entry> entries, size_t depth, Usage& usage) {
+    for (const Entry& entry : entries) {
+      if (entry.kind != EntryKind::file || !seen_.insert(entry.capability.object).second) continue;
+      usage.bytes += entry.size;
+      ++usage.files;
+    }
+    const auto is_own = [](const Entry& entry) { return entry.kind == EntryKind::directory && entry.home; };
+    return walk_.descend(entries, depth, is_own, [&](const Entry& directory) -> Result<void> {
+      Result<void> listed = walk_.each_page(
+          directory.capability, [&](std::span<const Entry> page) { return add(page, depth + 1, usage); });
+      if (listed || !spoils_one_name(listed.error())) return listed;
+      print_error(fmt::format("{}, under {}: {}", directory.name, usage.name, listed.error().message));
+      ++unreadable_;
+      return {};
+    });
+  }
+
+  TreeWalk walk_;
+  std::unordered_set<uint64_t> seen_;
+  size_t unreadable_ = 0;
+};
+
+Result<void> print_usage(const Command& command, std::vector<Usage> parts) {
+  std::ranges::stable_sort(parts, std::greater(), &Usage::bytes);
+  Usage total{"total"};
+  Json entries = Json::array();
+  for (const Usage& part : parts) {
+    total.bytes += part.bytes;
+    total.files += part.files;
+    entries.push_back({{"name", printable(part.name)}, {"bytes", part.bytes}, {"files", part.files}});
+  }
+  if (command.json())
+    return print_json({{"bytes", total.bytes}, {"files", total.files}, {"entries", entries}});
+  parts.push_back(total);
+  for (const Usage& part : parts) {
+    WICK_TRY(print_line(fmt::format("{:>10} {:>9} {}  {}", size_text(part.bytes), part.files,
+                                    part.files == 1 ? "file " : "files", printable(part.name))));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> du_command(Command& command) {
+  std::optional<std::string> text;
+  command.argument("TARGET", text, "the directory or file (default: /)");
+  command.parse();
+  const auto body = [&](Client& client, Names& names, const Target& target) -> Result<void> {
+    const Entry top = WICK_TRY(names.lookup(target));
+    if (top.kind == EntryKind::file) return print_usage(command, {{top.name, top.size, 1}});
+    if (top.kind != EntryKind::directory) return print_usage(command, {{top.name}});
+    Meter meter(client);
+    WICK_TRY(print_usage(command, WICK_TRY(meter.measure_each(top.capability))));
+    if (meter.unreadable() > 0) command.exit_with(kExitError);
+    return {};
+  };
+  return with_target(command, text.value_or("/"), body);
+}
+
+}  // namespace wick::cli

@@ -1,0 +1,52 @@
+// What `put` knows of a local file, and how much of that Wick can store. A function here that takes no loop
+// waits for the disk, so it must be called off the loop.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "wick/names.h"
+
+namespace wick::cli {
+
+struct Local {
+  Path path;
+  struct stat status = {};
+  std::string points_to = {};
+  bool has_extended_attributes = false;
+
+  NameOptions attributes() const;
+};
+
+Result<Local> describe_folder(const Path& folder);
+Result<std::vector<Local>> list_folder(const Path& folder);
+
+// Fills as much of the buffer as the input has, since a pipe gives only a little at a time.
+Result<size_t> read_up_to(int descriptor, std::span<char> buffer, const Path& path);
+
+// Whether saving it would only repeat the entry.
+Result<bool> is_unchanged(Loop& loop, const Local& local, const Entry& entry);
+
+// Counts what a tree has and Wick does not store.
+class Losses {
+ public:
+  void add(const Local& local);
+  // Empty if there are none.
+  std::string text() const;
+
+ private:
+  struct Kind {
+    uint64_t names = 0;
+    Path example;
+  };
+
+  Kind owners_;
+  Kind extended_attributes_;
+  Kind hard_links_;
+};
+
+}  // namespace wick::cli

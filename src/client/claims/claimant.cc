@@ -1,0 +1,69 @@
+#include "client/claims/claimant.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "platform/thread.h"
+
+namespace wick {
+
+uint64_t random_claim_id(Loop& loop) {
+  uint64_t id = 0;
+  loop.fill_random({reinterpret_cast<uint8_t*>(&id), sizeof id});
+  return id | 1;
+}
+
+Client Claimant::for_client(Client client) {
+  client.claimant = std::make_shared<Claimant>(client.session.loop());
+  return client;
+}
+
+Claimant::Operation::Operation(Claimant& claimant, std::function<bool()> is_fenced)
+    : claimant_(claimant),
+      place_(claimant.operations_.emplace(&Thread::current(), this)),
+      is_fenced_(std::move(is_fenced)) {}
+
+void Claimant::fence_operations(const Error& cause) {
+  for (Operation* operation : operations_ | std::views::values) {
+    if (operation->is_fenced_()) operation->refusal_ = cause;
+  }
+}
+
+void Claimant::use_lock(uint64_t claim, bool in_use) {
+  if (in_use) {
+    locks_in_use_.insert(claim);
+  } else {
+    locks_in_use_.erase(claim);
+  }
+}
+
+Result<void> Claimant::send_change(proto::ChangeOrigin origin,
+                                   const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  if (refusal_) return fail(*refusal_);
+  for (auto [each, end] = operations_.equal_range(&Thread::current()); each != end; ++each) {
+    if (each->second->refusal_) return fail(*each->second->refusal_);
+  }
+  if (locks_in_use_.empty()) return send(origin);
+  origin.mutable_locks()->Assign(locks_in_use_.begin(), locks_in_use_.end());
+  const auto sending = sending_.emplace(++changes_, locks_in_use_).first;
+  Result<void> outcome = fail(Code::outcome_unknown);
+  const Finally end([&] {
+    if (!outcome && (outcome.error().code == Code::outcome_unknown || outcome.error().code == Code::fenced))
+      in_doubt_.merge(sending->second);
+    sending_.erase(sending);
+    change_ended_.notify_all();
+  });
+  outcome = send(origin);
+  return Result<void>(outcome);
+}
+
+void Claimant::wait_for_changes() {
+  change_ended_.wait_for(
+      [this, last = changes_] { return sending_.empty() || sending_.begin()->first > last; });
+}
+
+bool Claimant::is_sending_under(uint64_t claim) const {
+  return std::ranges::any_of(sending_, [&](const auto& change) { return change.second.contains(claim); });
+}
+
+}  // namespace wick

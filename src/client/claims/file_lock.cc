@@ -1,0 +1,208 @@
+#include "client/claims/file_lock.h"
+
+#include <ranges>
+
+#include "client/claims/claimant.h"
+#include "client/claims/claims.h"
+#include "client/locate/locator.h"
+#include "protocol/claim.wick.h"
+#include "protocol/retry.h"
+#include "protocol/safety_times.h"
+
+namespace wick {
+namespace {
+
+using proto::LockRequest;
+
+constexpr LockRange kWholeFile{.mode = LockMode::exclusive};
+constexpr Duration kLongestAnswer = kRecallAnsweredWithin * 3 / 4;
+constexpr Duration kRetryPause = 100ms;
+
+}  // namespace
+
+FileLock::FileLock(const Client& client, uint64_t serial, Kind kind, Hooks hooks)
+    : client_(client),
+      serial_(serial),
+      kind_(kind),
+      hooks_(std::move(hooks)),
+      changed_(client.session.loop()) {
+  take_new_claim();
+}
+
+FileLock::~FileLock() {
+  Claimant& claimant = *client_.claimant;
+  if (claimant.is_in_doubt(claim_->id()) || claimant.is_sending_under(claim_->id())) claim_->abandon();
+  claimant.use_lock(claim_->id(), false);
+}
+
+void FileLock::take_new_claim() {
+  if (claim_) claim_->abandon();
+  claim_ = std::make_unique<Claim>(
+      client_,
+      Claim::Handlers{[this](const auto& request) { return recalled(request); }, [this] { lose(); }});
+}
+
+void FileLock::lose() {
+  granted_ = {};
+  client_.claimant->use_lock(claim_->id(), false);
+  changed_.notify_all();
+  if (owners_.empty()) return;
+  ++client_.session.loop().counter("locks_lost_total");
+  const auto owners = std::exchange(owners_, {});
+  const auto keys = owners | std::views::keys;
+  hooks_.lost({keys.begin(), keys.end()});
+}
+
+void FileLock::check() {
+  if (client_.claimant->is_in_doubt(claim_->id())) {
+    lose();
+    take_new_claim();
+  } else if (in_use()) {
+    claim_->safe_until();
+  }
+}
+
+void FileLock::check_by(Instant deadline) {
+  check();
+  if (in_use()) std::ignore = client_.session.claims().confirm_held(claim_->id(), deadline);
+}
+
+LockRanges FileLock::held() const {
+  LockRanges all;
+  for (const LockRanges& ranges : owners_ | std::views::values) all.add(ranges);
+  return all;
+}
+
+LockRanges FileLock::held_by(Owner owner) const {
+  const auto found = owners_.find(owner);
+  return found == owners_.end() ? LockRanges() : found->second;
+}
+
+std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const LockRange& range) const {
+  for (const auto& [other, ranges] : owners_) {
+    if (other == owner) continue;
+    if (const auto obstacle = ranges.obstacle_to(range)) return Obstacle{*obstacle, other};
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const LockRange& range, bool wait) {
+  check();
+  hooks_.finish_unlocks();
+  Loop& loop = client_.session.loop();
+  bool just_granted = false;
+  for (uint64_t place = 0;;) {
+    const LockRange needed = whole_ ? kWholeFile : range;
+    if (const auto obstacle = local_obstacle(owner, range)) {
+      if (!wait) return obstacle;
+      changed_.wait();
+      just_granted = false;
+    } else if (!granted_.covers(needed)) {
+      // A blocking request goes on waiting while the servers are out of reach.
+      const proto::LockReply reply = WICK_TRY(retry(
+          {loop, kRetryPause},
+          [&] { return ask(needed, wait ? LockRequest::WAIT : LockRequest::TRY, place); },
+          [&](const Error& error) { return wait && is_outage(error); }));
+      if (reply.has_obstacle() && !wait) return Obstacle{LockRange::from_wire(reply.obstacle())};
+      place = reply.place();
+      just_granted = !reply.granted().empty();
+    } else if (!just_granted && claim_->safe_until() <= loop.now()) {
+      WICK_TRY(client_.session.claims().confirm_held(claim_->id(), client_.deadline()));
+      just_granted = true;
+    } else {
+      if (held().size() >= LockRanges::kMost) return fail(Code::no_space, "the file has too many locks");
+      owners_[owner].set(range);
+      client_.claimant->use_lock(claim_->id(), true);
+      return std::nullopt;
+    }
+  }
+}
+
+Result<std::optional<FileLock::Obstacle>> FileLock::test(Owner owner, const LockRange& range) {
+  check();
+  hooks_.finish_unlocks();
+  if (const auto obstacle = local_obstacle(owner, range)) return obstacle;
+  if (granted_.covers(range) && claim_->safe_until() > client_.session.loop().now()) return std::nullopt;
+  const proto::LockReply reply = WICK_TRY(ask(range, LockRequest::TEST, 0));
+  if (!reply.has_obstacle()) return std::nullopt;
+  return Obstacle{LockRange::from_wire(reply.obstacle())};
+}
+
+// If the reply has neither a grant nor an obstacle, the caller must ask again.
+Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Patience patience,
+                                       uint64_t place) {
+  const GroupId group = lock_group(serial_);
+  const Instant deadline = client_.deadline();
+  const Port port = WICK_TRY(client_.session.locator().group_port(group, deadline));
+  LockRequest request;
+  *request.mutable_terms() = claim_->terms();
+  request.set_claimant(claimant_of(client_));
+  request.set_file(serial_);
+  request.set_kind(kind_);
+  *request.mutable_wanted() = range.wire();
+  request.set_patience(patience);
+  request.set_number(++requests_);
+  request.set_place(place);
+  request.set_holds_some(in_use());
+  if (patience != LockRequest::TEST) claim_->asked_of(group);
+  asking_.insert(request.number());
+  const Finally answered([&] {
+    asking_.erase(request.number());
+    changed_.notify_all();
+  });
+  const Instant sent = client_.session.loop().now();
+  auto reply =
+      proto::ClaimsStub(client_.session.kernel()).lock(client_.login.file_pass, request, {deadline, port});
+  const bool revoked = !reply && reply.error().code == Code::fenced;
+  if (claim_->id() != request.terms().id() && (revoked || patience != LockRequest::TEST))
+    return proto::LockReply();
+  if (revoked) {
+    const bool harms = in_use();
+    lose();
+    take_new_claim();
+    return harms ? reply : proto::LockReply();
+  }
+  if (!reply || reply->granted().empty()) return reply;
+  if (reply->ticket() <= recalled_through_) return proto::LockReply();
+  claim_->asked_of(group);
+  claim_->granted(sent, Duration(reply->good_for()));
+  granted_.add(LockRanges::from_wire(reply->granted()));
+  wanted_elsewhere_ = false;
+  ++grants_;
+  return reply;
+}
+
+void FileLock::limit(Owner owner, const LockRanges& ranges) {
+  const auto found = owners_.find(owner);
+  if (found == owners_.end()) return;
+  found->second.limit_to(ranges);
+  if (found->second.empty()) owners_.erase(found);
+  if (wanted_elsewhere_ && !(whole_ && in_use())) granted_.limit_to(held());
+  client_.claimant->use_lock(claim_->id(), in_use());
+  changed_.notify_all();
+}
+
+proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
+  const Instant latest = client_.session.loop().now() + kLongestAnswer;
+  // The grant that is being recalled may still be on its way, and its taker should get to use it once.
+  changed_.wait_for([&] { return !asking_.contains(request.number()); }, latest);
+  const auto give_back = [&] {
+    wanted_elsewhere_ = true;
+    recalled_through_ = std::max(recalled_through_, request.ticket());
+    if (!(whole_ && in_use())) granted_.limit_to(held());
+    return !granted_.obstacle_to(LockRange::from_wire(request.wanted()));
+  };
+  if (!give_back()) {
+    hooks_.finish_unlocks();
+    changed_.wait_for(give_back, request.waits() ? latest : Instant::min());
+  }
+  if (client_.claimant->is_in_doubt(claim_->id())) {
+    lose();
+    return Claim::answer(proto::RecallReply::UNKNOWN);
+  }
+  proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
+  *reply.mutable_ranges() = granted_.wire();
+  return reply;
+}
+
+}  // namespace wick

@@ -1,0 +1,87 @@
+// One claimant's locks of one kind on one file.
+//
+// The servers grant ranges to the claimant, often the whole file, and it shares those among its own owners
+// with no call. A recall cuts the grant down to what the owners hold. So what they hold is always within the
+// grant, and the grant within what the servers have on record.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "client/claims/claim.h"
+#include "protocol/lock_ranges.h"
+
+namespace wick {
+
+class FileLock {
+ public:
+  using Owner = uint64_t;
+  using Kind = proto::LockRequest::Kind;
+
+  struct Obstacle {
+    LockRange range;
+    std::optional<Owner> owner = std::nullopt;  // None if it is another claimant's.
+  };
+
+  struct Hooks {
+    // Blocks until the unlocks that have been asked for already are done.
+    std::function<void()> finish_unlocks = [] {};
+    // These owners have lost their locks, and must be kept from changing anything. Never blocks.
+    std::function<void(const std::vector<Owner>&)> lost = [](const auto&) {};
+  };
+
+  // The client must be a claimant's.
+  FileLock(const Client& client, uint64_t serial, Kind kind, Hooks hooks);
+  ~FileLock();
+
+  // Gives the owner the range in its mode, unless another's lock is in the way and it does not wait. Blocks,
+  // and may be cancelled.
+  Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait);
+  // Returns what would be in the way of that lock, without taking it.
+  Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range);
+
+  LockRanges held_by(Owner owner) const;
+  // Cuts the owner's locks down to these ranges. Never blocks.
+  void limit(Owner owner, const LockRanges& ranges);
+  bool in_use() const { return !owners_.empty(); }
+  // Counts the servers' grants. Before each one, another claimant may have held the lock and changed the
+  // file.
+  uint64_t grants() const { return grants_; }
+
+  // For a file that the owners share as memory, which no other machine can see. From now on the claimant has
+  // all of the file to itself while any of them has a lock.
+  void keep_whole() { whole_ = true; }
+
+  // Finds out in the background whether the locks in use still stand, if that is due. Never blocks.
+  void check();
+  // The same, but blocks until it is known or the deadline has passed.
+  void check_by(Instant deadline);
+
+ private:
+  LockRanges held() const;
+  std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range) const;
+  Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place);
+  proto::RecallReply recalled(const proto::RecallRequest& request);
+  void take_new_claim();
+  void lose();
+
+  Client client_;
+  uint64_t serial_;
+  Kind kind_;
+  Hooks hooks_;
+  std::map<Owner, LockRanges> owners_;  // No owner in this map has an empty set of ranges.
+  LockRanges granted_;
+  uint64_t grants_ = 0;
+  bool whole_ = false;
+  // The lock has been recalled since the last grant, so ranges that no owner holds are given back.
+  bool wanted_elsewhere_ = false;
+  uint64_t recalled_through_ = 0;  // A grant with this ticket or an earlier one has been given back.
+  uint64_t requests_ = 0;
+  std::set<uint64_t> asking_;  // The numbers of the requests on their way.
+  Signal changed_;
+  std::unique_ptr<Claim> claim_;
+};
+
+}  // namespace wick

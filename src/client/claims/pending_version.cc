@@ -1,0 +1,145 @@
+#include "client/claims/pending_version.h"
+
+#include <map>
+
+#include "client/names/name_calls.h"
+#include "protocol/safety_times.h"
+
+namespace wick {
+
+PendingVersion::PendingVersion(const Client& client, const Target& target, std::function<void()> on_recall)
+    : client_(client),
+      directory_(target.start),
+      name_(target.names.at(0)),
+      on_recall_(std::move(on_recall)) {}
+
+Result<Entry> PendingVersion::send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk) {
+  const bool names_it = edit.has_publish();
+  proto::ChangeRequest request;
+  request.set_file_pass(client_.login.file_pass.wire());
+  *request.add_edits() = std::move(edit);
+  TouchedName touched{directory_, name_};
+  Entry entry;
+  WICK_TRY(
+      name_calls::send_change(client_, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+        *request.mutable_origin() = origin;
+        if (!names_it) {
+          saved_under_ = origin.locks();
+        } else if (saved_->size == 0) {
+          *request.mutable_origin()->mutable_locks() = saved_under_;
+        } else {
+          // The locks were checked when it was saved, and the servers would name it without them.
+          request.mutable_origin()->clear_locks();
+        }
+        auto changed = WICK_TRY(name_calls::send_renewing_uploads(
+            client_, directory_, {&change, 1}, request, {.deadline = client_.deadline(), .bulk = bulk}));
+        std::vector<Entry> entries = WICK_TRY(name_calls::entries_of(changed));
+        if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
+        entry = std::move(entries.front());
+        if (names_it) touched.afterwards = entry;
+        return {};
+      }));
+  return entry;
+}
+
+Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options) {
+  if (!claim_) {
+    claim_ = std::make_unique<Claim>(client_, Claim::Handlers{[this](const proto::RecallRequest&) {
+                                       if (on_recall_) on_recall_();
+                                       return Claim::answer(proto::RecallReply::KEPT);
+                                     }});
+    claim_->asked_of(group_of(directory_.object));
+    safe_until_ = client_.session.loop().now() + usable_part(kClaimSilence);
+  }
+  proto::NameEdit edit;
+  std::string bulk;
+  const NameChange change{name_, upload, options};
+  name_calls::write_edit(client_.session.loop(), change, edit, bulk);
+  *edit.mutable_claim() = claim_->terms();
+  edit.mutable_claim()->set_staged(!on_recall_);
+  saved_.reset();
+  saved_with_ = options;
+  saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk));
+  return saved_->file();
+}
+
+Result<std::optional<Entry>> PendingVersion::named_by_servers() {
+  if (!saved_ || saved_->size == 0 || client_.session.loop().now() < safe_until_) return std::nullopt;
+  Result<Entry> current = Names(client_).lookup({directory_, {name_}});
+  if (!current && current.error().code != Code::not_found) return fail(current.error());
+  return current && is_ours(*current) ? std::optional(*std::move(current)) : std::nullopt;
+}
+
+// Finds out what became of the version after its claim ended. The name may have changed since, and naming the
+// version now would undo that.
+Result<Entry> PendingVersion::find_fate() {
+  const Target target{directory_, {name_}};
+  Names names(client_);
+  Result<Entry> current = names.lookup(target);
+  if (current ? is_ours(*current) : current.error().code != Code::not_found) return current;
+  for (const PastEntry& past : WICK_TRY(names.history(target))) {
+    if (!is_ours(past.entry)) continue;
+    if (past.unfinished) return fail(Code::version_conflict, "another machine changed it meanwhile");
+    return past.entry;
+  }
+  // It was renamed, or its history has been erased, or it was empty and a later change took its place.
+  return *saved_;
+}
+
+Result<Entry> PendingVersion::publish(const NameOptions& options) {
+  if (!claim_ || !saved_) return fail(Code::not_found, "no version is pending");
+  Result<Entry> named = send({name_, NameChange::SetAttributes{}, options}, naming(options), {});
+  if (!named && named.error().code == Code::not_found) named = find_fate();
+  if (!named) return named;
+  end_named(options);
+  return named;
+}
+
+proto::NameEdit PendingVersion::naming(const NameOptions& options) const {
+  proto::NameEdit edit;
+  std::string unused;
+  name_calls::write_edit(client_.session.loop(), {name_, NameChange::SetAttributes{}, options}, edit, unused);
+  edit.set_publish(claim_->id());
+  return edit;
+}
+
+void PendingVersion::end_named(const NameOptions& options) {
+  if (options.reservation != nullptr) options.reservation->mark_used();
+  claim_->ended();
+  claim_ = nullptr;
+}
+
+Result<std::vector<Entry>> PendingVersion::publish_together(
+    std::span<const std::unique_ptr<PendingVersion>> versions) {
+  const Client& client = versions.front()->client_;
+  proto::BatchRequest request;
+  std::map<std::string, proto::BatchRequest::Part*> parts;
+  std::vector<TouchedName> touched;
+  for (const auto& version : versions) {
+    WICK_CHECK(version->claim_ && version->saved_ && !version->on_recall_);
+    proto::BatchRequest::Part*& part = parts[version->directory_.wire()];
+    if (part == nullptr) (part = request.add_parts())->set_directory(version->directory_.wire());
+    *part->mutable_changes()->add_edits() = version->naming(version->saved_with_);
+    touched.push_back({version->directory_, version->name_});
+  }
+  WICK_TRY(name_calls::send_change(client, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    *request.mutable_origin() = origin;
+    WICK_TRY(proto::DirectoryStub(client.session.kernel())
+                 .batch(versions.front()->directory_, request, {client.deadline()}));
+    return {};
+  }));
+  std::vector<Entry> entries;
+  for (const auto& version : versions) {
+    version->end_named(version->saved_with_);
+    entries.push_back(*version->saved_);
+  }
+  return entries;
+}
+
+Result<void> PendingVersion::withdraw() {
+  if (claim_) WICK_TRY(claim_->release());
+  claim_ = nullptr;
+  return {};
+}
+
+}  // namespace wick

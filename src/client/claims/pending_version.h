@@ -1,0 +1,56 @@
+// A version of a name that is saved, but not named yet because its writer may not have finished.
+//
+// Whoever else reads or changes the name asks this node first. If this node is silent, the servers name the
+// version themselves. An empty one they leave to this node, but only until the name next changes.
+#pragma once
+
+#include <functional>
+
+#include "client/claims/claim.h"
+#include "protocol/directory.pb.h"
+#include "wick/names.h"
+
+namespace wick {
+
+// Its calls must not overlap. Destroying it withdraws the version in the background.
+class PendingVersion {
+ public:
+  // Sends nothing yet. The target is a directory and one name. When somebody asks, `on_recall` runs on a
+  // thread of its own, and blocks until the version has been published if it is finished. Otherwise that
+  // asker is shown the old version. It must not destroy this object.
+  PendingVersion(const Client& client, const Target& target, std::function<void()> on_recall);
+
+  // One that is *staged* for `publish_together`. Nobody asks about it, and the servers never name it.
+  PendingVersion(const Client& client, const Target& target) : PendingVersion(client, target, nullptr) {}
+
+  // Checks the options' conditions now, and takes the place of what was saved before.
+  Result<File> save(const Upload& upload, const NameOptions& options);
+  // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
+  // is left alone and the call succeeds.
+  Result<Entry> publish(const NameOptions& options);
+  // Names staged versions in one step, wherever their directories are. Gives the entries, without versions.
+  static Result<std::vector<Entry>> publish_together(
+      std::span<const std::unique_ptr<PendingVersion>> versions);
+  Result<void> withdraw();
+  // The name's entry, if the servers have made it from what was last saved. Asks only if they have had time.
+  Result<std::optional<Entry>> named_by_servers();
+
+ private:
+  Result<Entry> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk);
+  proto::NameEdit naming(const NameOptions& options) const;
+  void end_named(const NameOptions& options);
+  Result<Entry> find_fate();
+  bool is_ours(const Entry& entry) const { return entry.capability.same_object(saved_->capability); }
+
+  Client client_;
+  Capability directory_;
+  std::string name_;
+  std::function<void()> on_recall_;
+  std::optional<Entry> saved_;
+  NameOptions saved_with_;
+  Instant safe_until_ = {};  // The servers do not name the version before this time.
+  google::protobuf::RepeatedField<uint64_t> saved_under_;  // The locks that were in use.
+  std::unique_ptr<Claim> claim_;  // From the first save until it is published or withdrawn.
+};
+
+}  // namespace wick

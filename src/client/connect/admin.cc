@@ -1,0 +1,98 @@
+#include "client/connect/admin.h"
+
+#include "client/locate/locator.h"
+#include "protocol/locate.wick.h"
+#include "protocol/run.wick.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kGrowthPollPeriod = 100ms;
+
+proto::AccountRequest account_named(std::string_view name) {
+  proto::AccountRequest request;
+  request.set_name(std::string(name));
+  return request;
+}
+
+}  // namespace
+
+Result<Capability> admin_pass_of(const Client& client) {
+  if (!client.login.admin_pass) return fail(Code::denied, "this needs an administrator's login");
+  return *client.login.admin_pass;
+}
+
+Result<Admin> Admin::of(const Client& client) {
+  return Admin(client.session, WICK_TRY(admin_pass_of(client)),
+               client.deadline() - client.session.loop().now());
+}
+
+Result<std::vector<Capability>> Admin::add_account(std::string_view name,
+                                                   const std::vector<ObjectKind>& kinds) {
+  proto::AccountRequest request = account_named(name);
+  for (const ObjectKind kind : kinds) request.add_kinds(static_cast<uint32_t>(kind));
+  const auto account =
+      WICK_TRY(proto::LocateStub(session_.kernel()).add_account(pass_, request, {deadline()}));
+  std::vector<Capability> passes;
+  for (const std::string& pass : account.passes()) passes.push_back(WICK_TRY(Capability::from_wire(pass)));
+  return passes;
+}
+
+Result<void> Admin::remove_account(std::string_view name) {
+  WICK_TRY(proto::LocateStub(session_.kernel()).remove_account(pass_, account_named(name), {deadline()}));
+  const Result<void> finished = finish_removals();
+  if (finished) return {};
+  return fail(Code::outcome_unknown, "the account is gone, but not every server has shut it out yet (" +
+                                         finished.error().message +
+                                         "); give the command again to wait for that");
+}
+
+Result<void> Admin::finish_removals() {
+  WICK_TRY(proto::LocateStub(session_.kernel()).finish_removals(pass_, {}, {deadline()}));
+  const Port run_group = WICK_TRY(session_.locator().group_port(kRunGroup, deadline()));
+  WICK_TRY(proto::RunStub(session_.kernel()).end_removed(pass_, {}, {deadline(), run_group}));
+  return {};
+}
+
+Result<std::vector<proto::Account>> Admin::accounts() {
+  std::vector<proto::Account> accounts;
+  while (true) {
+    const auto after = account_named(accounts.empty() ? std::string() : accounts.back().name());
+    const auto page =
+        WICK_TRY(proto::LocateStub(session_.kernel()).list_accounts(pass_, after, {deadline()}));
+    if (page.accounts().empty()) return accounts;
+    accounts.insert(accounts.end(), page.accounts().begin(), page.accounts().end());
+  }
+}
+
+Result<proto::ServerRecord> Admin::add_server(const proto::ServerRecord& server) {
+  return proto::LocateStub(session_.kernel()).add_server(pass_, server, {deadline()});
+}
+
+Result<void> Admin::set_server_state(std::string_view name, proto::ServerRecord::State state) {
+  proto::ServerRecord server;
+  server.set_name(std::string(name));
+  server.set_state(state);
+  WICK_TRY(proto::LocateStub(session_.kernel()).set_server_state(pass_, server, {deadline()}));
+  return {};
+}
+
+Result<void> Admin::grow_to(uint32_t count) {
+  const Instant give_up = deadline();
+  proto::NameGroups wanted;
+  wanted.set_count(count);
+  const auto ask = [&] {
+    return proto::LocateStub(session_.kernel()).add_name_groups(pass_, wanted, {give_up});
+  };
+  Result<proto::NameGroups> open = WICK_TRY(ask());
+  while (open && open->count() < count && session_.loop().now() + kGrowthPollPeriod < give_up) {
+    session_.loop().sleep_for(kGrowthPollPeriod);
+    open = ask();
+  }
+  if (open && open->count() >= count) return {};
+  return fail(Code::outcome_unknown,
+              "the new groups are not open yet, and the servers carry on with them; see "
+              "`wick status`, or give the command again to wait");
+}
+
+}  // namespace wick

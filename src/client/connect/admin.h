@@ -1,0 +1,50 @@
+// Accounts and the roster of servers.
+#pragma once
+
+#include <initializer_list>
+#include <string_view>
+#include <vector>
+
+#include "protocol/cluster.h"
+#include "protocol/locate.pb.h"
+#include "wick/session.h"
+
+namespace wick {
+
+// `denied` if the login has none.
+Result<Capability> admin_pass_of(const Client& client);
+
+class Admin {
+ public:
+  // `denied` if the login has no admin pass.
+  static Result<Admin> of(const Client& client);
+  // With the server pass, only `accounts` is allowed.
+  Admin(Session& session, const Capability& pass, Duration timeout)
+      : session_(session), pass_(pass), timeout_(timeout) {}
+
+  // One pass for each kind, in that order. `exists` if the name is taken.
+  Result<std::vector<Capability>> add_account(std::string_view name, const std::vector<ObjectKind>& kinds);
+  // Once it returns, the account can use no capability or cache, and its jobs have ended.
+  Result<void> remove_account(std::string_view name);
+  // Waits until that is true of every removal, also of one that was cut short. The servers finish those
+  // anyway.
+  Result<void> finish_removals();
+  Result<std::vector<proto::Account>> accounts();
+
+  // Takes name, port, address and machine; returns the record with its id.
+  Result<proto::ServerRecord> add_server(const proto::ServerRecord& server);
+  // Refuses to leave fewer than three active servers, or to bring back one that is gone.
+  Result<void> set_server_state(std::string_view name, proto::ServerRecord::State state);
+  // Blocks until the cluster has `count` name groups. `invalid` if it has more, since none is ever taken
+  // away.
+  Result<void> grow_to(uint32_t count);
+
+ private:
+  Instant deadline() const { return session_.loop().now() + timeout_; }
+
+  Session& session_;
+  Capability pass_;
+  Duration timeout_;
+};
+
+}  // namespace wick

@@ -1,0 +1,73 @@
+// Gathers what a client needs from the folder's files.
+#include "client/connect/connect.h"
+
+#include <fmt/format.h>
+
+#include "client/connect/faults.h"
+#include "client/connect/machine_memory.h"
+#include "client/connect/seeds.h"
+#include "client/connect/settings.h"
+
+namespace wick {
+namespace {
+
+Result<LoginFile> read_login(const Path& path) {
+  auto login = read_toml<LoginFile>(path);
+  if (login || login.error().code != Code::not_found) return login;
+  return fail(Code::denied,
+              fmt::format("there is no login at {}; put the file that `wick user add` made for you "
+                          "there, or name it with $WICK_LOGIN",
+                          path.string()));
+}
+
+std::string usual_node(const Folder& folder, const Settings& settings) {
+  if (settings.node) return *settings.node;
+  if (!is_made_by_up(folder)) return {};
+  return is_present(folder.node_file("w0")) ? "w0" : "s0";
+}
+
+}  // namespace
+
+Result<ClientSettings> read_client_settings(const Folder& folder, const std::optional<std::string>& node) {
+  const Path login_path = environment("WICK_LOGIN").value_or(folder.login());
+  const bool only_login = !is_present(folder.settings()) && is_present(login_path);
+  const Settings settings = only_login ? Settings() : WICK_TRY(read_settings(folder));
+  const LoginFile file = WICK_TRY(read_login(login_path));
+  if (!only_login && file.cluster != settings.cluster) {
+    return fail(Code::denied, fmt::format("{} is a login for another cluster than the one in {}",
+                                          login_path.string(), folder.path.string()));
+  }
+
+  ClientSettings client{.seed_names = only_login ? file.seeds : settings.seeds, .login = file.login};
+  client.cluster = {file.cluster,
+                    WICK_TRY(find_servers(only_login ? Folder{kSystemFolder} : folder, client.seed_names))};
+  client.node = node.value_or(environment("WICK_NODE").value_or(usual_node(folder, settings)));
+  const uint32_t ip = client.node.empty() ? 0 : WICK_TRY(read_node_file(folder, client.node)).address.ip;
+  // Only a node of a one-machine cluster must send from its own address. Any other uses whichever address it
+  // has now.
+  if (is_loopback(ip)) client.address.ip = ip;
+  client.faults = faults_file(folder, client.address);
+  return client;
+}
+
+Result<ClusterAddress> read_cluster_address(const Folder& folder) {
+  const Settings settings = WICK_TRY(read_settings(folder));
+  return ClusterAddress{settings.cluster, WICK_TRY(find_servers(folder, settings.seeds))};
+}
+
+Result<void> require_not_stopped(const Folder& folder) {
+  if (!is_present(folder.stopped_mark())) return {};
+  return fail(Code::unavailable,
+              fmt::format("the cluster in {} is not running; start it with `wick up`", folder.path.string()));
+}
+
+Result<std::unique_ptr<Session>> open_session(LinuxLoop& loop, const ClientSettings& settings,
+                                              SessionOptions options) {
+  WICK_TRY(obey_faults(loop, settings.faults));
+  options.address = settings.address;
+  options.pass = settings.login.file_pass;
+  options.name_cache_bytes = name_cache_for_this_machine();
+  return Session::open(loop, settings.cluster, options);
+}
+
+}  // namespace wick

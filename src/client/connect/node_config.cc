@@ -1,0 +1,28 @@
+// Names of roles, and a server's entry in the roster.
+#include "client/connect/node_config.h"
+
+namespace wick {
+
+std::string_view role_name(Role role) {
+  constexpr std::array kNames = {"server", "processor", "workstation"};
+  return kNames.at(std::to_underlying(role));
+}
+
+std::optional<Role> parse_role(std::string_view name) {
+  for (const Role role : {Role::server, Role::processor, Role::workstation}) {
+    if (role_name(role) == name) return role;
+  }
+  return std::nullopt;
+}
+
+proto::ServerRecord NodeConfig::server_record() const {
+  proto::ServerRecord record;
+  record.set_id(id);
+  record.set_name(name);
+  record.set_port(key().port.wire());
+  record.set_address(address.packed());
+  record.set_machine(machine);
+  return record;
+}
+
+}  // namespace wick

@@ -1,0 +1,36 @@
+// Operations on targets that are written as text, for the command and the Python client.
+#pragma once
+
+#include <string_view>
+
+#include "client/connect/text.h"
+#include "wick/names.h"
+
+namespace wick {
+
+inline bool starts_with_capability(std::string_view target) {
+  return Capability::parse(tidy_text(target.substr(0, target.find('/')))).has_value();
+}
+
+// The capability that the target stands for. Only a path costs a lookup.
+inline Result<Capability> capability_at(const Client& client, std::string_view target) {
+  Names names(client);
+  const Target parsed = WICK_TRY(names.target(target));
+  if (parsed.names.empty()) return parsed.start;
+  const Entry entry = WICK_TRY(names.lookup(parsed));
+  if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability");
+  return entry.capability;
+}
+
+// As `Names::revoke`, but it refuses a path to the login's root, since there is no entry to hold the new
+// capability.
+inline Result<Capability> revoke_at(const Client& client, std::string_view target) {
+  Names names(client);
+  const Target parsed = WICK_TRY(names.target(target));
+  if (parsed.names.empty() && !starts_with_capability(target)) {
+    return fail(Code::invalid, "this would end your own login; if you mean that, give the capability itself");
+  }
+  return names.revoke(parsed);
+}
+
+}  // namespace wick

@@ -1,0 +1,162 @@
+#include "client/files/couriers.h"
+
+#include "client/files/hash_tree.h"
+#include "client/locate/call_classes.h"
+#include "client/locate/locator.h"
+#include "platform/crossing.h"
+
+namespace wick::files {
+namespace {
+
+constexpr size_t kMostCouriers = 4;
+// A transfer smaller than this ends before a courier would have opened its channel.
+constexpr size_t kLeastWorthACourier = 1 << 20;
+constexpr Duration kCountersPeriod = 100ms;
+
+// The half of a courier that lives on its own loop. The node's locator finds ports for it.
+class FarKernel final : private Resolver {
+ public:
+  FarKernel(LoopSet& loops, Crossing& home, Session& session, std::unique_ptr<Kernel> kernel)
+      : loops_(loops),
+        home_(home),
+        locator_(session.locator()),
+        home_loop_(session.loop()),
+        kernel_(std::move(kernel)),
+        counters_timer_(kernel_->loop(), [this] { report_counters(); }) {
+    kernel_->set_resolver(this);
+  }
+
+  Kernel& kernel() { return *kernel_; }
+
+  Result<Message> trans(const Capability& capability, Operation operation, Message request,
+                        const CallOptions& options, const std::optional<Capability>& pass) {
+    const auto shown = passes_.emplace(options.to.value_or(capability.port), pass);
+    const Finally ended([&] {
+      passes_.erase(shown);
+      if (!counters_timer_.running()) counters_timer_.start(kernel_->loop().now() + kCountersPeriod);
+    });
+    return kernel_->trans(capability, operation, std::move(request), options);
+  }
+
+ private:
+  Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) override {
+    return home_.call(
+        [&locator = locator_, port, stale, deadline] { return locator.resolve(port, stale, deadline); });
+  }
+  const Capability* pass_for(const Port& port) const override {
+    const auto found = passes_.find(port);
+    return found != passes_.end() && found->second ? &*found->second : nullptr;
+  }
+  std::optional<Urgency> class_of(const Capability& capability, Operation operation,
+                                  const Capability* pass) const override {
+    return class_of_call(capability, operation, pass);
+  }
+
+  void report_counters() {
+    std::vector<std::pair<std::string, int64_t>> rises;
+    for (const auto& [name, value] : kernel_->loop().counters()) {
+      if (value != 0 && name.ends_with("_total"))
+        rises.emplace_back(name, std::exchange(kernel_->loop().counter(name), 0));
+    }
+    loops_.post(0, [&loop = home_loop_, rises = std::move(rises)] {
+      for (const auto& [name, rise] : rises) loop.counter(name) += rise;
+    });
+  }
+
+  LoopSet& loops_;
+  Crossing& home_;
+  Locator& locator_;  // This and the next are for use on the node's loop.
+  Loop& home_loop_;
+  std::multimap<Port, std::optional<Capability>> passes_;  // For each call in progress.
+  std::unique_ptr<Kernel> kernel_;
+  Timer counters_timer_;
+};
+
+}  // namespace
+
+// Passes calls and hints to the courier's loop. Everything else goes to the node's own kernel.
+class Couriers::Courier final : public Kernel {
+ public:
+  Courier(Session& session, LoopSet& loops, size_t index, std::unique_ptr<Kernel> kernel)
+      : session_(session),
+        loops_(loops),
+        index_(index),
+        out_(loops, 0, index),
+        home_(loops, index, 0),
+        far_(std::in_place, loops, home_, session, std::move(kernel)) {}
+
+  Result<Message> trans(const Capability& capability, Operation operation, Message request,
+                        const CallOptions& options) override {
+    const Capability* shown = session_.locator().pass_for(options.to.value_or(capability.port));
+    const std::optional<Capability> pass = shown != nullptr ? std::optional(*shown) : std::nullopt;
+    ++loop().counter("file_courier_calls_total");
+    return out_.call([=, this, request = std::move(request)]() mutable {
+      return far_->trans(capability, operation, std::move(request), options, pass);
+    });
+  }
+  void hint(const Port& port, Address address) override {
+    loops_.post(index_, [=, this] { far_->kernel().hint(port, address); });
+  }
+
+  // On the courier's loop.
+  void end() {
+    out_.end_all();
+    far_.reset();
+  }
+
+  Loop& loop() override { return session_.loop(); }
+  Address address() const override { return own().address(); }
+  std::unique_ptr<Listener> listen(const PortKey& key) override { return own().listen(key); }
+  void set_resolver(Resolver* resolver) override { own().set_resolver(resolver); }
+  void warm(const Port& port) override { own().warm(port); }
+  void favour(std::vector<Address> peers) override { own().favour(std::move(peers)); }
+  void rely_on_clock(const Port& witness, Instant asked, Instant until) override {
+    own().rely_on_clock(witness, asked, until);
+  }
+  void settle_clock(const Request& request) override { own().settle_clock(request); }
+  bool verify_clock(Instant deadline) override { return own().verify_clock(deadline); }
+
+ private:
+  Kernel& own() const { return session_.kernel(); }
+
+  Session& session_;
+  LoopSet& loops_;
+  size_t index_;
+  Crossing out_;
+  Crossing home_;
+  std::optional<FarKernel> far_;
+};
+
+Couriers::Couriers(Session& session) : session_(session) {}
+
+Couriers::~Couriers() {
+  if (loops_) loops_->stop([this](size_t index) { couriers_[index - 1]->end(); });
+}
+
+void Couriers::allow(size_t cores, LoopSet::Maker make_loops) {
+  WICK_CHECK(!loops_);
+  count_ = std::min(kMostCouriers, cores / 2);
+  make_loops_ = std::move(make_loops);
+}
+
+Kernel& Couriers::kernel_for(size_t lane, size_t bytes, size_t expected) {
+  if (count_ == 0 || bytes <= kHashOnLoopBytes || expected <= kLeastWorthACourier) return session_.kernel();
+  // Couriers only add speed, so a node that has run out of descriptors does without them.
+  if (!loops_ && !start()) return session_.kernel();
+  return *couriers_[lane % count_];
+}
+
+Result<void> Couriers::start() {
+  std::unique_ptr<LoopSet> loops = WICK_TRY(make_loops_(1 + count_));
+  std::vector<std::unique_ptr<Courier>> couriers;
+  for (size_t index = 1; index <= count_; ++index) {
+    auto kernel = WICK_TRY(Kernel::open(loops->loop(index), {session_.kernel().address().ip, 0}));
+    couriers.push_back(std::make_unique<Courier>(session_, *loops, index, std::move(kernel)));
+  }
+  loops_ = std::move(loops);
+  couriers_ = std::move(couriers);
+  loops_->start();
+  return {};
+}
+
+}  // namespace wick::files

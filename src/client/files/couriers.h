@@ -1,0 +1,40 @@
+// Receiving a byte costs a core more than sending it does: the socket, the cipher, and new pages to put it
+// in. So a node that is fetching or storing a lot makes those calls through couriers, which are further
+// kernels, each with a loop and a UDP port of its own. The node's own loop then does no work for each byte.
+// See journal/cold-bytes.md.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "platform/loop_set.h"
+#include "wick/session.h"
+
+namespace wick::files {
+
+class Couriers {
+ public:
+  explicit Couriers(Session& session);
+  ~Couriers();
+
+  // Until this is called there are none. Nothing is started before it is needed.
+  void allow(size_t cores, LoopSet::Maker make_loops);
+
+  // The kernel for a call that moves so many bytes, at a time when `expected` bytes are on their way in all.
+  // It is used from the node's loop. Calls with the same lane go through the same courier, and so share
+  // channels.
+  Kernel& kernel_for(size_t lane, size_t bytes, size_t expected);
+
+ private:
+  class Courier;
+
+  Result<void> start();
+
+  Session& session_;
+  size_t count_ = 0;
+  LoopSet::Maker make_loops_;
+  std::unique_ptr<LoopSet> loops_;
+  std::vector<std::unique_ptr<Courier>> couriers_;
+};
+
+}  // namespace wick::files

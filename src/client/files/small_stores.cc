@@ -1,0 +1,53 @@
+#include "client/files/small_stores.h"
+
+#include "client/files/content.h"
+#include "protocol/file.wick.h"
+
+namespace wick::files {
+
+struct SmallStores::Gathering {
+  Gathering(Loop& loop, const Capability& pass, const Port& holder)
+      : pass(pass), holder(holder), answered(loop) {}
+
+  Capability pass;
+  Port holder;
+  Instant deadline = {};
+  proto::StoreManyRequest request;
+  std::string bulk;
+  std::optional<Result<proto::StoreManyReply>> reply;
+  Signal answered;
+};
+
+Result<proto::StoreReply> SmallStores::store(const Client& client, const Port& holder,
+                                             proto::StoreRequest request, const Bytes& bytes) {
+  auto found = std::ranges::find_if(gathering_, [&](const auto& each) {
+    return each->holder == holder && each->pass == client.login.file_pass &&
+           each->request.files_size() < kMostStoredTogether;
+  });
+  if (found == gathering_.end()) {
+    found = gathering_.insert(found,
+                              std::make_shared<Gathering>(session_.loop(), client.login.file_pass, holder));
+    senders_.spawn([this, call = *found] { send(call); });
+  }
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the list lets go of it during the wait.
+  const std::shared_ptr<Gathering> call = *found;
+  const int place = call->request.files_size();
+  *call->request.add_files() = std::move(request);
+  call->bulk += bytes.view();
+  call->deadline = std::max(call->deadline, client.deadline());
+  call->answered.wait_for([&] { return call->reply.has_value(); });
+  if (!*call->reply) return fail(call->reply->error());
+  if (place >= (*call->reply)->files_size()) return fail(Code::corrupt, "the reply is malformed");
+  return (*call->reply)->files(place);
+}
+
+// It runs once the threads that are ready have had their turn.
+void SmallStores::send(const std::shared_ptr<Gathering>& call) {
+  std::erase(gathering_, call);
+  call->reply = proto::StorageStub(session_.kernel())
+                    .store_many(call->pass, call->request,
+                                {call->deadline, call->holder, Bytes(std::move(call->bulk))});
+  call->answered.notify_all();
+}
+
+}  // namespace wick::files

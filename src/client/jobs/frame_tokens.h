@@ -1,0 +1,31 @@
+// The tokens, such as `{frame:04}`, by which a command learns which frames to make.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/jobs/frames.h"
+
+namespace wick {
+
+// Replaces `{frame}` or `{frame_start}`, and `{frame_end}`, in either case of letters. `{frame:04}` and
+// `{frame:04d}` pad. Other braces stay, and so does a shell's `${frame}`.
+std::string with_frames(std::string_view text, Chunk chunk);
+
+// Whether a declared output has `{frame_each}`, and so stands for a file for every frame of a chunk.
+bool is_for_each_frame(std::string_view pattern);
+std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk);
+
+struct FramedCommand {
+  std::span<const std::string> arguments;
+  std::span<const std::string> outputs;
+  std::span<const std::string> environment;
+};
+
+// Refuses a command that would succeed without making every frame: one with a mistyped token, or one that is
+// told only the first frame of each chunk.
+Result<void> check_frame_tokens(const FramedCommand& command, std::span<const Chunk> chunks);
+
+}  // namespace wick

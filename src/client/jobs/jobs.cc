@@ -1,0 +1,244 @@
+// Submitting, controlling and listing jobs. Their output is in jobs_output.cc.
+#include "wick/jobs.h"
+
+#include <fmt/format.h>
+
+#include "client/connect/admin.h"
+#include "client/jobs/frames.h"
+#include "client/jobs/jobs_calls.h"
+#include "protocol/cluster.h"
+#include "protocol/descriptor.h"
+#include "wick/names.h"
+
+namespace wick {
+namespace {
+
+proto::RunStub run_service(const Client& client) { return proto::RunStub(client.session.kernel()); }
+
+Result<void> without_value(const auto& result) {
+  if (!result) return fail(result.error());
+  return {};
+}
+
+Result<void> visit_tasks(const Client& client, const Capability& job, proto::TaskRange range,
+                         const std::function<Result<void>(const proto::TaskPage&)>& visit) {
+  range.set_limit(UINT32_MAX);
+  for (;;) {
+    const proto::TaskPage page = WICK_TRY(list_tasks(client, job, range));
+    if (page.tasks().empty()) return {};
+    WICK_TRY(visit(page));
+    range.set_first(page.tasks().rbegin()->index() + 1);
+  }
+}
+
+// Only a definite answer refuses the job. If the path has a symlink, or a server is silent, the processor
+// finds out later.
+Result<void> check_directory(Client client, const Command& command) {
+  constexpr Duration kPatience = 2s;
+  const Target start = WICK_TRY(Target::parse(command.root.value_or(client.login.root), command.cwd));
+  if (start.names.empty()) return {};
+  client.timeout = std::min(client.timeout / 2, kPatience);
+  const Result<Entry> entry = Names(client).lookup(start);
+  const auto refuse = [&](Code code, std::string_view why) {
+    return fail(code, fmt::format("cannot start in /{}: {}", fmt::join(start.names, "/"), why));
+  };
+  if (!entry && entry.error().code == Code::not_found) {
+    return refuse(Code::not_found, entry.error().message + "; make it with `wick mkdir -p`");
+  }
+  if (entry && entry->kind == EntryKind::file) return refuse(Code::not_directory, "it is a file");
+  return {};
+}
+
+}  // namespace
+
+Result<proto::Descriptor> Command::describe(const Login& login) const {
+  const Target start = WICK_TRY(Target::parse(root.value_or(login.root), cwd));
+  proto::Descriptor process;
+  process.mutable_arguments()->Add(arguments.begin(), arguments.end());
+  process.mutable_environment()->Add(environment.begin(), environment.end());
+  process.mutable_outputs()->Add(outputs.begin(), outputs.end());
+  process.set_root(start.start.wire());
+  process.set_directory(fmt::format("/{}", fmt::join(start.names, "/")));
+  process.set_file_pass(login.file_pass.wire());
+  process.set_cores(cores);
+  process.set_memory(memory);
+  process.set_time_limit_ms(
+      static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(time_limit).count()));
+  process.set_grace_ms(static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(grace).count()));
+  process.set_network(network);
+  for (const Capability& service : callable) process.add_callable(service.wire());
+  process.set_input(input);
+  process.set_input_open(input_open);
+  process.set_whole_output(whole_output);
+  process.set_umask(umask);
+  process.set_intended_program(intended_program);
+  for (const MountedFolder& mount : mounts) {
+    proto::MountedFolder& described = *process.add_mounts();
+    described.set_folder(mount.folder);
+    described.set_shows(mount.shows);
+  }
+  return process;
+}
+
+Result<Capability> Jobs::submit(const Command& command, const JobOptions& options) {
+  proto::Submission submission;
+  *submission.mutable_process() = WICK_TRY(command.describe(client_.login));
+  WICK_TRY(check_descriptor(submission.process()));
+  submission.set_frames(options.frames);
+  submission.set_chunk(options.chunk);
+  submission.set_priority(options.priority);
+  submission.set_retries(options.retries);
+  submission.set_name(options.name);
+  submission.set_paused(options.paused);
+  submission.set_foreground(options.foreground);
+  submission.set_service(options.service);
+  submission.mutable_tags()->Add(options.tags.begin(), options.tags.end());
+  for (const auto& [name, units] : options.uses) {
+    proto::LimitUse& use = *submission.add_uses();
+    use.set_name(name);
+    use.set_units(units);
+  }
+  for (const bool frame_by_frame : {false, true}) {
+    for (const Capability& parent : frame_by_frame ? options.after_frames : options.after) {
+      proto::Dependency& dependency = *submission.add_after();
+      dependency.set_job(parent.wire());
+      dependency.set_frame_by_frame(frame_by_frame);
+    }
+  }
+  const Via via = WICK_TRY(via_run_group(client_));
+  if (!options.foreground && !options.paused && submission.after().empty())
+    WICK_TRY(check_directory(client_, command));
+  return Capability::from_wire(
+      WICK_TRY(run_service(client_).submit(client_.login.run_pass, submission, via)).capability());
+}
+
+Result<proto::JobStatus> Jobs::status(const Capability& job) {
+  return WICK_TRY(wait_for_news(client_, job, 0, kNever, 0s)).status();
+}
+
+Result<void> Jobs::tasks(const Capability& job, bool with_attempts,
+                         const std::function<Result<void>(const proto::TaskPage&)>& visit) {
+  proto::TaskRange range;
+  range.set_attempts(with_attempts);
+  return visit_tasks(client_, job, range, visit);
+}
+
+Result<void> Jobs::outcomes(const Capability& job,
+                            const std::function<Result<void>(const proto::TaskPage&)>& visit) {
+  proto::TaskRange range;
+  range.set_outcomes(true);
+  return visit_tasks(client_, job, range, visit);
+}
+
+Result<std::vector<Capability>> Jobs::processes(const Capability& job) {
+  const proto::TaskPage running = WICK_TRY(run_service(client_).list_running(job, {}, {client_.deadline()}));
+  std::vector<Capability> found;
+  for (const proto::Attempt& attempt : running.attempts()) {
+    if (!attempt.process().empty()) found.push_back(WICK_TRY(process_of(client_, attempt)));
+  }
+  return found;
+}
+
+Result<uint32_t> Jobs::change(const Capability& job, proto::JobChange::Action action,
+                              proto::JobChange change) {
+  if (kind_of(job.object) != ObjectKind::job) return fail(Code::invalid, "that capability is not for a job");
+  change.set_action(action);
+  return WICK_TRY(run_service(client_).change(job, change, {client_.deadline()})).tasks();
+}
+
+Result<void> Jobs::kill(const Capability& job) {
+  const Instant deadline = client_.deadline();
+  WICK_TRY(change(job, proto::JobChange::KILL));
+  if (!job.allows(kRead)) return {};
+  for (;;) {
+    const Result<proto::JobNews> news = wait_for_news(client_, job, 0, deadline);
+    if (!news)
+      return fail(Code::outcome_unknown, "the job is being killed, but has not been seen to end yet");
+    if (is_final(*news)) return {};
+  }
+}
+
+Result<void> Jobs::pause(const Capability& job) {
+  return without_value(change(job, proto::JobChange::PAUSE));
+}
+
+Result<void> Jobs::resume(const Capability& job) {
+  return without_value(change(job, proto::JobChange::RESUME));
+}
+
+Result<void> Jobs::set_priority(const Capability& job, int32_t priority) {
+  proto::JobChange details;
+  details.set_priority(priority);
+  return without_value(change(job, proto::JobChange::SET_PRIORITY, details));
+}
+
+Result<uint32_t> Jobs::retry(const Capability& job, std::string_view frames, const RetryOptions& options) {
+  proto::JobChange details;
+  details.set_frames(std::string(frames));
+  details.set_dependants(options.dependants);
+  if (options.dependants && client_.login.admin_pass)
+    details.set_admin_pass(client_.login.admin_pass->wire());
+  if (options.cores) details.set_cores(*options.cores);
+  if (options.memory) details.set_memory(*options.memory);
+  if (options.time_limit)
+    details.set_time_limit_ms(
+        static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(*options.time_limit).count()));
+  return change(job, options.succeeded ? proto::JobChange::REDO : proto::JobChange::RETRY, details);
+}
+
+Result<uint32_t> Jobs::skip(const Capability& job, std::string_view frames) {
+  proto::JobChange details;
+  details.set_frames(std::string(frames));
+  return change(job, proto::JobChange::SKIP, details);
+}
+
+Result<proto::JobPage> Jobs::search(const proto::JobQuery& query, bool everyone) {
+  const Capability pass = everyone ? WICK_TRY(admin_pass_of(client_)) : client_.login.run_pass;
+  auto page = WICK_TRY(run_service(client_).list_jobs(pass, query, WICK_TRY(via_run_group(client_))));
+  for (const proto::JobStatus& job : page.jobs()) WICK_TRY(check_status(job));
+  return page;
+}
+
+Result<std::vector<proto::JobStatus>> Jobs::list(size_t limit, bool unfinished, bool everyone) {
+  proto::JobQuery query;
+  query.set_unfinished(unfinished);
+  return list(limit, query, everyone);
+}
+
+Result<std::vector<proto::JobStatus>> Jobs::list(size_t limit, proto::JobQuery query, bool everyone) {
+  std::vector<proto::JobStatus> jobs;
+  while (jobs.size() < limit) {
+    query.set_limit(static_cast<uint32_t>(std::min<size_t>(limit - jobs.size(), UINT32_MAX)));
+    const proto::JobPage page = WICK_TRY(search(query, everyone));
+    jobs.insert(jobs.end(), page.jobs().begin(), page.jobs().end());
+    if (page.next() == 0) break;
+    query.set_before(page.next());
+  }
+  return jobs;
+}
+
+Result<Capability> Jobs::find(uint64_t id) {
+  proto::JobQuery query;
+  query.set_before(id + 1);
+  query.set_limit(1);
+  const Capability pass = client_.login.admin_pass.value_or(client_.login.run_pass);
+  const auto page = WICK_TRY(run_service(client_).list_jobs(pass, query, WICK_TRY(via_run_group(client_))));
+  if (page.jobs().empty() || page.jobs(0).id() != id) {
+    return fail(Code::not_found, fmt::format("you have no job {}; `wick jobs` lists them", id));
+  }
+  return Capability::from_wire(page.jobs(0).capability());
+}
+
+Result<proto::PoolStatus> Jobs::pool() {
+  return run_service(client_).list_processors(client_.login.run_pass, {}, WICK_TRY(via_run_group(client_)));
+}
+
+Result<void> Jobs::drain(std::string_view processor, bool drain) {
+  proto::Draining draining;
+  draining.set_name(std::string(processor));
+  draining.set_drain(drain);
+  const Capability pass = WICK_TRY(admin_pass_of(client_));
+  return without_value(run_service(client_).drain(pass, draining, WICK_TRY(via_run_group(client_))));
+}
+
+}  // namespace wick

@@ -1,0 +1,151 @@
+#include "client/jobs/jobs_calls.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "client/jobs/frames.h"
+#include "client/locate/locator.h"
+#include "protocol/process.wick.h"
+#include "wick/files.h"
+
+namespace wick {
+namespace {
+
+constexpr int kWickFailed = 125;
+constexpr int kKilled = 128 + SIGKILL;
+constexpr uint32_t kOutputPollMs = 10'000;
+
+std::unexpected<Error> malformed() { return fail(Code::corrupt, "the run service's reply is malformed"); }
+
+}  // namespace
+
+Result<Via> via_run_group(const Client& client) {
+  const Instant deadline = client.deadline();
+  return Via{deadline, WICK_TRY(client.session.locator().group_port(kRunGroup, deadline))};
+}
+
+Result<void> check_status(const proto::JobStatus& status) {
+  if (status.counts_size() < proto::Progress_ARRAYSIZE || status.tasks() > kMaxFrames) return malformed();
+  return {};
+}
+
+Result<proto::TaskPage> list_tasks(const Client& client, const Capability& job,
+                                   const proto::TaskRange& range) {
+  auto page = WICK_TRY(proto::RunStub(client.session.kernel()).list_tasks(job, range, {client.deadline()}));
+  uint32_t end = range.first();
+  for (const proto::TaskStatus& task : page.tasks()) {
+    if (task.index() != end++) return malformed();
+  }
+  for (const proto::Attempt& attempt : page.attempts()) {
+    if (attempt.task() < range.first() || attempt.task() >= end) return malformed();
+  }
+  return page;
+}
+
+Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job, uint64_t seen,
+                                     Instant deadline, Duration at_most) {
+  // Even a wait with a timeout of 0 gets this long, so that it learns of a job that has ended.
+  constexpr Duration kTimeToAnswer = 250ms;
+  if (kind_of(job.object) != ObjectKind::job) return fail(Code::invalid, "that capability is not for a job");
+  Loop& loop = client.session.loop();
+  const Duration hold = std::clamp<Duration>(deadline - loop.now(), 0s, at_most);
+  proto::WaitRequest request;
+  request.set_seen(seen);
+  request.set_wait_ms(static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold).count()));
+  const Instant give_up =
+      deadline == kNever ? client.deadline() + hold : std::max(deadline, loop.now()) + kTimeToAnswer;
+  proto::JobNews news = WICK_TRY(proto::RunStub(client.session.kernel()).wait(job, request, {give_up}));
+  WICK_TRY(check_status(news.status()));
+  if (!is_final(news) && loop.now() >= deadline) {
+    return fail(Code::timeout,
+                fmt::format("job {} has not ended yet; wait for it again", news.status().id()));
+  }
+  return news;
+}
+
+JobResult JobResult::of(const proto::Ending& ending, std::string node) {
+  using Ending = proto::Ending;
+  JobResult result{ending.cause(), ending.status(), ending.reason(), std::move(node)};
+  result.unfinished = ending.unfinished();
+  result.input_read = ending.input_read();
+  const bool never_ran = result.cause == Ending::REFUSED || result.cause == Ending::NOT_STARTED;
+  if (never_ran || (result.cause != Ending::EXITED && result.status == 0)) result.status = kWickFailed;
+  return result;
+}
+
+Result<JobResult> result_of(const proto::JobNews& news) {
+  const proto::JobStatus& job = news.status();
+  JobResult result = JobResult::of(news.deciding().ending(), news.deciding().node());
+  switch (job.state()) {
+    case proto::SUCCEEDED:
+      if (result.cause == proto::Ending::EXITED && result.status == 0) return result;
+      return JobResult{proto::Ending::EXITED, 0, "", result.node};
+    case proto::KILLED:
+      result.cause = proto::Ending::KILLED;
+      result.status = kKilled;
+      result.reason = job.why().empty() ? "killed" : job.why();
+      if (!result.unfinished.empty()) result.reason += ". " + result.unfinished;
+      return result;
+    case proto::CANCELLED:
+      return JobResult{proto::Ending::REFUSED, kWickFailed, job.why(), result.node};
+    default:
+      break;
+  }
+  if (job.service()) {
+    const std::string last =
+        result.reason.empty() ? fmt::format("exit status {}", result.status) : result.reason;
+    return JobResult{result.cause, result.status == 0 ? kWickFailed : result.status,
+                     "the service kept ending: " + last, result.node};
+  }
+  if (!job.frames().empty()) {
+    const proto::TaskStatus& task = news.deciding_task();
+    result.reason =
+        fmt::format("{} of {} tasks failed; frame {}: {}", job.counts(proto::FAILED), job.tasks(),
+                    chunk_text({task.first_frame(), task.last_frame()}),
+                    result.reason.empty() ? fmt::format("exit status {}", result.status) : result.reason);
+  }
+  if (result.cause == proto::Ending::LOST) return fail(Code::outcome_unknown, result.reason);
+  return result;
+}
+
+Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offset,
+                      const std::function<Result<void>(uint64_t, std::string_view)>& sink) {
+  if (offset >= log.size()) return {};
+  if (log.file().empty()) return sink(log.size() - std::min(log.size(), log.text().size()), log.text());
+  Files files(client);
+  const File file = WICK_TRY(files.open(WICK_TRY(Capability::from_wire(log.file()))));
+  offset = std::max(offset, log.file_offset());
+  return files.stream(file, offset - log.file_offset(), log.size() - offset, [&](const Bytes& piece) {
+    return sink(std::exchange(offset, offset + piece.size()), piece.view());
+  });
+}
+
+Result<void> read_output(const Client& client, const Capability& process, bool follow,
+                         const std::function<Result<void>(Stream, uint64_t, std::string_view)>& sink,
+                         std::array<uint64_t, 2> offsets, bool whole) {
+  proto::OutputRequest request;
+  request.set_whole(whole);
+  request.set_out_offset(offsets[0]);
+  request.set_err_offset(offsets[1]);
+  request.set_wait_ms(follow ? kOutputPollMs : 0);
+  for (;;) {
+    const proto::Output output =
+        WICK_TRY(proto::ProcessStub(client.session.kernel())
+                     .read_output(process, request, {client.deadline() + request.wait_ms() * 1ms}));
+    WICK_TRY(sink(Stream::out, request.out_offset(), output.out()));
+    WICK_TRY(sink(Stream::err, request.err_offset(), output.err()));
+    if (output.ended() || (!follow && output.out().empty() && output.err().empty())) return {};
+    request.set_out_offset(request.out_offset() + output.out().size());
+    request.set_err_offset(request.err_offset() + output.err().size());
+  }
+}
+
+Result<Capability> process_of(const Client& client, const proto::Attempt& attempt) {
+  const Capability process = WICK_TRY(Capability::from_wire(attempt.process()));
+  client.session.kernel().hint(process.port, Address::unpack(attempt.address()));
+  return process;
+}
+
+}  // namespace wick

@@ -1,0 +1,33 @@
+// What a job takes over from the process that submits it, so that a command means on the pool what it means
+// here: the environment, the umask, and the paths at which the name space is mounted.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "platform/linux/mount_table.h"
+#include "wick/jobs.h"
+
+namespace wick {
+
+// What a mount of that directory is called in the machine's table of mounts. It gives no authority.
+std::string mount_source(const Capability& root);
+
+struct Submitter {
+  static Submitter this_process();
+
+  // The mounts of `root` that a job can be shown. The one that holds the working directory comes first, and
+  // then the newest.
+  std::vector<MountedFolder> mounts_of(const Capability& root) const;
+  // The environment, less what belongs to this machine, its desktop or Wick.
+  std::vector<std::string> portable_environment() const;
+  std::optional<std::string> variable(std::string_view name) const;
+
+  std::vector<std::string> environment;  // NAME=VALUE
+  uint32_t umask = 022;
+  std::filesystem::path directory;  // Without symlinks.
+  std::vector<MountRecord> mounts;
+};
+
+}  // namespace wick

@@ -1,0 +1,51 @@
+#include "client/leases/output_gate.h"
+
+#include "client/leases/leases.h"
+
+namespace wick {
+
+std::shared_ptr<OutputGate> OutputGate::create(const Client& client) {
+  auto gate = std::make_shared<OutputGate>(client.session);
+  auto& gates = client.session.leases().output_gates;
+  std::erase_if(gates, [](const auto& each) { return each.second.expired(); });
+  if (const std::optional<Fence>& fence = client.login.fence) gates[{fence->slot, fence->epoch}] = gate;
+  return gate;
+}
+
+std::shared_ptr<OutputGate> OutputGate::of(const Client& client) {
+  const std::optional<Fence>& fence = client.login.fence;
+  if (!fence) return nullptr;
+  const auto& gates = client.session.leases().output_gates;
+  const auto found = gates.find({fence->slot, fence->epoch});
+  return found == gates.end() ? nullptr : found->second.lock();
+}
+
+OutputGate::OutputGate(Session& session)
+    : session_(session), clock_stop_(session.loop(), [this](const ClockStop& stop) {
+        if (stop.leased && state_ == State::running) state_ = State::shut;
+      }) {}
+
+Result<void> OutputGate::pass(Instant deadline) { return pass_made_by(kNever, deadline); }
+
+Result<void> OutputGate::pass_made_by(Instant made, Instant deadline) {
+  if (state_ == State::running && made >= verified_to_) {
+    const Instant asked = session_.loop().now();
+    if (!session_.kernel().verify_clock(deadline)) return fail(Code::unavailable, "no server answers");
+    verified_to_ = std::max(verified_to_, asked);
+  }
+  if (shut()) return fail(Code::fenced, "the machine was paused, so the job may have read stale names");
+  return {};
+}
+
+Result<void> OutputGate::pass_for_good(Instant deadline) {
+  WICK_TRY(pass(deadline));
+  state_ = State::open;
+  return {};
+}
+
+Result<void> pass_output_gate(const Client& client, Instant deadline) {
+  const std::shared_ptr<OutputGate> gate = OutputGate::of(client);
+  return gate ? gate->pass(deadline) : Result<void>();
+}
+
+}  // namespace wick

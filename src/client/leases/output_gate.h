@@ -1,0 +1,44 @@
+// Keeps what a process has made from leaving its machine until it is certain that the process was shown no
+// stale name. It may have been, if the machine was paused with its clock stopped while a lease was running.
+#pragma once
+
+#include <memory>
+
+#include "platform/clock_stops.h"
+#include "wick/session.h"
+
+namespace wick {
+
+class OutputGate {
+ public:
+  // For as long as the result lives, `of` finds it for every client with the same session and fence.
+  static std::shared_ptr<OutputGate> create(const Client& client);
+  // Null unless the client is a job attempt's.
+  static std::shared_ptr<OutputGate> of(const Client& client);
+
+  explicit OutputGate(Session& session);
+
+  // Notes that the process has started, and so may read names from now on.
+  void start() { state_ = State::running; }
+  // Blocks until what the process has made so far may leave, which takes a packet from a server. Gives
+  // `fenced` if nothing more ever may, or `unavailable` at the deadline.
+  Result<void> pass(Instant deadline);
+  // The same for what it had made by the time `made`, which an earlier wait may have covered.
+  Result<void> pass_made_by(Instant made, Instant deadline);
+  // The same after the process has exited. Once it has succeeded, `pass` no longer waits.
+  Result<void> pass_for_good(Instant deadline);
+  bool shut() const { return state_ == State::shut; }
+
+ private:
+  enum class State : uint8_t { open, running, shut };
+
+  Session& session_;
+  State state_ = State::open;
+  Instant verified_to_ = Instant::min();
+  ClockStopWatch clock_stop_;
+};
+
+// Passes the client's gate, if it has one.
+Result<void> pass_output_gate(const Client& client, Instant deadline);
+
+}  // namespace wick

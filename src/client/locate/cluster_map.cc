@@ -1,0 +1,77 @@
+#include "client/locate/cluster_map.h"
+
+#include <utility>
+
+namespace wick {
+namespace {
+
+constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+
+bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other) {
+  bool changed = false;
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerRecord* rival = find_server(other, server.id());
+    if (rival == nullptr || std::pair(rival->address_version(), rival->address()) <=
+                                std::pair(server.address_version(), server.address())) {
+      continue;
+    }
+    server.set_address(rival->address());
+    server.set_address_version(rival->address_version());
+    changed = true;
+  }
+  return changed;
+}
+
+}  // namespace
+
+bool merge_map(proto::ClusterMap& map, const proto::ClusterMap& news) {
+  bool changed = false;
+  if (news.version() > map.version() || (map.servers().empty() && !news.servers().empty())) {
+    const proto::ClusterMap old = map;
+    map.set_version(news.version());
+    *map.mutable_servers() = news.servers();
+    map.set_begun_groups(news.begun_groups());
+    map.set_open_groups(news.open_groups());
+    take_newer_addresses(map, old);
+    changed = true;
+  } else {
+    changed = take_newer_addresses(map, news);
+  }
+  // A roster that 0.1.0 stored has the ports of only the first groups.
+  if (news.group_ports_size() >= map.group_ports_size()) *map.mutable_group_ports() = news.group_ports();
+  if (!news.group_leaders().empty()) *map.mutable_group_leaders() = news.group_leaders();
+  if (!news.group_successors().empty()) *map.mutable_group_successors() = news.group_successors();
+  if (!news.locate_key().empty()) map.set_locate_key(news.locate_key());
+  return changed;
+}
+
+proto::MapQuery summary_of(const proto::ClusterMap& map) {
+  proto::MapQuery summary;
+  summary.set_version(map.version());
+  summary.set_states(map.open_groups());
+  for (const proto::ServerRecord& server : map.servers()) {
+    summary.set_address_versions(summary.address_versions() + server.address_version());
+    summary.set_states(summary.states() * kOddMultiplier + server.state() + 1);
+  }
+  return summary;
+}
+
+bool is_ahead(const proto::ClusterMap& map, const proto::MapQuery& summary) {
+  const proto::MapQuery own = summary_of(map);
+  return own.version() > summary.version() || own.address_versions() > summary.address_versions();
+}
+
+bool has_news(const proto::ClusterMap& map, const proto::MapQuery& summary) {
+  const proto::MapQuery own = summary_of(map);
+  return (own.version() > summary.version() && own.states() != summary.states()) ||
+         own.address_versions() > summary.address_versions();
+}
+
+const proto::ServerRecord* find_server(const proto::ClusterMap& map, ServerId id) {
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (server.id() == id) return &server;
+  }
+  return nullptr;
+}
+
+}  // namespace wick

@@ -1,0 +1,226 @@
+// Answers the kernel from the cluster map wherever it can. A `MapWatch` keeps that fresh, so a server's move
+// costs a long-lived session no query.
+#include "client/locate/locator.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "client/locate/call_classes.h"
+#include "client/locate/leader_watch.h"
+#include "client/locate/map_watch.h"
+#include "client/locate/presented_pass.h"
+#include "protocol/locate.wick.h"
+#include "wick/threads.h"
+
+namespace wick {
+namespace {
+
+using MapPointer = std::shared_ptr<const proto::ClusterMap>;
+
+constexpr Duration kRefreshGap = 200ms;
+constexpr size_t kMostVacated = 64;
+
+class MapLocator final : public Locator {
+ public:
+  MapLocator(Kernel& kernel, ClusterAddress cluster)
+      : kernel_(kernel),
+        loop_(kernel.loop()),
+        cluster_(std::move(cluster)),
+        queries_(loop_.counter("locate_queries_total")),
+        one_query_(loop_, 1),
+        leaders_(kernel, *this, cluster_.port, std::bind_front(&MapLocator::instead_of_vacated, this)),
+        watch_(kernel, *this, [this] { ask_a_seed_off_the_map(); }) {
+    kernel_.set_resolver(this);
+  }
+
+  ~MapLocator() override { kernel_.set_resolver(nullptr); }
+
+  Result<MapPointer> map(Instant deadline) override {
+    return map_->group_ports_size() == kMostGroups ? map_ : refresh(deadline);
+  }
+
+  MapPointer known() const override { return map_; }
+
+  Result<MapPointer> refresh(Instant deadline) override {
+    const Instant asked = loop_.now();
+    const bool first = map_->group_ports_size() != kMostGroups;
+    const Semaphore::Held turn = one_query_.acquire(1, deadline);
+    if (!turn) return no_server();
+    if (map_->group_ports_size() == kMostGroups && (first || last_query_sent_ >= asked)) return map_;
+    const Instant sent = loop_.now();
+    ++queries_;
+    const auto news = proto::FinderStub(kernel_).get_map({cluster_.port}, {}, {deadline});
+    if (!news) return no_server(news.error().message);
+    if (news->group_ports_size() != kMostGroups) return fail(Code::invalid, "the cluster's map is malformed");
+    last_query_sent_ = sent;
+    learn(*news);
+    return map_;
+  }
+
+  Result<Port> group_port(GroupId group, Instant deadline) override {
+    if (group >= kMostGroups) return fail(Code::bad_capability, "the object is in no group of this cluster");
+    if (group_ports_.empty()) WICK_TRY(map(deadline));
+    return group_ports_[group];
+  }
+
+  std::optional<GroupId> group_at(const Port& port) const override {
+    const auto found = std::ranges::find(group_ports_, port);
+    if (found == group_ports_.end()) return std::nullopt;
+    return static_cast<GroupId>(found - group_ports_.begin());
+  }
+
+  void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
+  const Capability* pass_for(const Port& port) const override {
+    return port == cluster_.port ? nullptr : pass_.for_port(port, *known());
+  }
+
+  void learn(const proto::ClusterMap& news) override {
+    auto merged = std::make_shared<proto::ClusterMap>(*map_);
+    const bool changed = merge_map(*merged, news);
+    const MapPointer old = std::exchange(map_, merged);
+    if (group_ports_.empty() && merged->group_ports_size() == kMostGroups) {
+      for (const std::string& port : merged->group_ports()) {
+        group_ports_.push_back(Port::from_wire(port).value_or(Port()));
+      }
+    }
+    if (!changed) return;
+    for (const proto::ServerRecord& server : merged->servers()) {
+      const proto::ServerRecord* before = find_server(*old, server.id());
+      if (before == nullptr || before->address_version() == server.address_version()) continue;
+      if (before->address() != server.address()) vacated_.push_front(Address::unpack(before->address()));
+      kernel_.hint(port_of(server), Address::unpack(server.address()));
+    }
+    for (const proto::ServerRecord& server : merged->servers())
+      std::erase(vacated_, Address::unpack(server.address()));
+    if (vacated_.size() > kMostVacated) vacated_.resize(kMostVacated);
+    watch_.on_map_changed();
+    if (watcher_) watcher_(*merged);
+  }
+
+  void on_change(std::function<void(const proto::ClusterMap&)> watcher) override {
+    watcher_ = std::move(watcher);
+  }
+
+  Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) override {
+    if (port == cluster_.port) return any_server();
+    WICK_TRY(map(deadline));
+    const std::optional<GroupId> group = group_at(port);
+    if (!group && server_at(port) == nullptr) return find(port, deadline);
+    if (stale && !watch_.begun() && loop_.now() > last_query_sent_ + kRefreshGap) {
+      // The addresses that we have are still worth trying if this fails.
+      std::ignore = refresh(std::min(deadline, loop_.now() + kRefreshGap));
+    }
+    if (group) return leader_first(*group);
+    const proto::ServerRecord* server = server_at(port);
+    if (server == nullptr || server->state() == proto::ServerRecord::GONE) {
+      return fail(Code::not_found, "that server has left the cluster");
+    }
+    return std::vector{Address::unpack(server->address())};
+  }
+
+  void on_silence(const Port& port) override {
+    if (group_at(port)) watch_.doubt();
+    if (const proto::ServerRecord* server = server_at(port)) watch_.on_silence(server->id());
+  }
+
+  bool steers(const Port& port) const override { return group_at(port).has_value(); }
+
+  std::optional<Address> standby(const Port& port) const override {
+    const std::optional<GroupId> group = group_at(port);
+    if (!group || *group >= map_->group_successors_size()) return std::nullopt;
+    const proto::ServerRecord* server = find_server(*map_, map_->group_successors(*group));
+    return server != nullptr ? std::optional(Address::unpack(server->address())) : std::nullopt;
+  }
+
+  void on_failure(const Port& port, Address server, Failure how) override {
+    leaders_.doubt(*group_at(port), port, server, how);
+  }
+
+  std::optional<Urgency> class_of(const Capability& capability, Operation operation,
+                                  const Capability* pass) const override {
+    return class_of_call(capability, operation, pass);
+  }
+
+ private:
+  static std::unexpected<Error> no_server(const std::string& why = {}) {
+    return fail(Code::unavailable, "no server of the cluster answers" +
+                                       (why.empty() ? "" : " (" + why + ")") + "; see `wick status`");
+  }
+
+  const proto::ServerRecord* server_at(const Port& port) const {
+    for (const proto::ServerRecord& server : map_->servers()) {
+      if (server.port() == view_of(port.bytes)) return &server;
+    }
+    return nullptr;
+  }
+
+  bool is_vacated(Address address) const { return std::ranges::count(vacated_, address) > 0; }
+
+  std::vector<Address> any_server() {
+    std::vector<Address> addresses;
+    for (const Address& seed : cluster_.seeds) insert_anywhere(loop_, addresses, seed);
+    for (const proto::ServerRecord* server : present_servers(loop_, *map_)) {
+      std::erase(addresses, Address::unpack(server->address()));
+      addresses.insert(addresses.begin(), Address::unpack(server->address()));
+    }
+    return addresses;
+  }
+
+  std::vector<Address> leader_first(GroupId group) {
+    const ServerId leader = group < map_->group_leaders_size() ? map_->group_leaders(group) : 0;
+    std::vector<Address> addresses;
+    for (const proto::ServerRecord* server : present_servers(loop_, *map_)) {
+      addresses.insert(server->id() == leader ? addresses.begin() : addresses.end(),
+                       Address::unpack(server->address()));
+    }
+    return addresses;
+  }
+
+  std::optional<Address> instead_of_vacated(GroupId group, Address address) {
+    const std::vector<Address> servers = is_vacated(address) ? leader_first(group) : std::vector<Address>();
+    return servers.empty() ? std::nullopt : std::optional(servers.front());
+  }
+
+  Result<std::vector<Address>> find(const Port& port, Instant deadline) {
+    proto::PortQuery query;
+    query.set_port(port.wire());
+    ++queries_;
+    const auto found = WICK_TRY(proto::FinderStub(kernel_).find({cluster_.port}, query, {deadline}));
+    return std::vector{Address::unpack(found.address())};
+  }
+
+  // A server starts from the map in its settings, so its seeds may well be the fresher. It must be steered to
+  // them, or it would ask itself.
+  void ask_a_seed_off_the_map() {
+    std::vector<Address> seeds = cluster_.seeds;
+    for (const proto::ServerRecord& server : map_->servers())
+      std::erase(seeds, Address::unpack(server.address()));
+    std::erase_if(seeds, [this](Address seed) { return is_vacated(seed); });
+    if (seeds.empty()) return;
+    kernel_.hint(cluster_.port, seeds[loop_.random_below(seeds.size())]);
+    std::ignore = refresh(loop_.now() + kQueryPatience);
+  }
+
+  Kernel& kernel_;
+  Loop& loop_;
+  ClusterAddress cluster_;
+  PresentedPass pass_;
+  int64_t& queries_;
+  MapPointer map_ = std::make_shared<proto::ClusterMap>();
+  std::vector<Port> group_ports_;
+  std::function<void(const proto::ClusterMap&)> watcher_;
+  Instant last_query_sent_ = Instant::min();
+  // The addresses that servers have moved away from, latest first.
+  std::deque<Address> vacated_;
+  Semaphore one_query_;
+  LeaderWatch leaders_;
+  MapWatch watch_;
+};
+
+}  // namespace
+
+std::unique_ptr<Locator> Locator::create(Kernel& kernel, const ClusterAddress& cluster) {
+  return std::make_unique<MapLocator>(kernel, cluster);
+}
+
+}  // namespace wick

@@ -1,0 +1,41 @@
+// Finds ports. The system's own are all in the cluster map, which one query refreshes; any other port is
+// asked for by itself. Any server answers, since a wrong address only costs a failed handshake.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/locate/cluster_map.h"
+#include "protocol/cluster.h"
+#include "protocol/common.pb.h"
+#include "wick/kernel.h"
+#include "wick/login.h"
+
+namespace wick {
+
+class Locator : public Resolver {
+ public:
+  static std::unique_ptr<Locator> create(Kernel& kernel, const ClusterAddress& cluster);
+
+  // Blocks only the first time. The map is kept fresh in the background.
+  virtual Result<std::shared_ptr<const proto::ClusterMap>> map(Instant deadline) = 0;
+  // What is known now, which may be nothing.
+  virtual std::shared_ptr<const proto::ClusterMap> known() const = 0;
+  // Asks a server now: for when a server id is missing from the map.
+  virtual Result<std::shared_ptr<const proto::ClusterMap>> refresh(Instant deadline) = 0;
+  virtual Result<Port> group_port(GroupId group, Instant deadline) = 0;
+  // The group whose port this is; nothing for any other port, or before the first map.
+  virtual std::optional<GroupId> group_at(const Port& port) const = 0;
+
+  // From now on every call shows this pass, as `SessionOptions::pass` says.
+  virtual void present(const Capability& pass) = 0;
+
+  // Merges a map that came some other way. Servers start from their own settings like this.
+  virtual void learn(const proto::ClusterMap& map) = 0;
+  // `watcher` must not block, and must stay valid until it is replaced.
+  virtual void on_change(std::function<void(const proto::ClusterMap&)> watcher) = 0;
+};
+
+}  // namespace wick

@@ -1,0 +1,154 @@
+#include "client/names/name_calls.h"
+
+#include "client/claims/claimant.h"
+#include "client/leases/output_gate.h"
+#include "client/names/fences.h"
+#include "client/names/trails.h"
+#include "protocol/cluster.h"
+
+namespace wick::name_calls {
+namespace {
+
+Result<void> require_directory(const Entry& entry) {
+  if (entry.kind == EntryKind::directory) return {};
+  return fail(Code::not_directory, quoted_name(entry.name) + " is not a directory");
+}
+
+}  // namespace
+
+Result<Entry> entry_from(proto::NameEntry&& wire) {
+  Entry entry{.name = std::move(*wire.mutable_name()),
+              .version = wire.version(),
+              .kind = wire.kind() <= static_cast<uint32_t>(EntryKind::symlink)
+                          ? static_cast<EntryKind>(wire.kind())
+                          : EntryKind::other,
+              .size = wire.size(),
+              .mode = wire.mode(),
+              .modified = wire.modified(),
+              .content = std::move(*wire.mutable_content()),
+              .home = wire.home(),
+              .sealed = wire.sealed(),
+              .serial = wire.serial(),
+              .changed = wire.changed(),
+              .links = wire.links()};
+  // The name is checked because anyone can serve a port, and programs join these names to local paths.
+  WICK_TRY(check_name(entry.name));
+  if (entry.kind != EntryKind::symlink) entry.capability = WICK_TRY(Capability::from_wire(wire.capability()));
+  return entry;
+}
+
+Result<std::vector<Entry>> entries_from(google::protobuf::RepeatedPtrField<proto::NameEntry>& wires) {
+  std::vector<Entry> entries;
+  entries.reserve(wires.size());
+  for (proto::NameEntry& wire : wires) entries.push_back(WICK_TRY(entry_from(std::move(wire))));
+  return entries;
+}
+
+Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names) {
+  Loop& loop = client.session.loop();
+  Trails& trails = client.session.trails();
+  const Via via{.deadline = client.deadline()};
+  const auto walk_from = [&](const Trails::Crossing& from) {
+    proto::LookupRequest request;
+    request.set_claimant(claimant_of(client));
+    request.mutable_names()->Assign(names.begin() + static_cast<ptrdiff_t>(from.depth), names.end());
+    return proto::DirectoryStub(client.session.kernel()).lookup(from.directory, request, via);
+  };
+
+  const std::vector<Trails::Crossing> guesses = trails.recall(start, names);
+  std::vector<std::optional<Result<proto::LookupReply>>> early(guesses.size());
+  Signal answered(loop);
+  Threads asking(loop);
+  for (size_t index = 0; index < guesses.size(); ++index) {
+    asking.spawn([&, index] {
+      early[index] = walk_from(guesses[index]);
+      answered.notify_all();
+    });
+  }
+  const auto answer_from = [&](const Trails::Crossing& from) -> Result<proto::LookupReply> {
+    const auto index = static_cast<size_t>(std::ranges::find(guesses, from) - guesses.begin());
+    if (index == guesses.size()) return walk_from(from);
+    ++loop.counter("name_walks_shortened_total");
+    answered.wait_for([&] { return early[index].has_value(); });
+    return *std::move(early[index]);
+  };
+
+  for (Trails::Crossing at{0, start};;) {
+    proto::LookupReply reply = WICK_TRY(answer_from(at));
+    if (reply.walked() == 0 || reply.walked() > names.size() - at.depth)
+      return fail(Code::corrupt, "the reply is malformed");
+    Entry entry = WICK_TRY(entry_from(std::move(*reply.mutable_entry())));
+    const bool crosses = entry.kind == EntryKind::directory && entry.capability.port != at.directory.port;
+    at = {at.depth + reply.walked(), entry.capability, entry.version};
+    if (crosses) trails.remember(start, names, at);
+    if (at.depth == names.size()) return entry;
+    WICK_TRY(require_directory(entry));
+  }
+}
+
+Result<Page> fetch_page(const Client& client, const Capability& directory, std::string_view after) {
+  proto::ListRequest request;
+  request.set_claimant(claimant_of(client));
+  request.set_after(std::string(after));
+  proto::ListReply reply = WICK_TRY(proto::DirectoryStub(client.session.kernel())
+                                        .list(directory, request, {.deadline = client.deadline()}));
+  const bool more = reply.more() && !reply.entries().empty();
+  return Page{WICK_TRY(entries_from(*reply.mutable_entries())), more};
+}
+
+Result<proto::DirectoryInfo> describe(const Client& client, const Capability& directory) {
+  return proto::DirectoryStub(client.session.kernel())
+      .describe(directory, {}, {.deadline = client.deadline()});
+}
+
+Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names) {
+  for (Capability directory = start;; names = names.subspan(1)) {
+    const bool last = names.size() == 1;
+    auto answer =
+        WICK_TRY(client.session.name_cache().lookup_if_popular(client, directory, names.front(), last));
+    if (!answer) return fetch_entry(client, directory, names);
+    if (!*answer) return fail(Code::not_found, "there is no " + quoted_name(names.front()));
+    if (last) return std::move(**answer);
+    WICK_TRY(require_directory(**answer));
+    directory = (*answer)->capability;
+  }
+}
+
+Result<Capability> resolve_directory(const Client& client, const Capability& start,
+                                     std::span<const std::string> names) {
+  if (names.empty()) return start;
+  const Entry entry = WICK_TRY(resolve(client, start, names));
+  WICK_TRY(require_directory(entry));
+  return entry.capability;
+}
+
+Result<Capability> resolve_parent(const Client& client, const Target& target) {
+  if (target.names.empty())
+    return fail(Code::invalid, "the target needs a name: give a path below a directory");
+  return resolve_directory(client, target.start, std::span(target.names).first(target.names.size() - 1));
+}
+
+proto::ChangeOrigin origin_of(const Client& client) {
+  proto::ChangeOrigin origin;
+  origin.set_account(sequence_of(client.login.file_pass.object));
+  if (client.login.fence) *origin.mutable_fence() = to_wire(*client.login.fence);
+  origin.set_claimant(claimant_of(client));
+  return origin;
+}
+
+Result<void> send_change(const Client& client, std::span<TouchedName> touched,
+                         const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  WICK_TRY(pass_output_gate(client, client.deadline()));
+  return send_past_gate(client, touched, send);
+}
+
+Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched,
+                            const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  return client.session.name_cache().change(client, touched, [&](uint64_t changer) {
+    proto::ChangeOrigin origin = origin_of(client);
+    origin.set_changer(changer);
+    return client.claimant ? client.claimant->send_change(std::move(origin), send) : send(origin);
+  });
+}
+
+}  // namespace wick::name_calls

@@ -1,0 +1,12 @@
+// A processor's calls to users' services on behalf of its jobs.
+#pragma once
+
+#include "wick/session.h"
+
+namespace wick {
+
+// As `call_handler`, but the service is shown the pass of the job's login and not the session's.
+Result<Bytes> call_handler_for_job(const Client& job, const Capability& capability, uint16_t operation,
+                                   Bytes payload, Instant deadline);
+
+}  // namespace wick

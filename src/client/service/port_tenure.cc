@@ -1,0 +1,105 @@
+#include "client/service/port_tenure.h"
+
+#include "protocol/outage.h"
+#include "protocol/safety_times.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kAskAboutPredecessorEvery = 25ms;
+constexpr Duration kReleasePatience = 2s;
+constexpr uint64_t kDestroyed = UINT64_MAX;
+
+Result<uint64_t> unless_destroyed(uint64_t generation) {
+  if (generation == kDestroyed) return fail(Code::not_found, "the object has been destroyed");
+  return generation;
+}
+
+}  // namespace
+
+PortTenure::PortTenure(const Client& client, proto::PortProof proof)
+    : client_(client), locate_(client.session.kernel()), renewed_(client.session.loop()) {
+  *tenure_.mutable_proof() = std::move(proof);
+}
+
+Result<void> PortTenure::take() {
+  proto::Registration registration;
+  *registration.mutable_proof() = tenure_.proof();
+  tenure_.set_epoch(
+      WICK_TRY(locate_.enlist(client_.login.run_pass, registration, {client_.deadline()})).epoch());
+  predecessor_ends_ = client_.session.loop().now() + kPortLease;
+  for (uint64_t first = 0;;) {
+    const proto::GenerationPage found = WICK_TRY(page(first, 0));
+    for (int index = 0; index < found.objects_size(); ++index) {
+      generations_[found.objects(index)] = found.generations(index);
+    }
+    if (found.objects().empty() || *found.objects().rbegin() == UINT64_MAX) return {};
+    first = *found.objects().rbegin() + 1;
+  }
+}
+
+Error PortTenure::keep() {
+  Loop& loop = client_.session.loop();
+  while (true) {
+    const Instant sent = loop.now();
+    const auto state = locate_.renew(client_.login.run_pass, tenure_, {sent + kPortLease});
+    if (state && (state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
+      has_served_ = true;
+      if (ClockStops::of(loop).ran_since(sent)) lease_ends_ = sent + usable_part(kPortLease);
+      client_.session.kernel().rely_on_clock(client_.login.run_pass.port, sent, sent + kPortLease);
+      renewed_.notify_all();
+    } else if (!state && !is_silence(state.error())) {
+      return state.error();
+    }
+    loop.sleep_until(sent + (has_served_ ? kPortRenewalPeriod : kAskAboutPredecessorEvery));
+  }
+}
+
+void PortTenure::release() {
+  if (!has_served_) return;
+  // A successor that does not hear of this waits the lease out, which is only slower.
+  std::ignore =
+      locate_.release(client_.login.run_pass, tenure_, {client_.session.loop().now() + kReleasePatience});
+}
+
+Result<proto::GenerationPage> PortTenure::page(uint64_t first_object, uint32_t limit) {
+  proto::GenerationQuery query;
+  *query.mutable_proof() = tenure_.proof();
+  query.set_first_object(first_object);
+  query.set_limit(limit);
+  auto found = WICK_TRY(locate_.get_generations(client_.login.run_pass, query, {client_.deadline()}));
+  if (found.objects_size() != found.generations_size()) return fail(Code::corrupt, "the reply is malformed");
+  return found;
+}
+
+Result<uint64_t> PortTenure::fetch(uint64_t object) {
+  const proto::GenerationPage found = WICK_TRY(page(object, 1));
+  return unless_destroyed(found.objects_size() == 1 && found.objects(0) == object ? found.generations(0) : 0);
+}
+
+Result<uint64_t> PortTenure::get(uint64_t object) {
+  const auto found = generations_.find(object);
+  return unless_destroyed(found == generations_.end() ? 0 : found->second);
+}
+
+Result<void> PortTenure::destroy(uint64_t object, uint64_t from) { return set(object, from, kDestroyed); }
+
+Result<void> PortTenure::set(uint64_t object, uint64_t from, uint64_t to) {
+  proto::GenerationChange change;
+  *change.mutable_tenure() = tenure_;
+  change.set_object(object);
+  change.set_from(from);
+  change.set_to(to);
+  // The call has no deadline, because this instance must learn the outcome, or it would disagree with its
+  // successors.
+  const auto stored = locate_.set_generation(client_.login.run_pass, change, {kNever});
+  if (!stored && stored.error().code == Code::version_conflict) return fail(Code::not_here);
+  // If the outcome is unknown, the safe choice is to refuse the old capabilities.
+  if (stored || stored.error().code == Code::outcome_unknown) {
+    generations_[object] = std::max(generations_[object], to);
+  }
+  WICK_TRY(stored);
+  return {};
+}
+
+}  // namespace wick

@@ -1,0 +1,61 @@
+// One instance's hold on a user's port, and the generations that move with the port.
+//
+// Registering raises the port's epoch, and from then on the older instance's renewals are refused. So its
+// lease ends within one lease time, and the newer instance waits that long unless it is released sooner.
+#pragma once
+
+#include <atomic>
+#include <unordered_map>
+
+#include "platform/clock_stops.h"
+#include "protocol/locate.wick.h"
+#include "wick/session.h"
+
+namespace wick {
+
+class PortTenure final : public Generations {
+ public:
+  PortTenure(const Client& client, proto::PortProof proof);
+
+  // Registers, and loads the generations. The lease begins once `keep` sees that the predecessor has gone.
+  Result<void> take();
+  // Renews the lease until that is refused for good, and says why.
+  Error keep();
+  // Ends the lease here. Safe only on the loop.
+  void end() { lease_ends_ = Instant::min(); }
+  // After `end`: lets a successor start at once.
+  void release();
+
+  // Safe from any system thread.
+  bool held() const { return client_.session.loop().now() < lease_ends_.load(); }
+  Duration left() const {
+    const Instant now = client_.session.loop().now();
+    return std::max(now, lease_ends_.load()) - now;
+  }
+  bool wait_until_held(Instant deadline) {
+    return renewed_.wait_for([&] { return held(); }, deadline);
+  }
+
+  // From the locate table, for an instance that may not be the one serving.
+  Result<uint64_t> fetch(uint64_t object);
+
+  Result<uint64_t> get(uint64_t object) override;
+  Result<void> raise(uint64_t object, uint64_t from) override { return set(object, from, from + 1); }
+  Result<void> destroy(uint64_t object, uint64_t from) override;
+
+ private:
+  Result<proto::GenerationPage> page(uint64_t first_object, uint32_t limit);
+  Result<void> set(uint64_t object, uint64_t from, uint64_t to);
+
+  Client client_;
+  proto::LocateStub locate_;
+  proto::Tenure tenure_;
+  Instant predecessor_ends_ = kNever;
+  bool has_served_ = false;
+  std::atomic<Instant> lease_ends_ = Instant::min();
+  std::unordered_map<uint64_t, uint64_t> generations_;
+  Signal renewed_;
+  ClockStopWatch clock_stop_{client_.session.loop(), [this](const ClockStop&) { end(); }};
+};
+
+}  // namespace wick

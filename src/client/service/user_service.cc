@@ -1,0 +1,190 @@
+#include "wick/user_service.h"
+
+#include "client/leases/leases.h"
+#include "client/leases/output_gate.h"
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
+#include "client/service/calls_for_jobs.h"
+#include "client/service/port_tenure.h"
+#include "protocol/keep_alive.h"
+#include "protocol/outage.h"
+#include "protocol/port_proof.h"
+#include "protocol/visitor_pass.h"
+
+namespace wick {
+namespace {
+
+constexpr size_t kHandlersAtOnce = 32;
+// How long a call waits here for the lease before its caller is told to look again.
+constexpr Duration kLeasePatience = 250ms;
+constexpr Duration kVerdictUpkeepPeriod = 50ms;
+
+// A processor shows its own pass to no user's service. It puts its job's in the body, which a call to a
+// handler does not otherwise use.
+Result<Capability> pass_shown_by(const Call& call) {
+  if (call.pass) return *call.pass;
+  if (call.operation <= UINT16_MAX && !call.message.body.empty())
+    return Capability::from_wire(call.message.body);
+  return fail(Code::bad_capability, "the call shows no login of this cluster");
+}
+
+Result<Bytes> send_to_handler(Kernel& kernel, const Capability& capability, uint16_t operation,
+                              Message request, Instant deadline) {
+  if (request.bulk.size() > kMaxPayloadSize)
+    return fail(Code::too_large, "a payload can have at most 64 MiB");
+  return WICK_TRY(kernel.trans(capability, operation, std::move(request), {deadline})).bulk;
+}
+
+class HandlerService final : public Service {
+ public:
+  HandlerService(Loop& loop, const UserService& host, UserService::Handler handler)
+      : Service(host.mint()),
+        loop_(loop),
+        host_(host),
+        handler_(std::move(handler)),
+        turns_(loop, kHandlersAtOnce) {}
+
+  uint16_t number() const override { return 0; }
+
+ private:
+  Result<Message> dispatch(Call& call) override {
+    const Semaphore::Held turn = turns_.acquire();
+    WICK_TRY(admit(call, 0));
+    Result<Bytes> reply = fail(Code::busy);
+    loop_.offload([&] {
+      if (host_.may_serve())
+        reply = handler_(call.object(), call.capability.rights, call.operation, call.message.bulk);
+    });
+    if (reply && reply->size() > kMaxPayloadSize) {
+      return fail(Code::handler_failed, "the handler ran, but its reply is over 64 MiB");
+    }
+    return Message{{}, WICK_TRY(std::move(reply))};
+  }
+
+  Loop& loop_;
+  const UserService& host_;
+  UserService::Handler handler_;
+  Semaphore turns_;
+};
+
+class LeasedService final : public UserService {
+ public:
+  LeasedService(const Client& client, const PortKey& key, const Secret& mint_secret, proto::PortProof proof)
+      : session_(client.session),
+        key_(key),
+        mint_(mint_secret),
+        tenure_(client, std::move(proof)),
+        progress_(session_.loop()) {}
+
+  const Mint& mint() const override { return mint_; }
+
+  Result<Capability> capability(uint64_t object) override {
+    return mint_.make(key_.port, object,
+                      WICK_TRY(tenure_.held() ? tenure_.get(object) : tenure_.fetch(object)));
+  }
+
+  Result<void> serve(Handler handler) override {
+    HandlerService service(session_.loop(), *this, std::move(handler));
+    return serve(service);
+  }
+
+  Result<void> serve(Service& service) override {
+    if (std::exchange(started_, true))
+      return fail(Code::invalid, "this instance has served already; make a new one");
+    if (outcome_) return *outcome_;
+    service.keep_generations_in(&tenure_);
+    const Finally detach([&] {
+      tenure_.end();
+      service.keep_generations_in(nullptr);
+    });
+    Server server(session_.kernel(), key_,
+                  [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
+    server.add(service);
+    WICK_TRY(tenure_.take());
+    {
+      Threads keeper(session_.loop());
+      keeper.spawn([this] { finish(fail(tenure_.keep())); });
+      keeper.spawn([this] { keep_verdicts(); });
+      progress_.wait_for([&] { return outcome_.has_value(); });
+    }
+    tenure_.end();
+    // Handlers that have started may finish, but need not hold up the successor.
+    tenure_.release();
+    progress_.wait_for([&] { return calls_ == 0; });
+    return *outcome_;
+  }
+
+  void stop() override { finish({}); }
+  Duration lease_left() const override { return tenure_.left(); }
+  bool may_serve() const override { return tenure_.held(); }
+
+ private:
+  void finish(Result<void> outcome) {
+    if (!outcome_) outcome_ = std::move(outcome);
+    progress_.notify_all();
+  }
+
+  // Verdicts on callers' passes stay cached, so that only each user's first call waits for one.
+  void keep_verdicts() {
+    const std::shared_ptr<void> use = session_.leases().expect_use();
+    keep_alive(session_.loop(), kVerdictUpkeepPeriod, [this](Threads& /*calls*/) {
+      session_.leases().use(kLocateGroup);
+      return true;
+    });
+  }
+
+  Result<void> check_caller(const Call& call) {
+    return session_.permits().check_visitor(WICK_TRY(pass_shown_by(call)), key_.port,
+                                            session_.loop().now() + kLeasePatience);
+  }
+
+  Result<Message> guard(Call& call, const Server::Proceed& run) {
+    // Calls that are waiting for the lease are counted too, or closing the port would leave their outcome
+    // unknown.
+    ++calls_;
+    const Finally done([&] {
+      if (--calls_ == 0 && outcome_) progress_.notify_all();
+    });
+    if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
+      return fail(Code::not_here);
+    }
+    const Result<void> admitted = check_caller(call);
+    if (!tenure_.held()) return fail(Code::not_here);
+    if (!admitted) return is_silence(admitted.error()) ? fail(Code::busy) : fail(admitted.error());
+    return run(call);
+  }
+
+  Session& session_;
+  PortKey key_;
+  Mint mint_;
+  PortTenure tenure_;
+  bool started_ = false;
+  size_t calls_ = 0;
+  std::optional<Result<void>> outcome_;
+  Signal progress_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UserService>> UserService::open(const Client& client, const Secret& key) {
+  const auto map = WICK_TRY(client.session.locator().map(client.deadline()));
+  const PortKey port_key = PortKey::from_secret(derive_secret(key, "port"));
+  return std::make_unique<LeasedService>(client, port_key, derive_secret(key, "mint"),
+                                         WICK_TRY(prove_port(port_key, map->locate_key())));
+}
+
+Result<Bytes> call_handler(Kernel& kernel, const Capability& capability, uint16_t operation, Bytes payload,
+                           Instant deadline) {
+  return send_to_handler(kernel, capability, operation, {{}, std::move(payload)}, deadline);
+}
+
+Result<Bytes> call_handler_for_job(const Client& job, const Capability& capability, uint16_t operation,
+                                   Bytes payload, Instant deadline) {
+  const std::optional<Capability> pass = visitor_pass(job.login.file_pass, capability.port);
+  if (!pass) return fail(Code::bad_capability, "the job's login is not valid");
+  WICK_TRY(pass_output_gate(job, deadline));
+  return send_to_handler(job.session.kernel(), capability, operation, {pass->wire(), std::move(payload)},
+                         deadline);
+}
+
+}  // namespace wick

@@ -1,0 +1,25 @@
+#include "kernel/calling/exchange.h"
+
+#include "kernel/calling/client_channel.h"
+
+namespace wick::kernel {
+
+Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, Urgency urgency,
+                   const Encoded& request, const CallOptions& options, Signal& ended, Instant now)
+    : channel_(std::move(channel)),
+      operation_(operation),
+      urgency_(urgency),
+      request_(request),
+      deadline_(options.deadline),
+      keep_alive_(options.keep_alive),
+      ended_(ended) {
+  channel_->begin(*this, now);
+}
+
+Exchange::~Exchange() { abandon(); }
+
+void Exchange::abandon() {
+  if (stage_ != Stage::ended) channel_->abandon(*this);
+}
+
+}  // namespace wick::kernel

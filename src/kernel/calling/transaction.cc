@@ -1,0 +1,200 @@
+#include "kernel/calling/transaction.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "platform/urgency.h"
+
+namespace wick::kernel {
+namespace {
+
+// A service may be without a server for three seconds while it moves.
+constexpr Duration kPatienceWithAbsence = 3500ms;
+
+// A thread may lower the class of its calls, except those that keep leases and replicas going.
+Urgency urgency_of(std::optional<Urgency> by_capability) {
+  const std::optional<Urgency> by_thread = UrgencyScope::current();
+  if (!by_capability) return by_thread.value_or(Urgency::background);
+  return *by_capability == Urgency::upkeep ? Urgency::upkeep
+                                           : std::max(*by_capability, by_thread.value_or(*by_capability));
+}
+
+}  // namespace
+
+Transaction::Transaction(Endpoint& endpoint, Route& route, const Capability& capability, Operation operation,
+                         const Message& request, const CallOptions& options)
+    : endpoint_(endpoint),
+      route_(route),
+      capability_(capability),
+      operation_(operation),
+      request_(request),
+      options_(options),
+      urgency_(urgency_of(route.class_of(capability, operation))),
+      started_(endpoint.loop().now()),
+      waiter_(endpoint.loop()) {
+  route_.join(waiter_);
+}
+
+Transaction::~Transaction() {
+  if (id_) route_.retire(*id_);
+  endpoint_.counters().record_latency((answered_ ? *answered_ : endpoint_.loop().now()) - started_);
+}
+
+Result<Message> Transaction::run() {
+  for (Instant now = started_;; now = endpoint_.loop().now()) {
+    if (now >= options_.deadline) return give_up();
+    const Instant next = advance(now);
+    if (is_hopeless(now)) return give_up();
+    waiter_.signal.wait(std::min(next, options_.deadline));
+    for (Copy& copy : copies_) {
+      if (!copy.exchange || !copy.exchange->result()) continue;
+      if (Outcome outcome = judge(copy)) return std::move(*outcome);
+    }
+  }
+}
+
+// Sends a copy if one is needed and can be sent. Returns when to look again.
+Instant Transaction::advance(Instant now) {
+  for (Copy& copy : copies_) {
+    const bool held = copy.exchange && copy.exchange->stage() == Exchange::Stage::held;
+    if (held && copy.exchange->channel().peer() != route_.address()) abandon(copy);
+  }
+  if (!needs_another_copy(now)) return watch_for_successor(now);
+  if (now < not_before_) return not_before_;
+  const std::shared_ptr<ClientChannel>* channel = route_.channel(now);
+  if (channel == nullptr) return route_.next_step(now);
+  if (!is_fresh_enough(**channel, now)) {
+    (*channel)->poke();
+    return route_.next_step(now);
+  }
+  send_copy(*channel, now);
+  return kNever;
+}
+
+// A copy that cannot go elsewhere need not wait out a silent server once another has taken its port over.
+Instant Transaction::watch_for_successor(Instant now) {
+  if (!copies_[0].exchange) return kNever;
+  const ClientChannel& own = copies_[0].exchange->channel();
+  // A port with durable replies has several servers at once, so finding another does not show that this one
+  // has gone.
+  if (options_.resend == Resend::harmless || !own.suspect() || own.stamp() != kNotDurable) return kNever;
+  const std::shared_ptr<ClientChannel>* other = route_.channel(now);
+  if (other != nullptr && own.silence() >= endpoint_.tuning().superseded_after)
+    copies_[0].exchange->abandon();
+  return copies_[0].exchange->result() ? now : route_.next_step(now);
+}
+
+bool Transaction::needs_another_copy(Instant now) const {
+  return std::ranges::all_of(copies_, [&](const Copy& copy) {
+    if (!copy.exchange) return true;
+    const ClientChannel& channel = copy.exchange->channel();
+    return (channel.suspect() || route_.has_left(channel, now)) && may_send_again(channel);
+  });
+}
+
+bool Transaction::may_send_again(const ClientChannel& earlier) const {
+  return options_.resend == Resend::harmless ||
+         (options_.resend == Resend::durable && (earlier.stamp() != kNotDurable || id_->resent));
+}
+
+bool Transaction::is_fresh_enough(const ClientChannel& channel, Instant now) const {
+  if (options_.resend == Resend::harmless) return true;
+  // A copy that is lost with a dead channel fixes the call's stamp, so it is sent blind only with a good one.
+  const bool durable = options_.resend == Resend::durable && channel.stamp() != kNotDurable;
+  if (durable && route_.served_stamp(now) != kNotDurable) return true;
+  return now - channel.last_heard() <= endpoint_.tuning().fresh_for_one_try;
+}
+
+void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Instant now) {
+  if (copies_[0].exchange && copies_[1].exchange) abandon(copies_[1]);
+  if (options_.resend == Resend::durable) {
+    if (!id_) id_ = route_.enrol();
+    id_->resent = doubt_ || has_copies();
+    if (!id_->resent) id_->stamp = std::max({channel->stamp(), route_.served_stamp(now), uint64_t{1}}) - 1;
+  }
+  Copy& copy = copies_[copies_[0].exchange ? 1 : 0];
+  copy.marked_resent = id_ && id_->resent;
+  copy.exchange.emplace(channel, operation_, urgency_,
+                        Encoded(capability_, operation_, id_, request_, route_.pass()), options_,
+                        waiter_.signal, now);
+}
+
+void Transaction::abandon(Copy& copy) {
+  copy.exchange->abandon();
+  const Result<Message>& result = *copy.exchange->result();
+  if (options_.resend != Resend::harmless && (result || result.error().code != Code::not_here)) {
+    doubt_ = result ? Error{Code::outcome_unknown, "the reply came too late"} : result.error();
+    doubt_->code = Code::outcome_unknown;
+  }
+  copy.exchange.reset();
+}
+
+Transaction::Outcome Transaction::judge(Copy& copy) {
+  Result<Message> result = std::move(*copy.exchange->result());
+  const std::shared_ptr<ClientChannel> channel = copy.exchange->release_channel();
+  copy.exchange.reset();
+  const bool others_may_run = options_.resend != Resend::harmless && (doubt_ || has_copies());
+  switch (result ? Code{} : result.error().code) {
+    case Code::not_here:
+      route_.on_refused(*channel, result.error().elsewhere);
+      return std::nullopt;
+    case Code::busy:
+      back_off();
+      return std::nullopt;
+    case Code::forgotten:
+      if (others_may_run) {
+        return fail(Code::outcome_unknown, "the server no longer remembers whether the call took effect");
+      }
+      if (id_) route_.retire(*std::exchange(id_, std::nullopt));
+      back_off();
+      return std::nullopt;
+    case Code::outcome_unknown:
+      if (!may_send_again(*channel)) return result;
+      if (options_.resend == Resend::durable) doubt_ = std::move(result).error();
+      route_.on_refused(*channel, std::nullopt);
+      return std::nullopt;
+    default:
+      route_.on_served(*channel);
+      if (!others_may_run || copy.marked_resent) {
+        answered_ = channel->last_heard();
+        return result;
+      }
+      // This copy was not marked as resent, so the server has not made sure that the other gets the same
+      // answer.
+      doubt_ =
+          Error{Code::outcome_unknown, "the server failed over; the call took effect once or not at all"};
+      return std::nullopt;
+  }
+}
+
+void Transaction::back_off() {
+  not_before_ = endpoint_.loop().now() +
+                jittered(endpoint_.loop(), doubled(1ms, backoffs_++, endpoint_.tuning().longest_busy_pause));
+}
+
+bool Transaction::is_hopeless(Instant now) const {
+  if (has_copies()) return false;
+  const Route::Absence absence = route_.absence();
+  return absence == Route::Absence::for_good ||
+         (absence == Route::Absence::for_now && now - started_ >= kPatienceWithAbsence);
+}
+
+Result<Message> Transaction::give_up() {
+  std::optional<Address> slow_server;
+  for (Copy& copy : copies_) {
+    if (!copy.exchange) continue;
+    if (!copy.exchange->channel().suspect()) slow_server = copy.exchange->channel().peer();
+    abandon(copy);
+  }
+  if (doubt_) return fail(*doubt_);
+  if (slow_server) {
+    return fail(Code::timeout, fmt::format("the server at {} did not answer in time", slow_server->text()));
+  }
+  if (backoffs_ > 0)
+    return fail(Code::timeout, "the server stayed too busy to take the call; try again later");
+  if (options_.deadline <= started_) return fail(Code::timeout, "the time allowed for the call had passed");
+  return fail(Code::unavailable, route_.trouble());
+}
+
+}  // namespace wick::kernel

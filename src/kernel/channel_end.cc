@@ -1,0 +1,197 @@
+#include "kernel/channel_end.h"
+
+namespace wick::kernel {
+namespace {
+
+constexpr uint32_t kNoEcho = 0;
+// A clock is not echoed after this long, because the drift between two clocks would spoil the measurement.
+constexpr Duration kLongestEcho = 1s;
+// Acknowledgements are frequent enough that several cover each packet, so losing one costs nothing.
+constexpr uint32_t kPacketsPerAck = 64;
+constexpr uint32_t kChunksPerSpareCopy = 16;
+constexpr uint32_t kMostSpareCopies = 48;
+// With more loss than this, two copies would both be lost too often.
+constexpr double kHeavyLoss = 0.04;
+constexpr size_t kMostPadding = kMaxFrames / 5;
+
+uint32_t microseconds(Duration time) { return static_cast<uint32_t>(time / 1us); }
+
+}  // namespace
+
+ChannelEnd::ChannelEnd(Endpoint& endpoint, ChannelId id, Address peer, PacketType sends)
+    : endpoint_(endpoint), id_(id), peer_(peer), sends_(sends), last_heard_(now()) {
+  round_trip_.guess(endpoint_.usual_round_trip);
+}
+
+void ChannelEnd::set_keys(const noise::Keys& keys) {
+  sealer_ = Cipher::create(keys.send);
+  opener_ = Cipher::create(keys.receive);
+  last_heard_ = now();
+}
+
+void ChannelEnd::on_handshake(ClockReading server_clock, std::optional<Duration> round_trip) {
+  clock_to_echo_ = server_clock;
+  if (round_trip) endpoint_.usual_round_trip = round_trip_.add(*round_trip, last_heard_);
+}
+
+bool ChannelEnd::receive(std::span<uint8_t> datagram) {
+  if (!opener_ || datagram.size() < kFramesOffset + kTagSize) return false;
+  const std::span header = datagram.first(kSealedHeaderSize);
+  const std::span text = datagram.first(datagram.size() - kTagSize).subspan(kSealedHeaderSize);
+  const auto number = get_big_endian<uint64_t>(&header[kPrefixSize]);
+  if (!arrived_.is_new(number) || !opener_->open(number, header, text)) return false;
+  Reader reader(view_of(text));
+  const bool after_gap = number > arrived_.newest() + 1;
+  arrived_.add(number);
+  endpoint_.loss.on_packet(after_gap);
+  last_heard_ = now();
+  on_packet(read_timestamps(reader));
+
+  for (Frame frame; !reader.rest().empty() && read_frame(reader, frame);) {
+    if (frame.type == FrameType::ack) {
+      if (outflow_) outflow_->on_ack(frame.ack);
+      on_ack(frame.ack);
+      continue;
+    }
+    if (frame.type == FrameType::chunk || frame.type == FrameType::last_chunk) note_chunk(frame);
+    on_frame(frame);
+  }
+  if (outflow_) outflow_->on_peer_heard();
+  if (after_gap) on_gap();
+  return true;
+}
+
+void ChannelEnd::acknowledge_soon() {
+  ack_due_ = true;
+  endpoint_.flush_soon(*this);
+}
+
+Timestamps ChannelEnd::read_timestamps(Reader& reader) {
+  clock_to_echo_ = reader.number<uint32_t>();
+  const auto echo = reader.number<uint32_t>();
+  if (echo == kNoEcho) return {*clock_to_echo_, std::nullopt};
+  const Duration believed = round_trip_.add(between(echo, reading_at(last_heard_)), last_heard_);
+  endpoint_.usual_round_trip = round_trip_.shortest();
+  if (outflow_) outflow_->on_round_trip(believed);
+  return {*clock_to_echo_, echo};
+}
+
+uint32_t ChannelEnd::server_clock() const {
+  return sends_ == PacketType::to_server ? clock_to_echo_.value_or(0) : reading_at(last_heard_);
+}
+
+void ChannelEnd::note_chunk(const Frame& chunk) {
+  if (chunk.total > kChunkSize) {
+    earn_spare_copies(last_heard_);
+    message_tail_heard_ |= chunk.index + 1 >= chunks_in(chunk.total);
+  }
+  if (arrived_.newest() - newest_acknowledged_ >= kPacketsPerAck) {
+    ack_due_ = true;
+    flush();
+  } else if (chunk.type == FrameType::last_chunk) {
+    acknowledge_soon();
+  }
+}
+
+void ChannelEnd::earn_spare_copies(Instant now) {
+  copy_credit_ = std::min(copy_credit_ + 1, kMostSpareCopies * kChunksPerSpareCopy);
+  last_chunk_at_ = now;
+}
+
+bool ChannelEnd::take_spare_copy() {
+  if (copy_credit_ < kChunksPerSpareCopy) return false;
+  copy_credit_ -= kChunksPerSpareCopy;
+  return true;
+}
+
+size_t ChannelEnd::copies_of_gathered(Instant now) {
+  if (now - last_chunk_at_ > endpoint_.tuning().beside_bulk) return 1;
+  // A packet with only an acknowledgement is not copied, since the next one makes up for its loss. At the end
+  // of a message there may be no next one.
+  const bool only_ack =
+      gathered_size_ == Ack::kFrameSize && gathered_[0] == std::to_underlying(FrameType::ack);
+  if (!std::exchange(message_tail_heard_, false) && only_ack) return 1;
+  const double loss = arrived_.share_missing();
+  if (loss == 0 || !take_spare_copy()) return 1;
+  return loss > kHeavyLoss && take_spare_copy() ? 3 : 2;
+}
+
+Writer ChannelEnd::add_frame(size_t size) {
+  if (gathered_size_ + size > kMaxFrames) send_gathered(true);
+  const size_t offset = std::exchange(gathered_size_, gathered_size_ + size);
+  if (gathered_.size() < gathered_size_) gathered_.resize(gathered_size_);
+  endpoint_.flush_soon(*this);
+  return Writer(&gathered_[offset]);
+}
+
+void ChannelEnd::add_ticket_frame(FrameType type, Ticket ticket) {
+  Writer out = add_frame(kTicketFrameSize);
+  write_ticket(out, type, ticket);
+}
+
+Writer ChannelEnd::add_message(Ticket ticket, size_t size) {
+  Writer out = add_frame(kMessageHeaderSize + size);
+  return write_ticket(out, FrameType::message, ticket).number(static_cast<uint16_t>(size));
+}
+
+void ChannelEnd::add_close(size_t slots, size_t first, std::span<const uint32_t> started) {
+  Writer out = add_frame(kCloseHeaderSize + started.size_bytes());
+  write_type(out, FrameType::close).number(static_cast<uint16_t>(slots)).number(static_cast<uint16_t>(first));
+  out.number(static_cast<uint16_t>(started.size_bytes()));
+  for (const uint32_t sequence : started) out.number(sequence);
+}
+
+void ChannelEnd::add_ack() {
+  ack_due_ = false;
+  const Ack ack = arrived_.ack();
+  newest_acknowledged_ = ack.newest;
+  Writer out = add_frame(Ack::kFrameSize);
+  write_type(out, FrameType::ack).number(ack.newest);
+  for (const uint64_t word : ack.words) out.number(word);
+}
+
+void ChannelEnd::flush() {
+  if (ack_due_) add_ack();
+  send_gathered(false);
+  endpoint_.send_burst();
+}
+
+void ChannelEnd::send_gathered(bool more_follow) {
+  if (gathered_size_ == 0) return;
+  const Instant time = now();
+  const size_t copies = more_follow ? 1 : copies_of_gathered(time);
+  char* packet = endpoint_.next_packet(peer_);
+  const uint64_t number = write_header(packet, time);
+  Writer out(packet + kFramesOffset);
+  const size_t spare = kMaxFrames - gathered_size_;
+  out.bytes({gathered_.data(), std::exchange(gathered_size_, 0)});
+  // A nearly full packet is padded, because only full packets can be followed in a burst, and a burst costs
+  // little more than one packet.
+  if (more_follow && spare <= kMostPadding) out.zeros(spare);
+  const std::span bytes(reinterpret_cast<uint8_t*>(packet), out.position() - packet);
+  sealer_->seal(number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
+  const size_t size = bytes.size() + kTagSize;
+  endpoint_.add_to_burst(size);
+  for (size_t copy = 1; copy < copies; ++copy) {
+    packet = static_cast<char*>(std::memmove(endpoint_.next_packet(peer_), packet, size));
+    endpoint_.add_to_burst(size);
+  }
+}
+
+uint64_t ChannelEnd::write_header(char* packet, Instant now) {
+  uint32_t echo = kNoEcho;
+  if (clock_to_echo_ && now - last_heard_ < kLongestEcho) {
+    echo = std::max(*clock_to_echo_ + microseconds(now - last_heard_), kNoEcho + 1);
+  }
+  clock_to_echo_.reset();
+  const uint64_t number = next_packet_++;
+  write_prefix(packet, sends_, id_).number(number).number(reading_at(now)).number(echo);
+  return number;
+}
+
+Outflow& ChannelEnd::outflow() {
+  if (!outflow_) outflow_ = std::make_unique<Outflow>(*this);
+  return *outflow_;
+}
+
+}  // namespace wick::kernel

@@ -1,0 +1,234 @@
+#include "kernel/serving/server_channel.h"
+
+#include "kernel/serving/acceptor.h"
+#include "kernel/serving/inbox.h"
+
+namespace wick::kernel {
+
+ServerChannel::ServerChannel(Acceptor& acceptor, std::shared_ptr<Inbox> inbox, ChannelId id, Address peer,
+                             Welcome welcome, const ClientClock& clock)
+    : ChannelEnd(acceptor.endpoint(), id, peer, PacketType::to_client),
+      acceptor_(acceptor),
+      serial_(acceptor.enrol(*this)),
+      inbox_(std::move(inbox)),
+      client_clock_(clock),
+      welcome_(std::move(welcome.packet)) {
+  set_keys(welcome.keys);
+  ++endpoint().counters().server_channels;
+}
+
+ServerChannel::~ServerChannel() {
+  for (Slot& slot : slots_) drop_assembly(slot);
+  account(-kept_bytes_);
+  acceptor_.strike_off(serial_);
+  --endpoint().counters().server_channels;
+}
+
+bool ServerChannel::worn_out() const { return packets_exchanged() > acceptor_.limits().packets_per_key; }
+
+// When the packet being read reached this machine.
+Instant ServerChannel::arrival() {
+  if (!arrival_) arrival_ = endpoint().arrival(peer(), last_heard());
+  return *arrival_;
+}
+
+void ServerChannel::on_packet(const Timestamps& packet) {
+  client_clock_.note(packet.clock, last_heard());
+  arrival_.reset();
+  requests_in_packet_ = 0;
+  if (!confirmed()) std::string().swap(welcome_);
+}
+
+void ServerChannel::on_frame(const Frame& frame) {
+  switch (frame.type) {
+    case FrameType::message:
+      return on_message(frame);
+    case FrameType::chunk:
+    case FrameType::last_chunk:
+      return on_chunk(frame);
+    case FrameType::cancel:
+      return on_cancel(frame.ticket);
+    case FrameType::ping: {
+      // A ping that was already in the socket when the last pong left needs no pong of its own.
+      if (arrival() < last_pong_) return;
+      last_pong_ = last_heard();
+      Writer out = add_frame(1 + sizeof(uint64_t));
+      write_type(out, FrameType::pong).number(inbox_->stamp());
+      return;
+    }
+    case FrameType::close:
+      closed_by_client_ = true;
+      return;
+    default:
+      return;
+  }
+}
+
+void ServerChannel::on_message(const Frame& frame) {
+  Slot& slot = slot_of(frame.ticket);
+  if (frame.ticket.sequence == slot.sequence) return repeat_answer(frame.ticket, slot);
+  if (frame.ticket.sequence < slot.sequence) return;
+  move_on(frame.ticket, slot);
+  admit(frame.ticket, frame.data, nullptr);
+}
+
+void ServerChannel::on_chunk(const Frame& frame) {
+  if (frame.ticket.sequence > slot_of(frame.ticket).sequence) {
+    Slot& fresh = slot_of(frame.ticket);
+    move_on(frame.ticket, fresh);
+    fresh.promised = true;
+    fresh.state = State::receiving;
+    if (!acceptor_.reserve_assembly(frame.total)) return refuse(frame.ticket);
+    fresh.assembly = std::make_unique<Assembly>(frame.total);
+  }
+  Slot& slot = slot_of(frame.ticket);
+  if (frame.ticket.sequence != slot.sequence || !slot.assembly || !slot.assembly->add(frame)) return;
+  const Bytes whole = slot.assembly->bytes();
+  drop_assembly(slot);
+  admit(frame.ticket, whole.view(), &whole);
+}
+
+void ServerChannel::on_cancel(Ticket ticket) {
+  Slot& slot = slot_of(ticket);
+  if (ticket.sequence >= slot.sequence) move_on(ticket, slot);
+}
+
+void ServerChannel::repeat_answer(Ticket ticket, Slot& slot) {
+  ++endpoint().counters().duplicate_requests;
+  // A copy that was already here when the reply left does not show that the reply was lost.
+  if (slot.state == State::finished && arrival() < slot.since) return;
+  if (slot.state == State::queued && arrival() < slot.since + endpoint().tuning().brief_queue) return;
+  if (!slot.kept_reply.empty()) {
+    add_message(ticket, slot.kept_reply.size()).bytes(slot.kept_reply);
+  } else {
+    slot.promised = true;
+    add_ticket_frame(FrameType::working, ticket);
+  }
+}
+
+// The acknowledgement shows the client which packet was lost. A client with few calls at once has already
+// found that out by its timer.
+void ServerChannel::on_gap() {
+  if (slots_.size() >= kManyCalls) acknowledge_soon();
+}
+
+void ServerChannel::admit(Ticket ticket, std::string_view bytes, const Bytes* owner) {
+  Slot& slot = slots_[ticket.slot];
+  slot.state = State::queued;
+  slot.since = arrival();
+  const Instant now = last_heard();
+  Request request{.from = peer(), .clock_level_since = client_clock_.level_since()};
+  const Result<RequestTerms> terms = decode_request(bytes, owner, request);
+  if (!terms) return reply(ticket, fail(terms.error()), {}, now);
+  slot.urgency = request.urgency = acceptor_.class_of(request);
+  const Origin origin{.channel = serial_,
+                      .ticket = ticket,
+                      .size = bytes.size(),
+                      .arrived = arrival(),
+                      .deadline = terms->patience ? arrival() + *terms->patience : kNever,
+                      .urgency = slot.urgency,
+                      .favoured = endpoint().favours(peer())};
+
+  Pacer& pacer = acceptor_.pacer();
+  const bool first_in_packet = requests_in_packet_++ == 0;
+  if (!origin.favoured) pacer.on_arrival({origin.urgency, origin.size, terms->demand, first_in_packet}, now);
+  // A full port also asks for a gap. A plain `busy` slows only its own call, and refusing a crowd's calls
+  // again and again would take the whole core.
+  if (inbox_->full()) return refuse(ticket, endpoint().tuning().gap_when_full);
+  const bool hopeless =
+      !origin.favoured && now + 2 * pacer.time_to_serve(inbox_->ahead_of(origin.urgency)) > origin.deadline;
+  if (hopeless || !acceptor_.has_room(origin.size)) return refuse(ticket);
+  const Result<void> queued = inbox_->push(std::move(request), origin, now);
+  if (!queued) reply(ticket, fail(queued.error()), {}, now);
+}
+
+void ServerChannel::refuse(Ticket ticket, Duration least_gap) {
+  ++endpoint().counters().busy_replies;
+  reply(ticket, fail(Code::busy), {}, last_heard(), least_gap);
+}
+
+bool ServerChannel::start(Ticket ticket) {
+  Slot& slot = slots_[ticket.slot];
+  if (slot.sequence != ticket.sequence || slot.state != State::queued) return false;
+  slot.state = State::running;
+  slot.last_started = ticket.sequence;
+  return true;
+}
+
+void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtServer stay, Instant now,
+                          Duration least_gap) {
+  Slot& slot = slots_[ticket.slot];
+  if (slot.sequence != ticket.sequence || slot.state == State::finished) return;
+  slot.state = State::finished;
+  slot.since = now;
+  drop_assembly(slot);
+  Pacer& pacer = acceptor_.pacer();
+  const bool paced = !endpoint().favours(peer());
+  if (paced && result) pacer.on_reply(slot.urgency, result->body.size() + result->bulk.size(), now);
+  const Duration gap = paced ? std::max(least_gap, pacer.gap(slot.urgency, now)) : 0ns;
+  if (gap > 0ns) ++endpoint().counters().gaps_asked;
+  const Encoded encoded(result, inbox_->stamp(), stay, gap);
+  if (slot.promised || encoded.size() > kMaxWholeMessage) {
+    slot.promised = true;
+    return outflow().send(ticket, encoded);
+  }
+  const size_t capacity = slot.kept_reply.capacity();
+  slot.kept_reply.resize(encoded.size());
+  account(static_cast<int64_t>(slot.kept_reply.capacity() - capacity));
+  Writer out(slot.kept_reply.data());
+  encoded.write(out);
+  add_message(ticket, encoded.size()).bytes(slot.kept_reply);
+}
+
+void ServerChannel::refuse_incomplete() {
+  for (size_t i = 0; i < slots_.size(); ++i) {
+    if (slots_[i].assembly) refuse({static_cast<uint16_t>(i), slots_[i].sequence});
+  }
+}
+
+void ServerChannel::say_goodbye() {
+  if (!confirmed()) return;
+  constexpr size_t kSlotsPerFrame = (kMaxFrames - kCloseHeaderSize) / sizeof(uint32_t);
+  std::vector<uint32_t> started;
+  started.reserve(slots_.size());
+  for (const Slot& slot : slots_) started.push_back(slot.last_started);
+  // The goodbye is sent twice, because nobody will be left to repair its loss.
+  for (int copy = 0; copy < 2; ++copy) {
+    for (size_t first = 0; first == 0 || first < started.size(); first += kSlotsPerFrame) {
+      const size_t count = std::min(kSlotsPerFrame, started.size() - first);
+      add_close(started.size(), first, std::span(started).subspan(first, count));
+    }
+    flush();
+  }
+}
+
+ServerChannel::Slot& ServerChannel::slot_of(Ticket ticket) {
+  if (ticket.slot >= slots_.size()) {
+    account(static_cast<int64_t>((ticket.slot + 1 - slots_.size()) * sizeof(Slot)));
+    slots_.resize(ticket.slot + 1);
+  }
+  return slots_[ticket.slot];
+}
+
+void ServerChannel::move_on(Ticket ticket, Slot& slot) {
+  if (slot.promised) withdraw(ticket.slot);
+  drop_assembly(slot);
+  slot.kept_reply.clear();
+  slot.sequence = ticket.sequence;
+  slot.state = State::finished;
+  slot.promised = false;
+}
+
+void ServerChannel::drop_assembly(Slot& slot) {
+  if (!slot.assembly) return;
+  acceptor_.usage().assembling -= slot.assembly->size();
+  slot.assembly.reset();
+}
+
+void ServerChannel::account(int64_t bytes) {
+  kept_bytes_ += bytes;
+  acceptor_.usage().replies += bytes;
+  endpoint().counters().kept_reply_bytes += bytes;
+}
+
+}  // namespace wick::kernel

@@ -1,0 +1,73 @@
+#include "kernel/wire/packet.h"
+
+#include <algorithm>
+
+#include "kernel/wire/envelope.h"
+
+namespace wick::kernel {
+namespace {
+
+bool read_ticket(Reader& reader, Ticket& ticket) {
+  ticket.slot = reader.number<uint16_t>();
+  ticket.sequence = reader.number<uint32_t>();
+  return ticket.slot < kMaxSlots && ticket.sequence != 0;
+}
+
+void read_data(Reader& reader, Frame& frame) { frame.data = reader.bytes(reader.number<uint16_t>()); }
+
+bool read_chunk(Reader& reader, Frame& frame) {
+  frame.total = reader.number<uint32_t>();
+  frame.index = reader.number<uint32_t>();
+  read_data(reader, frame);
+  return frame.total <= kMaxEncodedSize && frame.index < chunks_in(frame.total) + stripes_in(frame.total) &&
+         frame.data.size() == size_of_chunk(frame.total, frame.index);
+}
+
+bool read_fields(Reader& reader, Frame& frame) {
+  switch (frame.type) {
+    case FrameType::message:
+      if (!read_ticket(reader, frame.ticket)) return false;
+      read_data(reader, frame);
+      return true;
+    case FrameType::chunk:
+    case FrameType::last_chunk:
+      return read_ticket(reader, frame.ticket) && read_chunk(reader, frame);
+    case FrameType::ack:
+      frame.ack.newest = reader.number<uint64_t>();
+      for (uint64_t& word : frame.ack.words) word = reader.number<uint64_t>();
+      return true;
+    case FrameType::working:
+    case FrameType::cancel:
+      return read_ticket(reader, frame.ticket);
+    case FrameType::ping:
+      return true;
+    case FrameType::pong:
+      frame.stamp = reader.number<uint64_t>();
+      return true;
+    case FrameType::close:
+      frame.total = reader.number<uint16_t>();
+      frame.ticket = {reader.number<uint16_t>(), 0};
+      read_data(reader, frame);
+      return frame.data.size() % sizeof(uint32_t) == 0;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<Prefix> read_prefix(std::string_view datagram) {
+  if (datagram.size() < kHintSize) return std::nullopt;
+  Reader reader(datagram);
+  return Prefix{PacketType{reader.number<uint8_t>()}, reader.number<ChannelId>()};
+}
+
+Writer write_prefix(void* out, PacketType type, ChannelId channel) {
+  return Writer(out).number(std::to_underlying(type)).number(channel);
+}
+
+bool read_frame(Reader& reader, Frame& frame) {
+  frame.type = FrameType{reader.number<uint8_t>()};
+  return read_fields(reader, frame) && reader.ok();
+}
+
+}  // namespace wick::kernel

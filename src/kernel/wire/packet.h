@@ -1,0 +1,138 @@
+// The layout of datagrams, and of the frames inside sealed ones. docs/internals/kernel.md has the tables.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "kernel/wire/wire.h"
+#include "platform/socket.h"
+
+namespace wick::kernel {
+
+inline constexpr uint8_t kProtocolVersion = 3;
+
+using ChannelId = uint64_t;
+using Cookie = uint64_t;
+
+// Every datagram begins with its type and its channel. In `hello` and the hints, the version comes next, and
+// that much stays the same in all versions.
+enum class PacketType : uint8_t {
+  hello = 1,
+  welcome = 2,
+  to_server = 3,
+  to_client = 4,
+  // Hints. Anyone can forge them, so they only ever make a client probe or look elsewhere.
+  other_version = 5,
+  no_such_port = 6,
+  no_such_channel = 7,
+  // A server that is flooded with hellos sends this. The client must send its hello again, followed by the
+  // cookie.
+  cookie = 8,
+};
+
+inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);
+inline constexpr size_t kHintSize = kPrefixSize + 1;
+inline constexpr size_t kCookiePacketSize = kPrefixSize + sizeof(Cookie);
+inline constexpr size_t kHelloSize = 128;
+inline constexpr size_t kTagSize = 16;
+inline constexpr size_t kSealedHeaderSize = kPrefixSize + 8;
+// The frames follow the header and two timestamps.
+inline constexpr size_t kFramesOffset = kSealedHeaderSize + 8;
+inline constexpr size_t kMaxFrames = kMaxDatagram - kFramesOffset - kTagSize;
+
+struct Prefix {
+  PacketType type{};
+  ChannelId channel = 0;
+};
+
+// Nothing if the datagram is shorter than the shortest packet.
+std::optional<Prefix> read_prefix(std::string_view datagram);
+Writer write_prefix(void* out, PacketType type, ChannelId channel);
+
+// Names a call within its channel. A slot holds one call at a time, and its sequence only rises.
+struct Ticket {
+  uint16_t slot = 0;
+  uint32_t sequence = 0;
+
+  bool operator==(const Ticket&) const = default;
+};
+
+inline constexpr size_t kMaxSlots = 16384;
+
+// A zero, or any other byte that begins no frame, ends the packet.
+enum class FrameType : uint8_t {
+  message = 1,     // A whole request or reply. The client's timer repairs its loss.
+  chunk = 2,       // Part of one. Its sender repairs its loss.
+  last_chunk = 3,  // The same, at the end of a burst: acknowledge it at once.
+  ack = 4,
+  working = 5,  // The server has the request, and will send the reply as chunks.
+  cancel = 6,
+  ping = 7,
+  pong = 8,
+  close = 9,
+};
+
+inline constexpr size_t kTicketFrameSize = 7;
+inline constexpr size_t kMessageHeaderSize = kTicketFrameSize + 2;
+inline constexpr size_t kChunkHeaderSize = kTicketFrameSize + 10;
+inline constexpr size_t kMaxWholeMessage = kMaxFrames - kMessageHeaderSize;
+inline constexpr size_t kChunkSize = kMaxFrames - kChunkHeaderSize;
+inline constexpr size_t kCloseHeaderSize = 7;
+
+constexpr uint32_t chunks_in(size_t size) { return (size + kChunkSize - 1) / kChunkSize; }
+
+// How many chunks of parity may follow a message's own. See kernel/bulk/parity.h.
+constexpr uint32_t stripes_in(size_t size) {
+  constexpr uint32_t kStripeWidth = 4;
+  return size <= kChunkSize ? 0 : (chunks_in(size) + kStripeWidth - 1) / kStripeWidth;
+}
+
+constexpr size_t size_of_chunk(size_t size, uint32_t index) {
+  return index + 1 == chunks_in(size) ? size - index * kChunkSize : kChunkSize;
+}
+
+// Which recent packets have arrived. The last word of the bitmap is the one that holds `newest`.
+struct Ack {
+  static constexpr size_t kWords = 5;
+  static constexpr size_t kFrameSize = 1 + 8 + 8 * kWords;
+
+  uint64_t newest = 0;
+  std::array<uint64_t, kWords> words{};
+
+  bool covers(uint64_t packet) const {
+    const uint64_t age = newest / 64 - packet / 64;
+    return age < kWords && (words[kWords - 1 - age] >> packet % 64 & 1) != 0;
+  }
+  bool covers_any(uint64_t first, uint64_t end) const {
+    if (newest < end) return newest >= first;
+    while (first < end && !covers(first)) ++first;
+    return first < end;
+  }
+  // Neither this acknowledgement nor a later one can tell of the packet.
+  bool has_passed(uint64_t packet) const { return packet / 64 + kWords <= newest / 64; }
+};
+
+// Each type uses some of the fields.
+struct Frame {
+  FrameType type{};
+  Ticket ticket;       // In `close`, the slot is the first that `data` describes.
+  uint32_t total = 0;  // Chunks: the size of the whole message. `close`: the number of slots.
+  uint32_t index = 0;
+  uint64_t stamp = 0;
+  std::string_view data;
+  Ack ack;
+};
+
+// False if the frame is malformed. A chunk that passes fits its message exactly.
+bool read_frame(Reader& reader, Frame& frame);
+
+inline Writer& write_type(Writer& out, FrameType type) { return out.number(std::to_underlying(type)); }
+
+inline Writer& write_ticket(Writer& out, FrameType type, Ticket ticket) {
+  return write_type(out, type).number(ticket.slot).number(ticket.sequence);
+}
+
+}  // namespace wick::kernel

@@ -1,0 +1,126 @@
+#include "mount/behind/batch.h"
+
+#include <ranges>
+
+#include "client/files/staging.h"
+#include "client/names/name_calls.h"
+
+namespace wick::mount {
+
+Batch::Change* Batch::find(const Inode& directory, const std::string& name) {
+  const auto part = parts.find(directory.entry.capability.object);
+  if (part == parts.end()) return nullptr;
+  const auto change = part->second.changes.find(name);
+  return change == part->second.changes.end() ? nullptr : &change->second;
+}
+
+bool Batch::makes(uint64_t directory) const {
+  const auto part = parts.find(directory);
+  return part != parts.end() && part->second.made;
+}
+
+bool Batch::only_empties(uint64_t directory) const {
+  const auto removes = [](const Change& change) {
+    const auto* edit = std::get_if<NameChange>(&change.what);
+    return edit != nullptr && std::holds_alternative<Removal>(edit->action);
+  };
+  const auto part = parts.find(directory);
+  return part == parts.end() ||
+         (!part->second.made && std::ranges::all_of(part->second.changes | std::views::values, removes));
+}
+
+BatchCall write_batch(const Client& client, Batch& batch,
+                      const std::function<NameChange(Inode&)>& change_for) {
+  BatchCall call;
+  auto& resting_on = *call.request.mutable_origin()->mutable_directories();
+  for (const ClaimedNameRef& name : batch.names) resting_on.Add(name->claim->id());
+  const std::set removed(batch.removed.begin(), batch.removed.end());
+  std::vector<uint64_t> order = batch.removed;
+  std::erase_if(order, [&](uint64_t object) { return !batch.touches(object); });
+  std::ranges::copy_if(batch.parts | std::views::keys, std::back_inserter(order),
+                       [&](uint64_t object) { return !removed.contains(object); });
+  for (const uint64_t object : order) {
+    Batch::Part& part = batch.parts.at(object);
+    const Capability& capability = part.directory->entry.capability;
+    proto::BatchRequest::Part& wire = *call.request.add_parts();
+    wire.set_directory(capability.wire());
+    wire.mutable_changes()->set_file_pass(client.login.file_pass.wire());
+    if (part.claimed && !removed.contains(object)) wire.set_modified(part.modified);
+    if (part.made) {
+      proto::BatchRequest::Made& made = *call.request.add_made();
+      made.set_object(object);
+      made.set_spare_of(part.spare_of);
+      *made.mutable_claim() = part.claimed->claim->terms();
+    } else {
+      call.addressee = capability;
+      if (part.claimed) resting_on.Add(part.claimed->claim->id());
+    }
+
+    for (const ClaimedRef& child : part.removed) resting_on.Add(child->claim->id());
+
+    const size_t bulk_before = call.bulk.size();
+    std::vector<BatchCall::Place> renames;
+    std::vector<BatchCall::Place> homes;
+    for (auto& named : part.changes) {
+      auto& [name, change] = named;
+      if (const auto* rename = std::get_if<Batch::Rename>(&change.what)) {
+        proto::RenameRequest& request = *wire.add_renames();
+        request.set_from_directory(rename->from_directory.wire());
+        request.set_from_name(rename->from_name);
+        request.set_name(name);
+        request.set_changed(change.changed);
+        renames.emplace_back(&part, &named);
+      } else if (const auto* mkdir = std::get_if<Batch::MakeDirectory>(&change.what)) {
+        proto::BatchRequest::Home& home = *wire.add_homes();
+        home.set_name(name);
+        home.set_object(mkdir->directory->object());
+        home.set_mode(mkdir->mode);
+        home.set_changed(change.changed);
+        homes.emplace_back(&part, &named);
+      } else if (!std::holds_alternative<Batch::RenamedAway>(change.what)) {
+        const auto* save = std::get_if<Batch::Save>(&change.what);
+        NameChange edit = save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what);
+        if (change.own_version != 0) edit.options.changed = change.changed;
+        // Under a claim the condition has been checked already, perhaps against a version of the job's own.
+        if (part.claimed) edit.options.if_version.reset();
+        proto::NameEdit& written = *wire.mutable_changes()->add_edits();
+        name_calls::write_edit(client.session.loop(), edit, written, call.bulk);
+        if (Upload* upload = std::get_if<Upload>(&edit.action))
+          call.uploads.emplace_back(&written, std::move(*upload));
+        if (!std::holds_alternative<Removal>(edit.action)) call.places.emplace_back(&part, &named);
+        if (!part.claimed) call.cached.push_back({capability, name});
+      }
+    }
+    wire.set_bulk_size(call.bulk.size() - bulk_before);
+    for (const auto* later : {&renames, &homes}) std::ranges::copy(*later, std::back_inserter(call.places));
+  }
+  return call;
+}
+
+Result<std::vector<Entry>> BatchCall::send(const Client& client,
+                                           const std::function<bool(const TouchedName&)>& may_cache) {
+  const Via via{.deadline = client.deadline(), .bulk = bulk.empty() ? Bytes() : Bytes(std::move(bulk))};
+  const proto::DirectoryStub stub(client.session.kernel());
+  std::vector<Entry> entries;
+  WICK_TRY(name_calls::send_past_gate(client, cached, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    request.mutable_origin()->MergeFrom(origin);
+    Result<proto::Changed> changed = stub.batch(addressee, request, via);
+    while (!changed && files::was_upload_lost(changed.error(), client.session.loop().now(), via.deadline)) {
+      if (!WICK_TRY(name_calls::renew_uploads(client.session.loop(), uploads))) break;
+      changed = stub.batch(addressee, request, via);
+    }
+    if (!changed) return fail(changed.error());
+    entries = WICK_TRY(name_calls::entries_of(*changed));
+    if (entries.size() != places.size()) return fail(Code::outcome_unknown, "the reply is malformed");
+    auto touched = cached.begin();
+    for (size_t index = 0; index < places.size(); ++index) {
+      if (places[index].first->claimed) continue;
+      if (may_cache(*touched)) touched->afterwards = entries[index];
+      ++touched;
+    }
+    return {};
+  }));
+  return entries;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,66 @@
+// The single names that a job has claimed, in directories that it shares with others. Nobody else can read or
+// change one without asking first, so a file can be closed under it and committed later.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "client/claims/claim.h"
+#include "wick/names.h"
+
+namespace wick::mount {
+
+struct ClaimedName {
+  enum class State : uint8_t {
+    asked,      // The servers have not answered yet.
+    held,       // They have granted it.
+    returning,  // It is being given back, so no more closes may rely on it.
+    ended,
+  };
+
+  Capability directory;
+  std::string name;
+  State state = State::asked;
+  uint64_t last_batch = 0;  // The last batch that rests on it.
+  Instant last_used = {};
+  std::unique_ptr<Claim> claim = nullptr;
+};
+using ClaimedNameRef = std::shared_ptr<ClaimedName>;
+
+class ClaimedNames {
+ public:
+  // `settle` blocks until nothing that the job has done relies on the claim any more.
+  ClaimedNames(const Client& client, std::function<void(const ClaimedName&)> settle);
+
+  // In any state but `ended`; null if there is none.
+  ClaimedNameRef find(const Capability& directory, const std::string& name) const;
+  // Null unless a change to the name may be left behind now. Never blocks.
+  ClaimedNameRef find_open(const Capability& directory, const std::string& name) const;
+  std::vector<ClaimedNameRef> all() const;
+
+  // Blocks until the name is claimed. False if another machine is using it, or if it is not at that version.
+  bool take(const Capability& directory, const std::string& name, std::optional<uint64_t> if_version);
+
+  // Commits what rests on the name's claim, if it has one, and lets that go. Blocks.
+  void give_back(const Capability& directory, const std::string& name);
+  // The same in the background. No close relies on the claim from now on.
+  void give_back_soon(const Capability& directory, const std::string& name);
+  // For a claim on which nothing rests.
+  void end(const ClaimedNameRef& name);
+
+ private:
+  Result<void> ask_for(ClaimedName& name, std::optional<uint64_t> if_version);
+  void keep(const ClaimedNameRef& name, std::optional<uint64_t> if_version);
+  void recall(ClaimedName& name);
+
+  Client client_;
+  Loop& loop_;
+  std::function<void(const ClaimedName&)> settle_;
+  std::map<std::pair<uint64_t, std::string>, ClaimedNameRef> claimed_;  // By directory and name.
+  Signal changed_;
+  Threads keepers_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,314 @@
+#include "mount/behind/commit_queue.h"
+
+#include <ranges>
+
+#include "client/leases/output_gate.h"
+#include "client/leases/permits.h"
+#include "mount/tree.h"
+#include "protocol/claim_limits.h"
+#include "protocol/outage.h"
+#include "protocol/safety_times.h"
+
+namespace wick::mount {
+namespace {
+
+// A batch holds a server's loop for about 10 µs a change.
+constexpr size_t kFullBatch = 512;
+static_assert(kFullBatch + 8 <= kMaxJobBatch);
+constexpr Duration kPatienceWithClaim = 100ms;
+constexpr size_t kMostBatches = 64;
+constexpr size_t kMostChanges = 4 * kFullBatch;
+
+std::vector<InodeRef> drafts_of(const Batch::Part& part) {
+  std::vector<InodeRef> drafts;
+  for (const Batch::Change& change : part.changes | std::views::values) {
+    if (const auto* save = std::get_if<Batch::Save>(&change.what)) drafts.push_back(save->inode);
+  }
+  return drafts;
+}
+
+}  // namespace
+
+CommitQueue::CommitQueue(Tree& tree)
+    : tree_(tree), changed_(tree.loop), uploads_(tree.loop, tree.publisher), sender_(tree.loop) {}
+
+Batch::Part& CommitQueue::part_for(const InodeRef& directory, const ClaimedRef& claimed) {
+  const uint64_t object = directory->entry.capability.object;
+  if (open_) {
+    const auto part = open_->parts.find(object);
+    const bool differs = part != open_->parts.end() &&
+                         (part->second.claimed != claimed || part->second.directory != directory);
+    if (differs || open_->group != group_of(object)) seal();
+  }
+  if (!open_) {
+    open_ = std::make_unique<Batch>(++last_number_, group_of(object));
+    if (sender_.size() == 0) sender_.spawn([this] { send_batches(); });
+  }
+  const auto [part, added] = open_->parts.try_emplace(object, directory, claimed);
+  open_->size += added ? 2 : 1;
+  if (claimed) {
+    claimed->last_batch = open_->number;
+    claimed->last_changed = tree_.loop.now();
+    part->second.modified = claimed->modified;
+  }
+  return part->second;
+}
+
+Batch::Change* CommitQueue::open_change(const Place& place) {
+  return open_ == nullptr ? nullptr : open_->find(*place.parent, place.name);
+}
+
+void CommitQueue::add(const Place& place, const ClaimedRef& claimed, Batch::Change change, Duration delay) {
+  if (change.own_version != 0) change.changed = claimed->find(place.name)->changed;
+  part_for(place.parent, claimed).changes.insert_or_assign(place.name, std::move(change));
+  send_within(delay);
+  ++place.parent->directory->changes;
+  ++tree_.loop.counter("mount_changes_behind_total");
+}
+
+void CommitQueue::rest_on(const ClaimedNameRef& name) {
+  if (std::exchange(name->last_batch, open_->number) != open_->number) open_->names.push_back(name);
+}
+
+void CommitQueue::seal() {
+  if (!open_) return;
+  open_->sealed = tree_.loop.now();
+  sealed_.push_back(std::move(open_));
+  changed_.notify_all();
+}
+
+void CommitQueue::send_within(Duration delay) {
+  if (open_->size >= kFullBatch) return seal();
+  if (tree_.loop.now() + delay >= open_->due) return;
+  open_->due = tree_.loop.now() + delay;
+  changed_.notify_all();
+}
+
+void CommitQueue::put_off() {
+  if (open_->due > tree_.loop.now()) open_->due = std::max(open_->due, tree_.loop.now() + kPatienceWithClaim);
+}
+
+void CommitQueue::release_later(const std::string& name, std::unique_ptr<Reservation> reservation) {
+  if (reservation && reservation->token() != 0 && !empty())
+    (open_ ? open_ : sealed_.back())->reservations.emplace_back(name, std::move(reservation));
+}
+
+bool CommitQueue::keeps_reserved(const std::string& name) const {
+  const auto keeps = [&](const std::unique_ptr<Batch>& batch) {
+    return batch && std::ranges::any_of(batch->reservations,
+                                        [&](const auto& each) { return name.empty() || each.first == name; });
+  };
+  return keeps(open_) || std::ranges::any_of(sealed_, keeps);
+}
+
+bool CommitQueue::touches(uint64_t directory) const {
+  const auto has_it = [&](const std::unique_ptr<Batch>& batch) { return batch && batch->touches(directory); };
+  return has_it(open_) || std::ranges::any_of(sealed_, has_it);
+}
+
+bool CommitQueue::has_only_claimed_changes() const {
+  const auto is_claimed = [this](const std::unique_ptr<Batch>& batch) {
+    return !batch || std::ranges::all_of(batch->parts | std::views::values, [&](const Batch::Part& part) {
+      return part.claimed ||
+             std::ranges::all_of(part.changes | std::views::keys, [&](const std::string& name) {
+               return std::ranges::count(
+                          batch->names, tree_.claimed_names.find(part.directory->entry.capability, name)) > 0;
+             });
+    });
+  };
+  return is_claimed(open_) && std::ranges::all_of(sealed_, is_claimed);
+}
+
+bool CommitQueue::has_room() const {
+  size_t changes = 0;
+  for (const auto& batch : sealed_) changes += batch->size;
+  return sealed_.size() < kMostBatches && changes < kMostChanges;
+}
+
+void CommitQueue::wait_for_room() {
+  changed_.wait_for([this] { return has_room(); });
+}
+
+void CommitQueue::flush_through(uint64_t number) {
+  if (done_ >= number) return;
+  // All uploads start now, or each batch would start on its files only when the one before it had been
+  // committed.
+  if (number > done_ + 1) uploads_.start_all();
+  if (open_ && open_->number <= number) {
+    // The batch stays open while an earlier one is on its way, so that frequent flushes still make large
+    // batches.
+    open_->due = {};
+    changed_.notify_all();
+  }
+  changed_.wait_for([&] { return done_ >= number; });
+}
+
+void CommitQueue::wait_for_sent(const Inode& directory, const std::string& name) {
+  if (sent_ <= done_) return;
+  const auto& parts = sealed_.front()->parts;
+  const auto part = parts.find(directory.entry.capability.object);
+  if (part == parts.end() || tree_.claimed.find_open(directory.entry.capability)) return;
+  if (!part->second.claimed && (name.empty() || part->second.changes.contains(name))) flush_through(sent_);
+}
+
+void CommitQueue::flush_for_good() {
+  ending_ = true;
+  flush();
+}
+
+void CommitQueue::send_batches() {
+  while (!empty()) {
+    if (sealed_.empty() && open_->due > tree_.loop.now()) {
+      changed_.wait(open_->due);
+      continue;
+    }
+    if (sealed_.empty()) seal();
+    Batch& batch = *sealed_.front();
+    if (!failure_) {
+      if (const Result<void> committed = commit(batch); !committed) failure_ = committed.error();
+    }
+    if (failure_) give_up(batch, *failure_);
+    done_ = batch.number;
+    sealed_.pop_front();
+    changed_.notify_all();
+  }
+}
+
+// The claims that can be released with this batch. One stays while a later batch or an open file needs it.
+std::vector<ClaimedNameRef> CommitQueue::names_ending_with(const Batch& batch) const {
+  const auto is_open = [&](const ClaimedName& name) {
+    return std::ranges::any_of(
+        tree_.inodes.directories(name.directory.port, name.directory.object), [&](const InodeRef& directory) {
+          return std::ranges::any_of(tree_.inodes.at_name(*directory, name.name), [](const InodeRef& inode) {
+            return inode->writing && inode->writing->handles > 0;
+          });
+        });
+  };
+  std::vector<ClaimedNameRef> ending;
+  std::ranges::copy_if(batch.names, std::back_inserter(ending), [&](const ClaimedNameRef& name) {
+    return name->state != ClaimedName::State::ended && name->last_batch == batch.number && !is_open(*name);
+  });
+  return ending;
+}
+
+Result<void> CommitQueue::commit(Batch& batch) {
+  std::erase_if(batch.parts,
+                [](const auto& each) { return !each.second.claimed && each.second.changes.empty(); });
+  if (batch.parts.empty()) return {};
+  Result<void> committed = commit_together(batch);
+  const auto is_claimed = [](const auto& each) { return each.second.claimed != nullptr; };
+  if (committed || batch.has_outputs || may_pass(committed.error()) ||
+      committed.error().code == Code::fenced || std::ranges::all_of(batch.parts, is_claimed)) {
+    return committed;
+  }
+  // Another machine has changed one of the names. Nobody can see a claimed directory before it has had the
+  // rest committed, so the order still holds.
+  publish_unclaimed(batch);
+  return commit(batch);
+}
+
+void CommitQueue::publish_unclaimed(Batch& batch) {
+  std::vector<InodeRef> drafts;
+  for (Batch::Part& part : batch.parts | std::views::values) {
+    if (part.claimed) continue;
+    std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
+    part.changes.clear();
+  }
+  std::ranges::sort(drafts, {}, [](const InodeRef& inode) { return inode->writing->closed_as; });
+  for (const InodeRef& inode : drafts)
+    tree_.drafts.end_queued(*inode, tree_.publisher.publish_queued(*inode));
+}
+
+Result<void> CommitQueue::commit_together(Batch& batch) {
+  std::vector<InodeRef> drafts;
+  for (const Batch::Part& part : batch.parts | std::views::values)
+    std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
+  const std::shared_ptr<OutputGate> gate = OutputGate::of(tree_.client);
+  WICK_TRY(parallel_for(tree_.loop, gate ? 2 : 1, 2, [&](size_t step) {
+    return step == 0 ? uploads_.finish(drafts) : gate->pass_made_by(batch.sealed, tree_.client.deadline());
+  }));
+  std::map<const Inode*, NameChange> changes;
+  for (const InodeRef& inode : drafts)
+    changes.emplace(inode.get(), WICK_TRY(tree_.publisher.change_for(*inode)));
+  BatchCall call =
+      write_batch(tree_.client, batch, [&](Inode& inode) { return std::move(changes.at(&inode)); });
+
+  std::vector<ClaimedRef> released;
+  if (ending_ && !open_ && sealed_.size() == 1) released = tree_.claimed.all();
+  std::erase_if(released, [&](const ClaimedRef& each) { return group_of(each->object()) != batch.group; });
+  for (const Batch::Part& part : batch.parts | std::views::values)
+    std::ranges::copy(part.removed, std::back_inserter(released));
+  for (const ClaimedRef& each : released) call.request.add_releases(each->claim->id());
+  for (const Batch::Part& part : batch.parts | std::views::values) {
+    if (part.made) part.claimed->claim->asked_of(batch.group);
+  }
+
+  const std::vector<ClaimedNameRef> released_names = names_ending_with(batch);
+  for (const ClaimedNameRef& each : released_names) {
+    call.request.add_releases(each->claim->id());
+    tree_.claimed_names.give_back_soon(each->directory, each->name);
+  }
+  // Other jobs on this node would read a cached name without recalling its claim.
+  const auto may_cache = [&](const TouchedName& touched) {
+    const ClaimedNameRef name = tree_.claimed_names.find(touched.directory, std::string(touched.name));
+    return !name || std::ranges::count(released_names, name) > 0;
+  };
+
+  const Semaphore::Held changing = call.cached.empty() ? Semaphore::Held() : tree_.committer.begin_change();
+  sent_ = batch.number;
+  const Instant asked = tree_.loop.now();
+  std::vector<Entry> entries = WICK_TRY(call.send(tree_.client, may_cache));
+  ++tree_.loop.counter("mount_batches_total");
+  for (Batch::Part& part : batch.parts | std::views::values) {
+    if (part.made) tree_.claimed.made(part.claimed, asked);
+    if (!part.claimed) tree_.kernel_cache.drop_attributes(*part.directory);
+  }
+  // The job may well read what it has written, and would otherwise ask for each file's permission in turn.
+  std::vector<Capability> files;
+  for (const Entry& entry : entries) {
+    if (!ending_ && entry.kind == EntryKind::file) files.push_back(entry.capability);
+  }
+  tree_.client.session.permits().prefetch(files);
+  for (size_t index = 0; index < entries.size(); ++index)
+    take_entry(call.places[index], std::move(entries[index]));
+  for (const ClaimedRef& each : released) {
+    each->claim->ended();
+    tree_.claimed.end(each);
+  }
+  for (const ClaimedNameRef& each : released_names) {
+    each->claim->ended();
+    tree_.claimed_names.end(each);
+  }
+  return {};
+}
+
+void CommitQueue::take_entry(const BatchCall::Place& place, Entry entry) {
+  const Batch::Part& part = *place.first;
+  const auto& [name, change] = *place.second;
+  if (const auto* save = std::get_if<Batch::Save>(&change.what)) {
+    tree_.claimed.changed(part.directory->entry.capability, name, &entry);
+    tree_.publisher.committed(*save->inode, std::move(entry));
+    return tree_.drafts.end_queued(*save->inode, {});
+  }
+  // A later change to the name has a version of its own.
+  const auto kept = part.claimed->entries.find(name);
+  if (kept == part.claimed->entries.end() || kept->second.version != change.own_version) return;
+  for (const InodeRef& directory :
+       tree_.inodes.directories(part.claimed->capability.port, part.claimed->object())) {
+    for (const InodeRef& inode : tree_.inodes.at_name(*directory, name)) {
+      if (inode->entry.version == change.own_version) inode->entry.version = entry.version;
+    }
+  }
+  kept->second = std::move(entry);
+}
+
+void CommitQueue::give_up(Batch& batch, const Error& cause) {
+  const Error told = {cause.code, "the job's changes could not be saved: " + cause.message};
+  tree_.drafts.fail_all(told, [](const Inode&) { return true; });
+  tree_.drafts.failures().lose_change(cause);
+  for (const Batch::Part& part : batch.parts | std::views::values) {
+    for (const InodeRef& inode : drafts_of(part)) tree_.drafts.end_queued(*inode, fail(cause));
+  }
+}
+
+}  // namespace wick::mount

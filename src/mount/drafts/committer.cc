@@ -1,0 +1,148 @@
+#include "mount/drafts/committer.h"
+
+#include <ranges>
+
+#include "client/claims/reservation.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kAllChanges = size_t{1} << 30;
+constexpr Duration kPatienceWithChanges = 250ms;
+constexpr size_t kPageEntries = 1024;
+
+}  // namespace
+
+Committer::Committer(const Client& client, ClaimedDirectories& claimed, ClaimedNames& claimed_names)
+    : client_(client),
+      claimed_(claimed),
+      claimed_names_(claimed_names),
+      changing_(client.session.loop(), kAllChanges) {}
+
+template <typename Send>
+auto Committer::send(std::initializer_list<Capability> directories, Send send) -> decltype(send()) {
+  const Semaphore::Held changing = begin_change();
+  auto result = send();
+  if (!result && result.error().code == Code::outcome_unknown) {
+    for (const Capability& directory : directories) claimed_.doubt(directory.object);
+  }
+  return result;
+}
+
+Result<std::vector<Entry>> Committer::change(const Capability& directory,
+                                             std::span<const NameChange> changes) {
+  for (const NameChange& change : changes) claimed_names_.give_back_soon(directory, change.name);
+  std::vector<Entry> entries =
+      WICK_TRY(send({directory}, [&] { return Names(client_).change(directory, changes); }));
+  if (!claimed_.includes(directory.object) && std::ranges::none_of(entries, &Entry::home)) return entries;
+  for (const NameChange& change : changes) {
+    const auto entry = std::ranges::find(entries, change.name, &Entry::name);
+    const bool amends = std::holds_alternative<NameChange::SetAttributes>(change.action);
+    if (amends && change.options.modified &&
+        (change.name.empty() || (entry != entries.end() && entry->kind == EntryKind::directory)))
+      claimed_.set_time(change.name.empty() ? directory.object : entry->capability.object,
+                        *change.options.modified);
+    if (change.name.empty() || change.options.unfinished) continue;
+    claimed_.changed(directory, change.name, entry == entries.end() ? nullptr : &*entry);
+    if (!amends) claimed_.set_time(directory.object, client_.session.loop().wall_time());
+  }
+  return entries;
+}
+
+Result<Entry> Committer::change(const Target& target, NameChange::Action action, const NameOptions& options) {
+  const NameChange one{target.names.empty() ? "" : target.names.front(), std::move(action), options};
+  std::vector<Entry> entries = WICK_TRY(change(target.start, {&one, 1}));
+  return entries.empty() ? Entry() : std::move(entries.front());
+}
+
+Result<Entry> Committer::rename(const Target& from, const Target& to, const NameOptions& options) {
+  for (const Target* each : {&from, &to}) claimed_names_.give_back_soon(each->start, each->names.front());
+  Entry entry =
+      WICK_TRY(send({from.start, to.start}, [&] { return Names(client_).rename(from, to, options); }));
+  claimed_.changed(from.start, from.names.front(), nullptr);
+  claimed_.changed(to.start, to.names.front(), &entry);
+  for (const Target* each : {&from, &to}) claimed_.set_time(each->start.object, entry.changed);
+  return entry;
+}
+
+Result<std::unique_ptr<Reservation>> Committer::reserve(const Target& target,
+                                                        std::function<void()> on_recall) {
+  return send({}, [&] { return reserve_name(client_, target, std::move(on_recall)); });
+}
+
+Result<Entry> Committer::publish(PendingVersion& pending, const Target& target, const NameOptions& options) {
+  claimed_names_.give_back_soon(target.start, target.names.front());
+  Entry entry = WICK_TRY(send({target.start}, [&] { return pending.publish(options); }));
+  claimed_.changed(target.start, target.names.front(), &entry);
+  claimed_.set_time(target.start.object, client_.session.loop().wall_time());
+  return entry;
+}
+
+void Committer::claim(std::span<const WantedClaim> wanted) {
+  if (wanted.empty()) return static_cast<void>(begin_change());
+  Loop& loop = client_.session.loop();
+  // The wait is short, because later changes queue behind it, and another machine's recall may need one of
+  // them.
+  const Semaphore::Held alone = changing_.acquire(kAllChanges, loop.now() + kPatienceWithChanges);
+  if (!alone) return;
+  std::ignore = parallel_for(loop, wanted.size(), wanted.size(), [&](size_t index) {
+    claimed_.claim(wanted[index]);
+    return Result<void>();
+  });
+}
+
+Result<Entry> Committer::make_claimed_directory(const Target& target, uint32_t mode) {
+  claimed_names_.give_back_soon(target.start, target.names.front());
+  Entry entry = WICK_TRY(send({target.start}, [&] { return claimed_.make_at_servers(target, mode); }));
+  claimed_.changed(target.start, entry.name, &entry);
+  claimed_.set_time(target.start.object, entry.changed);
+  return entry;
+}
+
+Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, const Capability& directory,
+                                                       std::string_view name) {
+  for (;;) {
+    if (const ClaimedRef own = WICK_TRY(claimed_.find_confirmed(directory, reader.deadline()))) {
+      const Entry* entry = own->find(name);
+      return Leased{entry == nullptr ? std::nullopt : std::optional(*entry), claimed_.fresh_until(*own)};
+    }
+    auto found = client_.session.name_cache().lookup(reader, directory, name);
+    if (!claimed_.includes(directory.object)) return found;
+  }
+}
+
+Result<Leased<std::vector<Entry>>> Committer::list_page(const Client& reader, const Capability& directory,
+                                                        std::string_view after) {
+  for (;;) {
+    if (const ClaimedRef own = WICK_TRY(claimed_.find_confirmed(directory, reader.deadline()))) {
+      std::vector<Entry> page;
+      for (auto each = own->entries.upper_bound(after);
+           each != own->entries.end() && page.size() < kPageEntries; ++each)
+        page.push_back(each->second);
+      return Leased{std::move(page), claimed_.fresh_until(*own)};
+    }
+    auto page = client_.session.name_cache().list_page(reader, directory, after);
+    if (!claimed_.includes(directory.object)) return page;
+  }
+}
+
+Result<Leased<int64_t>> Committer::directory_time(const Client& reader, const Capability& directory) {
+  if (const ClaimedRef own = WICK_TRY(claimed_.find_confirmed(directory, reader.deadline())))
+    return Leased{own->modified, claimed_.fresh_until(*own)};
+  return client_.session.name_cache().directory_time(reader, directory);
+}
+
+std::optional<Leased<int64_t>> Committer::known_directory_time(const Capability& directory) {
+  if (const ClaimedRef own = claimed_.find_open(directory))
+    return Leased{own->modified, claimed_.fresh_until(*own)};
+  return client_.session.name_cache().known_directory_time(directory);
+}
+
+Result<std::optional<Entry>> Committer::current(const Target& target) {
+  if (claimed_.find(target.start)) return WICK_TRY(lookup(client_, target.start, target.names.front())).value;
+  Result<Entry> entry = Names(client_).lookup(target);
+  if (!entry && entry.error().code == Code::not_found) return std::nullopt;
+  return WICK_TRY(std::move(entry));
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,421 @@
+#include "mount/drafts/drafts.h"
+
+#include <ranges>
+
+#include "mount/behind/behind.h"
+#include "protocol/outage.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kSyncsAtOnce = 16;
+
+std::vector<InodeRef> values_of(const std::map<uint64_t, InodeRef>& inodes) {
+  const auto values = inodes | std::views::values;
+  return {values.begin(), values.end()};
+}
+
+Error writer_killed() { return {Code::io, "its writer was killed"}; }
+
+}  // namespace
+
+Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, Publisher& publisher,
+               KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job)
+    : client_(client),
+      loop_(client.session.loop()),
+      processes_(processes),
+      publisher_(publisher),
+      outputs_(outputs),
+      releases_(loop_, connection),
+      failures_(processes.loop(), client, kernel_cache, for_job),
+      released_(loop_),
+      for_job_(for_job),
+      logs_(loop_, *this, publisher) {}
+
+void Drafts::isolate(Behind& behind) {
+  behind_ = &behind;
+  behind.enable();
+}
+
+void Drafts::wait_for_releases() {
+  if (behind_ == nullptr) return;
+  releases_.wait();
+  behind_->queue().flush();
+}
+
+void Drafts::collect_closes() {
+  if (!open_.empty()) releases_.collect();
+  releases_.wait();
+}
+
+void Drafts::wait_for_closes() {
+  collect_closes();
+  wait_for_releases();
+}
+
+void Drafts::wait_to_open(const Inode* inode) {
+  releases_.wait_for_room();
+  if (behind_ != nullptr) behind_->queue().wait_for_room();
+  while (inode != nullptr && inode->writing &&
+         (inode->writing->closing || inode->writing->is(DraftState::queued))) {
+    inode->writing->closing ? static_cast<void>(released_.wait()) : behind_->queue().flush();
+  }
+}
+
+Result<void> Drafts::wait_until_named(const Inode& inode) {
+  const auto is_named = [&] {
+    return !inode.writing || !inode.writing->closing || !inode.writing->is(DraftState::pending);
+  };
+  if (released_.wait_for(is_named, client_.deadline())) return {};
+  return fail(Code::timeout, "the servers have not named the file yet");
+}
+
+bool Drafts::may_change(const Inode& directory) const {
+  constexpr size_t kMostSearched = 64;
+  const auto is_inside = [&](const InodeRef& inode) {
+    return inode->parent && inode->parent->entry.capability.same_object(directory.entry.capability);
+  };
+  return open_.size() > kMostSearched || std::ranges::any_of(open_ | std::views::values, is_inside);
+}
+
+Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
+  if (!inode.writing)
+    inode.writing = std::make_shared<Writing>(Writers(processes_, inode.number), inode.entry.size);
+  Writing& writing = *inode.writing;
+  WICK_CHECK(!writing.closing && !writing.is(DraftState::queued));
+  if (behind_ != nullptr) behind_->queue().uploads().cancel(inode);
+  ++writing.handles;
+  if (held_.erase(inode.id) > 0 && !writing.spoiled()) writing.become(DraftState::changed);
+  open_.emplace(inode.id, inode.shared_from_this());
+  writing.writers.opened_by(thread, flags);
+  logs_.watch();
+  return writing;
+}
+
+void Drafts::create(Inode& inode) {
+  inode.writing->draft = Files(client_).draft();
+  inode.writing->has_saved_bytes = false;
+  inode.writing->become(DraftState::changed);
+}
+
+Result<Draft*> Drafts::begin_change(Inode& inode) {
+  Writing& writing = *inode.writing;
+  if (writing.is(DraftState::failed)) return fail(*writing.failure);
+  if (inode.entry.links > 1)
+    return fail(Code::denied, "a file with several names cannot be changed in place");
+  if (!writing.draft) {
+    const File base = inode.entry.file();
+    writing.draft = Files(client_).draft(writing.has_saved_bytes ? &base : nullptr);
+  }
+  writing.upload.reset();
+  writing.close_covered = false;
+  if (!writing.spoiled()) writing.become(DraftState::changed);
+  return writing.draft.get();
+}
+
+Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
+  if (!outcome) return fail(failures_.spoil(inode, DraftState::failed, std::move(outcome).error()));
+  inode.entry.size = inode.writing->draft->size();
+  inode.entry.changed = loop_.wall_time();
+  inode.entry.modified = inode.entry.changed;
+  return {};
+}
+
+Result<void> Drafts::write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data,
+                           WriteKind kind) {
+  const std::shared_ptr<Writing> writing = inode.writing;
+  if (!writing) return fail(Code::io, "the file is closed");
+  // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
+  kind == WriteKind::mapped ? writing->writers.written_through_mapping()
+                            : writing->writers.written_by(thread);
+  const auto turn = take_turn(loop_, inode);
+  Draft* draft = WICK_TRY(begin_change(inode));
+  if (kind != WriteKind::appended && writing->only_appended()) writing->origin = Origin::edited;
+  // Linux may not have heard that a lock has brought a longer version.
+  if (kind == WriteKind::appended) offset = inode.entry.size;
+  writing->mapped |= kind == WriteKind::mapped;
+  if (writing->edits) writing->edits->set({offset, offset + data.size(), LockMode::exclusive});
+  if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
+  if (offset < inode.entry.size) writing->interim_version = 0;
+  return end_change(inode, draft->write(offset, data));
+}
+
+Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size) {
+  const auto turn = take_turn(loop_, inode);
+  if (!inode.writing) return fail(Code::io, "the file is closed");
+  Writing& writing = *inode.writing;
+  writing.writers.resized_by(thread, size);
+  Draft* draft = WICK_TRY(begin_change(inode));
+  if (size == 0) {
+    writing.origin = Origin::truncated;
+    writing.has_saved_bytes = false;
+    writing.undecided = false;
+  } else if (writing.only_appended()) {
+    writing.origin = Origin::edited;
+  }
+  writing.interim_version = 0;
+  writing.edits.reset();
+  return end_change(inode, draft->truncate(size));
+}
+
+Result<void> Drafts::sync(Inode& inode) {
+  wait_for_releases();
+  const auto turn = take_turn(loop_, inode);
+  if (inode.writing && inode.writing->is(DraftState::queued)) behind_->queue().flush();
+  if (!inode.writing) return {};
+  if (inode.writing->handles > 0 && !inode.writing->closing) judge(inode, !stopped_);
+  Result<void> published = finish(inode);
+  if (!published) inode.writing->was_refused(published.error());
+  return published;
+}
+
+Result<void> Drafts::publish_all(const Choice& chosen) {
+  wait_for_closes();
+  const std::vector<InodeRef> inodes = values_of(open_);
+  return parallel_for(loop_, inodes.size(), kSyncsAtOnce, [&](size_t index) {
+    Inode& inode = *inodes[index];
+    return inode.unpublished() && chosen(inode) ? sync(inode) : Result<void>();
+  });
+}
+
+void Drafts::fail_all(const Error& cause, const Choice& chosen) {
+  failures_.note(cause);
+  for (const InodeRef& inode : open_ | std::views::values) {
+    Writing& writing = *inode->writing;
+    // A closed file's edits would otherwise be copied onto what the lock's next holder has written.
+    const bool is_at_risk =
+        writing.is(DraftState::changed) || (writing.is(DraftState::pending) && writing.edits);
+    if (is_at_risk && chosen(*inode)) writing.lost_lock = cause;
+  }
+}
+
+bool Drafts::start_over(Inode& inode) {
+  if (inode.writing && inode.writing->lost_lock) std::ignore = finish(inode);
+  if (!inode.writing || !inode.writing->is(DraftState::unfinished) || inode.entry.version == 0) return false;
+  failures_.keep(inode);
+  inode.writing->start_from(inode.entry.size);
+  return true;
+}
+
+std::vector<InodeRef> Drafts::open_files() const { return values_of(open_); }
+
+Result<void> Drafts::flush(Inode& inode, pid_t thread) {
+  using Close = Writers::Close;
+  const std::shared_ptr<Writing> writing = inode.writing;
+  if (!writing) return {};
+  if (writing->spoiled()) return fail(*writing->failure);
+  if (!inode.unpublished() || !inode.parent) return {};
+  const Close close = writing->writers.closed_by(thread, inode.entry.size == 0);
+  const bool is_log = writing->writers.is_log();
+  const bool interrupted = writing->writers.interrupted() && !is_log;
+  if (close != Close::writer_killed && !interrupted) {
+    if (close == Close::not_last) return {};
+    if (behind_ != nullptr && !may_publish(inode)) return {};
+    if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode)) {
+      writing->close_covered = true;
+      return {};
+    }
+    wait_for_releases();
+  }
+
+  const auto turn = take_turn(loop_, inode);
+  if (writing->spoiled()) return fail(*writing->failure);
+  if (!inode.unpublished()) return {};
+  if (close == Close::writer_killed)
+    return fail(failures_.spoil(inode, DraftState::unfinished, writer_killed()));
+  if (interrupted) {
+    // Other processes may yet carry on writing. Until they do, the servers must not name the partial file.
+    writing->withdraw_pending();
+    return close == Close::by_writer && behind_ == nullptr ? fail(writer_killed()) : Result<void>();
+  }
+  Result<void> saved = save_closed(inode);
+  if (!saved && processes_.closer(thread).has_descriptors) writing->was_refused(saved.error());
+  return saved;
+}
+
+// Makes other machines see the draft, or ask for it, by the time of its release.
+Result<void> Drafts::save_closed(Inode& inode) {
+  Writing& writing = *inode.writing;
+  if (writing.writers.is_log() || !writing.draft || writing.lost_lock) return finish(inode);
+  if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
+  const auto on_recall = [this, file = inode.weak_from_this()] {
+    releases_.collect();
+    const InodeRef kept = file.lock();
+    if (kept) released_.wait_for([&] { return !kept->writing || !kept->writing->closing; });
+  };
+  Result<void> saved = publisher_.save_as_pending(inode, on_recall);
+  writing.close_covered = saved.has_value();
+  return saved ? saved : fail(failures_.spoil(inode, DraftState::failed, std::move(saved).error()));
+}
+
+// Saves a closed draft again, once the claim or pending version that hid its name has gone. A failure spoils
+// it, as a failed release would.
+void Drafts::cover_close_again(Inode& inode) {
+  const Writing* writing = inode.writing.get();
+  if (writing != nullptr && writing->close_covered && may_publish(inode) && !writing->writers.interrupted() &&
+      !stopped_) {
+    if (const Result<void> saved = save_closed(inode); !saved) failures_.lose_change(saved.error());
+  }
+}
+
+void Drafts::uncover_closes(const Capability& directory, std::string_view name) {
+  const auto is_covered = [&](const InodeRef& inode) {
+    return inode->writing && inode->writing->close_covered && inode->writing->is(DraftState::changed) &&
+           may_publish(*inode) && inode->parent->entry.capability.same_object(directory) &&
+           (name.empty() || inode->entry.name == name);
+  };
+  std::vector<InodeRef> inodes;
+  std::ranges::copy_if(open_ | std::views::values, std::back_inserter(inodes), is_covered);
+  if (inodes.empty()) return;
+  // The servers may name a pending version, so the changes before it must be there first.
+  wait_for_releases();
+  std::ignore = parallel_for(loop_, inodes.size(), kSyncsAtOnce, [&](size_t index) {
+    const InodeRef& inode = inodes[index];
+    if (const auto turn = take_turn(loop_, *inode); is_covered(inode)) cover_close_again(*inode);
+    released_.wait_for([&] { return !inode->writing || !inode->writing->closing; });
+    return Result<void>();
+  });
+}
+
+Result<void> Drafts::release(Inode& inode) {
+  const std::shared_ptr<Writing> writing = inode.writing;
+  WICK_CHECK(writing && writing->handles > 0 && !writing->closing);
+  if (writing->handles > 1) {
+    --writing->handles;
+    return {};
+  }
+  writing->closing = true;
+  const Releases::Ticket ticket(releases_);
+  const Writers& writers = writing->writers;
+  if (for_job_ && inode.unpublished() && !writers.is_log() && writers.outlived_by_mapping() &&
+      writers.any_has_ended())
+    writing->undecided = true;
+  const bool in_time = !stopped_;
+  auto turn = take_turn(loop_, inode);
+  judge(inode, in_time);
+  if (behind_ != nullptr && !ticket.is_first() && may_publish(inode)) {
+    // The turn is given up during the wait, because an earlier release may be waiting for a rename that needs
+    // it.
+    turn = {};
+    ticket.wait_until_first();
+    turn = take_turn(loop_, inode);
+  }
+  // Until now, its last close has stood as a success.
+  const bool acknowledged = may_publish(inode);
+  // After an outage has failed the attempt, later drafts are not tried, since each would wait out its own
+  // timeout in turn.
+  const std::optional<Error>& earlier = failures_.first();
+  if (behind_ != nullptr && earlier && is_outage(*earlier) && may_publish(inode))
+    failures_.spoil(inode, DraftState::failed, {earlier->code, "the servers did not answer"});
+  if (behind_ != nullptr && (may_publish(inode) ? !behind_->queued().save(inode) : writing->spoiled()))
+    behind_->queue().flush();
+  const Result<void> outcome = finish(inode);
+  if (acknowledged && !outcome) failures_.lose_change(outcome.error());
+  if (writing->spoiled()) failures_.keep(inode);
+  if (inode.unpublished() && inode.parent && !writing->is(DraftState::queued)) hold(inode);
+  writing->writers.clear();
+  writing->handles = 0;
+  writing->closing = writing->close_covered = false;
+  // Those who still have it open read the draft, unless a saved file holds the same bytes.
+  if (writing->is(DraftState::saved) && writing->origin != Origin::merged) inode.writing = nullptr;
+  open_.erase(inode.id);
+  released_.notify_all();
+  return outcome;
+}
+
+void Drafts::end_queued(Inode& inode, Result<void> outcome) {
+  if (!outcome) {
+    failures_.lose_change(outcome.error());
+    failures_.spoil(inode, DraftState::failed, std::move(outcome).error());
+    failures_.keep(inode);
+  } else if (inode.writing->origin != Origin::merged) {
+    inode.writing = nullptr;
+  }
+}
+
+bool Drafts::is_declared(const Inode& inode) const {
+  return inode.parent && outputs_.covers({inode.parent, inode.entry.name});
+}
+
+bool Drafts::may_publish(const Inode& inode) const {
+  return inode.unpublished() && inode.parent && !inode.writing->undecided && !is_declared(inode);
+}
+
+// Applies rule 4 to a draft that is about to be finished.
+void Drafts::judge(Inode& inode, bool in_time) {
+  const Writers& writers = inode.writing->writers;
+  if (!inode.unpublished() || !inode.parent || writers.is_log()) return;
+  if (!in_time) {
+    failures_.spoil(inode, DraftState::unfinished, {Code::io, "the job was stopped"});
+  } else if (writers.interrupted()) {
+    failures_.spoil(inode, DraftState::unfinished, writer_killed());
+  }
+}
+
+Result<void> Drafts::finish(Inode& inode) {
+  if (inode.writing->spoiled()) return fail(*inode.writing->failure);
+  if (inode.writing->lost_lock && inode.unpublished())
+    return fail(failures_.spoil(inode, DraftState::unfinished, *inode.writing->lost_lock));
+  if (!may_publish(inode) || inode.writing->is(DraftState::held) || inode.writing->is(DraftState::queued))
+    return {};
+  Result<void> published = publisher_.publish(inode);
+  return published ? published
+                   : fail(failures_.spoil(inode, DraftState::failed, std::move(published).error()));
+}
+
+void Drafts::hold(Inode& inode) {
+  WICK_CHECK(for_job_);
+  inode.writing->pending_version = nullptr;
+  inode.writing->become(DraftState::held);
+  held_.emplace(inode.id, inode.shared_from_this());
+  if (behind_ != nullptr) behind_->queue().uploads().add(inode.shared_from_this());
+}
+
+void Drafts::adopt(Inode& inode) {
+  if (inode.unpublished()) return;
+  if (!inode.writing || inode.writing->spoiled())
+    inode.writing = std::make_shared<Writing>(Writers(processes_, inode.number), inode.entry.size);
+  if (inode.is(EntryKind::file)) inode.writing->hold = Files(client_).hold(inode.entry.file());
+  inode.writing->handles > 0 ? inode.writing->become(DraftState::changed) : hold(inode);
+}
+
+void Drafts::moved(Inode& inode) {
+  cover_close_again(inode);
+  if (!inode.writing || !inode.writing->is(DraftState::held) || !may_publish(inode)) return;
+  if (Result<void> published = publisher_.publish(inode); !published) {
+    failures_.lose_change(published.error());
+    failures_.spoil(inode, DraftState::failed, std::move(published).error());
+    return;
+  }
+  held_.erase(inode.id);
+  inode.writing = nullptr;
+}
+
+void Drafts::connection_ended() {
+  connected_ = false;
+  released_.notify_all();
+}
+
+void Drafts::finish_open_files() {
+  // Linux releases a dead process's files a moment later, but not if the connection ends first.
+  released_.wait_for([&] { return open_.empty() || !connected_; }, client_.deadline());
+  releases_.wait();
+  // The queued changes may share a commit with the outputs, unless they could fail independently of them.
+  if (behind_ != nullptr && (!open_.empty() || !behind_->queue().has_only_claimed_changes()))
+    behind_->queue().flush();
+  for (const InodeRef& inode : values_of(open_)) {
+    const auto turn = take_turn(loop_, *inode);
+    const Writing* writing = inode->writing.get();
+    if (writing == nullptr || writing->closing) continue;
+    const bool closed =
+        writing->is(DraftState::pending) || (!for_job_ && writing->writers.outlived_by_mapping());
+    if (inode->unpublished() && (is_declared(*inode) || !(closed || writing->writers.is_log())))
+      failures_.spoil(*inode, DraftState::unfinished, {Code::io, "it was still being written"});
+    if (!finish(*inode)) failures_.keep(*inode);
+  }
+  std::erase_if(held_, [](const auto& item) { return !item.second->parent; });
+}
+
+std::vector<InodeRef> Drafts::held_files() const { return values_of(held_); }
+
+}  // namespace wick::mount

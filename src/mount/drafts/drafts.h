@@ -1,0 +1,128 @@
+// Files being written, and when they are published. docs/internals/drafts.md explains the five rules:
+//
+// 1. Nothing written is thrown away: a draft that is not published goes into its name's history.
+// 2. A declared output is published only once the attempt has succeeded.
+// 3. A log is published as it grows, whatever becomes of its writer.
+// 4. Any other file is finished at `fsync`, at an unlock or at its release, unless a holder was seen dying.
+// 5. Nothing overtakes a close.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "mount/drafts/declared_outputs.h"
+#include "mount/drafts/failures.h"
+#include "mount/drafts/growing_logs.h"
+#include "mount/drafts/publisher.h"
+#include "mount/drafts/releases.h"
+
+namespace wick::mount {
+
+class Behind;
+
+// Where written bytes come from.
+enum class WriteKind : uint8_t { placed, appended, mapped };
+
+class Drafts {
+ public:
+  Drafts(const Client& client, const Processes& processes, Connection& connection, Publisher& publisher,
+         KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job);
+
+  // Call it for a job that can tell others of a close only by its output, its exit and its later changes.
+  // Those then wait for the releases before them, and under a claim its closes wait for nothing.
+  void isolate(Behind& behind);
+  // Blocks until the earlier releases have been committed. An isolated job's changes of names wait here. The
+  // caller must hold no inode's turn.
+  void wait_for_releases();
+  // The same, but it first reads the releases that Linux has queued. This is for events that do not come
+  // through the mount, such as a job's output or another machine's lookup.
+  void wait_for_closes();
+  // These two wait for the same releases, but not for their batches to be committed.
+  void wait_for_releases_in_hand() { releases_.wait(); }
+  void collect_closes();
+  // Blocks until the inode, or a new file, can be opened for writing.
+  void wait_to_open(const Inode* inode);
+  // Blocks while a closed file's pending version is being named. Another machine's may come after it, so the
+  // draft no longer answers for the name.
+  Result<void> wait_until_named(const Inode& inode);
+
+  // Whether a draft that is open may change the directory, or its time, without Linux asking.
+  bool may_change(const Inode& directory) const;
+
+  // Counts a handle for writing, which `release` ends.
+  Writing& open(Inode& inode, pid_t thread, int flags);
+  // Makes it a new, empty file.
+  void create(Inode& inode);
+
+  // All of these block, and take the inode's turn.
+  Result<void> write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data, WriteKind kind);
+  Result<void> truncate(Inode& inode, pid_t thread, uint64_t size);
+  Result<void> sync(Inode& inode);
+  Result<void> flush(Inode& inode, pid_t thread);
+  Result<void> release(Inode& inode);
+
+  // For a claimed name that is being given back, or with no name for the directory. A close that relied on
+  // the claim may not have been released yet, so its draft gets a pending version. The caller has no inode's
+  // turn.
+  void uncover_closes(const Capability& directory, std::string_view name);
+
+  // Has a closed draft wait for the job's outcome.
+  void hold(Inode& inode);
+  // For a queued draft whose commit has ended.
+  void end_queued(Inode& inode, Result<void> outcome);
+
+  // These are for locks. `publish_all` waits for closes, and then does as `sync` for the chosen open drafts.
+  using Choice = std::function<bool(const Inode&)>;
+  Result<void> publish_all(const Choice& chosen);
+  // Keeps the chosen open drafts from ever being published. Never blocks.
+  void fail_all(const Error& cause, const Choice& chosen);
+  // Puts an open, unfinished draft into the history, so that the file can be written afresh. The caller has
+  // the inode's turn. False if there is none.
+  bool start_over(Inode& inode);
+  std::vector<InodeRef> open_files() const;
+  bool any_open() const { return !open_.empty(); }
+  bool may_publish(const Inode& inode) const;
+
+  // For these two the caller has the inode's turn. `adopt` makes a saved entry a draft, so that a change to
+  // it can wait for the job's outcome. `moved` publishes a closed draft that has left a declared name, and
+  // gives one that waits for its release a pending version at the new name.
+  void adopt(Inode& inode);
+  void moved(Inode& inode);
+
+  // These three are for `Settlement`. The first blocks until only held drafts are left.
+  void finish_open_files();
+  std::vector<InodeRef> held_files() const;
+  void forget_held() { held_.clear(); }
+  Failures& failures() { return failures_; }
+  // From now on only logs are published.
+  void stop() { stopped_ = true; }
+  void connection_ended();
+
+ private:
+  Result<Draft*> begin_change(Inode& inode);
+  Result<void> end_change(Inode& inode, Result<void> outcome);
+  bool is_declared(const Inode& inode) const;
+  void judge(Inode& inode, bool in_time);
+  Result<void> save_closed(Inode& inode);
+  void cover_close_again(Inode& inode);
+  Result<void> finish(Inode& inode);
+
+  Client client_;
+  Loop& loop_;
+  const Processes& processes_;
+  Publisher& publisher_;
+  DeclaredOutputs& outputs_;
+  Releases releases_;
+  Failures failures_;
+  std::map<uint64_t, InodeRef> open_;  // By id: those with handles for writing.
+  std::map<uint64_t, InodeRef> held_;
+  Signal released_;
+  bool for_job_;
+  Behind* behind_ = nullptr;  // Set for an isolated job.
+  bool stopped_ = false;
+  bool connected_ = true;
+  GrowingLogs logs_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,140 @@
+#include "mount/drafts/history_keeper.h"
+
+#include <fmt/format.h>
+#include <syslog.h>
+
+#include "mount/fuse/detached.h"
+#include "protocol/retry.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMostReported = 8;
+// Beyond this many at once, a draft gets one try and does not wait for the servers, or for room on them.
+constexpr long kMostWaiting = 1024;
+constexpr Duration kRetryPause = 1s;
+
+struct Home {
+  Capability directory;
+  // The path from that directory to the draft's name.
+  std::string path;
+};
+
+// The directory in which the draft was, and then those above it, in case that one has been removed.
+std::vector<Home> homes_of(const Place& place) {
+  std::vector<Home> homes;
+  for (InodeRef directory = place.parent; directory; directory = directory->parent) {
+    homes.push_back({directory->entry.capability, Place{directory, place.name}.path()});
+  }
+  return homes;
+}
+
+bool is_same_save(const Entry& stored, const Entry& ours) {
+  return stored.serial == ours.serial && stored.size == ours.size && stored.modified == ours.modified;
+}
+
+}  // namespace
+
+struct HistoryKeeper::Case {
+  // The draft, and what it was when it was given up.
+  struct Work {
+    Entry entry;
+    std::shared_ptr<Draft> draft;
+    std::shared_ptr<void> hold;
+    std::vector<Home> homes;
+    bool is_late_log = false;
+    std::optional<Entry> in_doubt;
+  };
+
+  static Result<Entry> name_log(const Client& client, const Work& work) {
+    const Entry& ours = work.entry;
+    const Target target = {work.homes.front().directory, {ours.name}};
+    NameOptions options = {
+        .if_version = ours.version, .mode = ours.mode, .modified = ours.modified, .serial = ours.serial};
+    // A save whose outcome was unknown may have taken effect.
+    if (const Result<Entry> current = Names(client).lookup(target)) {
+      if (is_same_save(*current, ours)) return current;
+      if (work.in_doubt && is_same_save(*current, *work.in_doubt)) options.if_version = current->version;
+    } else if (current.error().code != Code::not_found) {
+      return current;
+    }
+    return Names(client).save(target, WICK_TRY(work.draft->upload()), options);
+  }
+
+  void save(const Client& client, OutputGate* gate, const Work& work, bool patient) {
+    const auto patiently = [&](const std::function<Result<Entry>()>& attempt) {
+      return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
+                   [&](const Error& error) { return patient && may_pass(error); });
+    };
+    if (work.is_late_log && patiently([&] { return name_log(client, work); })) {
+      remedy = "it has been saved since";
+      return;
+    }
+    const Entry& entry = work.entry;
+    for (const Home& home : work.homes) {
+      const Result<Entry> kept = patiently([&]() -> Result<Entry> {
+        if (gate != nullptr) WICK_TRY(gate->pass(client.deadline()));
+        NameOptions options = {.mode = entry.mode, .modified = entry.modified, .unfinished = true};
+        const Target target = {home.directory, {entry.name}};
+        if (work.draft == nullptr) return Names(client).link(target, entry.capability, options);
+        return Names(client).save(target, WICK_TRY(work.draft->upload()), options);
+      });
+      remedy = kept ? fmt::format("`wick restore {} {}` brings back what was written", quoted_name(home.path),
+                                  kept->version)
+                    : "it could not be kept in the history either: " + kept.error().message;
+      if (kept || kept.error().code != Code::not_found) return;
+    }
+  }
+
+  std::string text() const { return fmt::format("{}; {}", cause, remedy); }
+
+  std::string cause;
+  std::string remedy = "what was written will be in `wick history` once the servers have it";
+};
+
+HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job)
+    : loop_(loop),
+      client_{client.session, client.login},
+      gate_(OutputGate::of(client)),
+      for_job_(for_job),
+      ended_(std::make_shared<Signal>(loop)) {
+  // No name changes, so an attempt that has been fenced may still do this.
+  client_.login.fence.reset();
+}
+
+void HistoryKeeper::keep(const Inode& inode) {
+  const Writing& writing = *inode.writing;
+  WICK_CHECK(writing.spoiled());
+  // A file that its program had removed has no history, and a symlink has no bytes.
+  if (!writing.spoiled_at.parent || !inode.is(EntryKind::file)) return;
+  ++loop_.counter("mount_drafts_unfinished_total");
+  const auto one = std::make_shared<Case>(Case{writing.failure->message});
+  if (count_++ < kMostReported) reported_.push_back(one);
+  Case::Work work = {.entry = inode.entry,
+                     .draft = writing.draft,
+                     .hold = writing.hold,
+                     .homes = homes_of(writing.spoiled_at),
+                     .in_doubt = writing.in_doubt};
+  work.entry.name = writing.spoiled_at.name;
+  // A job may change no name after its end, and a merged draft lacks the lines of other machines.
+  work.is_late_log = !for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&
+                     may_pass(*writing.failure) && writing.origin != Origin::merged && inode.parent &&
+                     inode.parent == writing.spoiled_at.parent && inode.entry.name == work.entry.name;
+  client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
+                                      gate = gate_, for_job = for_job_, ended = ended_]() mutable {
+    one->save(client, gate.get(), work, ended.use_count() < kMostWaiting);
+    if (!for_job)
+      run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
+    std::exchange(ended, nullptr)->notify_all();
+  });
+}
+
+std::string HistoryKeeper::report(Instant deadline) {
+  ended_->wait_for([this] { return ended_.use_count() == 1; }, deadline);
+  std::string line;
+  for (const auto& one : reported_) line += (line.empty() ? "" : ". ") + one->text();
+  if (count_ > reported_.size()) line += fmt::format(". So it is with {} more", count_ - reported_.size());
+  return line;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,40 @@
+// Rule 1: a draft that is not published goes into its name's history, and is reported. Rule 3: a
+// workstation's log whose save was refused is named after all, unless its name has changed meanwhile.
+//
+// The saving belongs to the session and not to the mount, so it outlasts a job that ends while the servers
+// are away.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/leases/output_gate.h"
+#include "mount/drafts/writing.h"
+
+namespace wick::mount {
+
+class HistoryKeeper {
+ public:
+  // On a workstation each case also goes to the system log, since no call may be left to hear of it.
+  HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job);
+
+  // Starts saving a spoiled draft that nobody writes any more. Never blocks.
+  void keep(const Inode& inode);
+  // One line that names them and says how to bring them back, or nothing if there are none. Blocks until
+  // they are saved, or until the deadline.
+  std::string report(Instant deadline);
+
+ private:
+  struct Case;
+
+  LinuxLoop& loop_;
+  Client client_;
+  std::shared_ptr<OutputGate> gate_;  // Null on a workstation.
+  bool for_job_;
+  std::vector<std::shared_ptr<Case>> reported_;  // The first few.
+  size_t count_ = 0;
+  std::shared_ptr<Signal> ended_;  // Each case that is being saved has a copy.
+};
+
+}  // namespace wick::mount

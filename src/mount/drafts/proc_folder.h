@@ -1,0 +1,75 @@
+// Reads files under /proc. What is missing or forbidden reads as empty.
+#pragma once
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <string>
+#include <vector>
+
+#include "platform/linux/descriptor.h"
+#include "platform/linux/read_file.h"
+
+namespace wick::mount {
+
+// The number after `label` in a file of "Label:\tvalue" lines, or 0.
+inline uint64_t field(std::string_view text, std::string_view label, int base = 10) {
+  const size_t at = text.find(fmt::format("\n{}:\t", label));
+  if (at == std::string_view::npos) return 0;
+  text.remove_prefix(std::min(text.find_first_not_of(' ', at + label.size() + 3), text.size()));
+  uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, base);
+  return value;
+}
+
+// A process gives up its memory just before it closes its files for the last time.
+inline bool is_exiting(std::string_view status) { return !status.contains("\nVmSize:"); }
+// `execve` closes files after it has dropped the old program, and before it has loaded the new one.
+inline bool is_in_execve(std::string_view status) {
+  return !is_exiting(status) && field(status, "VmExe") == 0;
+}
+
+class ProcFolder {
+ public:
+  explicit ProcFolder(int descriptor) : descriptor_(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)) {}
+
+  std::string read(pid_t process, std::string_view name) const {
+    return wick::read_file(descriptor_.get(), fmt::format("{}/{}", process, name));
+  }
+
+  // Whether Linux shows this process what it shows only to those who could trace the other.
+  bool may_inspect(pid_t process) const {
+    char first = 0;
+    return readlinkat(descriptor_.get(), fmt::format("{}/ns/user", process).c_str(), &first, 1) > 0;
+  }
+
+  std::vector<std::string> list(const std::string& path) const {
+    std::vector<std::string> names;
+    DIR* folder = fdopendir(openat(descriptor_.get(), path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (folder == nullptr) return names;
+    while (const dirent* entry = readdir(folder)) {
+      if (entry->d_name[0] != '.') names.emplace_back(entry->d_name);
+    }
+    closedir(folder);
+    return names;
+  }
+
+  // The processes or threads in a folder.
+  std::vector<pid_t> numbers(const std::string& path) const {
+    std::vector<pid_t> found;
+    for (const std::string& name : list(path)) {
+      pid_t number = 0;
+      if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc())
+        found.push_back(number);
+    }
+    return found;
+  }
+
+ private:
+  Descriptor descriptor_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,130 @@
+#include "mount/drafts/processes.h"
+
+#include <csignal>
+#include <iterator>
+#include <sstream>
+
+#include "mount/drafts/proc_folder.h"
+#include "mount/fuse/detached.h"
+
+namespace wick::mount {
+namespace {
+
+// How long another process's descriptor is waited for. Only one that is in `execve` takes any time.
+constexpr Duration kPatienceWithProc = 1s;
+
+// A thread's id is assumed to keep its meaning for this long, since Linux uses all other ids before it reuses
+// one.
+constexpr Duration kThreadStaysFor = 50ms;
+
+// The numbers in a `stat` file, by their place in proc(5).
+class StatColumns {
+ public:
+  explicit StatColumns(const std::string& stat) {
+    std::istringstream text(stat.substr(stat.rfind(')') + 1));
+    columns_.assign(std::istream_iterator<std::string>(text), {});
+  }
+
+  // This is also 0 if Linux hides the process's exit code from the mount.
+  int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
+  // PF_SIGNALED, which a plain `exit` also sets on all the other threads.
+  bool was_signalled() const { return (at(9) & 0x400) != 0; }
+  uint64_t page_faults() const { return at(10); }
+
+ private:
+  uint64_t at(size_t place) const {
+    return place - 3 < columns_.size() ? std::strtoul(columns_[place - 3].c_str(), nullptr, 10) : 0;
+  }
+
+  std::vector<std::string> columns_;
+};
+
+// The signal that is ending an exiting thread, or 0. Linux hides the exit code of a program that may be run
+// but not read, or that is another user's. What anybody may read still tells, except between the crash of a
+// program with threads and an `exit` from one of them.
+int death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) {
+  const StatColumns own(proc.read(thread, fmt::format("task/{}/stat", thread)));
+  if (!own.was_signalled() || own.death_signal() != 0) return own.death_signal();
+  if (proc.may_inspect(thread)) return 0;
+  // A signal that kills without a core dump is never taken off the queue.
+  const uint64_t pending = (field(status, "SigPnd", 16) | field(status, "ShdPnd", 16)) &
+                           ~(field(status, "SigBlk", 16) | field(status, "SigCgt", 16));
+  for (const int signal : {SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    if ((pending >> (signal - 1) & 1) != 0) return signal;
+  }
+  const bool had_no_threads = StatColumns(proc.read(thread, "stat")).page_faults() == own.page_faults();
+  return had_no_threads ? SIGABRT : 0;
+}
+
+bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, uint64_t inode_number) {
+  const std::string info = proc.read(thread, fmt::format("fdinfo/{}", descriptor));
+  return field(info, "ino") == inode_number && (field(info, "flags", 8) & O_ACCMODE) != O_RDONLY;
+}
+
+}  // namespace
+
+Processes::Processes(LinuxLoop& loop, int proc_descriptor, bool for_job)
+    : loop_(loop), folder_(std::make_shared<ProcFolder>(proc_descriptor)), for_job_(for_job) {}
+
+pid_t Processes::process_of(pid_t thread) const {
+  if (last_.thread != thread || loop_.now() >= last_.until) {
+    const auto process = static_cast<pid_t>(field(folder_->read(thread, "status"), "Tgid"));
+    last_ = {thread, process != 0 ? process : thread, loop_.now() + kThreadStaysFor};
+  }
+  return last_.process;
+}
+
+pid_t Processes::parent_of(pid_t process) const {
+  return static_cast<pid_t>(field(folder_->read(process, "status"), "PPid"));
+}
+
+Closer Processes::closer(pid_t thread) const {
+  const std::string status = folder_->read(thread, "status");
+  Closer closer = {.process = static_cast<pid_t>(field(status, "Tgid")),
+                   .has_descriptors = !is_exiting(status) && !is_in_execve(status)};
+  if (status.empty() || !is_exiting(status)) return closer;
+  if (const int signal = death_signal(*folder_, thread, status); signal != 0)
+    closer.death = {signal, static_cast<pid_t>(field(status, "PPid"))};
+  return closer;
+}
+
+bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
+
+bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {
+  return writes_through(*folder_, thread, descriptor, inode_number);
+}
+
+bool Processes::has_as_standard_error(pid_t process, uint64_t inode_number) const {
+  const auto found = std::make_shared<bool>();
+  const auto look = [=, proc = folder_] {
+    *found = writes_through(*proc, process, STDERR_FILENO, inode_number);
+  };
+  return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
+}
+
+// This runs on a separate thread, because one of the process's threads may hold the lock on its mappings
+// while it waits for the mount.
+bool Processes::has_mapped(pid_t process, uint64_t inode_number) const {
+  const auto found = std::make_shared<bool>();
+  const auto look = [=, proc = folder_] {
+    *found = proc->read(process, "maps").contains(fmt::format(" {} ", inode_number));
+  };
+  return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
+}
+
+bool Processes::told_to_end(pid_t thread) const {
+  // Linux turns every signal that will kill into a pending SIGKILL.
+  constexpr uint64_t kEnding = 1 << (SIGKILL - 1) | 1 << (SIGINT - 1) | 1 << (SIGTERM - 1);
+  const std::string status = folder_->read(thread, "status");
+  if (status.empty()) return true;
+  const uint64_t pending = field(status, "SigPnd", 16) | field(status, "ShdPnd", 16);
+  return !is_exiting(status) && (pending & ~field(status, "SigBlk", 16) & kEnding) != 0;
+}
+
+bool Processes::at_rest(pid_t thread) const {
+  const std::string status = folder_->read(thread, "status");
+  if (status.empty()) return errno == ENOENT || errno == ESRCH;
+  return !status.contains("\nState:\tR") && !status.contains("\nState:\tD");
+}
+
+}  // namespace wick::mount

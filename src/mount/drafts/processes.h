@@ -1,0 +1,77 @@
+// What FUSE does not tell about the process behind a request, read from /proc.
+//
+// A process that is in `execve` closes files while holding a lock that much of its /proc folder needs. So
+// only `status`, which takes no lock, is read on the loop while it may be in that state.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "wick/linux_loop.h"
+
+namespace wick::mount {
+
+class ProcFolder;
+
+// A process that a signal is ending.
+struct Death {
+  int signal = 0;
+  pid_t parent = 0;
+};
+
+// A thread that is waiting in a close.
+struct Closer {
+  pid_t process = 0;
+  bool has_descriptors = false;  // It is neither exiting nor in `execve`, so they can be looked at.
+  std::optional<Death> death = std::nullopt;
+};
+
+class Processes {
+ public:
+  Processes(LinuxLoop& loop, int proc_descriptor, bool for_job);
+
+  // The process that a thread belongs to; the thread itself if that is unknown.
+  pid_t process_of(pid_t thread) const;
+  // 0 if it has none, or that is unknown.
+  pid_t parent_of(pid_t process) const;
+  Closer closer(pid_t thread) const;
+  bool has_ended(pid_t process) const;
+  bool for_job() const { return for_job_; }
+  bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }
+
+  // Whether that descriptor is open for writing to the inode. The thread must be waiting for the mount, and
+  // not in `execve`.
+  bool writes_to(pid_t thread, int descriptor, uint64_t inode_number) const;
+  // The same for any process. Blocks.
+  bool has_as_standard_error(pid_t process, uint64_t inode_number) const;
+  // Blocks.
+  bool has_mapped(pid_t process, uint64_t inode_number) const;
+
+  // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
+  // programs count on that.
+  bool told_to_end(pid_t thread) const;
+  // Asleep, stopped or gone, so not in the middle of acting on an answer.
+  bool at_rest(pid_t thread) const;
+
+  LinuxLoop& loop() const { return loop_; }
+  // Shared with searches that run on threads of their own.
+  const std::shared_ptr<const ProcFolder>& folder() const { return folder_; }
+
+ private:
+  struct KnownThread {
+    pid_t thread = 0;
+    pid_t process = 0;
+    Instant until = {};
+  };
+
+  // The last thread is remembered, because one that makes many files asks again and again.
+  mutable KnownThread last_;
+  LinuxLoop& loop_;
+  std::shared_ptr<const ProcFolder> folder_;
+  bool for_job_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,62 @@
+// Saves a draft under its name, without silently undoing what another machine has done to that name.
+//
+// Every call blocks, and its caller has the inode's turn.
+#pragma once
+
+#include "mount/drafts/committer.h"
+#include "mount/drafts/writing.h"
+#include "mount/freshness/kernel_cache.h"
+
+namespace wick::mount {
+
+// Files that this mount has just written are often renamed next, which is cheaper while Linux has no timeout.
+inline constexpr Duration kUncachedAfterChange = 1s;
+
+class Publisher {
+ public:
+  Publisher(const Client& client, Committer& committer, KernelCache& kernel_cache, bool for_job)
+      : client_(client), committer_(committer), kernel_cache_(kernel_cache), for_job_(for_job) {}
+
+  Result<void> publish(Inode& inode);
+  // The same for the commit queue, which owns a queued draft without having its turn.
+  Result<void> publish_queued(Inode& inode);
+  // As `publish`, but `exists` if another machine has made the name meanwhile.
+  Result<void> publish_as_new(Inode& inode);
+  // Makes it the name's pending version, which `publish` names without sending it again.
+  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall);
+  // Takes the pending version back. If the servers have named it already, the draft now edits that version.
+  Result<void> withdraw_pending(Inode& inode);
+  // Does now the part of `publish` that nobody else can see.
+  void upload_ahead(Inode& inode);
+  void keep_upload(Inode& inode, Upload upload);
+  bool has_upload(const Inode& inode) const;
+  // The halves of `publish`, for a draft that is named in a batch. Nothing else may touch it in between.
+  Result<NameChange> change_for(Inode& inode);
+  void committed(Inode& inode, Entry saved);
+  // Uploads them all, and then names them in one step. There may be `kMaxBatchSize`.
+  Result<void> publish_together(std::span<const InodeRef> inodes);
+
+  // Gives the inode's saved version a new mode or time, unless that version has been replaced.
+  Result<void> set_saved_attributes(Inode& inode, NameOptions options);
+
+ private:
+  Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
+  Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
+  Result<void> resolve_doubt(Inode& inode);
+  Result<void> notice_naming(Inode& inode);
+  Result<NameChange::Action> action_for(Inode& inode);
+  Result<Entry> name(Inode& inode, const NameOptions& options);
+  Result<void> save(Inode& inode, NameOptions options);
+  Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const NameOptions& wanted);
+  Result<void> move_edits_onto(Inode& inode, const Entry& current);
+  void take_entry(Inode& inode, Entry saved);
+  void mark_saved(Inode& inode);
+  void published(Inode& inode);
+
+  Client client_;
+  Committer& committer_;
+  KernelCache& kernel_cache_;
+  bool for_job_;
+};
+
+}  // namespace wick::mount

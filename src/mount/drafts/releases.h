@@ -1,0 +1,68 @@
+// The barrier behind rule 5: nothing overtakes a close.
+//
+// `close` does not wait for the file's RELEASE, but Linux has queued that by the time it returns. So whoever
+// reads the queue to its end, and then waits for the releases in hand, comes after every close that has
+// returned.
+#pragma once
+
+#include <set>
+
+#include "mount/fuse/connection.h"
+#include "wick/threads.h"
+
+namespace wick::mount {
+
+class Releases {
+ public:
+  // Marks one release as in progress for as long as it lives.
+  class Ticket {
+   public:
+    explicit Ticket(Releases& releases) : releases_(releases), number_(releases.next_++) {
+      releases_.in_hand_.insert(number_);
+    }
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket() {
+      releases_.in_hand_.erase(number_);
+      releases_.ended_.notify_all();
+    }
+
+    bool is_first() const { return releases_.none_before(number_); }
+    void wait_until_first() const { releases_.wait_for_those_before(number_); }
+
+   private:
+    Releases& releases_;
+    uint64_t number_;
+  };
+
+  Releases(Loop& loop, Connection& connection) : loop_(loop), connection_(connection), ended_(loop) {}
+
+  // Starts every release that Linux has queued. Blocks briefly.
+  void collect() {
+    if (connection_.drain()) loop_.yield();
+  }
+  // Blocks until the releases that are in progress now have ended. A FUSE request need not `collect` first,
+  // since it came through the same queue.
+  void wait() { wait_for_those_before(next_); }
+  // Blocks while many releases are in progress, so that a program cannot close files faster than they are
+  // saved.
+  void wait_for_room() {
+    ended_.wait_for([this] { return in_hand_.size() < kMostInHand; });
+  }
+
+ private:
+  static constexpr size_t kMostInHand = 64;
+
+  bool none_before(uint64_t number) const { return in_hand_.empty() || *in_hand_.begin() >= number; }
+  void wait_for_those_before(uint64_t number) {
+    ended_.wait_for([&] { return none_before(number); });
+  }
+
+  Loop& loop_;
+  Connection& connection_;
+  uint64_t next_ = 0;
+  std::set<uint64_t> in_hand_;
+  Signal ended_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,76 @@
+#include "mount/drafts/settlement.h"
+
+#include <algorithm>
+
+#include "protocol/descriptor.h"
+
+namespace wick::mount {
+
+SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
+  Result<void> saved = publish(command_succeeded, verdict);
+  if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
+  tree_.inputs.add_waits(tree_.waits);
+  if (command_succeeded) tree_.inputs.finish();
+  for (const InodeRef& inode : tree_.drafts.held_files()) {
+    if (inode->unpublished())
+      failures_.spoil(*inode, DraftState::unfinished, {Code::io, "the task did not succeed"});
+    if (inode->writing->spoiled()) failures_.keep(*inode);
+  }
+  tree_.drafts.forget_held();
+  return {std::move(saved), failures_.report(), tree_.waits.report()};
+}
+
+Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {
+  tree_.drafts.finish_open_files();
+  if (failures_.first()) return fail(*failures_.first());
+  if (!command_succeeded) return {};
+  const HeldOutputs held = held_outputs();
+  WICK_TRY(tree_.open_changes.settle());
+  return verdict(held) ? publish_held() : Result<void>();
+}
+
+HeldOutputs Settlement::held_outputs() const {
+  HeldOutputs held;
+  for (const std::string& path : tree_.outputs.hidden_paths()) held[path] = std::nullopt;
+  for (const InodeRef& inode : tree_.drafts.held_files())
+    held[Place{inode->parent, inode->entry.name}.path()] = inode->entry;
+  return held;
+}
+
+Result<void> Settlement::publish_held() {
+  const std::vector<InodeRef> inodes = tree_.drafts.held_files();
+  for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
+  // What is still hidden has been moved from its declared path along with its directory.
+  WICK_TRY(tree_.outputs.remove_hidden(""));
+  if (tree_.behind.enabled() && tree_.behind.queued().save_outputs(inodes)) tree_.drafts.forget_held();
+  WICK_TRY(finish_behind());
+  if (Result<void> published = publish_in_steps(tree_.drafts.held_files()); !published) {
+    for (const InodeRef& inode : inodes) {
+      if (inode->unpublished()) failures_.spoil(*inode, DraftState::failed, published.error());
+    }
+    return published;
+  }
+  return {};
+}
+
+// The declared outputs all fit in one step. That comes last, so that no failure can follow it.
+Result<void> Settlement::publish_in_steps(std::vector<InodeRef> inodes) {
+  static_assert(kMaxOutputs <= kMaxBatchSize);
+  std::ranges::partition(inodes, [&](const InodeRef& inode) {
+    return !tree_.outputs.covers({inode->parent, inode->entry.name});
+  });
+  for (std::span<const InodeRef> left = inodes; !left.empty();) {
+    const size_t count = (left.size() - 1) % kMaxBatchSize + 1;
+    WICK_TRY(tree_.publisher.publish_together(left.first(count)));
+    left = left.subspan(count);
+  }
+  return {};
+}
+
+Result<void> Settlement::finish_behind() {
+  if (tree_.behind.enabled()) tree_.behind.finish();
+  if (failures_.first()) return fail(*failures_.first());
+  return {};
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,26 @@
+// The end of a mount or a job: every draft is published or goes into the history. Rule 2 ends here.
+#pragma once
+
+#include "mount/tree.h"
+
+namespace wick::mount {
+
+class Settlement {
+ public:
+  explicit Settlement(Tree& tree) : tree_(tree), failures_(tree.drafts.failures()) {}
+
+  // As `Mount::settle`. Blocks.
+  SettledFiles run(bool command_succeeded, const Verdict& verdict);
+
+ private:
+  Result<void> publish(bool command_succeeded, const Verdict& verdict);
+  HeldOutputs held_outputs() const;
+  Result<void> publish_held();
+  Result<void> publish_in_steps(std::vector<InodeRef> inodes);
+  Result<void> finish_behind();
+
+  Tree& tree_;
+  Failures& failures_;
+};
+
+}  // namespace wick::mount

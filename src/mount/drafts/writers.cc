@@ -1,0 +1,157 @@
+#include "mount/drafts/writers.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ranges>
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMostThreads = 1024;
+
+// The signals whose default is a core dump, and those with which people and Linux end a program outright.
+bool is_violent(int signal) {
+  constexpr std::array kViolent = {SIGKILL, SIGINT, SIGQUIT, SIGILL,  SIGTRAP, SIGABRT,
+                                   SIGBUS,  SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
+  return std::ranges::count(kViolent, signal) > 0;
+}
+
+}  // namespace
+
+void Writers::opened_by(pid_t thread, int flags) {
+  is_log_ = is_log_ || (flags & O_APPEND) != 0;
+  mappable_ = mappable_ || (flags & O_ACCMODE) == O_RDWR;
+  all_known_ = all_known_ && thread != 0;
+  if (thread == 0) return;
+  const pid_t opener = note(thread).process;
+  if (!is_log_) opener_to_ask_ = opener;
+}
+
+void Writers::written_by(pid_t thread) {
+  written_ = true;
+  all_known_ = all_known_ && thread != 0;
+  last_ = Event::other;
+  if (thread == 0 || std::exchange(note(thread).has_written, true) || is_log_) return;
+  is_log_ = processes_.writes_to(thread, STDERR_FILENO, number_);
+}
+
+void Writers::resized_by(pid_t thread, uint64_t size) {
+  sized_ = size > 0;
+  all_known_ = all_known_ && thread != 0;
+  if (thread != 0) note(thread);
+}
+
+void Writers::written_through_mapping() {
+  all_known_ = false;
+  written_ = true;
+  last_ = Event::mapped;
+}
+
+Writers::Close Writers::closed_by(pid_t thread, bool empty) {
+  if (last_ == Event::mapped) last_ = Event::other;
+  if (thread == 0) return Close::by_writer;
+  // Every child of a program that keeps a log closes it, and need not wait for lines that are not its own.
+  if (is_log_ && written_) return may_have_logged(thread) ? Close::by_writer : Close::not_last;
+  const Closer closer = processes_.closer(thread);
+  const bool is_writer = threads_.contains(thread) || includes(closer.process);
+  if (closer.death && closer.death->signal != SIGPIPE && !is_log_) {
+    if (is_writer) return Close::writer_killed;
+    if (heirs_death_counts(*closer.death, empty)) last_ = Event::heir_killed;
+  }
+  // Looking in /proc is the only way to see a mapping whose pages are never changed. It is done only for a
+  // job, whose outcome can use the answer.
+  if (mappable_ && sized_ && is_writer && closer.has_descriptors && processes_.for_job() && !interrupted() &&
+      processes_.has_mapped(closer.process, number_)) {
+    last_ = Event::mapped;
+    return Close::by_writer;
+  }
+  // A shell opens the file, copies the descriptor to its place, and closes the original.
+  if (!written_ && closer.has_descriptors) {
+    const bool is_error = processes_.writes_to(thread, STDERR_FILENO, number_);
+    is_log_ = is_log_ || is_error;
+    if (is_error) return Close::not_last;
+    if (processes_.writes_to(thread, STDOUT_FILENO, number_)) {
+      if (is_writer && !is_log_) watch_for_standard_error(closer.process);
+      return Close::not_last;
+    }
+  }
+  return is_writer || !all_known_ || is_log_ ? Close::by_writer : Close::not_last;
+}
+
+// The shell's next step may be `2>&1`, which Linux does not report. If the command then dies before it
+// writes, its descriptors have gone by the time of its close, so they are checked in advance.
+void Writers::watch_for_standard_error(pid_t process) {
+  watch_ = std::make_unique<Threads>(processes_.loop());
+  watch_->spawn([this, process] {
+    for (const Duration pause : {1ms, 5ms, 50ms}) {
+      processes_.loop().sleep_for(pause);
+      if (written_ || is_log_) return;
+      if (processes_.has_as_standard_error(process, number_)) is_log_ = true;
+    }
+  });
+}
+
+bool Writers::heirs_death_counts(const Death& death, bool empty) {
+  if (!empty && !is_violent(death.signal)) return false;
+  // Wick itself kills what is left over when a job's command has ended, which is no fault of the job's.
+  if (!empty && death.signal == SIGKILL && processes_.is_sandbox_keeper(death.parent)) return false;
+  // Its own descriptors have gone by now, so its parent's tell whether the file was its standard error.
+  if (processes_.has_as_standard_error(death.parent, number_)) is_log_ = true;
+  return true;
+}
+
+void Writers::ask_opener() {
+  const pid_t opener = std::exchange(opener_to_ask_, 0);
+  if (opener != 0 && !written_ && !is_log_ && processes_.has_as_standard_error(opener, number_))
+    is_log_ = true;
+}
+
+void Writers::clear() {
+  watch_ = nullptr;
+  threads_.clear();
+  loggers_.clear();
+  opener_to_ask_ = 0;
+  mappable_ = sized_ = written_ = false;
+  all_known_ = true;
+  is_log_ = false;
+  last_ = Event::other;
+}
+
+bool Writers::any_has_ended() const {
+  const auto ended = [&](const Thread& thread) { return processes_.has_ended(thread.process); };
+  return threads_.empty() || std::ranges::any_of(threads_ | std::views::values, ended);
+}
+
+Writers::Thread& Writers::note(pid_t thread) {
+  std::map<pid_t, Thread>& threads = is_log_ ? loggers_ : threads_;
+  if (const auto known = threads.find(thread); known != threads.end()) return known->second;
+  // The lowest thread id is most likely the opener's, so it is kept. The next is the most likely to have
+  // ended.
+  if (threads.size() == kMostThreads) {
+    threads.erase(std::next(threads.begin()));
+    all_known_ = false;
+  }
+  return threads[thread] = {processes_.process_of(thread)};
+}
+
+bool Writers::may_have_logged(pid_t thread) const {
+  if (!all_known_ || loggers_.contains(thread) || threads_.contains(thread)) return true;
+  const pid_t process = processes_.process_of(thread);
+  return includes(process) ||
+         std::ranges::count(loggers_ | std::views::values, process, &Thread::process) > 0;
+}
+
+std::vector<pid_t> Writers::processes() const {
+  std::vector<pid_t> all;
+  for (const Thread& thread : threads_ | std::views::values) all.push_back(thread.process);
+  return all;
+}
+
+bool Writers::includes(pid_t process) const {
+  return std::ranges::count(threads_ | std::views::values, process, &Thread::process) > 0;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,76 @@
+// What rules 3 and 4 need to know about the processes that hold one draft.
+//
+// A *writer* has opened or written the file. An *heir* has only inherited it: it may have been meant to
+// write, as the command of `render > frame` is, or may be a helper that its parent ends in the ordinary
+// course of things. Only a process that is waiting for the mount is looked at, at a fixed cost.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "mount/drafts/processes.h"
+#include "wick/threads.h"
+
+namespace wick::mount {
+
+class Writers {
+ public:
+  // What a close of one copy of a descriptor shows.
+  enum class Close : uint8_t {
+    by_writer,  // The closer wrote the file, or may have.
+    // The writer has yet to close it. Either the closer only inherited the file, or it keeps the file as its
+    // standard output or error.
+    not_last,
+    writer_killed,
+  };
+
+  Writers(const Processes& processes, uint64_t inode_number) : processes_(processes), number_(inode_number) {}
+
+  // The thread is waiting for the call, or is 0 if it is outside the mount's pid namespace.
+  void opened_by(pid_t thread, int flags);
+  void written_by(pid_t thread);
+  void resized_by(pid_t thread, uint64_t size);
+  void written_through_mapping();
+  // Blocks only if a process that inherited the file is dying, or if the closer may keep a mapping.
+  Close closed_by(pid_t thread, bool empty);
+  // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
+  void ask_opener();
+  // For when Linux has released the file.
+  void clear();
+
+  bool is_log() const { return is_log_; }
+  // Whether a process that inherited the file was killed, and nobody has written since.
+  bool interrupted() const { return last_ == Event::heir_killed; }
+  // It was still mapped after the last close, so no close will tell how its writer ends.
+  bool outlived_by_mapping() const { return last_ == Event::mapped; }
+  bool any_has_ended() const;
+  bool includes(pid_t process) const;
+  std::vector<pid_t> processes() const;
+
+ private:
+  enum class Event : uint8_t { other, mapped, heir_killed };
+  struct Thread {
+    pid_t process = 0;
+    bool has_written = false;
+  };
+
+  Thread& note(pid_t thread);
+  bool may_have_logged(pid_t thread) const;
+  void watch_for_standard_error(pid_t process);
+  bool heirs_death_counts(const Death& death, bool empty);
+
+  const Processes& processes_;
+  uint64_t number_;
+  std::map<pid_t, Thread> threads_;
+  std::map<pid_t, Thread> loggers_;  // The threads that first wrote after the file was known to be a log.
+  pid_t opener_to_ask_ = 0;
+  bool mappable_ = false;  // It has been opened for reading and writing.
+  bool sized_ = false;     // It has been given a size in advance, as a file that is to be mapped must be.
+  bool written_ = false;
+  bool all_known_ = true;  // Every change came from a thread that has been noted.
+  bool is_log_ = false;
+  Event last_ = Event::other;
+  std::unique_ptr<Threads> watch_;  // Once it is made, this object must not move.
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,50 @@
+#include "mount/drafts/writing.h"
+
+namespace wick::mount {
+
+void Writing::become(DraftState next) {
+  WICK_CHECK(!spoiled() || next == DraftState::failed || next == state);
+  state = next;
+  WICK_CHECK(spoiled() == failure.has_value());
+  WICK_CHECK(!is(DraftState::pending) || (pending_version && draft));
+  WICK_CHECK(!is(DraftState::held) || ((handles == 0 || closing) && !pending_version));
+  WICK_CHECK(!is(DraftState::saved) || (!reservation && !pending_version && !hides_entry));
+}
+
+void Writing::withdraw_pending() {
+  if (is(DraftState::pending)) become(DraftState::changed);
+  if (const auto version = std::move(pending_version)) std::ignore = version->withdraw();
+}
+
+void Writing::start_from(uint64_t size) {
+  WICK_CHECK(!reservation && !pending_version);
+  state = DraftState::saved;
+  failure.reset();
+  lost_lock.reset();
+  draft = nullptr;
+  upload.reset();
+  edits.reset();
+  has_saved_bytes = true;
+  origin = Origin::appended;
+  appended_from = size;
+  interim_version = 0;
+}
+
+void Writing::go_on_from(const Entry& saved, Entry& own) {
+  own.version = saved.version;
+  own.capability = saved.capability;
+  own.content = saved.content;
+  hides_entry = false;
+}
+
+void Writing::take_place_of(const Writing& dropped) {
+  if (origin == Origin::appended || dropped.origin == Origin::truncated) origin = dropped.origin;
+  appended_from = dropped.appended_from;
+}
+
+void Writing::let_go_of_name() {
+  withdraw_pending();
+  if (const auto held = std::move(reservation)) std::ignore = held->release();
+}
+
+}  // namespace wick::mount

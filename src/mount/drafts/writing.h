@@ -1,0 +1,108 @@
+// A file that this mount is writing, or has written and not published.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "client/claims/pending_version.h"
+#include "mount/drafts/writers.h"
+#include "mount/fuse/inodes.h"
+#include "protocol/lock_ranges.h"
+#include "protocol/outage.h"
+#include "wick/names.h"
+
+namespace wick::mount {
+
+enum class DraftState : uint8_t {
+  saved,       // The servers have all that was written.
+  changed,     // It is open, and has bytes that the servers lack.
+  pending,     // It is open, and the name's pending version has its bytes.
+  queued,      // It is closed, and waits to be committed behind the job.
+  held,        // It is closed, and waits for the job's outcome.
+  unfinished,  // A writer was killed. It still takes writes, but will only go into the name's history.
+  failed,      // A write or a save failed. It takes no more writes, and will only go into the history.
+};
+
+// What a draft does to a version that another machine has saved meanwhile.
+enum class Origin : uint8_t {
+  appended,  // Only appends were made, so they are added to that version.
+  // Appends have been added to another's version, so the draft equals no saved file. Later appends are added
+  // likewise.
+  merged,
+  edited,     // The draft is refused.
+  truncated,  // The draft replaces it.
+};
+
+// Whether the error is temporary, so that the same save may succeed later.
+inline bool may_pass(const Error& error) { return is_outage(error) || error.code == Code::no_space; }
+
+struct Writing {
+  Writing(Writers writers, uint64_t size) : writers(std::move(writers)), appended_from(size) {}
+
+  bool is(DraftState wanted) const { return state == wanted; }
+  bool unpublished() const { return !is(DraftState::saved) && !spoiled(); }
+  bool spoiled() const { return is(DraftState::unfinished) || is(DraftState::failed); }
+  bool only_appended() const { return origin == Origin::appended || origin == Origin::merged; }
+  bool replaces() const { return origin == Origin::truncated || hides_entry; }
+
+  // Checks that the change is allowed, and the invariants of the new state.
+  void become(DraftState next);
+  // Gives up the reservation and the pending version. Blocks, so that the name can be used again at once.
+  void let_go_of_name();
+  void withdraw_pending();
+  // A living process has been given this error. Only `EIO` leaves open whether the save may yet happen.
+  void was_refused(const Error& error) { may_be_named_late = may_be_named_late && is_outage(error); }
+  // Drops the draft, for an inode that has come to stand for another saved version of this size.
+  void start_from(uint64_t size);
+  // For a draft that went on from a closed one, when that is saved as this entry or else is dropped.
+  void go_on_from(const Entry& saved, Entry& own);
+  void take_place_of(const Writing& dropped);
+
+  DraftState state = DraftState::saved;
+  uint32_t handles = 0;
+  bool closing = false;  // Linux has released the last handle, and that is being dealt with.
+  // A writer has closed it and nothing has been written since, so a claim must hide its name until its
+  // release.
+  bool close_covered = false;
+  bool close_expected = false;        // A claim for its close was asked for when it was opened.
+  uint64_t closed_as = 0;             // While it is queued: its place among the closes.
+  std::weak_ptr<Inode> continued_by;  // While it is queued: the inode under which it is being written again.
+  Writers writers;
+  bool was_log = false;    // Whether it was a log when it was queued.
+  bool undecided = false;  // Linux did not tell how its writer ended, so the job's outcome decides.
+  bool save_due = false;   // It is a log, and a thread is on its way to publish it.
+
+  // Made at the first change. Without it, the bytes are those of the inode's entry.
+  std::shared_ptr<Draft> draft;
+  // Some bytes come from the entry's file, so reading needs that file's capability.
+  bool has_saved_bytes = true;
+  std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
+
+  Origin origin = Origin::appended;
+  uint64_t appended_from;         // The size when it was last published, while `only_appended`.
+  uint64_t interim_version = 0;   // The version that was last published of a growing log.
+  std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
+
+  // While it is under `fcntl` locks: the bytes that have been written since it was last published.
+  std::optional<LockRanges> edits;
+  bool mapped = false;  // It has been written through a mapping.
+  std::optional<Error>
+      lost_lock;  // It was written under a lock that has been lost, so it is never published.
+
+  std::unique_ptr<Reservation> reservation;
+  std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.
+  bool hides_entry = false;                         // The servers still have another entry at its name.
+
+  // An upload that was made while earlier releases were being waited for. Any change drops it.
+  std::optional<Upload> upload;
+  Instant uploaded_at;
+
+  // Set if and only if it is spoiled. The place is where it was then, since its name may be removed later.
+  std::optional<Error> failure;
+  Place spoiled_at;
+  // Whether a log that could not be saved may be named later. It may not if its writer was given a definite
+  // error, or if it has been locked, since the lock will have gone by then.
+  bool may_be_named_late = true;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,139 @@
+#include "mount/fuse/connection.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <optional>
+
+#include "platform/linux/descriptor.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMessageSize = kMaxWrite + 4096;
+// A drain reads at most this many requests, since those that are answered at once could keep coming for ever.
+constexpr int kMostDrained = 1 << 16;
+
+// Linux 6.9's interface for passthrough, which Debian 12's headers lack.
+constexpr uint32_t kInitPassthrough = 1 << (37 - 32);
+constexpr size_t kMaxStackDepthOffset = offsetof(fuse_init_out, flags2) + sizeof(uint32_t);
+struct BackingMap {
+  int32_t descriptor = -1;
+  std::array<uint32_t, 3> unused = {};
+};
+constexpr auto kOpenBacking = _IOW(FUSE_DEV_IOC_MAGIC, 1, BackingMap);
+constexpr auto kCloseBacking = _IOW(FUSE_DEV_IOC_MAGIC, 2, uint32_t);
+
+// All of a loop's mounts share one buffer, and get another only while a write is holding on to it.
+Connection::Message message_buffer() {
+  thread_local Connection::Message spare;
+  if (spare.use_count() != 1) spare = std::make_shared_for_overwrite<char[]>(kMessageSize);
+  return spare;
+}
+
+// Set while libfuse answers INIT, to whether passthrough is wanted.
+thread_local std::optional<bool> answering_init;
+
+// libfuse 3.14 knows nothing of passthrough, and leaves parallel lookups out of its reply to INIT. Without
+// those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
+ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
+  if (const std::optional<bool> passthrough = std::exchange(answering_init, {}); passthrough && count == 2) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_PARALLEL_DIROPS;
+    if (*passthrough) {
+      reply.flags |= FUSE_INIT_EXT;
+      reply.flags2 |= kInitPassthrough;
+      const uint32_t max_stack_depth = 1;
+      std::memcpy(reinterpret_cast<char*>(&reply) + kMaxStackDepthOffset, &max_stack_depth,
+                  sizeof max_stack_depth);
+    }
+  }
+  return writev(descriptor, parts, count);
+}
+
+ssize_t read_message(int descriptor, void* buffer, size_t size, void* /*owner*/) {
+  return read(descriptor, buffer, size);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> Connection::take_over(LinuxLoop& loop, int descriptor,
+                                                          const fuse_lowlevel_ops& operations, void* owner) {
+  auto connection = std::make_unique<Connection>(loop);
+  char program[] = "wick";
+  char* arguments[] = {program};
+  fuse_args parsed = {.argc = 1, .argv = arguments};
+  fuse_session* session = fuse_session_new(&parsed, &operations, sizeof operations, owner);
+  fuse_opt_free_args(&parsed);
+  if (session != nullptr) connection->session_.reset(session, fuse_session_destroy);
+  const fuse_custom_io io = {.writev = write_reply, .read = read_message};
+  if (session == nullptr || fuse_session_custom_io(session, &io, descriptor) != 0) {
+    close(descriptor);
+    return fail(Code::io, "libfuse could not take over the mount");
+  }
+  fcntl(descriptor, F_SETFL, O_NONBLOCK);
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  return connection;
+}
+
+void Connection::listen(std::function<void(const fuse_in_header&)> on_request, std::function<void()> on_end) {
+  on_request_ = std::move(on_request);
+  on_end_ = std::move(on_end);
+  watch_ = loop_.watch(fuse_session_fd(session_.get()), [this] { receive(); });
+}
+
+// The loop calls again while more is waiting, after the operation just started has had its turn.
+bool Connection::receive() {
+  Message message = message_buffer();
+  const ssize_t size = read(fuse_session_fd(session_.get()), message.get(), kMessageSize);
+  if (size < 0) {
+    if (errno == EAGAIN || errno == EINTR || errno == ENOENT) return errno != EAGAIN;
+    on_end_();
+    watch_ = nullptr;
+    return false;
+  }
+  busy_poll_.on_request();
+  const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
+  if (header->opcode == FUSE_INIT) {
+    const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
+    can_pass_through_ = can_pass_through_ && (offer.flags2 & kInitPassthrough) != 0;
+    answering_init = can_pass_through_;
+  }
+  on_request_(*header);
+  const fuse_buf buffer = {.size = static_cast<size_t>(size), .mem = message.get()};
+  message_ = std::move(message);
+  fuse_session_process_buf(session_.get(), &buffer);
+  message_ = nullptr;
+  return true;
+}
+
+bool Connection::drain() {
+  int count = 0;
+  while (watch_ && count < kMostDrained && receive()) ++count;
+  return count > 0;
+}
+
+// The descriptor's number stays taken, since libfuse and threads that were left behind still use it.
+void Connection::end() {
+  if (!std::exchange(watch_, nullptr)) return;
+  const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  dup3(nothing.get(), fuse_session_fd(session_.get()), O_CLOEXEC);
+  on_end_();
+}
+
+Connection::Backing Connection::open_backing(int descriptor) {
+  const BackingMap map = {descriptor};
+  const int id = can_pass_through_ ? ioctl(fuse_session_fd(session_.get()), kOpenBacking, &map) : -1;
+  if (id <= 0) return nullptr;
+  return {new uint32_t(id), [alive = std::weak_ptr(session_)](const uint32_t* number) {
+            if (const auto session = alive.lock())
+              ioctl(fuse_session_fd(session.get()), kCloseBacking, number);
+            delete number;
+          }};
+}
+
+}  // namespace wick::mount

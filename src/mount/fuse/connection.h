@@ -1,0 +1,61 @@
+// A FUSE connection, read on the node's loop so that an answer from a cache needs no other system thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "mount/fuse/busy_poll.h"
+#include "mount/fuse/fuse.h"
+#include "wick/linux_loop.h"
+
+namespace wick::mount {
+
+// The largest write that Linux is allowed to send.
+inline constexpr size_t kMaxWrite = 1 << 20;
+
+// An open file's reads, writes and mappings go straight to its backing file.
+inline constexpr uint32_t kOpenPassthrough = 1 << 7;
+
+class Connection {
+ public:
+  using Message = std::shared_ptr<char[]>;
+  // A file that Linux knows by this number for as long as it lives. It goes in `fuse_open_out::padding`.
+  using Backing = std::shared_ptr<const uint32_t>;
+
+  // `descriptor` is an open /dev/fuse that has been mounted. It is closed on failure too.
+  static Result<std::unique_ptr<Connection>> take_over(LinuxLoop& loop, int descriptor,
+                                                       const fuse_lowlevel_ops& operations, void* owner);
+  explicit Connection(LinuxLoop& loop) : loop_(loop), busy_poll_(loop) {}
+
+  const std::shared_ptr<fuse_session>& session() const { return session_; }
+
+  // Starts serving. `on_request` is called before each operation. Neither function may block.
+  void listen(std::function<void(const fuse_in_header&)> on_request, std::function<void()> on_end);
+  // Dispatches the requests that Linux has queued. False if there were none. Never blocks.
+  bool drain();
+  // Ends the connection, so that every call that waits for it fails.
+  void end();
+  // The request that is being dispatched, for an operation that needs its bytes after it has returned.
+  const Message& message() const { return message_; }
+
+  // Call it before `listen`. Passthrough needs Linux 6.9, and a node with CAP_SYS_ADMIN. Files of a
+  // connection that has it cannot themselves be backing files.
+  void ask_for_passthrough() { can_pass_through_ = true; }
+  bool can_pass_through() const { return can_pass_through_; }
+  // Null if Linux refuses.
+  Backing open_backing(int descriptor);
+
+ private:
+  bool receive();
+
+  LinuxLoop& loop_;
+  std::shared_ptr<fuse_session> session_;
+  std::function<void(const fuse_in_header&)> on_request_;
+  std::function<void()> on_end_;
+  Message message_;
+  bool can_pass_through_ = false;
+  BusyPoll busy_poll_;
+  std::unique_ptr<LinuxLoop::Watch> watch_;
+};
+
+}  // namespace wick::mount

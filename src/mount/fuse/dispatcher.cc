@@ -1,0 +1,337 @@
+#include "mount/fuse/dispatcher.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "client/claims/claimant.h"
+#include "mount/fuse/lookups.h"
+#include "mount/fuse/name_changes.h"
+#include "mount/fuse/open_files.h"
+#include "mount/fuse/permissions.h"
+#include "mount/fuse/prefill.h"
+
+namespace wick::mount {
+namespace {
+
+// Linux stops reading ahead at this many. Processes bound the rest of its requests, since each waits for its
+// own.
+constexpr unsigned kCongestedRequests = 64;
+// A release is a background request, and rule 5 needs it queued at once. Linux lowers this to the user's
+// limit.
+constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
+
+Dispatcher& dispatcher_at(void* owner) { return **static_cast<std::optional<Dispatcher>*>(owner); }
+Dispatcher& dispatcher(fuse_req_t raw) { return dispatcher_at(fuse_req_userdata(raw)); }
+InodeRef inode_at(fuse_req_t raw, fuse_ino_t id) { return dispatcher(raw).tree.inodes.at(id); }
+// Every request that may change something names it through these two.
+Place changing_place(fuse_req_t raw, fuse_ino_t parent, const char* name) {
+  Place place = {inode_at(raw, parent), name};
+  dispatcher(raw).tree.index.will_change(*place.parent, place.name);
+  return place;
+}
+InodeRef changing_inode(fuse_req_t raw, fuse_ino_t id) {
+  InodeRef inode = inode_at(raw, id);
+  dispatcher(raw).tree.index.will_change(*inode);
+  return inode;
+}
+Access access_of(const fuse_file_info* file) { return access_in(file->fh); }
+
+// Nothing for a request that no process waits for, or that waits for another process.
+std::optional<Waits::Kind> wait_of(const Connection& connection) {
+  switch (reinterpret_cast<const fuse_in_header*>(connection.message().get())->opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_GETATTR:
+    case FUSE_ACCESS:
+    case FUSE_OPENDIR:
+    case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
+      return proto::Waits::NAMES;
+    case FUSE_OPEN:
+    case FUSE_READ:
+      return proto::Waits::BYTES;
+    case FUSE_RELEASE:
+    case FUSE_RELEASEDIR:
+    case FUSE_SETLKW:
+      return std::nullopt;
+    default:
+      return proto::Waits::COMMITS;
+  }
+}
+
+// The path that an operation's first arguments stand for.
+std::string path_in() { return {}; }
+std::string path_in(const Place& place, const auto&...) { return place.path(); }
+std::string path_in(const InodeRef& inode, const auto&... rest) {
+  if constexpr (std::is_same_v<std::tuple<decltype(rest)...>, std::tuple<const std::string&>>) {
+    return Place{inode, rest...}.path();
+  }
+  return inode->parent ? Place{inode->parent, inode->entry.name}.path() : "/";
+}
+
+// Runs `operation(tree, request, arguments...)`. Success with no answer is answered as plain success.
+template <typename Operation, typename... Arguments>
+void start_even_if_fenced(fuse_req_t raw, Operation&& operation, Arguments... arguments) {
+  Dispatcher& owner = dispatcher(raw);
+  auto request = std::make_unique<Request>(owner.tree.loop, owner.tree.processes, raw);
+  owner.threads.spawn([&owner, operation = std::forward<Operation>(operation), request = std::move(request),
+                       wait = wait_of(owner.tree.connection), ... arguments = std::move(arguments)] {
+    Tree& tree = owner.tree;
+    const Instant began = tree.loop.now();
+    const Result<void> outcome = operation(tree, *request, arguments...);
+    if (!outcome) request->refuse(outcome.error());
+    request->answer();
+    const Instant now = tree.loop.now();
+    if (tree.processes.for_job() && wait && now >= began + Waits::kLeast &&
+        !tree.inputs.is_lister(request->thread()))
+      tree.waits.add_request(*wait, path_in(arguments...), began, now);
+  });
+}
+
+template <typename Operation, typename... Arguments>
+void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
+  if (dispatcher(raw).tree.locks.refuses(fuse_req_ctx(raw)->pid)) {
+    fuse_reply_err(raw, EIO);
+    return;
+  }
+  const auto until_fenced = [operation = std::forward<Operation>(operation)](
+                                Tree& tree, Request& request, const auto&... rest) -> Result<void> {
+    if (tree.locks.is_fenced_thread(request.thread())) return request.refuse(EIO);
+    const Claimant::Operation fenceable(*tree.client.claimant,
+                                        [&] { return tree.locks.is_fenced_thread(request.thread()); });
+    return operation(tree, request, rest...);
+  };
+  start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
+}
+
+void on_init(void* owner, fuse_conn_info* connection) {
+  dispatcher_at(owner).tree.kernel_cache.set_can_expire((connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0);
+  // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Writers`
+  // looks at it.
+  constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS |
+                               FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
+                               FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+  connection->want = connection->capable & kWanted;
+  connection->max_write = kMaxWrite;
+  connection->max_background = kMaxBackgroundRequests;
+  connection->congestion_threshold = kCongestedRequests;
+  connection->time_gran = 1;
+}
+
+void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
+  const auto change = [values = *values, which, open = file != nullptr](
+                          Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    if ((which & FUSE_SET_ATTR_SIZE) == 0) return set_attributes(tree, request, inode, values, which);
+    if (open && inode->writing) {
+      WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size));
+    } else if (!WICK_TRY(truncate_closed_file(tree, request, inode, values.st_size))) {
+      return {};
+    }
+    return set_attributes(tree, request, inode, values, which & FUSE_SET_ATTR_MODE);
+  };
+  start(raw, change, changing_inode(raw, id));
+}
+
+void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
+              fuse_file_info* file) {
+  const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
+  const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
+  const auto write = [=, access = access_of(file), message = dispatcher(raw).tree.connection.message()](
+                         Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    WICK_TRY(tree.drafts.write(*inode, request.thread(), offset, {data, size}, kind));
+    // The file has gained a reader since this handle was opened, so Linux may have pages that this write
+    // makes stale.
+    if (access == Access::write_direct && inode->may_have_pages)
+      WICK_TRY(tree.kernel_cache.drop_pages(*inode, offset, size, tree.client.deadline()));
+    request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(size)});
+    return {};
+  };
+  start(raw, write, inode_at(raw, id));
+}
+
+void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
+                  fuse_file_info* /*file*/) {
+  const auto extend = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    if (mode != 0) return request.refuse(EOPNOTSUPP);
+    const uint64_t end = offset + size;
+    return end > inode->entry.size ? tree.drafts.truncate(*inode, request.thread(), end) : Result<void>();
+  };
+  start(raw, extend, inode_at(raw, id));
+}
+
+void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+  const auto flush = [access = access_of(file), owner = file->lock_owner](Tree& tree, Request& request,
+                                                                          const InodeRef& inode) {
+    return tree.locks.flush(*inode, owner, [&] {
+      return access != Access::read ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
+    });
+  };
+  start_even_if_fenced(raw, flush, inode_at(raw, id));
+}
+
+// Nobody waits for the answer, and holding it back would hold up Linux's other background requests.
+void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
+  const auto release = [handle = file->fh](Tree& tree, Request& request, const InodeRef& inode) {
+    request.answer();
+    return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, access_in(handle)); });
+  };
+  start_even_if_fenced(raw, release, inode_at(raw, id));
+}
+
+void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
+  const auto open = [&owner = dispatcher(raw)](Tree& tree, Request& request, const InodeRef& inode) {
+    if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
+    const uint64_t handle = owner.next_listing++;
+    if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
+    if (tree.inputs.is_lister(request.thread())) {
+      owner.listings[handle] = std::make_shared<Prefill>(inode);
+    } else {
+      owner.listings[handle] = std::make_shared<Listing>(inode, /*gives_inodes=*/!tree.inputs.listed(*inode));
+    }
+    return Result<void>();
+  };
+  start(raw, open, inode_at(raw, id));
+}
+
+template <bool kPlus>
+void on_readdir(fuse_req_t raw, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* file) {
+  start(raw, [=, listing = dispatcher(raw).listings.at(file->fh)](Tree& tree, Request& request) {
+    return listing->read(tree, request, offset, size, kPlus);
+  });
+}
+
+LockCall fcntl_call(const fuse_file_info* file, const struct flock& lock) {
+  const auto start = static_cast<uint64_t>(lock.l_start);
+  const LockMode mode = lock.l_type == F_WRLCK ? LockMode::exclusive : LockMode::shared;
+  return {.owner = file->lock_owner,
+          .handle = file->fh,
+          .range = {start, lock.l_len == 0 ? LockRange::kEnd : start + lock.l_len,
+                    lock.l_type == F_UNLCK ? LockMode::none : mode}};
+}
+
+void start_locking(fuse_req_t raw, fuse_ino_t id, const LockCall& call) {
+  const auto set = [call](Tree& tree, Request& request, const InodeRef& inode) {
+    return tree.locks.set(request, inode, call);
+  };
+  start(raw, set, inode_at(raw, id));
+}
+
+void add_lock_operations(fuse_lowlevel_ops& on) {
+  on.getlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* lock) {
+    const auto test = [call = fcntl_call(file, *lock)](Tree& tree, Request& request, const InodeRef& inode) {
+      return tree.locks.test(request, inode, call);
+    };
+    start(raw, test, inode_at(raw, id));
+  };
+  on.setlk = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, struct flock* lock, int waits) {
+    LockCall call = fcntl_call(file, *lock);
+    call.waits = waits != 0;
+    start_locking(raw, id, call);
+  };
+  on.flock = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, int how) {
+    const LockMode mode = (how & LOCK_EX) != 0 ? LockMode::exclusive : LockMode::shared;
+    start_locking(raw, id,
+                  {.kind = proto::LockRequest::FLOCK,
+                   .owner = file->lock_owner,
+                   .handle = file->fh,
+                   .range = {.mode = (how & LOCK_UN) != 0 ? LockMode::none : mode},
+                   .waits = (how & LOCK_NB) == 0});
+  };
+}
+
+void add_name_operations(fuse_lowlevel_ops& on) {
+  using Id = fuse_ino_t;
+  on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
+    start(raw, lookup, inode_at(raw, parent), std::string(name));
+  };
+  on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
+    dispatcher(raw).tree.inodes.forget(id, lookups);
+    fuse_reply_none(raw);
+  };
+  on.getattr = [](fuse_req_t raw, Id id, fuse_file_info*) { start(raw, get_attributes, inode_at(raw, id)); };
+  on.setattr = on_setattr;
+  on.access = [](fuse_req_t raw, Id id, int access) { start(raw, check_access, inode_at(raw, id), access); };
+  on.readlink = [](fuse_req_t raw, Id id) {
+    fuse_reply_readlink(raw, inode_at(raw, id)->entry.content.c_str());
+  };
+  on.mknod = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, dev_t) {
+    start(raw, make_file, changing_place(raw, parent, name), mode);
+  };
+  on.mkdir = [](fuse_req_t raw, Id parent, const char* name, mode_t mode) {
+    start(raw, make_directory, changing_place(raw, parent, name), mode & ALLPERMS);
+  };
+  on.symlink = [](fuse_req_t raw, const char* points_to, Id parent, const char* name) {
+    start(raw, make_symlink, changing_place(raw, parent, name), std::string(points_to));
+  };
+  on.unlink = [](fuse_req_t raw, Id parent, const char* name) {
+    start(raw, remove_name, changing_place(raw, parent, name), Removal::not_directory);
+  };
+  on.rmdir = [](fuse_req_t raw, Id parent, const char* name) {
+    start(raw, remove_name, changing_place(raw, parent, name), Removal::only_directory);
+  };
+  on.rename = [](fuse_req_t raw, Id parent, const char* name, Id new_parent, const char* new_name,
+                 unsigned flags) {
+    start(raw, move_name, changing_place(raw, parent, name), changing_place(raw, new_parent, new_name),
+          flags);
+  };
+  on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
+    start(raw, make_link, changing_inode(raw, id), changing_place(raw, parent, name));
+  };
+  on.opendir = on_opendir;
+  on.readdir = on_readdir<false>;
+  on.readdirplus = on_readdir<true>;
+  on.releasedir = [](fuse_req_t raw, Id, fuse_file_info* file) {
+    start(raw, [listing = dispatcher(raw).listings.extract(file->fh).mapped()](Tree& tree, Request& request) {
+      request.answer();
+      listing->closed(tree);
+      return Result<void>();
+    });
+  };
+  on.fsyncdir = [](fuse_req_t raw, Id, int, fuse_file_info*) {
+    start(raw, [](Tree& tree, Request&) {
+      tree.drafts.wait_for_releases();
+      return Result<void>();
+    });
+  };
+  on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };
+}
+
+void add_file_operations(fuse_lowlevel_ops& on) {
+  using Id = fuse_ino_t;
+  on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
+    const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
+    start(raw, open_file, only_reads ? inode_at(raw, id) : changing_inode(raw, id), file->flags);
+  };
+  on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {
+    start(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
+  };
+  on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
+    start(raw, read_file, inode_at(raw, id), offset, size);
+  };
+  on.write = on_write;
+  on.fallocate = on_fallocate;
+  on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info*) {
+    const auto sync = [](Tree& tree, Request&, const InodeRef& inode) { return tree.drafts.sync(*inode); };
+    start(raw, sync, inode_at(raw, id));
+  };
+  on.flush = on_flush;
+  on.release = on_release;
+}
+
+}  // namespace
+
+// What is left out gets ENOSYS, after which Linux stops asking: extended attributes, above all.
+const fuse_lowlevel_ops& Dispatcher::operations() {
+  static const fuse_lowlevel_ops table = [] {
+    fuse_lowlevel_ops on = {.init = on_init};
+    add_name_operations(on);
+    add_file_operations(on);
+    add_lock_operations(on);
+    return on;
+  }();
+  return table;
+}
+
+}  // namespace wick::mount

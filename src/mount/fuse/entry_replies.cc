@@ -1,0 +1,75 @@
+#include "mount/fuse/entry_replies.h"
+
+#include <sys/stat.h>
+
+namespace wick::mount {
+namespace {
+
+constexpr Duration kNewDirectory = 250ms;
+// An inode takes about a quarter of this.
+constexpr size_t kCacheBytesForEachInode = 2048;
+constexpr size_t kFewestInodes = 1024;
+
+}  // namespace
+
+EntryReplies::EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel_cache, Committer& committer,
+                           const Drafts& drafts)
+    : loop_(session.loop()),
+      inodes_(inodes),
+      kernel_cache_(kernel_cache),
+      committer_(committer),
+      drafts_(drafts),
+      most_inodes_(std::max(session.options().file_cache_bytes / kCacheBytesForEachInode, kFewestInodes)) {}
+
+std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const InodeRef& parent,
+                                                   const std::string& name, const Found& found,
+                                                   fuse_entry_out& out) {
+  Instant name_fresh_until = for_linux(found.fresh_until);
+  // Linux does not check the directory's search bit for a name that it has cached.
+  if (kernel_cache_.checks_search()) {
+    const bool searchable = (parent->entry.mode & S_IXUSR) != 0;
+    name_fresh_until =
+        std::min(name_fresh_until, searchable ? parent->directory->mode_fresh_until : Instant());
+  }
+  Instant attributes_fresh_until = {};
+  if (const InodeRef& inode = found.inode) {
+    if (!inode->directory) {
+      attributes_fresh_until = kNever;
+    } else if (const auto time = committer_.known_directory_time(inode->entry.capability)) {
+      inode->entry.modified = time->value;
+      if (!drafts_.may_change(*inode))
+        attributes_fresh_until = for_linux(std::min(found.fresh_until, time->fresh_until));
+    }
+    const bool is_open = inode->writing && !inode->writing->is(DraftState::queued);
+    if (is_open || (!found.claimed && (inode->uncached_until > loop_.now() || inode->writing)))
+      name_fresh_until = {};
+    // A directory that has only just been made may be a lock, which will soon be removed again.
+    if (inode->directory && !found.claimed &&
+        std::abs(loop_.wall_time() - inode->entry.changed) < kNewDirectory.count() &&
+        !committer_.has_claimed(inode->entry.capability)) {
+      name_fresh_until = {};
+    }
+    inodes_.remember(inode);
+    kernel_cache_.limit_inodes(most_inodes_);
+    out.nodeid = inode->id;
+    out.attr = inodes_.attributes(*inode);
+  }
+  if (kernel_cache_.expects_change(*parent, name, !found.inode)) name_fresh_until = {};
+  kernel_cache_.record(request.thread(), parent, name, name_fresh_until, found.inode.get());
+  return {{{&out.entry_valid, &out.entry_valid_nsec, name_fresh_until},
+           {&out.attr_valid, &out.attr_valid_nsec, attributes_fresh_until}}};
+}
+
+Instant EntryReplies::for_linux(Instant fresh_until) {
+  return suspend_notice_.given(loop_.now()) ? Instant() : fresh_until;
+}
+
+bool EntryReplies::answer(Request& request, const InodeRef& parent, const std::string& name,
+                          const Found& found) {
+  fuse_entry_out out = {};
+  const bool taken = request.answer_with(out, describe(request, parent, name, found, out));
+  if (!taken) inodes_.forget(out.nodeid, 1);
+  return taken;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,45 @@
+// What Linux is told about a name, and for how long it may believe that.
+//
+// Every reply that gives Linux a name goes through here, so each is counted as a lookup of its inode, and is
+// recorded for the change that must later take it back.
+#pragma once
+
+#include "mount/drafts/drafts.h"
+#include "mount/freshness/kernel_cache.h"
+#include "mount/freshness/suspend_notice.h"
+#include "mount/fuse/request.h"
+
+namespace wick::mount {
+
+// A name's inode, or none if it is absent, and how long Linux may believe that.
+struct Found {
+  InodeRef inode;
+  Instant fresh_until = {};
+  bool claimed = false;  // The job has claimed its directory, so a rename can keep its timeout.
+};
+
+class EntryReplies {
+ public:
+  EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel_cache, Committer& committer,
+               const Drafts& drafts);
+
+  // Fills in the reply, which must follow without blocking. If Linux does not take it, `forget` the inode.
+  std::array<TimeoutField, 2> describe(const Request& request, const InodeRef& parent,
+                                       const std::string& name, const Found& found, fuse_entry_out& out);
+  // Does all of that, and says whether Linux took it.
+  bool answer(Request& request, const InodeRef& parent, const std::string& name, const Found& found);
+
+  // What Linux may be given of a lease: nothing, if a suspend is about to stop its timeouts.
+  Instant for_linux(Instant fresh_until);
+
+ private:
+  Loop& loop_;
+  Inodes& inodes_;
+  KernelCache& kernel_cache_;
+  Committer& committer_;
+  const Drafts& drafts_;
+  size_t most_inodes_;
+  SuspendNotice suspend_notice_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,234 @@
+#include "mount/fuse/inodes.h"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <ranges>
+
+#include "mount/drafts/writing.h"
+#include "mount/fuse/hard_links.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr uint32_t kBlockSize = 128 << 10;  // Programs size their buffers by it.
+constexpr size_t kMostOwnNumbers = 65536;
+
+bool same_version(const Inode& inode, const Entry& entry) {
+  if (inode.superseded || inode.entry.kind != entry.kind) return false;
+  if (!(inode.entry.capability == entry.capability)) return false;
+  return inode.is(EntryKind::directory) || inode.entry.version == entry.version;
+}
+
+void split_time(int64_t time, uint64_t& seconds, uint32_t& nanoseconds) {
+  const auto whole = std::chrono::floor<std::chrono::seconds>(Duration(time));
+  seconds = whole.count();
+  nanoseconds = (Duration(time) - whole).count();
+}
+
+template <typename Map, typename Key>
+auto values_at(Map& map, const Key& key) {
+  const auto [first, last] = map.equal_range(key);
+  return std::ranges::subrange(first, last) | std::views::values;
+}
+
+template <typename Map, typename Key>
+void erase_value(Map& map, const Key& key, const Inode* inode) {
+  const auto [first, last] = map.equal_range(key);
+  map.erase(std::find_if(first, last, [&](const auto& item) { return item.second == inode; }));
+}
+
+}  // namespace
+
+bool Inode::unpublished() const { return writing && writing->unpublished(); }
+
+std::string Place::path() const {
+  std::string path = "/" + name;
+  for (const Inode* above = parent.get(); above->parent; above = above->parent.get())
+    path.insert(0, "/" + above->entry.name);
+  return path;
+}
+
+void LinkedNames::note(const Place& place, const Entry& entry) {
+  if (entry.links < 2) return;
+  const auto [item, added] =
+      places_.try_emplace({entry.serial, place.parent->entry.capability.object, place.name}, place);
+  if (added) oldest_first_.push_back(item);
+  if (oldest_first_.size() <= kMostNames) return;
+  places_.erase(oldest_first_.front());
+  oldest_first_.pop_front();
+}
+
+std::vector<Place> LinkedNames::of(uint64_t serial) const {
+  std::vector<Place> found;
+  for (auto each = places_.lower_bound({serial, 0, {}});
+       each != places_.end() && get<0>(each->first) == serial; ++each)
+    found.push_back(each->second);
+  return found;
+}
+
+Inodes::Inodes(const Capability& root, uint32_t uid, uint32_t gid) : uid_(uid), gid_(gid) {
+  remember(add(nullptr, {.capability = root, .kind = EntryKind::directory, .mode = 0755}));
+}
+
+Inodes::~Inodes() {
+  linked_names_ = {};
+  known_.clear();
+}
+
+std::vector<InodeRef> Inodes::at_name(const Inode& parent, std::string_view name) const {
+  std::vector<InodeRef> found;
+  for (Inode* inode : values_at(parent.directory->children, name)) found.push_back(inode->shared_from_this());
+  return found;
+}
+
+std::vector<InodeRef> Inodes::directories(const Port& port, uint64_t object) const {
+  std::vector<InodeRef> found;
+  for (Inode* inode : values_at(directories_, object)) {
+    if (inode->entry.capability.port == port) found.push_back(inode->shared_from_this());
+  }
+  return found;
+}
+
+std::vector<InodeRef> Inodes::idle(size_t count) const {
+  std::vector<InodeRef> found;
+  for (const auto& [id, inode] : known_) {
+    if (!inode->directory && inode->handles == 0 && inode->parent) found.push_back(inode);
+  }
+  count = std::min(count, found.size());
+  std::ranges::nth_element(found, found.begin() + static_cast<ptrdiff_t>(count), {}, &Inode::id);
+  found.resize(count);
+  return found;
+}
+
+std::vector<uint64_t> Inodes::childless() const {
+  std::vector<uint64_t> ids;
+  for (const auto& [object, inode] : directories_) {
+    if (inode->lookups > 0 && inode->directory->children.empty()) ids.push_back(inode->id);
+  }
+  return ids;
+}
+
+bool Inodes::any_open() const {
+  return std::ranges::any_of(known_, [](const auto& each) { return each.second->handles > 0; });
+}
+
+InodeRef Inodes::unpublished(const Inode& parent, std::string_view name) const {
+  for (Inode* inode : values_at(parent.directory->children, name) | std::views::reverse) {
+    if (inode->unpublished()) return inode->shared_from_this();
+  }
+  return nullptr;
+}
+
+InodeRef Inodes::find_or_add(const InodeRef& parent, const Entry& entry) {
+  for (Inode* inode : values_at(parent->directory->children, entry.name) | std::views::reverse) {
+    if (!same_version(*inode, entry)) continue;
+    if (inode->directory && entry.version > inode->entry.version) inode->entry = entry;
+    return inode->shared_from_this();
+  }
+  return add(parent, entry);
+}
+
+InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
+  InodeRef inode(new Inode, [this](Inode* unused) { destroy(unused); });
+  inode->id = next_id_++;
+  inode->serial = parent ? serial_of(*parent, entry) : FUSE_ROOT_ID;
+  inode->number = parent ? number_of(*parent, entry) : FUSE_ROOT_ID;
+  inode->entry = entry;
+  if (parent) move(*inode, parent, entry.name);
+  if (inode->is(EntryKind::directory)) {
+    inode->directory = std::make_unique<Directory>();
+    directories_.emplace(entry.capability.object, inode.get());
+  }
+  return inode;
+}
+
+void Inodes::destroy(Inode* inode) {
+  if (inode->directory) erase_value(directories_, inode->entry.capability.object, inode);
+  unlink(*inode);
+  delete inode;
+}
+
+void Inodes::remember(const InodeRef& inode) {
+  if (inode->lookups++ == 0) known_.emplace(inode->id, inode);
+}
+
+void Inodes::forget(uint64_t id, uint64_t lookups) {
+  const auto found = known_.find(id);
+  if (found == known_.end() || id == FUSE_ROOT_ID) return;
+  Inode& inode = *found->second;
+  inode.lookups -= std::min(lookups, inode.lookups);
+  if (inode.lookups > 0) return;
+  inode.pages_pushed = false;
+  known_.erase(found);
+}
+
+void Inodes::move(Inode& inode, const InodeRef& parent, std::string name) {
+  unlink(inode);
+  inode.parent = parent;
+  inode.entry.name = name;
+  linked_names_.note({parent, name}, inode.entry);
+  parent->directory->children.emplace(std::move(name), &inode);
+}
+
+void Inodes::unlink(Inode& inode) {
+  if (!inode.parent) return;
+  erase_value(inode.parent->directory->children, inode.entry.name, &inode);
+  inode.parent = nullptr;
+}
+
+fuse_attr Inodes::attributes(const Inode& inode) const {
+  const Entry& entry = inode.entry;
+  fuse_attr attributes = {};
+  attributes.ino = inode.number;
+  attributes.size = inode.is(EntryKind::symlink) ? entry.content.size() : entry.size;
+  attributes.blocks = (attributes.size + 511) / 512;
+  attributes.blksize = kBlockSize;
+  attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);
+  // For a directory, 1 tells `find` that the count of subdirectories is unknown.
+  attributes.nlink = count_of_names(entry) - (inode.parent || inode.id == FUSE_ROOT_ID ? 0 : 1);
+  attributes.uid = uid_;
+  attributes.gid = gid_;
+  split_time(entry.modified, attributes.mtime, attributes.mtimensec);
+  split_time(entry.modified, attributes.atime, attributes.atimensec);
+  const int64_t changed = inode.directory ? std::max(entry.changed, entry.modified) : entry.changed;
+  split_time(changed, attributes.ctime, attributes.ctimensec);
+  return attributes;
+}
+
+// A sealed copy has its original's serials, but `diff` and `cp` must not take the two for one file.
+void Inodes::give_serial(Inode& inode, uint64_t serial) {
+  if (numbers_.size() >= kMostOwnNumbers) numbers_.erase(numbers_.begin());
+  inode.serial = serial;
+  numbers_[serial] = inode.number;
+}
+
+uint64_t Inodes::number_of(const Inode& parent, const Entry& entry) const {
+  const uint64_t serial = serial_of(parent, entry);
+  const auto own = numbers_.find(serial);
+  return own == numbers_.end() ? serial : own->second;
+}
+
+uint64_t Inodes::serial_of(const Inode& parent, const Entry& entry) {
+  uint64_t number = entry.serial;
+  if (entry.kind == EntryKind::directory) {
+    number = entry.capability.object;
+  } else if (entry.sealed || number == 0) {
+    number = XXH3_64bits_withSeed(entry.name.data(), entry.name.size(), parent.entry.capability.object);
+  }
+  return number & INT64_MAX;
+}
+
+// A capability that is neither a file nor a directory shows as a socket: a name that cannot be opened.
+uint32_t Inodes::type_of(EntryKind kind) {
+  if (kind == EntryKind::directory) return S_IFDIR;
+  if (kind == EntryKind::symlink) return S_IFLNK;
+  return kind == EntryKind::file ? S_IFREG : S_IFSOCK;
+}
+
+Semaphore::Held take_turn(Loop& loop, Inode& inode) {
+  if (!inode.turn) inode.turn = std::make_unique<Semaphore>(loop, 1);
+  return inode.turn->acquire();
+}
+
+}  // namespace wick::mount

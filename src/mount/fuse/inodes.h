@@ -1,0 +1,166 @@
+// The inodes that Linux knows, and the names under which it found them.
+//
+// One version, one inode: nothing that another machine does ever changes a file's inode, so Linux may keep
+// its pages and attributes for good. Several inodes can sit at one name, the versions that it has had.
+#pragma once
+
+#include <sys/types.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "mount/fuse/fuse.h"
+#include "wick/entry.h"
+#include "wick/threads.h"
+
+namespace wick::mount {
+
+struct Inode;
+struct Passthrough;
+struct Reading;
+struct Writing;
+using InodeRef = std::shared_ptr<Inode>;
+
+// What Linux has been told about one name.
+struct CachedName {
+  Instant until;
+  bool directory = false;
+  bool absent = false;
+};
+
+struct Directory {
+  std::multimap<std::string, Inode*, std::less<>> children;  // At each name, the newest comes last.
+  std::unordered_map<std::string, CachedName> cached_names;
+  // Linux is not given these names, or the absence of any, until then. See `KernelCache::expects_change`.
+  std::unordered_map<std::string, Instant> changing_names;
+  Instant creating_until = {};
+  uint64_t records = 0;  // Counts the names that have been recorded as cached.
+  bool swept = false;    // It is on the list of those whose expired names get cleared away.
+  uint64_t changes = 0;  // Counts changes, so that an answer from before the latest one is not cached.
+  // How long its own mode, which its parent's entry holds, is known to be fresh.
+  Instant mode_fresh_until = {};
+  bool to_be_removed = false;  // The next lookup of it clears its names from Linux's cache first.
+  uint32_t requests = 0;       // The requests in progress, for which Linux may hold the directory's lock.
+};
+
+struct Inode : std::enable_shared_from_this<Inode> {
+  bool is(EntryKind kind) const { return entry.kind == kind; }
+  // It has contents that the servers lack, and stands in for its name on this mount.
+  bool unpublished() const;
+  Target target() const { return {parent->entry.capability, {entry.name}}; }
+  Target child(std::string_view name) const { return {entry.capability, {std::string(name)}}; }
+
+  uint64_t id = 0;
+  uint64_t serial = 0;  // The stored inode number.
+  uint64_t number = 0;  // st_ino, which differs only after `Inodes::give_serial`.
+  Entry entry;          // Its version is 0 until it has been saved.
+  InodeRef parent;      // Null for the root, and once this mount has removed its name.
+  uint64_t lookups = 0;
+  Instant uncached_until = {};
+
+  std::unique_ptr<Directory> directory;
+
+  uint32_t handles = 0;
+  bool may_have_pages = false;  // In Linux's cache.
+  bool pages_pushed = false;
+  bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
+  bool superseded = false;       // It is an old version of its name, so lookups pass it over.
+  std::shared_ptr<void> hold;
+  std::shared_ptr<Reading> reading;
+  std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.
+  std::shared_ptr<Writing> writing;
+  std::unique_ptr<Semaphore> turn;  // Changes to one inode happen one at a time.
+};
+
+// A name in a directory.
+struct Place {
+  InodeRef parent;
+  std::string name;
+
+  Target target() const { return parent->child(name); }
+  // From the root, by the names under which this mount knows the directories.
+  std::string path() const;
+};
+
+// The names under which this mount has lately seen files that have hard links. They are only hints, and
+// outlive the inodes, which Linux forgets whenever a name is invalidated.
+class LinkedNames {
+ public:
+  void note(const Place& place, const Entry& entry);
+  // Those of one directory come together.
+  std::vector<Place> of(uint64_t serial) const;
+
+ private:
+  static constexpr size_t kMostNames = 1 << 16;
+  using Places =
+      std::map<std::tuple<uint64_t, uint64_t, std::string>, Place>;  // By serial, directory and name.
+
+  Places places_;
+  std::deque<Places::iterator> oldest_first_;
+};
+
+class Inodes {
+ public:
+  Inodes(const Capability& root, uint32_t uid, uint32_t gid);
+  ~Inodes();
+
+  // Linux only names inodes that it has not forgotten.
+  const InodeRef& at(uint64_t id) const { return known_.at(id); }
+  std::vector<InodeRef> at_name(const Inode& parent, std::string_view name) const;
+  // A directory has an inode for each path by which it has been reached.
+  std::vector<InodeRef> directories(const Port& port, uint64_t object) const;
+
+  LinkedNames& linked_names() { return linked_names_; }
+
+  size_t size() const { return known_.size(); }
+  // The oldest files and symlinks that nobody has open.
+  std::vector<InodeRef> idle(size_t count) const;
+  // The ids of the directories in which Linux knows no inode.
+  std::vector<uint64_t> childless() const;
+
+  // Counts an open, and gives it a number of its own for its handle.
+  uint64_t number_open() { return ++opens_; }
+  bool any_open() const;
+  InodeRef unpublished(const Inode& parent, std::string_view name) const;
+  // The inode for this version of a name, made if need be.
+  InodeRef find_or_add(const InodeRef& parent, const Entry& entry);
+  InodeRef add(const InodeRef& parent, const Entry& entry);
+
+  // Counts a reply that gives Linux the inode; `forget` undoes that.
+  void remember(const InodeRef& inode);
+  void forget(uint64_t id, uint64_t lookups);
+
+  void move(Inode& inode, const InodeRef& parent, std::string name);
+  static void unlink(Inode& inode);
+
+  fuse_attr attributes(const Inode& inode) const;
+  static uint64_t serial_of(const Inode& parent, const Entry& entry);
+  uint64_t number_of(const Inode& parent, const Entry& entry) const;
+  // The file keeps its st_ino on this mount, since its program may have noted that.
+  void give_serial(Inode& inode, uint64_t serial);
+  static uint32_t type_of(EntryKind kind);
+
+  uint32_t uid() const { return uid_; }
+  uint32_t gid() const { return gid_; }
+
+ private:
+  void destroy(Inode* inode);
+
+  uint32_t uid_;
+  uint32_t gid_;
+  uint64_t next_id_ = FUSE_ROOT_ID;
+  uint64_t opens_ = 0;
+  std::unordered_multimap<uint64_t, Inode*> directories_;
+  LinkedNames linked_names_;
+  std::map<uint64_t, uint64_t> numbers_;  // The inode numbers that differ from their serials, by serial.
+  std::unordered_map<uint64_t, InodeRef> known_;
+};
+
+// Blocks until the inode's other changes have ended.
+Semaphore::Held take_turn(Loop& loop, Inode& inode);
+
+}  // namespace wick::mount

@@ -1,0 +1,118 @@
+#include "mount/fuse/listing.h"
+
+#include <algorithm>
+#include <map>
+
+#include "mount/fuse/lookups.h"
+#include "preload/index_layout.h"
+
+namespace wick::mount {
+
+void Listing::rewind() {
+  entries_.clear();
+  offset_ = 0;
+  after_.clear();
+  complete_ = false;
+}
+
+Result<void> Listing::fetch_page(Tree& tree) {
+  // Drafts are gathered before and after the call, so one that is published meanwhile is not missed.
+  std::map<std::string, Entry> merged;
+  const auto add_drafts = [&] {
+    const auto& children = directory_->directory->children;
+    for (auto child = children.upper_bound(after_); child != children.end(); ++child) {
+      if (child->second->unpublished()) merged.emplace(child->first, child->second->entry);
+    }
+  };
+  tree.behind.queue().wait_for_sent(*directory_, {});
+  add_drafts();
+  // Drafts that were opened by another path to this directory do not show here until they are published.
+  const Capability& directory = directory_->entry.capability;
+  const auto others_write = [&] {
+    return tree.drafts.may_change(*directory_) &&
+           tree.inodes.directories(directory.port, directory.object).size() > 1;
+  };
+  if (others_write()) tree.drafts.wait_for_closes();
+  changes_ = directory_->directory->changes;
+  auto page = WICK_TRY(tree.read([&](const Client& client) {
+    return tree.committer.list_page(client, directory_->entry.capability, after_);
+  }));
+  tree.inputs.saw_entries(*directory_, page.value);
+  add_drafts();
+  fresh_until_ = merged.empty() && !others_write() ? page.fresh_until : Instant();
+  complete_ = page.value.empty();
+
+  if (after_.empty()) {
+    for (const char* name : {".", ".."}) entries_.push_back({.name = name, .kind = EntryKind::directory});
+  }
+  if (!complete_) {
+    after_ = page.value.back().name;
+    merged.erase(merged.upper_bound(after_), merged.end());
+  }
+  for (Entry& entry : page.value) {
+    if (!tree.outputs.hides(*directory_, entry.name)) merged.emplace(entry.name, std::move(entry));
+  }
+  for (auto& [name, entry] : merged) entries_.push_back(std::move(entry));
+  return {};
+}
+
+Result<void> Listing::seek(Tree& tree, uint64_t offset) {
+  if (offset == 0 || offset < offset_) rewind();
+  for (;;) {
+    for (; offset_ < offset && !entries_.empty(); ++offset_) entries_.pop_front();
+    if (!entries_.empty() || complete_) return {};
+    WICK_TRY(fetch_page(tree));
+  }
+}
+
+// Fetches the next page early if the reply has room for all of this one. An error is left to the next read.
+void Listing::look_for_end(Tree& tree, size_t room, bool plus) {
+  if (complete_) return;
+  size_t size = 0;
+  for (const Entry& entry : entries_) {
+    size += ListingReply::record_size(entry.name, plus);
+    if (size > room) return;
+  }
+  // The two pages are only as fresh as the older.
+  const uint64_t changes = changes_;
+  const Instant fresh_until = fresh_until_;
+  std::ignore = fetch_page(tree);
+  changes_ = changes;
+  fresh_until_ = std::min(fresh_until_, fresh_until);
+}
+
+Found Listing::inode_for(Tree& tree, const Entry& entry) const {
+  const bool fresh = changes_ == directory_->directory->changes && fresh_until_ > tree.loop.now();
+  if (!fresh || tree.inodes.unpublished(*directory_, entry.name)) return {};
+  return {tree.inodes.find_or_add(directory_, entry), fresh_until_};
+}
+
+uint64_t Listing::number_of(const Tree& tree, const Entry& entry) const {
+  if (entry.name == ".." && directory_->parent) return directory_->parent->number;
+  if (entry.name == "." || entry.name == "..") return directory_->number;
+  const InodeRef draft = tree.inodes.unpublished(*directory_, entry.name);
+  return draft ? draft->number : tree.inodes.number_of(*directory_, entry);
+}
+
+Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) {
+  const auto lock = tree.kernel_cache.lock_held(directory_);
+  const auto yielding = tree.lock_holders.add(request);
+  // An interrupted read of this listing may still be running.
+  const auto turn = take_turn(tree.loop, *directory_);
+  if (plus && tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
+  WICK_TRY(seek(tree, offset));
+  if (tree.processes.for_job()) look_for_end(tree, size, plus);
+
+  ListingReply reply(tree, request, directory_, size, plus);
+  for (const Entry& entry : entries_) {
+    if (!reply.has_room_for(entry.name)) break;
+    offset = tree.processes.for_job() && complete_ && &entry == &entries_.back() ? preload::kEndOfListing
+                                                                                 : offset + 1;
+    reply.add(entry, number_of(tree, entry), plus && gives_inodes_ ? inode_for(tree, entry) : Found(),
+              offset);
+  }
+  reply.send();
+  return {};
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,237 @@
+#include "mount/fuse/lookups.h"
+
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "mount/fuse/hard_links.h"
+#include "mount/fuse/permissions.h"
+#include "protocol/outage.h"
+
+namespace wick::mount {
+namespace {
+
+Result<Leased<std::optional<Entry>>> find_entry(Tree& tree, const Inode& parent, const std::string& name) {
+  const uint64_t changes = parent.directory->changes;
+  auto found = WICK_TRY(tree.read(
+      [&](const Client& client) { return tree.committer.lookup(client, parent.entry.capability, name); }));
+  if (parent.directory->changes != changes) found.fresh_until = {};
+  if (found.value) found.value->name = name;
+  return found;
+}
+
+// A draft shows only in the inode of the path by which it was opened. Other paths wait for its close.
+bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::string& name) {
+  const Capability& directory = parent.entry.capability;
+  for (const InodeRef& other : tree.inodes.directories(directory.port, directory.object)) {
+    if (other.get() == &parent) continue;
+    const auto is_open = [](const InodeRef& inode) {
+      return inode->writing && (inode->writing->handles > 0 || inode->writing->is(DraftState::queued));
+    };
+    if (std::ranges::any_of(tree.inodes.at_name(*other, name), is_open)) return true;
+  }
+  return false;
+}
+
+// Brings a directory's time up to date, and returns how long it stays so. A link to a directory that has
+// gone must still be listed and removed, so only silence is an error.
+Result<Instant> refresh_time(Tree& tree, Inode& inode) {
+  if (tree.drafts.may_change(inode)) tree.drafts.collect_closes();
+  const uint64_t object = inode.entry.capability.object;
+  if (!tree.claimed.includes(object) && tree.behind.queue().touches(object)) tree.behind.queue().flush();
+  const uint64_t changes = inode.directory->changes;
+  auto time = tree.read(
+      [&](const Client& client) { return tree.committer.directory_time(client, inode.entry.capability); });
+  if (!time) {
+    if (is_silence(time.error())) return fail(std::move(time).error());
+    return Instant();
+  }
+  inode.entry.modified = time->value;
+  return inode.directory->changes == changes && !tree.drafts.may_change(inode) ? time->fresh_until
+                                                                               : Instant();
+}
+
+void answer_attributes(Tree& tree, Request& request, const Inode& inode, Instant fresh_until) {
+  fuse_attr_out out = {.attr = tree.inodes.attributes(inode)};
+  const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
+                                inode.directory ? tree.replies.for_linux(fresh_until) : kNever};
+  request.answer_with(out, {&timeout, 1});
+}
+
+// Times beyond what 64 bits of nanoseconds hold become the nearest that fits, as on other file systems.
+int64_t nanoseconds_of(const timespec& time) {
+  constexpr int64_t kLimit = INT64_MAX / std::nano::den - 1;
+  return std::clamp<int64_t>(time.tv_sec, -kLimit, kLimit) * std::nano::den + time.tv_nsec;
+}
+
+bool apply_attributes(Inode& inode, const NameOptions& options) {
+  inode.entry.mode = options.mode.value_or(inode.entry.mode);
+  inode.entry.modified = options.modified.value_or(inode.entry.modified);
+  return true;
+}
+
+Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
+  if (tree.behind.set_attributes(inode, options)) return apply_attributes(inode, options);
+  if (!inode.unpublished() || inode.writing->closing) tree.drafts.wait_for_releases();
+  const auto turn = take_turn(tree.loop, inode);
+  if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
+  const InodeRef parent = inode.parent;
+  const bool spoiled = inode.writing && inode.writing->spoiled();
+  if (parent && !inode.directory && !spoiled && tree.outputs.covers({parent, inode.entry.name}))
+    tree.drafts.adopt(inode);
+  if (parent && !inode.unpublished() && !spoiled) {
+    const Result<void> changed = tree.publisher.set_saved_attributes(inode, options);
+    // Linux may have the name from an inode of a later version, unless it is a directory's.
+    if (inode.directory) {
+      tree.kernel_cache.changed(parent, std::string(inode.entry.name));
+    } else {
+      inode.uncached_until = tree.loop.now() + kUncachedAfterChange;
+      tree.kernel_cache.drop(*parent, std::string(inode.entry.name));
+    }
+    WICK_TRY(changed);
+  } else if (inode.id == FUSE_ROOT_ID) {
+    // The root has no entry to keep a mode in, so that lasts only as long as the mount.
+    const Target root = {inode.entry.capability};
+    if (options.modified)
+      WICK_TRY(tree.committer.change(root, NameChange::SetAttributes{}, {.modified = options.modified}));
+  } else {
+    inode.entry.changed = tree.loop.wall_time();
+  }
+  return apply_attributes(inode, options);
+}
+
+// All of a file's names change, or the call is refused. False if it is.
+Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
+  const Entry& entry = inode.entry;
+  if (options.mode.value_or(entry.mode) == entry.mode &&
+      options.modified.value_or(entry.modified) == entry.modified)
+    return true;
+  tree.drafts.wait_for_releases();
+  if (!inode.parent || tree.outputs.covers({inode.parent, entry.name})) return false;
+  HardLinks links =
+      WICK_TRY(HardLinks::find(tree.inodes, tree.committer, tree.kernel_cache, {inode.parent, entry.name}));
+  if (!links.complete() || links.entry().serial != entry.serial) return false;
+  const Result<void> changed = links.set_attributes(options);
+  links.refresh_linux();
+  WICK_TRY(changed);
+  return true;
+}
+
+}  // namespace
+
+Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
+  if (const InodeRef draft = tree.inodes.unpublished(*parent, name)) {
+    WICK_TRY(tree.drafts.wait_until_named(*draft));
+    tree.behind.queue().wait_for_sent(*parent, name);
+  }
+  Found found = {tree.inodes.unpublished(*parent, name)};
+  if (!found.inode) {
+    if (is_written_by_another_path(tree, *parent, name)) tree.drafts.wait_for_closes();
+    const auto entry = WICK_TRY(find_entry(tree, *parent, name));
+    found = {tree.inodes.unpublished(*parent, name), entry.fresh_until};
+    if (is_written_by_another_path(tree, *parent, name)) found.fresh_until = {};
+    if (tree.outputs.hides(*parent, name)) {
+      found.fresh_until = {};
+    } else if (!found.inode && entry.value) {
+      found.inode = tree.inodes.find_or_add(parent, *entry.value);
+    }
+  }
+  if (const ClaimedRef own = tree.claimed.find_open(parent->entry.capability)) {
+    found.claimed = true;
+    if (found.inode && found.inode->unpublished()) found.fresh_until = tree.claimed.fresh_until(*own);
+  }
+  return found;
+}
+
+Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const std::string& name) {
+  if (name.size() > kMaxNameSize) return request.refuse(ENAMETOOLONG);
+  tree.kernel_cache.asked_for(*parent, name);
+  const auto lock = tree.kernel_cache.lock_held(parent);
+  const auto yielding = tree.lock_holders.add(request);
+  if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
+  if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
+  Found found = WICK_TRY(find(tree, parent, name));
+  if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {
+    tree.kernel_cache.clear(found.inode);
+    found.fresh_until = {};
+  }
+  tree.index.looked_up(*parent, name);
+  if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
+  tree.replies.answer(request, parent, name, found);
+  return {};
+}
+
+// A process in a directory may be unable to read its parent, so this never fails.
+Instant refresh_mode(Tree& tree, Inode& directory) {
+  const InodeRef parent = directory.parent;
+  Instant& fresh_until = directory.directory->mode_fresh_until;
+  if (!parent) return fresh_until = kNever;
+  const auto found = find_entry(tree, *parent, std::string(directory.entry.name));
+  if (!found || !found->value || found->value->capability != directory.entry.capability) {
+    // It has been moved to where this mount does not know, and keeps the mode that it had.
+    fresh_until = found ? found->fresh_until : Instant();
+    return {};
+  }
+  if (found->value->version >= directory.entry.version) {
+    directory.entry.version = found->value->version;
+    directory.entry.mode = found->value->mode;
+    directory.entry.changed = found->value->changed;
+  }
+  return fresh_until = found->fresh_until;
+}
+
+Result<void> get_attributes(Tree& tree, Request& request, const InodeRef& inode) {
+  Instant fresh_until = kNever;
+  if (inode->directory) {
+    const InodeRef parent = inode->parent;
+    const uint64_t changes = parent ? parent->directory->changes : 0;
+    fresh_until = refresh_mode(tree, *inode);
+    fresh_until = std::min(fresh_until, WICK_TRY(refresh_time(tree, *inode)));
+    if (parent && parent->directory->changes != changes) fresh_until = {};
+    tree.index.described(*inode);
+  }
+  answer_attributes(tree, request, *inode, fresh_until);
+  return {};
+}
+
+Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode, const struct stat& values,
+                            int which) {
+  if ((which & FUSE_SET_ATTR_UID) != 0 && values.st_uid != tree.inodes.uid()) return request.refuse(EPERM);
+  if ((which & FUSE_SET_ATTR_GID) != 0 && values.st_gid != tree.inodes.gid()) return request.refuse(EPERM);
+  NameOptions options;
+  const uint32_t mode = values.st_mode & ALLPERMS;
+  if ((which & FUSE_SET_ATTR_MODE) != 0) options.mode = mode;
+  if ((which & FUSE_SET_ATTR_MTIME) != 0) options.modified = nanoseconds_of(values.st_mtim);
+  if ((which & FUSE_SET_ATTR_MTIME_NOW) != 0) options.modified = tree.loop.wall_time();
+  if (options.mode || options.modified) {
+    const int refusal = refusal_by_rights(inode->parent ? *inode->parent : *inode);
+    if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);
+    const auto lock = tree.kernel_cache.lock_held(inode);
+    const auto yielding = tree.lock_holders.add(request);
+    const auto open = tree.open_changes.begin();
+    const Result<bool> changed = inode->entry.links > 1 ? change_linked_attributes(tree, *inode, options)
+                                                        : change_attributes(tree, *inode, options);
+    if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());
+    if (!WICK_TRY(changed)) return request.refuse(EPERM);
+    // Linux holds the directory's lock for this call, so the names in it cannot be dropped.
+    if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
+      tree.loop.sleep_until(KernelCache::holds_any_until(*inode));
+  }
+  answer_attributes(tree, request, *inode, {});
+  return {};
+}
+
+Result<void> report_space(Tree& tree, Request& request) {
+  constexpr uint32_t kUnit = 4096;
+  const Files::Space space = WICK_TRY(tree.read([](const Client& client) { return Files(client).space(); }));
+  // The counts of inodes are 0, which says that names are limited only by space.
+  request.answer_with(fuse_statfs_out{.st = {.blocks = space.total / kUnit,
+                                             .bfree = space.free / kUnit,
+                                             .bavail = space.free / kUnit,
+                                             .bsize = kUnit,
+                                             .namelen = kMaxNameSize,
+                                             .frsize = kUnit}});
+  return {};
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,356 @@
+#include "mount/fuse/name_changes.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <ranges>
+
+#include "mount/fuse/hard_links.h"
+#include "mount/fuse/permissions.h"
+
+namespace wick::mount {
+namespace {
+
+// Runs a change, which returns whether Linux took its answer. If Linux did not hear of a change that may have
+// happened, it must forget those names.
+template <typename Change>
+Result<void> change_names(Tree& tree, Request& request, const Place& first, const Place& second,
+                          Change change) {
+  const auto open = tree.open_changes.begin();
+  for (const Place* place : {&first, &second}) {
+    if (const int refusal = refusal_to_change_names(tree, request, *place->parent))
+      return request.refuse(refusal);
+  }
+  {
+    const auto first_lock = tree.kernel_cache.lock_held(first.parent);
+    const auto second_lock = tree.kernel_cache.lock_held(second.parent);
+    const auto yielding = tree.lock_holders.add(request);
+    const Result<bool> heard = change();
+    if (heard && *heard) return {};
+    if (!heard) {
+      tree.open_changes.failed(first.name, heard.error());
+      request.refuse(heard.error());
+      if (heard.error().code != Code::outcome_unknown) return {};
+    }
+  }
+  for (const Place* place : {&first, &second}) tree.kernel_cache.drop(*place->parent, place->name);
+  return {};
+}
+
+// `make` gives the new name's inode.
+template <typename Make>
+Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make make) {
+  if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request);
+  return change_names(tree, request, place, place, [&]() -> Result<bool> {
+    const InodeRef inode = WICK_TRY(make());
+    tree.kernel_cache.changed(place.parent, place.name);
+    place.parent->directory->cached_names.erase(place.name);
+    return tree.replies.answer(request, place.parent, place.name, {inode});
+  });
+}
+
+// Runs a change to one name of a file that may have several. It is repeated if another machine changed those
+// names meanwhile.
+template <typename Change>
+auto with_links(Tree& tree, const Place& place, std::optional<HardLinks>& links, Change change)
+    -> decltype(change()) {
+  for (const Instant deadline = tree.client.deadline();;) {
+    links.emplace(WICK_TRY(HardLinks::find(tree.inodes, tree.committer, tree.kernel_cache, place)));
+    auto result = change();
+    if (result || result.error().code != Code::version_conflict || tree.loop.now() > deadline) return result;
+  }
+}
+
+// The inodes at a name. Their changes in progress have ended, and no more start while this lives.
+struct LockedInodes {
+  LockedInodes(Tree& tree, const Place& place) : inodes(tree.inodes.at_name(*place.parent, place.name)) {
+    for (const InodeRef& inode : inodes) turns.push_back(take_turn(tree.loop, *inode));
+    tree.behind.queue().flush();
+    draft = tree.inodes.unpublished(*place.parent, place.name);
+  }
+
+  bool has_drafts_inside() const {
+    return std::ranges::any_of(inodes, [](const InodeRef& inode) {
+      return inode->directory &&
+             std::ranges::any_of(inode->directory->children | std::views::values, &Inode::unpublished);
+    });
+  }
+  bool has_links() const { return !draft && !inodes.empty() && inodes.back()->entry.links > 1; }
+  bool draft_never_saved() const { return draft && draft->entry.version == 0; }
+  void unlink(std::optional<HardLinks>& links) const {
+    for (const InodeRef& inode : inodes) {
+      Inodes::unlink(*inode);
+      if (links) links->pass_on(*inode);
+    }
+    if (draft) draft->writing->let_go_of_name();
+  }
+
+  std::vector<InodeRef> inodes;
+  std::vector<Semaphore::Held> turns;
+  InodeRef draft;
+};
+
+// Whether the directory at the name has only entries whose removal waits for the job's outcome.
+Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
+  const auto hides_any = [&](const InodeRef& inode) {
+    return inode->directory && tree.outputs.hides_any_in(*inode);
+  };
+  const auto found = std::ranges::find_if(there.inodes, hides_any);
+  if (found == there.inodes.end()) return false;
+  WICK_TRY(Names(tree.client).list({(*found)->entry.capability}, [&](const Entry& entry) {
+    return tree.outputs.hides(**found, entry.name) ? Result<void>() : fail(Code::not_empty);
+  }));
+  return true;
+}
+
+// A draft's name may be gone from the servers, or never have been there.
+Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& there, Removal removal) {
+  if (there.draft) WICK_TRY(tree.publisher.withdraw_pending(*there.draft));
+  if (there.draft_never_saved() && !there.draft->writing->hides_entry) {
+    // It is released in the background, and whoever wants the name before that is told so by a recall.
+    there.draft->writing->reservation = nullptr;
+    return {};
+  }
+  if (removal == Removal::only_directory ? WICK_TRY(has_only_hidden_entries(tree, there))
+                                         : tree.outputs.covers(place)) {
+    tree.outputs.hide(place);
+    return {};
+  }
+  Result<Entry> removed = tree.committer.change(place.target(), removal);
+  if (!removed && !(there.draft && removed.error().code == Code::not_found)) return fail(removed.error());
+  return {};
+}
+
+// The servers never hear of the move, so the new name keeps its old version until the draft is published.
+Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
+                          bool replace) {
+  replace = replace || tree.outputs.hides(*to.parent, to.name);
+  std::unique_ptr<Reservation> reservation;
+  if (!replace) reservation = WICK_TRY(tree.committer.reserve(to.target()));
+  WICK_TRY(remove_entry(tree, from, source, Removal::not_directory));
+  Writing& writing = *source.draft->writing;
+  writing.let_go_of_name();
+  writing.reservation = std::move(reservation);
+  writing.hides_entry = replace;
+  source.draft->entry.version = 0;
+  return {};
+}
+
+// A saved file that is moved onto or off a declared output becomes a draft, so that the output can wait.
+Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
+  if (source.draft) return {};
+  std::optional<Entry> entry = WICK_TRY(tree.committer.current(from.target()));
+  if (!entry) return fail(Code::not_found);
+  if (entry->kind != EntryKind::file && entry->kind != EntryKind::symlink) return {};
+  source.draft = tree.inodes.find_or_add(from.parent, *entry);
+  if (std::ranges::count(source.inodes, source.draft) == 0) source.inodes.push_back(source.draft);
+  tree.drafts.adopt(*source.draft);
+  return {};
+}
+
+Result<void> rename_entry(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
+                          std::optional<uint64_t> if_version) {
+  // A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are
+  // removed now.
+  if (tree.outputs.hides(*to.parent, to.name)) WICK_TRY(tree.outputs.remove_hidden(to.path()));
+  Result<Entry> moved = tree.committer.rename(from.target(), to.target(), {.if_version = if_version});
+  if (!moved && moved.error().code == Code::version_conflict && if_version == 0) return fail(Code::exists);
+  const Entry entry = WICK_TRY(std::move(moved));
+  for (const InodeRef& inode : source.inodes) {
+    Entry& ours = inode->entry;
+    const bool same = ours.capability == entry.capability && ours.serial == entry.serial;
+    // An inode whose mode or time has been changed elsewhere is an old version, and stays one.
+    if (!same || !(inode->unpublished() || (ours.mode == entry.mode && ours.modified == entry.modified)))
+      continue;
+    ours.version = entry.version;
+    ours.changed = entry.changed;
+  }
+  return {};
+}
+
+void unlink_inodes(Tree& tree, const Place& place) {
+  for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) Inodes::unlink(*inode);
+}
+
+Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal,
+                               std::optional<HardLinks>& links) {
+  tree.drafts.wait_for_releases();
+  const LockedInodes there(tree, place);
+  if (there.has_drafts_inside()) return fail(Code::not_empty);
+  if (there.has_links() && !tree.outputs.covers(place)) {
+    WICK_TRY(with_links(tree, place, links, [&] { return links->remove(); }));
+  } else {
+    WICK_TRY(remove_entry(tree, place, there, removal));
+  }
+  there.unlink(links);
+  return {};
+}
+
+// Linux moves a name's timeout along with it, to where no lease covers it. ESTALE makes it look the name up
+// again first, which is the chance to take that timeout away.
+bool must_look_up_again(Tree& tree, const Request& request, const Place& from, const Place& to) {
+  if (tree.retries.is_retry(request) || !tree.kernel_cache.holds(*from.parent, from.name)) return false;
+  // A claim covers the new name as well as a lease would.
+  const ClaimedRef own = tree.claimed.find_open(to.parent->entry.capability);
+  if (own && tree.claimed.fresh_until(*own) >= from.parent->directory->cached_names.at(from.name).until) {
+    tree.kernel_cache.moved(request.thread(), from, to);
+    return false;
+  }
+  tree.kernel_cache.expect_change(*from.parent, from.name);
+  for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name)) {
+    inode->uncached_until = tree.loop.now() + kUncachedAfterChange;
+  }
+  return true;
+}
+
+// Removing a directory outdates the names that Linux has from it, which cannot be dropped while Linux holds
+// its lock for the removal. The lookup that follows ESTALE can drop them, which saves waiting for their
+// lease.
+bool must_clear_first(Tree& tree, const Request& request, const Place& place) {
+  if (tree.retries.is_retry(request)) return false;
+  bool must = false;
+  for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) {
+    if (inode->directory && KernelCache::holds_any_until(*inode) > tree.loop.now())
+      must = inode->directory->to_be_removed = true;
+  }
+  return must;
+}
+
+}  // namespace
+
+bool must_forget_absence(Tree& tree, const Request& request, const Place& place) {
+  if (tree.claimed.find_open(place.parent->entry.capability)) return false;
+  place.parent->directory->creating_until = tree.loop.now() + kChangingFor;
+  return !tree.retries.is_retry(request) && tree.kernel_cache.holds(*place.parent, place.name);
+}
+
+Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode) {
+  return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+    if (InodeRef made = tree.behind.make_directory(place, mode)) return made;
+    tree.drafts.wait_for_releases();
+    if (tree.outputs.hides(*place.parent, place.name)) {
+      // The job has removed the directory of its outputs, and now makes it again.
+      const std::optional<Entry> old = WICK_TRY(tree.committer.current(place.target()));
+      if (old && old->kind != EntryKind::directory) return fail(Code::exists);
+      tree.outputs.show(place);
+      if (old) return tree.inodes.add(place.parent, *old);
+    }
+    const Entry made =
+        WICK_TRY(tree.behind.enabled()
+                     ? tree.committer.make_claimed_directory(place.target(), mode)
+                     : tree.committer.change(place.target(), NameChange::MakeDirectory{}, {.mode = mode}));
+    return tree.inodes.add(place.parent, made);
+  });
+}
+
+Result<void> make_symlink(Tree& tree, Request& request, const Place& place, const std::string& points_to) {
+  // A declared output must be a file, and a symlink could not be held back until the job succeeds.
+  if (tree.outputs.covers(place)) return request.refuse(EPERM);
+  return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+    if (InodeRef made = tree.behind.make_symlink(place, points_to)) return made;
+    tree.drafts.wait_for_releases();
+    Result<Entry> made = tree.committer.change(place.target(), NameChange::Symlink{points_to},
+                                               {.if_version = 0, .mode = 0777});
+    if (!made && made.error().code == Code::version_conflict) return fail(Code::exists);
+    return tree.inodes.add(place.parent, WICK_TRY(std::move(made)));
+  });
+}
+
+Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, const Place& place) {
+  if (!inode->parent) return request.refuse(ENOENT);
+  const Place source = {inode->parent, inode->entry.name};
+  // EXDEV makes programs copy the file instead. It is given if the first name's link count cannot be changed,
+  // or not together with the new name.
+  if (refusal_by_rights(*source.parent) != 0) return request.refuse(EXDEV);
+  if (tree.outputs.covers(source) || tree.outputs.covers(place)) return request.refuse(EPERM);
+  std::optional<HardLinks> links;
+  const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+    if (InodeRef made = tree.behind.link(*inode, place)) return made;
+    WICK_TRY(tree.drafts.sync(*inode));
+    const auto turn = take_turn(tree.loop, *inode);
+    if (inode->unpublished()) return fail(Code::denied, "it is being written");
+    return with_links(tree, source, links, [&]() -> Result<InodeRef> {
+      if (Inodes::serial_of(*source.parent, links->entry()) != inode->serial) return fail(Code::not_found);
+      return tree.inodes.add(place.parent, WICK_TRY(links->add(place)));
+    });
+  });
+  if (links) links->refresh_linux();
+  return outcome;
+}
+
+Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
+  if (removal == Removal::only_directory && must_clear_first(tree, request, place))
+    return tree.retries.ask_for(request);
+  std::optional<HardLinks> links;
+  const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
+    if (tree.behind.remove(place, removal)) {
+      unlink_inodes(tree, place);
+    } else {
+      WICK_TRY(remove_at_servers(tree, place, removal, links));
+    }
+    tree.kernel_cache.changed(place.parent, place.name);
+    const bool heard = request.answer();
+    if (heard) place.parent->directory->cached_names.erase(place.name);
+    return heard;
+  });
+  if (links) links->refresh_linux();
+  return outcome;
+}
+
+Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
+  if (must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request);
+  std::optional<HardLinks> links;
+  const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
+    // Linux sends this if the name changed between its two lookups, and must then forget what they found.
+    if (from.parent == to.parent && from.name == to.name) {
+      request.answer();
+      return false;
+    }
+    if (tree.behind.move(from, to, flags == 0)) {
+      unlink_inodes(tree, to);
+      for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name))
+        tree.inodes.move(*inode, to.parent, to.name);
+      return request.answer();
+    }
+    // A close that relies on the old name's claim must not be left without one while it moves.
+    tree.claimed_names.give_back(from.parent->entry.capability, from.name);
+    tree.drafts.wait_for_releases();
+    LockedInodes source(tree, from);
+    const LockedInodes replaced(tree, to);
+    if (replaced.has_drafts_inside()) return fail(Code::not_empty);
+    // A rename between two names of one file does nothing. Linux takes them for two files, so it must forget
+    // both.
+    if (source.has_links() && replaced.has_links() &&
+        source.inodes.back()->number == replaced.inodes.back()->number) {
+      request.answer();
+      return false;
+    }
+    const bool declared = tree.outputs.covers(from) || tree.outputs.covers(to);
+    if (declared) WICK_TRY(adopt_source(tree, from, source));
+    for (const InodeRef& draft : {source.draft, replaced.draft}) {
+      if (draft) WICK_TRY(tree.publisher.withdraw_pending(*draft));
+    }
+    if (source.draft_never_saved() || (declared && source.draft)) {
+      WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
+    } else if (replaced.has_links() && flags == 0) {
+      WICK_TRY(with_links(tree, to, links,
+                          [&] { return rename_entry(tree, from, source, to, links->entry().version); }));
+      links->replaced();
+    } else {
+      WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));
+    }
+    replaced.unlink(links);
+    for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
+    tree.kernel_cache.changed(from.parent, from.name);
+    tree.kernel_cache.changed(to.parent, to.name);
+    if (source.draft) tree.drafts.moved(*source.draft);
+    if (source.draft && source.draft->writing && source.draft->writing->handles > 0)
+      tree.behind.expect_close(source.draft);
+    return request.answer();
+  });
+  if (links) links->refresh_linux();
+  return outcome;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,38 @@
+#include "mount/fuse/open_directory.h"
+
+#include <dirent.h>
+
+#include <cstring>
+
+namespace wick::mount {
+
+ListingReply::ListingReply(Tree& tree, Request& request, const InodeRef& directory, size_t size, bool plus)
+    : tree_(tree), request_(request), directory_(directory), plus_(plus), bytes_(size, '\0') {}
+
+size_t ListingReply::record_size(std::string_view name, bool plus) {
+  return (plus ? sizeof(fuse_entry_out) : 0) + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
+}
+
+void ListingReply::add(const Entry& entry, uint64_t number, const Found& found, uint64_t next) {
+  char* record = bytes_.data() + std::exchange(used_, used_ + record_size(entry.name, plus_));
+  if (found.inode) {
+    const auto fields =
+        tree_.replies.describe(request_, directory_, entry.name, found, *new (record) fuse_entry_out{});
+    timeouts_.insert(timeouts_.end(), fields.begin(), fields.end());
+    given_.push_back(found.inode->id);
+  }
+  if (plus_) record += sizeof(fuse_entry_out);
+  const fuse_dirent dirent = {.ino = number,
+                              .off = next,
+                              .namelen = static_cast<uint32_t>(entry.name.size()),
+                              .type = IFTODT(Inodes::type_of(entry.kind))};
+  std::memcpy(record, &dirent, FUSE_NAME_OFFSET);
+  std::ranges::copy(entry.name, record + FUSE_NAME_OFFSET);
+}
+
+void ListingReply::send() {
+  if (request_.answer({bytes_.data(), used_}, timeouts_)) return;
+  for (const uint64_t id : given_) tree_.inodes.forget(id, 1);
+}
+
+}  // namespace wick::mount

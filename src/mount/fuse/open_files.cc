@@ -1,0 +1,235 @@
+#include "mount/fuse/open_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "client/files/hash_tree.h"
+#include "client/leases/permits.h"
+#include "mount/fuse/permissions.h"
+
+namespace wick::mount {
+namespace {
+
+// Linux sets this in the flags of the open that `execve` makes.
+constexpr int kOpenToExecute = 040;
+
+// Once a draft exists, it has the file's bytes.
+Draft* draft_of(const Inode& inode) { return inode.writing ? inode.writing->draft.get() : nullptr; }
+
+void add_handle(Tree& tree, Inode& inode) {
+  if (inode.handles++ == 0 && inode.entry.version != 0 && draft_of(inode) == nullptr)
+    inode.hold = Files(tree.client).hold(inode.entry.file());
+}
+
+fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int flags) {
+  const uint64_t handle = tree.inodes.number_open() << 30 | static_cast<uint64_t>(request.thread()) << 8;
+  const int mode = flags & O_ACCMODE;
+  const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
+  // A write-only handle bypasses Linux's pages, since it cannot be mapped or read. A file with set-id bits
+  // does not, because Linux clears those only on writes through its pages.
+  if (mode == O_WRONLY && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0 && !inode.may_have_pages) {
+    return {.fh = handle | static_cast<uint64_t>(Access::write_direct),
+            .open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO};
+  }
+  inode.may_have_pages = true;
+  if (only_reads)
+    return {.fh = handle | static_cast<uint64_t>(Access::read),
+            .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
+  return {.fh = handle | static_cast<uint64_t>(Access::write), .open_flags = FOPEN_KEEP_CACHE};
+}
+
+// Linux may have the pages already, so this is where a revoked capability is noticed.
+Result<void> check_readable(Tree& tree, Inode& inode) {
+  if (inode.writing && !inode.writing->has_saved_bytes) return {};
+  const File file = inode.entry.file();
+  const auto check = [&](const Client& client) {
+    return client.session.permits().check(file.capability, ObjectKind::file, kRead, client.deadline());
+  };
+  if (draft_of(inode) != nullptr) return tree.read(check);
+  const bool expected = tree.inputs.opened(inode);
+  if (!wants_pages(inode)) {
+    // A large file's first bytes travel while its permission is checked.
+    if (!std::exchange(inode.pages_pushed, true) && !inode.reading) Files(tree.client).prefetch({&file, 1});
+    return tree.read(check);
+  }
+  // Its siblings are fetched on another thread, so that this file is asked for first, and the open waits for
+  // no guess.
+  if (const InodeRef directory = inode.parent; directory && !expected) {
+    const Inode& parent = directory->parent ? *directory->parent : *directory;
+    Session& session = tree.client.session;
+    session.background().spawn(
+        [client = Client{session, tree.client.login, tree.client.timeout}, own = directory->entry.capability,
+         above = parent.entry.capability] { client.session.name_cache().note_read(client, own, above); });
+  }
+  return give_pages(tree, inode);
+}
+
+// Counts a handle for writing. False if the request has been answered instead.
+bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
+  if (const int refusal = inode.parent ? refusal_by_rights(*inode.parent) : 0)
+    return !request.refuse(refusal);
+  if (inode.writing && inode.writing->is(DraftState::queued) && !tree.behind.queued().reopen(inode) &&
+      (flags & (O_TRUNC | O_APPEND)) != 0 && tree.behind.queued().set_aside(inode, (flags & O_TRUNC) != 0)) {
+    add_handle(tree, inode);
+    tree.drafts.open(inode, request.thread(), flags);
+    return true;
+  }
+  tree.drafts.wait_to_open(&inode);
+  if (inode.entry.links > 1) return !request.refuse(EPERM);
+  const bool retry = tree.retries.is_retry(request);
+  const bool being_written = inode.unpublished() || (inode.writing && inode.writing->handles > 0);
+  const bool spoiled = inode.writing && inode.writing->spoiled();
+  if (!retry && inode.parent && (spoiled || (inode.handles > 0 && !being_written))) {
+    inode.superseded = true;
+    return !tree.retries.ask_for(request);
+  }
+  // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
+  if (inode.passthrough) return !request.refuse(ETXTBSY);
+  if (!inode.writing) inode.superseded = false;
+  add_handle(tree, inode);
+  tree.drafts.open(inode, request.thread(), flags);
+  if (const InodeRef parent = inode.parent) tree.kernel_cache.changed(parent, std::string(inode.entry.name));
+  return true;
+}
+
+Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
+  const auto lock = tree.kernel_cache.lock_held(place.parent);
+  const auto yielding = tree.lock_holders.add(request);
+  tree.drafts.wait_to_open(nullptr);
+  const bool hides_entry = tree.outputs.hides(*place.parent, place.name);
+  std::unique_ptr<Reservation> reservation;
+  if ((flags & O_EXCL) != 0 && !hides_entry) reservation = WICK_TRY(tree.behind.reserve(place));
+
+  Entry entry = {.name = place.name, .kind = EntryKind::file, .mode = mode & ALLPERMS};
+  entry.modified = entry.changed = tree.loop.wall_time();
+  entry.serial = 2 + tree.loop.random_below(INT64_MAX - 2);
+  InodeRef inode = tree.inodes.add(place.parent, entry);
+  add_handle(tree, *inode);
+  Writing& writing = tree.drafts.open(*inode, request.thread(), flags);
+  writing.reservation = std::move(reservation);
+  writing.hides_entry = hides_entry;
+  if ((flags & O_TRUNC) != 0) writing.origin = Origin::truncated;
+  tree.drafts.create(*inode);
+  tree.kernel_cache.changed(place.parent, place.name);
+  place.parent->directory->cached_names.erase(place.name);
+  return inode;
+}
+
+// The opener has gone without hearing of its handle, so nothing of the open may remain.
+Result<void> undo_open(Tree& tree, const InodeRef& inode, Access access) {
+  if (access != Access::read && inode->writing->handles == 1 && inode->unpublished()) {
+    Inodes::unlink(*inode);
+    inode->writing->let_go_of_name();
+  }
+  return release_file(tree, inode, access);
+}
+
+}  // namespace
+
+bool wants_pages(const Inode& inode) {
+  return !inode.pages_pushed && inode.handles == 0 && inode.entry.size > 0 &&
+         !SharedPages::takes(inode.entry.file());
+}
+
+Result<void> give_pages(Tree& tree, Inode& inode) {
+  const File file = inode.entry.file();
+  const Bytes bytes =
+      WICK_TRY(tree.read_bytes([&](const Client& client) { return Files(client).read(file, 0, file.size); }));
+  if (wants_pages(inode) && !inode.writing && inode.entry.capability == file.capability) {
+    inode.pages_pushed = inode.may_have_pages = true;
+    tree.kernel_cache.push_pages(inode, bytes.view());
+  }
+  return {};
+}
+
+Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags) {
+  fuse_open_out handle = handle_for(tree, request, *inode, flags);
+  const auto access = access_in(handle.fh);
+  const bool truncates = (flags & O_TRUNC) != 0;
+  const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & kOpenToExecute) == 0;
+  const int needs = (reads ? R_OK : 0) | (access != Access::read ? W_OK : 0);
+  if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
+  if (!truncates && (flags & O_ACCMODE) != O_WRONLY) WICK_TRY(check_readable(tree, *inode));
+  if (access == Access::read) {
+    tree.inputs.pass_through(*inode);
+    if (inode->passthrough)
+      handle = {handle.fh, kOpenPassthrough | FOPEN_NOFLUSH, *inode->passthrough->backing};
+    add_handle(tree, *inode);
+  } else if (!begin_writing(tree, request, *inode, flags)) {
+    return {};
+  }
+  const Result<void> ready = truncates ? tree.drafts.truncate(*inode, request.thread(), 0) : Result<void>();
+  if (!ready) request.refuse(ready.error());
+  if (ready && truncates) tree.behind.expect_close(inode);
+  return request.answer_with(handle) ? Result<void>() : undo_open(tree, inode, access);
+}
+
+Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
+  if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
+    return request.refuse(refusal);
+  if ((flags & O_EXCL) != 0 && must_forget_absence(tree, request, place))
+    return tree.retries.ask_for(request);
+  const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, flags));
+  tree.behind.expect_close(inode);
+  struct {
+    fuse_entry_out entry;
+    fuse_open_out handle;
+  } out = {{}, handle_for(tree, request, *inode, flags | O_CREAT)};
+  if (request.answer_with(out, tree.replies.describe(request, place.parent, place.name, {inode}, out.entry)))
+    return {};
+  tree.inodes.forget(inode->id, 1);
+  return undo_open(tree, inode, Access::write);
+}
+
+Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_t mode) {
+  if (!S_ISREG(mode)) return request.refuse(EPERM);
+  if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
+    return request.refuse(refusal);
+  const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, O_WRONLY | O_EXCL));
+  WICK_TRY(release_file(tree, inode, Access::write));
+  tree.replies.answer(request, place.parent, place.name, {inode});
+  return {};
+}
+
+Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size) {
+  const std::shared_ptr<Draft> draft = inode->writing ? inode->writing->draft : nullptr;
+  const File file = inode->entry.file();
+  Inputs::read(*inode, offset, size);
+  const auto parts = tree.read_bytes([&](const Client& client) -> Result<std::vector<Bytes>> {
+    if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
+    // The file is read a chunk at a time, which saves copying the chunks together.
+    std::vector<Bytes> chunks;
+    for (uint64_t at = offset; at < std::min(offset + size, file.size); at += chunks.back().size()) {
+      const uint64_t length = std::min(offset + size - at, files::kChunkSize - at % files::kChunkSize);
+      chunks.push_back(WICK_TRY(Files(client).read(file, at, length)));
+    }
+    return chunks;
+  });
+  if (!parts && parts.error().code == Code::not_found) return request.refuse(ESTALE);
+  request.answer_in_parts(WICK_TRY(parts));
+  return {};
+}
+
+Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {
+  if (const int refusal = refusal_by_mode(tree, request, *inode, W_OK)) return !request.refuse(refusal);
+  if (!begin_writing(tree, request, *inode, O_WRONLY)) return false;
+  Result<void> truncated = tree.drafts.truncate(*inode, request.thread(), size);
+  // A release may be left behind the job only once a claim hides the name, as after a close.
+  if (truncated && tree.behind.enabled()) truncated = tree.drafts.flush(*inode, request.thread());
+  WICK_TRY(release_file(tree, inode, Access::write));
+  WICK_TRY(truncated);
+  return true;
+}
+
+Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
+  Result<void> outcome = access != Access::read ? tree.drafts.release(*inode) : Result<void>();
+  if (--inode->handles == 0) {
+    inode->hold = nullptr;
+    inode->passthrough = nullptr;
+  }
+  return outcome;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,34 @@
+// Operations on open files.
+//
+// A file that somebody has open keeps its bytes. So a writer gets the same inode only if nobody else has it
+// open, or if it is being written already; otherwise the writer is sent back for a new one.
+#pragma once
+
+#include "mount/fuse/name_changes.h"
+#include "mount/tree.h"
+
+namespace wick::mount {
+
+enum class Access : uint8_t { read = 0, write = 1, write_direct = 2 };
+
+// A handle has its access in the low 8 bits, its opener's thread in the next 22, and then a count that tells
+// it from others. So nothing need be kept for it.
+inline Access access_in(uint64_t handle) { return static_cast<Access>(handle & 0xff); }
+inline pid_t opener_in(uint64_t handle) { return static_cast<pid_t>(handle >> 8 & 0x3fffff); }
+
+Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags);
+Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags);
+// For `mknod`: the file is published at once, empty.
+Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_t mode);
+Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size);
+// For a truncation by name. False if the request has been answered instead.
+Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size);
+Result<void> release_file(Tree& tree, const InodeRef& inode, Access access);
+
+// Whether it is a small saved file whose pages Linux has not been given yet. Such a file is nearly always
+// read whole, so giving them saves a request.
+bool wants_pages(const Inode& inode);
+// Blocks while the file is fetched.
+Result<void> give_pages(Tree& tree, Inode& inode);
+
+}  // namespace wick::mount

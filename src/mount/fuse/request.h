@@ -1,0 +1,59 @@
+// One request from Linux, which is answered exactly once.
+//
+// If its process is told to end, it is answered at once, and the work that it began carries on unheard: a
+// change cannot be called back. So every answer says whether Linux took it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "mount/drafts/processes.h"
+#include "mount/freshness/reply_guard.h"
+#include "mount/fuse/fuse.h"
+#include "wick/bytes.h"
+#include "wick/error.h"
+#include "wick/loop.h"
+#include "wick/threads.h"
+
+namespace wick::mount {
+
+class Request {
+ public:
+  Request(Loop& loop, const Processes& processes, fuse_req_t request);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  ~Request();
+
+  pid_t thread() const { return thread_; }
+  uid_t user() const { return user_; }
+
+  bool answer(std::string_view bytes = {}, std::span<const TimeoutField> timeouts = {});
+  void answer_in_parts(std::span<const Bytes> parts);  // May block.
+  template <typename Reply>
+  bool answer_with(const Reply& reply, std::span<const TimeoutField> timeouts = {}) {
+    return answer({reinterpret_cast<const char*>(&reply), sizeof reply}, timeouts);
+  }
+
+  // Runs a wait that any signal ends, as one for a lock. False if one did, and the wait has been cancelled.
+  bool until_interrupted(const std::function<void()>& wait);
+
+  // For a handler to return: the request has been dealt with.
+  Result<void> refuse(int error_number);
+  void refuse(const Error& error);
+
+ private:
+  void on_interrupt();
+
+  Loop& loop_;
+  const Processes& processes_;
+  fuse_req_t unanswered_;
+  pid_t thread_;
+  uid_t user_;
+  std::optional<Timer> signal_check_;
+  Signal interrupted_{loop_};
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,248 @@
+#include "mount/locks/locks.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+#include <list>
+#include <ranges>
+
+#include "client/claims/claimant.h"
+#include "mount/fuse/open_files.h"
+#include "mount/locks/refresh.h"
+#include "protocol/safety_times.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr auto kFcntl = proto::LockRequest::FCNTL;
+constexpr auto kFlock = proto::LockRequest::FLOCK;
+// A lock that nobody holds is kept this long, in case it is wanted again.
+constexpr Duration kKeptIdle = 10s;
+constexpr size_t kMostKeptIdle = 256;
+constexpr Duration kCheckPeriod = 100ms;
+constexpr int kMostAncestors = 64;
+
+Error lock_lost(const Inode& inode) {
+  return {Code::fenced, "the lock on " + quoted_name(inode.entry.name) +
+                            " was lost while this machine could not reach the servers"};
+}
+
+}  // namespace
+
+Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
+    : unlocks(locks.tree_.loop, locks.tree_.connection),
+      lock(locks.tree_.client, serial, kind,
+           {.finish_unlocks =
+                [this] {
+                  if (!holders.empty()) unlocks.collect();
+                  unlocks.wait();
+                },
+            .lost = [this, &locks](const auto& owners) { locks.fence(*this, owners); }}) {}
+
+Locks::Locks(Tree& tree) : tree_(tree), threads_(tree.loop) {}
+
+Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
+  if (files_.empty()) threads_.spawn([this] { release_idle(); });
+  const auto is_idle = [](const auto& each) {
+    return each.second.use_count() == 1 && each.second->holders.empty();
+  };
+  if (!files_.contains({inode.serial, kind}) && files_.size() % kMostKeptIdle == 0)
+    std::erase_if(files_, is_idle);
+  File& file = files_[{inode.serial, kind}];
+  if (!file) file = std::make_shared<LockedFile>(*this, inode.serial, kind);
+  file->last_used = tree_.loop.now();
+  return file;
+}
+
+void Locks::release_idle() {
+  while (!files_.empty()) {
+    tree_.loop.sleep_for(kKeptIdle / 2);
+    std::erase_if(files_, [&](const auto& each) {
+      const File& file = each.second;
+      return file.use_count() == 1 && file->holders.empty() && file->last_used + kKeptIdle < tree_.loop.now();
+    });
+  }
+}
+
+Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall& call) {
+  if (const auto found = files_.find({inode->serial, call.kind}); found != files_.end()) {
+    const File file = found->second;
+    const LockRanges held = file->lock.held_by(call.owner);
+    LockRanges kept = held;
+    kept.set(call.range);
+    kept.limit_to(held);
+    // As in Linux, a shared `flock` is given up before it is made exclusive. Otherwise two processes doing
+    // that would wait for ever.
+    if (call.kind == kFlock && !held.covers(call.range)) kept = {};
+    if (kept != held) {
+      const Releases::Ticket ticket(file->unlocks);
+      WICK_TRY(give_up(file, call.owner, kept,
+                       access_in(call.handle) == Access::write ? Pages::unsent : Pages::sent));
+    }
+  }
+  return call.range.mode == LockMode::none ? Result<void>() : take(request, inode, call);
+}
+
+Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall& call) {
+  const pid_t process = tree_.processes.process_of(request.thread());
+  WICK_TRY(give_stored_number(tree_, *inode));
+  const File file = file_for(*inode, call.kind);
+  const LockRanges before = file->lock.held_by(call.owner);
+
+  Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
+  const auto ask = [&] {
+    outcome = file->lock.lock(call.owner, call.range, call.waits);
+    if (outcome && !*outcome)
+      file->holders.try_emplace(call.owner, inode, process).first->second.handles.insert(call.handle);
+  };
+  if (!call.waits) {
+    ask();
+  } else if (!request.until_interrupted(ask)) {
+    return request.refuse(EINTR);
+  }
+  if (!outcome) return request.refuse(outcome.error().code == Code::no_space ? ENOLCK : EIO);
+  if (*outcome) return request.refuse(EAGAIN);
+
+  Result<void> fresh = refresh(tree_, *inode);
+  if (const uint64_t grants = file->lock.grants(); fresh && file->refreshed_at != grants) {
+    fresh = refresh_open_drafts(tree_, process);
+    if (fresh) file->refreshed_at = grants;
+  }
+  if (inode->writing) inode->writing->may_be_named_late = false;
+  if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
+  if (fresh && file->lock.held_by(call.owner).empty()) return fail(lock_lost(*inode));
+  if (fresh && request.answer()) return {};
+  file->lock.limit(call.owner, before);
+  if (before.empty()) file->holders.erase(call.owner);
+  return fresh;
+}
+
+Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall& call) {
+  WICK_TRY(give_stored_number(tree_, *inode));
+  const File file = file_for(*inode, call.kind);
+  const auto obstacle = WICK_TRY(file->lock.test(call.owner, call.range));
+  fuse_lk_out out = {.lk = {.type = F_UNLCK}};
+  if (obstacle) {
+    // Another machine's process has no number here.
+    const auto holder = obstacle->owner ? file->holders.find(*obstacle->owner) : file->holders.end();
+    out.lk = {.start = std::min<uint64_t>(obstacle->range.start, INT64_MAX),
+              .end = std::min<uint64_t>(obstacle->range.end - 1, INT64_MAX),
+              .type = static_cast<uint32_t>(obstacle->range.mode == LockMode::exclusive ? F_WRLCK : F_RDLCK),
+              .pid = static_cast<uint32_t>(holder != file->holders.end() ? holder->second.process : 0)};
+  }
+  request.answer_with(out);
+  return {};
+}
+
+// The lock is given up even if publishing fails. If a change may yet take effect, the lock counts as lost.
+Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& kept, Pages pages) {
+  const auto found = file->holders.find(owner);
+  if (found == file->holders.end()) return {};
+  const Holder holder = found->second;
+  Inode& inode = *holder.inode;
+  const LockRanges held = file->lock.held_by(owner);
+  const bool was_writer = std::ranges::any_of(held.wire(), [&](const proto::LockRange& range) {
+    return range.exclusive() && !kept.covers(LockRange::from_wire(range));
+  });
+  const auto publish = [&]() -> Result<void> {
+    if (was_writer && pages == Pages::unsent)
+      WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
+    if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
+    // A reader's lock says nothing of the files that it is still writing.
+    return tree_.drafts.publish_all([&](const Inode& each) {
+      const Writers& writers = each.writing->writers;
+      return was_writer &&
+             (each.serial == inode.serial || writers.is_log() || writers.includes(holder.process));
+    });
+  };
+  const Result<void> published = publish();
+  tree_.client.claimant->wait_for_changes();
+  file->lock.check_by(tree_.loop.now() + kClaimSilence);
+  if (!file->holders.contains(owner)) return fail(lock_lost(inode));
+  file->lock.limit(owner, kept);
+  if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
+  file->last_used = tree_.loop.now();
+  return published;
+}
+
+Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
+                             const std::function<Result<void>()>& rest) {
+  std::vector<std::pair<File, FileLock::Owner>> ending;
+  std::list<Releases::Ticket> tickets;
+  for (const FileLock::Kind kind : {kFcntl, kFlock}) {
+    const auto found = files_.find({inode.serial, kind});
+    if (found == files_.end()) continue;
+    for (const auto& [owner, holder] : found->second->holders) {
+      if (!ends(kind, owner, holder)) continue;
+      ending.emplace_back(found->second, owner);
+      tickets.emplace_back(found->second->unlocks);
+    }
+  }
+  Result<void> outcome = rest();
+  for (const auto& [file, owner] : ending) {
+    const Result<void> ended = give_up(file, owner, {}, Pages::sent);
+    if (outcome) outcome = ended;
+  }
+  return outcome;
+}
+
+Result<void> Locks::flush(const Inode& inode, FileLock::Owner owner,
+                          const std::function<Result<void>()>& rest) {
+  const auto ends = [&](FileLock::Kind kind, FileLock::Owner each, const Holder&) {
+    return kind == kFcntl && each == owner;
+  };
+  return end_with(inode, ends, rest);
+}
+
+Result<void> Locks::release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest) {
+  const Finally lift([&] { fenced_.erase(handle); });
+  const auto ends = [&](FileLock::Kind, FileLock::Owner, const Holder& holder) {
+    return holder.handles.contains(handle);
+  };
+  return end_with(inode, ends, rest);
+}
+
+void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) {
+  for (const FileLock::Owner owner : owners) {
+    const auto holder = file.holders.extract(owner);
+    if (!holder) continue;
+    const auto& [inode, process, handles] = holder.mapped();
+    const Error cause = lock_lost(*inode);
+    if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
+    // The opener is fenced too, because a shell may open the file and have another program lock it.
+    for (const uint64_t handle : handles) {
+      for (const pid_t each : {process, tree_.processes.process_of(opener_in(handle))})
+        fenced_.emplace(handle, each);
+    }
+    tree_.drafts.fail_all(cause, [&](const Inode& each) {
+      return tree_.processes.for_job() || each.serial == inode->serial ||
+             std::ranges::any_of(each.writing->writers.processes(),
+                                 [&](pid_t writer) { return is_fenced(writer); });
+    });
+    tree_.client.claimant->fence_operations(cause);
+  }
+}
+
+// A process is also fenced if an ancestor is, since a holder's children work under its lock.
+bool Locks::is_fenced(pid_t process) const {
+  for (int depth = 0; depth < kMostAncestors; ++depth, process = tree_.processes.parent_of(process)) {
+    if (std::ranges::count(fenced_ | std::views::values, process) > 0 && (process != 0 || depth == 0))
+      return true;
+    if (process == 0) break;
+  }
+  return false;
+}
+
+bool Locks::refuses(pid_t thread) {
+  if (!files_.empty() && tree_.loop.now() >= next_check_) {
+    next_check_ = tree_.loop.now() + kCheckPeriod;
+    for (const File& file : files_ | std::views::values) file->lock.check();
+  }
+  return tree_.client.claimant->refusal() || is_fenced_thread(thread);
+}
+
+bool Locks::is_fenced_thread(pid_t thread) const {
+  return !fenced_.empty() && is_fenced(tree_.processes.process_of(thread));
+}
+
+}  // namespace wick::mount

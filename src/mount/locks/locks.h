@@ -1,0 +1,83 @@
+// `flock` and `fcntl` locks, across the cluster. A lock belongs to the file's stored inode number.
+//
+// Locking brings the taker's descriptors up to date, and unlocking first publishes what the holder has
+// written. A holder that loses its lock is fenced: the whole attempt in a job, and otherwise its processes.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "client/claims/file_lock.h"
+#include "mount/drafts/releases.h"
+#include "mount/fuse/inodes.h"
+#include "mount/fuse/request.h"
+
+namespace wick::mount {
+
+struct Tree;
+
+struct LockCall {
+  FileLock::Kind kind = proto::LockRequest::FCNTL;
+  FileLock::Owner owner = 0;
+  uint64_t handle = 0;
+  LockRange range = {};
+  bool waits = false;
+};
+
+class Locks {
+ public:
+  explicit Locks(Tree& tree);
+
+  // These two answer the request.
+  Result<void> set(Request& request, const InodeRef& inode, const LockCall& call);
+  Result<void> test(Request& request, const InodeRef& inode, const LockCall& call);
+
+  // Each runs the rest of Linux's request, and then ends the locks that go with it. A close of any
+  // descriptor ends its process's `fcntl` locks, and a release ends those that were taken through the handle.
+  Result<void> flush(const Inode& inode, FileLock::Owner owner, const std::function<Result<void>()>& rest);
+  Result<void> release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest);
+
+  // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
+  // due.
+  bool refuses(pid_t thread);
+  // Whether its process, or an ancestor, has lost a lock. Never blocks.
+  bool is_fenced_thread(pid_t thread) const;
+
+ private:
+  struct Holder {
+    InodeRef inode;
+    pid_t process = 0;
+    std::set<uint64_t> handles = {};
+  };
+  struct LockedFile {
+    LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
+
+    Releases unlocks;
+    FileLock lock;
+    std::map<FileLock::Owner, Holder> holders;
+    Instant last_used;
+    uint64_t refreshed_at = 0;  // The grant after which every open file was last refreshed.
+  };
+  using File = std::shared_ptr<LockedFile>;
+  using Key = std::pair<uint64_t, FileLock::Kind>;
+  using Ending = std::function<bool(FileLock::Kind, FileLock::Owner, const Holder&)>;
+  // Whether Linux may have pages that were written through a mapping, and that it has not sent yet.
+  enum class Pages : uint8_t { sent, unsent };
+
+  File file_for(const Inode& inode, FileLock::Kind kind);
+  Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
+  Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept, Pages pages);
+  Result<void> end_with(const Inode& inode, const Ending& ends, const std::function<Result<void>()>& rest);
+  void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
+  bool is_fenced(pid_t process) const;
+  void release_idle();
+
+  Tree& tree_;
+  std::map<Key, File> files_;
+  std::multimap<uint64_t, pid_t> fenced_;  // By handle, until that is released.
+  Instant next_check_ = {};
+  Threads threads_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,54 @@
+// One mount's part in a shared index. What its job had to ask FUSE for is copied there from the node's name
+// cache, and all of a directory's names once that would cost less than the requests made so far. So the first
+// use of each directory reaches the mount, which is how profiles learn of it.
+#pragma once
+
+#include <memory>
+
+#include "mount/fuse/inodes.h"
+#include "mount/prefetch/index_writer.h"
+#include "wick/session.h"
+
+namespace wick {
+class CachedDirectory;
+}
+
+namespace wick::mount {
+
+class IndexFeeder {
+ public:
+  // With no index, it does nothing.
+  IndexFeeder(const Client& client, std::shared_ptr<IndexWriter> index);
+  IndexFeeder(const IndexFeeder&) = delete;
+  IndexFeeder& operator=(const IndexFeeder&) = delete;
+  ~IndexFeeder();
+
+  // The index's file and the job's page in it, for a job that is about to start; empty if it must go without.
+  // Blocks while notices that were missed are applied, since they may wipe what the job must not see.
+  std::string file_for_job();
+
+  // None of the rest blocks. These two are for requests that have been answered from the name cache.
+  void looked_up(const Inode& parent, const std::string& name);
+  void described(const Inode& directory);
+
+  // Call one before any change. The job may see it sooner than the servers do, so from now on only the mount
+  // tells this job of that name, or of the time of the directory that it is in.
+  void will_change(const Inode& parent, std::string_view name);
+  void will_change(const Inode& inode);
+
+ private:
+  using Directory = IndexWriter::Directory;
+
+  const CachedDirectory* cached(const Directory& directory);
+  Directory* find(const Inode& directory);
+  Directory* copy_name(const Inode& inode, Directory& directory, const std::string& name);
+  void copy_all_names(const Inode& inode, Directory& directory);
+  void copy_time(const Directory& directory);
+  void mark(uint32_t mark);
+
+  Session& session_;
+  std::shared_ptr<IndexWriter> index_;
+  size_t job_page_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,97 @@
+#include "mount/prefetch/inputs.h"
+
+namespace wick::mount {
+namespace {
+
+// Gives nothing if the inode, or a directory above it, no longer has a name.
+std::optional<std::string> path_of(const Inode& inode) {
+  if (inode.id == FUSE_ROOT_ID) return "";
+  std::optional<std::string> path = inode.parent ? path_of(*inode.parent) : std::nullopt;
+  if (path) path->append(path->empty() ? "" : "/").append(inode.entry.name);
+  return path;
+}
+
+}  // namespace
+
+void Inputs::start(CommandLine command) {
+  if (caches_ == nullptr) return;
+  const auto look_up_claimed = [this](const Capability& directory,
+                                      std::string_view name) -> std::optional<const Entry*> {
+    const ClaimedRef own = claimed_.find(directory);
+    if (!own) return std::nullopt;
+    // What the job has made itself is not at the servers to be fetched.
+    const Entry* entry = own->find(name);
+    return entry != nullptr && entry->version < kFirstOwnVersion ? entry : nullptr;
+  };
+  prefetcher_.emplace(client_, std::move(command), caches_->profiles,
+                      connection_.can_pass_through() ? caches_->pages : nullptr, prefill_, look_up_claimed);
+}
+
+void Inputs::finish() {
+  if (prefetcher_) std::move(*prefetcher_).learn();
+  prefetcher_.reset();
+}
+
+std::deque<PrefillQueue::Name>& Inputs::to_prefill(const Inode& directory) {
+  return prefill_.waiting(path_of(directory).value_or("/"));
+}
+
+void Inputs::looked_up(const Inode& parent, std::string_view name, bool exists) {
+  if (const auto folder = prefetcher_ ? path_of(parent) : std::nullopt)
+    prefetcher_->looked_up(*folder, name, exists);
+}
+
+void Inputs::saw_entries(const Inode& directory, std::span<const Entry> entries) {
+  if (const auto folder = prefetcher_ ? path_of(directory) : std::nullopt)
+    prefetcher_->saw_entries(*folder, entries);
+}
+
+bool Inputs::listed(const Inode& directory) {
+  auto path = prefetcher_ ? path_of(directory) : std::nullopt;
+  return path && prefetcher_->listed(std::move(*path));
+}
+
+bool Inputs::opened(Inode& inode) {
+  const auto path = prefetcher_ && !inode.writing ? path_of(inode) : std::nullopt;
+  if (!path) return false;
+  if (SharedPages::takes(inode.entry.file()) && !inode.reading) inode.reading = std::make_shared<Reading>();
+  return prefetcher_->opened(*path, inode.entry, inode.reading);
+}
+
+void Inputs::read(const Inode& file, uint64_t offset, size_t size) {
+  if (!file.reading) return;
+  const uint64_t end = std::min(offset + size, file.entry.size);
+  for (uint64_t chunk = offset / files::kChunkSize; chunk * files::kChunkSize < end; ++chunk)
+    file.reading->missed.add(chunk);
+}
+
+bool Inputs::can_pass_through(const Inode& file) const {
+  return file.reading && caches_->pages != nullptr && connection_.can_pass_through() && !file.writing &&
+         file.handles == 0 && !caches_->pages->changes_under_locks(file.serial);
+}
+
+Result<void> Inputs::locked(const Inode& inode) {
+  const std::shared_ptr<Passthrough> passthrough = inode.passthrough;
+  if (!passthrough) return {};
+  inode.reading->locked_as = inode.serial;
+  return caches_->pages->refresh(*passthrough->file, Entry(inode.entry), inode.serial, client_.deadline());
+}
+
+void Inputs::add_waits(Waits& waits) const {
+  if (!prefetcher_) return;
+  for (const PathUse& use : prefetcher_->log().accesses()) {
+    if (use.reading) waits.add_path(proto::Waits::BYTES, "/" + use.path, use.reading->waited);
+  }
+}
+
+// If anything fails, the job reads a copy of its own instead.
+void Inputs::pass_through(Inode& inode) {
+  if (!can_pass_through(inode)) return;
+  const File file = inode.entry.file();
+  const auto shared = caches_->pages->open(client_, file, inode.reading);
+  if (!shared || !can_pass_through(inode) || inode.entry.capability != file.capability) return;
+  if (Connection::Backing backing = connection_.open_backing((*shared)->descriptor()))
+    inode.passthrough = std::make_shared<Passthrough>(*shared, std::move(backing));
+}
+
+}  // namespace wick::mount

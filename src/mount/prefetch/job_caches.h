@@ -1,0 +1,21 @@
+// What the jobs of one processor share, beyond the session's own caches.
+#pragma once
+
+#include <memory>
+
+#include "mount/pages/shared_pages.h"
+#include "mount/prefetch/profile_store.h"
+#include "mount/prefetch/shared_indexes.h"
+
+namespace wick::mount {
+
+struct JobCaches {
+  JobCaches(Session& session, int index_folder, const Capability& pool_pass, SharedPages* pages)
+      : indexes(session, index_folder), profiles(session, pool_pass), pages(pages) {}
+
+  SharedIndexes indexes;
+  ProfileStore profiles;
+  SharedPages* pages;  // Null where the node lacks the privilege.
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,77 @@
+// Fetches what one job will probably read before it asks, so that its round trips do not grow with its files.
+//
+// A profile belongs to one of these, and the narrowest that has one is used:
+//   - the owner's command in this directory, whatever its numbers: another frame, or the same compile again;
+//   - the owner's commands with the same program and options, whatever their files;
+//   - anyone's such commands;
+//   - a file, such as an interpreter or a package's first module. It is asked for when the job opens a file
+//     that nothing had predicted, and holds what followed that file.
+// A profile holds only paths. They are resolved with this job's capability, and are never shown to it.
+#pragma once
+
+#include <deque>
+#include <unordered_set>
+
+#include "mount/prefetch/library_follower.h"
+#include "mount/prefetch/profile_store.h"
+#include "mount/prefetch/reference_follower.h"
+#include "mount/prefetch/sequence_follower.h"
+#include "mount/prefetch/walk_follower.h"
+
+namespace wick::mount {
+
+class Prefetcher {
+ public:
+  // Starts at once. `profiles` and `pages`, which may be null, must outlive the session's background threads.
+  Prefetcher(const Client& client, CommandLine command, ProfileStore& profiles, SharedPages* pages,
+             PrefillQueue& prefill, ClaimedLookup claimed);
+
+  // What the job does. None of these blocks.
+  void looked_up(std::string_view folder, std::string_view name, bool exists);
+  void saw_entries(std::string_view folder, std::span<const Entry> entries);
+  // These two return false if no profile had expected it.
+  bool listed(std::string folder);
+  bool opened(const std::string& path, const Entry& file, std::shared_ptr<Reading> reading);
+
+  const AccessLog& log() const { return log_; }
+  // Stops fetching, and adds this run to its profiles in the background.
+  void learn() &&;
+
+ private:
+  enum class Audience : uint8_t { owner, everyone };
+  // A profile, and the part of this run that it is to learn: from `first` in the log, and below `scope`.
+  struct Lesson {
+    std::string key;
+    Audience audience = Audience::owner;
+    size_t first = 0;
+    std::string scope;  // Empty, or ends with a slash.
+    Profile profile;
+    bool has_stale_hints = false;
+  };
+
+  void follow_command_profiles();
+  void follow_file_profile(const std::string& path);
+  void follow(Lesson& lesson);
+  // Blocks until the command's profile has come.
+  bool is_expected(const std::string& path);
+  std::optional<std::string> first_opened_in(std::string_view path);
+
+  CommandLine command_;
+  ProfileStore& profiles_;
+  PrefillQueue& prefill_;
+  PathFetcher fetcher_;
+  ReferenceFollower references_;
+  LibraryFollower libraries_;
+  SequenceFollower sequences_;
+  WalkFollower walks_;
+  AccessLog log_;
+  std::deque<Lesson> lessons_;
+  std::unordered_map<std::string_view, const Profile::Use*> expected_;  // The lessons' files and listings.
+  std::unordered_set<std::string> opened_under_;  // Folders, each with a slash at its end.
+  size_t files_opened_ = 0;
+  bool has_expectations_ = false;
+  Signal got_expectations_;
+  Threads threads_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,48 @@
+// What the last few runs of similar jobs read, and so what the next one is likely to.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "mount/prefetch/access_log.h"
+#include "wick/bytes.h"
+#include "wick/error.h"
+
+namespace wick::mount {
+
+class Profile {
+ public:
+  struct Use {
+    std::string path;
+    Need need = Need::name;
+    uint8_t history = 0;  // A bit for each of the last runs, the latest lowest, set if it was used.
+    ChunkSet chunks;
+    uint64_t most_chunks = 0;
+    bool private_pages = false;  // As a file that is open for writing too has.
+    bool operand = false;
+  };
+  // The mount does not see the use of a name that it gave to Linux in advance. So only some runs count such a
+  // name as unused.
+  enum class UnseenNames : uint8_t { keep, age };
+
+  static Result<Profile> parse(const Bytes& wire);
+  Bytes wire() const;
+
+  bool empty() const { return runs_ == 0; }
+  // In the order of first use.
+  std::vector<const Use*> likely() const;
+  // Adds one run. False if that has changed nothing.
+  bool learn(std::span<const PathUse* const> run, UnseenNames unseen);
+
+  // From `NameCache::prefetch`, for its next call.
+  std::string hints;
+
+ private:
+  bool is_likely(const Use& use) const;
+
+  uint32_t runs_ = 0;  // The number of runs, up to as many as a history has bits.
+  std::vector<Use> uses_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,44 @@
+#include "mount/prefetch/profile_store.h"
+
+#include "client/files/hash_tree.h"
+#include "client/locate/locator.h"
+#include "protocol/profile.wick.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+struct Addressed {
+  proto::ProfileKey key;
+  Via via;
+};
+
+Result<Addressed> address(Session& session, std::string_view key) {
+  const files::Hash hash = files::sha256(key);
+  const auto group = static_cast<GroupId>(kFirstNameGroup + files::FirstWord()(hash) % kFoundedNameGroups);
+  Addressed addressed = {.via = {.deadline = session.loop().now() + kPatience}};
+  addressed.key.set_hash(std::string(view_of(hash)));
+  addressed.via.to = WICK_TRY(session.locator().group_port(group, addressed.via.deadline));
+  return addressed;
+}
+
+}  // namespace
+
+Profile ProfileStore::get(std::string_view key) {
+  Bytes wire;
+  if (auto to = address(session_, key)) {
+    to->via.reply_bulk = &wire;
+    std::ignore = proto::ProfilesStub(session_.kernel()).get(pool_pass_, to->key, to->via);
+  }
+  return Profile::parse(wire).value_or(Profile());
+}
+
+void ProfileStore::put(std::string_view key, const Profile& profile) {
+  if (auto to = address(session_, key)) {
+    to->via.bulk = profile.wire();
+    std::ignore = proto::ProfilesStub(session_.kernel()).put(pool_pass_, to->key, to->via);
+  }
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,170 @@
+#include "node/disk/disk_owner.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "node/disk/owner.pb.h"
+#include "node/disk/unmarked_parts.h"
+#include "platform/bad_sectors.h"
+#include "platform/encoding.h"
+#include "servers/storage/volumes.h"
+
+namespace wick {
+namespace {
+
+constexpr std::string_view kMarkName = "OWNER";
+constexpr int kDeepestPart = 4;
+
+std::string mark_in(std::string_view folder) { return fmt::format("{}/{}", folder, kMarkName); }
+
+class MarkingDisk final : public Disk {
+ public:
+  MarkingDisk(Loop& loop, Disk& disk, stored::Owner owner, std::set<std::string, std::less<>> marked)
+      : disk_(disk), owner_(std::move(owner)), marked_(std::move(marked)), marking_(loop, 1) {}
+
+  // A disk that is too full or too broken for a mark may still be read. The next start judges the folder by
+  // its contents, and tries again.
+  void mark(std::string_view folder) {
+    if (marked_.contains(folder)) return;
+    const Semaphore::Held turn = marking_.acquire();
+    if (!marked_.contains(folder) && write_mark(folder)) marked_.emplace(folder);
+  }
+
+  Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) override {
+    if (const size_t slash = name.rfind('/'); slash != std::string_view::npos) mark(name.substr(0, slash));
+    return disk_.open_file(name);
+  }
+  Result<std::unique_ptr<Store>> open_store(std::string_view name) override {
+    mark(name);
+    return disk_.open_store(name);
+  }
+  Result<void> rename(std::string_view from, std::string_view to) override {
+    const Finally forget([&] { forget_marks(from); });
+    return disk_.rename(from, to);
+  }
+  Result<void> remove(std::string_view name) override {
+    const Finally forget([&] { forget_marks(name); });
+    return disk_.remove(name);
+  }
+  Result<std::unique_ptr<StoreReader>> read_store(std::string_view name) override {
+    return disk_.read_store(name);
+  }
+  Result<std::vector<std::string>> list(std::string_view folder) override { return disk_.list(folder); }
+  Result<DiskSpace> space() override { return disk_.space(); }
+  Result<void> self_test() override { return disk_.self_test(); }
+
+ private:
+  Result<void> write_mark(std::string_view folder) {
+    stored::Owner owner = owner_;
+    if (folder != files::kVolumeFolder) owner.clear_volumes();
+    std::string bytes = owner.SerializeAsString();
+    bytes += view_of(files::sha256(bytes));
+    const auto file = WICK_TRY(disk_.open_file(mark_in(folder)));
+    if (file->size() > 0) WICK_TRY(file->truncate(0));
+    return file->write(0, std::array{Bytes(std::move(bytes))}, true);
+  }
+
+  void forget_marks(std::string_view name) {
+    const std::string below = std::string(name) + '/';
+    std::erase_if(marked_,
+                  [&](const std::string& folder) { return folder == name || folder.starts_with(below); });
+  }
+
+  Disk& disk_;
+  stored::Owner owner_;
+  std::set<std::string, std::less<>> marked_;
+  Semaphore marking_;
+};
+
+// Nothing if it is damaged.
+std::optional<stored::Owner> read_mark(Loop& loop, Disk& disk, const std::string& folder) {
+  Bytes bytes;
+  const Result<void> read = outlast_failure(loop, disk, always, [&]() -> Result<void> {
+    const auto file = WICK_TRY(disk.open_file(mark_in(folder)));
+    bytes = WICK_TRY(file->read(0, file->size()));
+    return {};
+  });
+  if (!read || bytes.size() <= sizeof(files::Hash)) return std::nullopt;
+  const std::string body(bytes.view().substr(0, bytes.size() - sizeof(files::Hash)));
+  stored::Owner owner;
+  if (!bytes.view().ends_with(view_of(files::sha256(body))) || !owner.ParseFromString(body))
+    return std::nullopt;
+  return owner;
+}
+
+struct Part {
+  std::vector<std::string> names;
+  std::optional<stored::Owner> owner;
+};
+
+// Adds every folder that has something in it, except those that were set aside as damaged.
+void find_parts(Loop& loop, Disk& disk, const std::string& folder, int depth,
+                std::map<std::string, Part>& parts) {
+  Part part;
+  // It fails for a plain file, and for what a file system keeps to itself, such as lost+found.
+  std::ignore = outlast_failure(loop, disk, always, [&]() -> Result<void> {
+    part.names = WICK_TRY(disk.list(folder));
+    return {};
+  });
+  for (const std::string& name : part.names) {
+    if (name == kMarkName) {
+      part.owner = read_mark(loop, disk, folder);
+    } else if (!name.contains('.') && folder != files::kVolumeFolder && depth < kDeepestPart) {
+      find_parts(loop, disk, folder.empty() ? name : fmt::format("{}/{}", folder, name), depth + 1, parts);
+    }
+  }
+  if (!folder.empty() && !part.names.empty()) parts[folder] = std::move(part);
+}
+
+std::unexpected<Error> refuse(const NodeConfig& config, const Foreign& foreign) {
+  return fail(Code::invalid,
+              fmt::format("data/{} {}, and was left untouched; give {} its own data folder, or an empty one",
+                          foreign.part, foreign.why, config.name));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> claim_disk(Loop& loop, Disk& disk, const NodeConfig& config) {
+  const ClusterKeys keys(config.cluster_secret);
+  stored::Owner self;
+  self.set_cluster(keys.cluster_key().port.wire());
+  self.set_server(config.id);
+  self.set_name(config.name);
+
+  std::map<std::string, Part> parts;
+  find_parts(loop, disk, "", 0, parts);
+  std::set<std::string, std::less<>> marked;
+  std::set<std::string, std::less<>> unmarked;
+  for (const auto& [folder, part] : parts) {
+    (part.owner ? marked : unmarked).insert(folder);
+    if (!part.owner) continue;
+    if (part.owner->cluster() != self.cluster())
+      return refuse(config, {folder, fmt::format("belongs to {} of another cluster", part.owner->name())});
+    if (part.owner->server() != self.server()) {
+      return refuse(config, {folder, fmt::format("belongs to another server, {} (number {})",
+                                                 part.owner->name(), part.owner->server())});
+    }
+  }
+
+  const Part& volumes = parts[std::string(files::kVolumeFolder)];
+  const stored::Owner listing = volumes.owner.value_or(stored::Owner());
+  const std::set<files::VolumeId> adopted(listing.volumes().begin(), listing.volumes().end());
+  const files::VolumeIds ids(keys, config.id);
+  for (const std::string& name : volumes.names) {
+    const std::optional<files::VolumeId> volume = files::volume_id(name);
+    if (!volume || ids.is_own(*volume)) continue;
+    if (volumes.owner && !adopted.contains(*volume))
+      return refuse(config, {files::volume_name(*volume), "was written by another server"});
+    self.add_volumes(*volume);
+  }
+  if (const auto foreign = find_foreign_part(loop, disk, config, unmarked)) return refuse(config, *foreign);
+
+  auto claimed = std::make_unique<MarkingDisk>(loop, disk, std::move(self), std::move(marked));
+  for (const std::string& folder : unmarked) {
+    if (is_part_of_first_release(folder)) claimed->mark(folder);
+  }
+  return claimed;
+}
+
+}  // namespace wick

@@ -1,0 +1,128 @@
+// Asks Linux about this machine's addresses and routes.
+#include "node/local/deployed.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
+#include <climits>
+
+#include "client/connect/faults.h"
+#include "client/connect/seeds.h"
+#include "client/connect/settings.h"
+#include "client/locate/locator.h"
+#include "platform/linux/descriptor.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kHouseInterval = 2s;
+
+// Runs `bind` or `connect` on a new UDP socket.
+Descriptor socket_after(int (*call)(int, const sockaddr*, socklen_t), Address address) {
+  Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in raw{AF_INET, htons(address.udp_port), {htonl(address.ip)}};
+  return call(socket.get(), reinterpret_cast<const sockaddr*>(&raw), sizeof raw) == 0 ? std::move(socket)
+                                                                                      : Descriptor();
+}
+
+Result<uint32_t> first_outside_ip() {
+  ifaddrs* all = nullptr;
+  if (::getifaddrs(&all) != 0) return system_error("cannot list this machine's addresses");
+  const Finally freeing([&] { ::freeifaddrs(all); });
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const uint32_t ip = ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr);
+    if ((each->ifa_flags & IFF_RUNNING) != 0 && !is_loopback(ip)) return ip;
+  }
+  return fail(Code::unavailable, "this machine has no IPv4 address beyond loopback; name one with --address");
+}
+
+// A seed at a loopback address is this machine, and says nothing of how others reach it.
+std::optional<uint32_t> ip_towards(std::span<const Address> seeds) {
+  for (const Address& seed : seeds) {
+    if (const auto route = route_to(seed); route && !is_loopback(seed.ip)) return route->own_ip;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+Result<void> check_free(Address address) {
+  if (socket_after(::bind, address)) return {};
+  return system_error("cannot use the address " + address.text());
+}
+
+Result<Route> route_to(Address address) {
+  const Descriptor socket = socket_after(::connect, address);
+  sockaddr_in own{};
+  socklen_t own_size = sizeof own;
+  Route route;
+  socklen_t mtu_size = sizeof route.mtu;
+  if (!socket || ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &own_size) != 0 ||
+      ::getsockopt(socket.get(), IPPROTO_IP, IP_MTU, &route.mtu, &mtu_size) != 0) {
+    return system_error("no route to " + address.text());
+  }
+  route.own_ip = ntohl(own.sin_addr.s_addr);
+  return route;
+}
+
+Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds) {
+  Address address = given ? WICK_TRY(resolve_seeds({&*given, 1})).front() : Address{0, kUsualUdpPort};
+  // Debian gives a machine's own name a loopback address.
+  const bool own_name =
+      given && is_loopback(address.ip) && !given->starts_with("127.") && !given->starts_with("localhost");
+  if (!given || own_name) {
+    const std::optional<uint32_t> routed = ip_towards(seeds);
+    address.ip = routed ? *routed : WICK_TRY(first_outside_ip());
+  }
+  if (address.ip == 0)
+    return fail(Code::invalid, "--address must be one at which the other machines reach this one");
+  WICK_TRY(check_free(address));
+  return address;
+}
+
+Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
+  if (check_free({config.address.ip})) return {};
+  NodeFile file = WICK_TRY(read_node_file(folder, config.name));
+  const std::optional<uint32_t> routed = ip_towards(config.cluster.seeds);
+  if (!routed) {
+    return fail(Code::unavailable,
+                fmt::format("this machine has neither the address {} nor a route to a server; mend its "
+                            "network, or the address in {}",
+                            config.address.text(), folder.node_file(config.name).string()));
+  }
+  file.address.ip = *routed;
+  spdlog::info("moving from {} to {}", config.address.text(), file.address.text());
+  config.address = file.address;
+  return replace_file(folder.node_file(config.name), toml_text(file), Access::everyone);
+}
+
+void keep_house(Node& node, const Folder& folder) {
+  Loop& loop = node.session().loop();
+  std::string said;
+  std::vector<Address> remembered;
+  while (true) {
+    loop.sleep_for(kHouseInterval);
+    if (const std::string now = node.waiting_for(); std::exchange(said, now) != now) {
+      spdlog::info("{}", now.empty() ? "serving" : "waiting for " + now);
+    }
+    const auto map = node.session().locator().known();
+    const std::vector<Address> servers = server_addresses(*map);
+    if (map->version() == 0 || servers == remembered) continue;
+    remembered = servers;
+    Result<void> written;
+    loop.offload([&] { written = remember_servers(folder, servers); });
+    if (!written) spdlog::warn("{}", written.error().message);
+  }
+}
+
+}  // namespace wick

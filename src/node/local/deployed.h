@@ -1,0 +1,37 @@
+// What a node on a machine of its own must do for itself: choose an address, and remember the servers.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "client/connect/folder.h"
+#include "node/node.h"
+
+namespace wick {
+
+std::string host_name();
+
+// Whether a socket could be bound to it now. The error says why not.
+Result<void> check_free(Address address);
+
+// Of this machine, as seen from that address, and the size of packet that the route to it takes. Sends
+// nothing.
+struct Route {
+  uint32_t own_ip = 0;
+  int mtu = 0;
+};
+Result<Route> route_to(Address address);
+
+// `given` is HOST or HOST:PORT. Without it, the address by which this machine reaches the seeds or, with no
+// seeds, its first one beyond loopback. May wait for the name service.
+Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds);
+
+// If the machine no longer has the node's address, takes the one that it has now.
+Result<void> follow_machine(const Folder& folder, NodeConfig& config);
+
+// Never returns. Logs what the node waits for, and keeps servers.toml up to date, so that the next start and
+// this machine's clients find the cluster even after every seed has been replaced.
+[[noreturn]] void keep_house(Node& node, const Folder& folder);
+
+}  // namespace wick

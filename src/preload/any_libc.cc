@@ -1,0 +1,1 @@
+// Empty on purpose: it stands in for the C library when the preloaded library is linked.

@@ -1,0 +1,103 @@
+// The times that the promises depend on, and the relations that they must keep. A time belongs here if one
+// node relies on another's using the same value. Any other is tuning, and lives beside its code.
+#pragma once
+
+#include "wick/time.h"
+
+namespace wick {
+
+// The part of a lease that its holder uses, counted from when it asked. The rest allows for clocks that run
+// at different rates.
+constexpr Duration usable_part(Duration lease) { return lease - lease / 50; }
+
+// Leaders
+
+inline constexpr Duration kHeartbeat = 50ms;
+// For this long after hearing from a leader, or starting, a member helps to elect no other.
+inline constexpr Duration kPromise = 250ms;
+// How long a leader relies on a majority's promises.
+inline constexpr Duration kLease = usable_part(kPromise);
+static_assert(kLease < kPromise, "a leader must stop before its successor can be elected");
+static_assert(4 * kHeartbeat < kLease, "a few lost heartbeats must not cost a leader its lease");
+
+// Caches
+
+// How long a leader honours a cache lease. It counts from the last message that a majority had answered at
+// the grant, so a leader that is cut off cannot prolong its successor's wait. This is therefore how long a
+// failover takes, and also the longest that a dead holder can delay a change. See journal/failover.md.
+inline constexpr Duration kCacheLease = 330ms;
+// The least that a holder gets from a leader whose heartbeats are being answered.
+inline constexpr Duration kShortestUsualCacheLease = usable_part(kCacheLease) - kHeartbeat;
+static_assert(kLease < usable_part(kCacheLease), "a leader that may still read must have a lease to give");
+// How long a leader keeps its record of a holder whose lease has run out, so that the holder can catch up.
+inline constexpr Duration kRememberHolders = 10min;
+// A cache lease that is in use is renewed once less than this is left.
+inline constexpr Duration kRenewWhenLeft = 180ms;
+// Linux is given half of what is left of a lease, if at least this much is left. The other half covers the
+// time until the reply is written, Linux's rounding up by two ticks, and the time until the asking process
+// runs again, which is when the timeout starts.
+inline constexpr Duration kLeastLeaseForLinux = 100ms;
+// A reply to Linux that is not written within this time loses its timeouts.
+inline constexpr Duration kReplyWrittenWithin = 20ms;
+inline constexpr Duration kLongestLinuxTick = 10ms;
+// How long packaging/wick-sleep holds a suspend back, and how often a mount looks for its notice.
+inline constexpr Duration kSuspendHeldBack = 500ms;
+inline constexpr Duration kSuspendCheckPeriod = 50ms;
+static_assert(kLeastLeaseForLinux < kRenewWhenLeft && kRenewWhenLeft + kHeartbeat < kShortestUsualCacheLease,
+              "a lease in use must always have a part left that Linux can be given");
+static_assert(kReplyWrittenWithin + 2 * kLongestLinuxTick < kLeastLeaseForLinux / 2,
+              "Linux's timeout must end before the lease does");
+static_assert(kSuspendCheckPeriod + kCacheLease <= kSuspendHeldBack,
+              "every timeout that Linux has been given must end before a suspend");
+
+// Counted limits
+
+// How long after an attempt is lost an order to start it may still reach its processor.
+inline constexpr Duration kOrderLife = 2s;
+// A processor kills an attempt that holds units once the run service has not answered for this long.
+inline constexpr Duration kUnitsLease = 30s;
+// How long the run service keeps a lost attempt's units from others, unless it hears that it has ended.
+inline constexpr Duration kUnitsWithheld = 34s;
+static_assert(kOrderLife + kUnitsLease + 1s < usable_part(kUnitsWithheld),
+              "an attempt must have been killed before its units are given to another");
+
+// Users' services
+
+// How long an instance may serve its port after asking to. Its successor waits this long.
+inline constexpr Duration kPortLease = 1500ms;
+inline constexpr Duration kPortRenewalPeriod = 400ms;
+static_assert(kPortRenewalPeriod + kPromise + kCacheLease < usable_part(kPortLease),
+              "a port's lease must outlast a change of the locate group's leader");
+static_assert(2 * kPortLease <= 3s, "a service that has crashed must be replaced well within 3 s");
+
+// Claims
+
+// A holder that leaves a recall unanswered for this long loses its claims. So one that has heard that its
+// claims stand may rely on them for as long.
+inline constexpr Duration kClaimSilence = 2s;
+// A holder that has more to do says so within this time, and the leader's calls allow for that.
+inline constexpr Duration kRecallAnsweredWithin = 200ms;
+inline constexpr Duration kRecallCallLimit = 500ms;
+static_assert(2 * kRecallAnsweredWithin < kRecallCallLimit && 4 * kRecallCallLimit <= kClaimSilence,
+              "neither a slow answer nor one pause of the leader may cost a live holder its claims");
+static_assert(kCacheLease < usable_part(kClaimSilence) / 2,
+              "a claim in use must always outlast what Linux has been given under it");
+
+// Files
+
+// How often a node tells the servers of the files that it holds open.
+inline constexpr Duration kHoldPeriod = 10s;
+// The longest cut from the servers that an open file is promised to outlive.
+inline constexpr Duration kLongestCutForOpenFiles = 35s;
+// How long a file with no name is kept after its last hold.
+inline constexpr Duration kHoldGrace = 65s;
+// How often a draft says that it still reads from its upload, and how long a server keeps one unasked.
+inline constexpr Duration kKeepPeriod = 15s;
+inline constexpr Duration kSealedIdleTime = 2 * kKeepPeriod + 5s;
+static_assert(
+    kHoldGrace >= 2 * kHoldPeriod + kLongestCutForOpenFiles + kHoldPeriod,
+    "a node first speaks of a file within two periods of opening it, a cut may begin just then, and "
+    "the node speaks within a period of the cut's end");
+static_assert(kSealedIdleTime > 2 * kKeepPeriod, "one lost renewal must not cost a draft its upload");
+
+}  // namespace wick

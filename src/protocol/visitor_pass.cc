@@ -1,0 +1,17 @@
+#include "protocol/visitor_pass.h"
+
+#include <sodium.h>
+
+#include "protocol/cluster.h"
+
+namespace wick {
+
+std::optional<Capability> visitor_pass(const Capability& pass, const Port& port) {
+  const std::optional<Capability> key = pass.restricted(kRead);
+  if (kind_of(pass.object) != ObjectKind::file_pass || !key || !key->allows(kRead)) return std::nullopt;
+  Capability visitor{port, pass.object, kRead, {}};
+  crypto_shorthash_siphashx24(visitor.check.data(), port.bytes.data(), port.bytes.size(), key->check.data());
+  return visitor;
+}
+
+}  // namespace wick

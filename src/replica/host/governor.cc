@@ -1,0 +1,126 @@
+#include "replica/host/governor.h"
+
+#include "protocol/safety_times.h"
+
+namespace wick::replica {
+namespace {
+
+constexpr Duration kIdleEntryEvery = 1s;
+// The preferred leader must look well for this long, so that one that keeps failing is not tried each time.
+constexpr Duration kProbation = 1s;
+// This is enough to finish counting a holder's silence, and to commit its revocation.
+constexpr Duration kLongestStay = kClaimSilence + 1s;
+// Changes wait while the last entries reach the successor. If that takes longer than this, the hand-over is
+// abandoned.
+constexpr Duration kDrainTime = 100ms;
+
+}  // namespace
+
+Governor::Governor(MemberContext& host, GroupId group, Raft& raft, const DiskHealth& disk, Tenure& tenure,
+                   Proposals& proposals, std::function<void()> advance)
+    : host_(host),
+      group_(group),
+      raft_(raft),
+      disk_(disk),
+      tenure_(tenure),
+      proposals_(proposals),
+      advance_(std::move(advance)),
+      term_changed_(host.loop) {}
+
+void Governor::run() {
+  while (true) {
+    term_changed_.wait_for([&] { return tenure_.term() != 0; });
+    const uint64_t term = tenure_.term();
+    Threads duties(host_.loop);
+    duties.spawn([this] { govern(); });
+    for (const auto& duty : duties_) duties.spawn([&duty] { duty(); });
+    term_changed_.wait_for([&] { return tenure_.term() != term; });
+  }
+}
+
+void Governor::govern() {
+  Instant preferred_well_since = kNever;
+  while (tenure_.serving()) {
+    const Instant now = host_.loop.now();
+    const std::vector<ServerId>& wanted = host_.placement[group_];
+    // Idle entries are logged on whole seconds of the server's clock, so that all its idle groups share a
+    // sync.
+    const bool on_the_second = now.time_since_epoch() % kIdleEntryEvery < 2 * kHeartbeat;
+    if (proposals_.idle_for() >= (on_the_second ? kIdleEntryEvery / 2 : kIdleEntryEvery) &&
+        !proposals_.held())
+      proposals_.propose_time();
+
+    if (host_.may_change_members && !wanted.empty() && !proposals_.held()) {
+      if (std::optional<Members> next = next_members(raft_, host_.self, wanted, host_.gone, now)) {
+        raft_.change_members(std::move(*next));
+        advance_();
+        tenure_.changed().wait_for([&] { return raft_.can_change_members(); }, now + kHeartbeat);
+        continue;
+      }
+    }
+
+    const ServerId successor = best_successor();
+    const bool unwanted = !wanted.empty() && !among(wanted, host_.self) && among(wanted, successor);
+    const bool better = successor != 0 && (unwanted || (!wanted.empty() && successor == wanted.front()));
+    preferred_well_since = better ? std::min(preferred_well_since, now) : kNever;
+    const Duration delay = wishes_to_stay_.use_count() > 1 ? kProbation + kLongestStay : kProbation;
+    if (successor != 0 && disk_.stalled()) {
+      hand_over(successor);
+    } else if (better && now >= preferred_well_since + delay) {
+      hand_over_unnoticed(successor);
+      preferred_well_since = kNever;
+    }
+    host_.loop.sleep_until(host_.loop.now() + 2 * kHeartbeat -
+                           host_.loop.now().time_since_epoch() % (2 * kHeartbeat));
+  }
+}
+
+// The responsive voter that comes first in the placement, or 0.
+ServerId Governor::best_successor() const {
+  const std::vector<ServerId>& wanted = host_.placement[group_];
+  const auto rank = [&](ServerId server) { return std::ranges::find(wanted, server) - wanted.begin(); };
+  ServerId best = 0;
+  for (const auto& [server, follower] : raft_.followers()) {
+    const bool close = raft_.commit() < follower.match + kFarBehind;
+    // Where every disk is slow, handing over would only add elections to the wait.
+    if (disk_.stalled() && follower.health.slow) continue;
+    if (!close || !among(raft_.log().members().voters(), server) || !responsive(follower, host_.loop.now()))
+      continue;
+    if (best == 0 || rank(server) < rank(best)) best = server;
+  }
+  return best;
+}
+
+void Governor::abdicate() {
+  if (const ServerId successor = best_successor(); successor != 0 && tenure_.serving())
+    hand_over_unnoticed(successor);
+}
+
+// A successor must wait out the cache leases that it inherits, so these run out first, while calls go on.
+void Governor::hand_over_unnoticed(ServerId successor) {
+  tenure_.leases().set_granting(false);
+  const Finally resume([&] { tenure_.leases().set_granting(true); });
+  host_.loop.sleep_until(tenure_.leases().last_grant() + kCacheLease * 21 / 20);
+  if (tenure_.serving() && best_successor() == successor) hand_over(successor);
+}
+
+void Governor::hand_over(ServerId successor) {
+  const uint64_t term = tenure_.term();
+  if (proposals_.held()) return;
+  proposals_.hold();
+  const Finally resume([&] { proposals_.resume(); });
+  const auto has_everything = [&] {
+    const auto follower = raft_.followers().find(successor);
+    return follower != raft_.followers().end() && follower->second.match == raft_.log().last().index;
+  };
+  // The hand-over waits until callers have their answers, unless they are waiting for this server's stalled
+  // disk.
+  const auto drained = [&] {
+    return tenure_.term() != term || (has_everything() && (proposals_.all_answered() || disk_.stalled()));
+  };
+  if (!tenure_.changed().wait_for(drained, host_.loop.now() + kDrainTime) || tenure_.term() != term) return;
+  raft_.hand_over(successor, host_.loop.now() - tenure_.leases().last_grant(), host_.loop.now());
+  advance_();
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,113 @@
+#include "replica/host/group_state.h"
+
+#include <utility>
+
+#include "protocol/record.h"
+
+namespace wick::replica {
+namespace {
+
+constexpr size_t kAllShares = size_t{1} << 30;
+
+std::optional<CallId> call_of(const Command& command) {
+  CallId call{.sequence = command.sequence(), .floor = command.floor(), .stamp = command.stamp()};
+  if (!copy_exactly(command.client(), call.client)) return std::nullopt;
+  return call;
+}
+
+}  // namespace
+
+Applied read_applied(SharedStore& store, GroupId group, StoreReader* snapshot) {
+  Applied applied;
+  const std::string key = applied_key(group);
+  const auto bytes = snapshot != nullptr ? store.get_from(*snapshot, key) : store.get(HashedKey(key));
+  if (bytes && !applied.ParseFromString(*bytes)) store.report_damage("a group's record is malformed");
+  return applied;
+}
+
+Applied first_state(std::span<const ServerId> founders) {
+  Applied applied;
+  applied.set_format(kStoreFormat);
+  applied.set_generation(1);
+  applied.set_index(1);
+  applied.mutable_members()->set_index(1);
+  applied.mutable_members()->mutable_voters()->Add(founders.begin(), founders.end());
+  return applied;
+}
+
+GroupState::GroupState(Loop& loop, SharedStore& store, GroupId group, const ReplicaLimits& limits)
+    : store_(store),
+      group_(group),
+      limits_(limits),
+      lock_(loop, kAllShares),
+      repeated_(loop.counter("replica_replies_repeated_total")) {}
+
+Semaphore::Held GroupState::lock() { return lock_.acquire(kAllShares); }
+
+void GroupState::load() {
+  applied_ = read_applied(store_, group_);
+  prefix_ = state_prefix(group_, applied_.generation());
+  Batch batch = view();
+  if (!replies_.load(batch)) store_.report_damage("a stored reply is malformed");
+  for (const auto& [id, machine] : machines_) machine->reload(batch);
+}
+
+void GroupState::replace(const Applied& applied) {
+  store_.write({{applied_key(group_), applied.SerializeAsString()}});
+  load();
+}
+
+std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warrants& warrants) {
+  // `applied_` moves only once the store has the changes, since the log is cut by it.
+  Applied applied = applied_;
+  Batch batch(store_, prefix_, applied);
+  std::vector<Outcome> outcomes;
+  outcomes.reserve(entries.size());
+  Command command;
+  for (const LogEntry& entry : entries) {
+    WICK_CHECK(command.ParseFromString(entry.data()));
+    applied.set_index(applied.index() + 1);
+    applied.set_term(entry.term());
+    applied.set_time(std::max(applied.time(), command.time()));
+    if (entry.has_members()) *applied.mutable_members() = entry.members();
+    outcomes.push_back(execute(batch, applied, command));
+    replies_.expire(batch, applied, limits_);
+  }
+  warrants.on_written(batch.changes, prefix_.size());
+  for (const Outcome& outcome : outcomes) warrants.on_invalidated(outcome.invalidated);
+  const std::string key = applied_key(group_);
+  batch.changes.value_at(batch.changes.place(key, HashedKey(key).hash)) = applied.SerializeAsString();
+  store_.write(batch.changes);
+  applied_ = std::move(applied);
+  return outcomes;
+}
+
+Outcome GroupState::execute(Batch& batch, const Applied& applied, const Command& command) {
+  const std::optional<CallId> call = call_of(command);
+  const auto standing = call ? replies_.standing(*call, applied) : ReplyTable::Standing::fresh;
+  if (standing == ReplyTable::Standing::forgotten) return {fail(Code::forgotten)};
+  if (standing == ReplyTable::Standing::answered) {
+    ++repeated_;
+    std::optional<Reply> reply = ReplyTable::find(batch, *call);
+    if (!reply) store_.report_damage("a stored reply is missing");
+    return {.result = result_of(std::move(*reply)), .repeated = true};
+  }
+
+  batch.begin_command(command.wall_time());
+  Result<std::string> result = run_machine(batch, command);
+  if (!result) batch.undo_command();
+  if (call && (result || result.error().code != Code::busy)) {
+    replies_.store(batch, *call, command.caller_ip(), reply_of(result), limits_);
+  }
+  return {std::move(result), std::move(batch.observed), std::move(batch.invalidated)};
+}
+
+Result<std::string> GroupState::run_machine(Batch& batch, const Command& command) {
+  if (command.machine() == 0) return result_of(parse_record<Reply>(command.body()));
+  // Skipping a command would leave this member's state unlike the others'.
+  const auto machine = machines_.find(command.machine());
+  if (machine == machines_.end()) panic("the log has a command from a later release: upgrade this server");
+  return machine->second->apply(batch, command.body());
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,78 @@
+// What applying a group's log has made: the machines' keys and the stored replies. Every member that has
+// applied the same entries has exactly the same state.
+//
+// Reading and applying may both wait for the disk, so readers share a lock that a change takes alone.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replica/host/reply_table.h"
+#include "replica/host/warrants.h"
+#include "replica/raft/log.h"
+#include "replica/storage/batch.h"
+
+namespace wick::replica {
+
+inline constexpr uint32_t kStoreFormat = 1;
+
+// What came of one entry.
+struct Outcome {
+  Result<std::string> result;
+  std::vector<Topic> observed;
+  std::vector<Topic> invalidated;
+  bool repeated = false;  // The result is a stored reply.
+};
+
+// Blank, with index 0, if the store has nothing of the group.
+Applied read_applied(SharedStore& store, GroupId group, StoreReader* snapshot = nullptr);
+// What every founder of a group starts from.
+Applied first_state(std::span<const ServerId> founders);
+
+class GroupState {
+ public:
+  GroupState(Loop& loop, SharedStore& store, GroupId group, const ReplicaLimits& limits);
+
+  void add_machine(MachineId id, StateMachine& machine) { machines_[static_cast<uint32_t>(id)] = &machine; }
+  bool has_machine(MachineId id) const { return machines_.contains(static_cast<uint32_t>(id)); }
+
+  Semaphore::Held share() { return lock_.acquire(); }
+  Semaphore::Held lock();
+
+  // These three need the lock.
+  void load();
+  // Switches to another generation of keys, or with a blank `applied`, to none.
+  void replace(const Applied& applied);
+  // The entries that follow those applied.
+  std::vector<Outcome> apply(std::span<const LogEntry> entries, Warrants& warrants);
+
+  // Needs a share of the lock. Only a short read waits for others, since it holds up the group's changes.
+  Batch view() { return {store_, prefix_, applied_, /*gathered_gets=*/4}; }
+  // Until the next `load`.
+  void withdraw() { applied_.Clear(); }
+
+  const Applied& applied() const { return applied_; }
+  bool blank() const { return applied_.index() == 0; }
+  ReplyTable::Standing standing(const CallId& call) const { return replies_.standing(call, applied_); }
+  bool is_overdrawn(uint32_t ip, Duration log_time) const {
+    return replies_.is_overdrawn(ip, log_time, limits_);
+  }
+
+ private:
+  Outcome execute(Batch& batch, const Applied& applied, const Command& command);
+  Result<std::string> run_machine(Batch& batch, const Command& command);
+
+  SharedStore& store_;
+  GroupId group_;
+  const ReplicaLimits& limits_;
+  Semaphore lock_;
+  std::map<uint32_t, StateMachine*> machines_;
+  Applied applied_;
+  std::string prefix_;
+  ReplyTable replies_;
+  int64_t& repeated_;
+};
+
+}  // namespace wick::replica

@@ -1,0 +1,32 @@
+#include "replica/host/log_retention.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace wick::replica {
+namespace {
+
+// The groups of a server that have a member catching up may together keep this many times the usual amount of
+// log, beyond their own.
+constexpr uint64_t kCatchUpFactor = 12;
+constexpr Duration kPatienceWithLaggard = 3s;
+
+}  // namespace
+
+void LogRetention::trim(uint64_t applied, Instant now) {
+  allowance_ = host_.limits.kept_log_bytes;
+  if (awaits_laggard(now)) allowance_ += kCatchUpFactor * allowance_ / std::max<size_t>(host_.laggards, 1);
+  raft_.trim(applied, allowance_);
+}
+
+// A member that is copying a snapshot needs all that is logged meanwhile, or it must start again.
+bool LogRetention::awaits_laggard(Instant now) const {
+  const Log& log = raft_.log();
+  return std::ranges::any_of(raft_.followers() | std::views::values, [&](const Raft::Follower& follower) {
+    const uint64_t lacking = log.bytes_after(std::max(follower.match, log.base().index));
+    return lacking > host_.limits.kept_log_bytes / 2 && now < follower.answered + kPatienceWithLaggard &&
+           (!follower.needs_snapshot || follower.health.copying);
+  });
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,24 @@
+// How much of its log a member keeps after applying it, so that others can catch up without a snapshot.
+#pragma once
+
+#include "replica/host/member_context.h"
+#include "replica/raft/raft.h"
+
+namespace wick::replica {
+
+class LogRetention {
+ public:
+  LogRetention(const MemberContext& host, Raft& raft) : host_(host), raft_(raft) {}
+
+  // Sets the allowance afresh, and drops the applied entries that exceed it.
+  void trim(uint64_t applied, Instant now);
+  uint64_t allowance() const { return allowance_; }
+  bool awaits_laggard(Instant now) const;
+
+ private:
+  const MemberContext& host_;
+  Raft& raft_;
+  uint64_t allowance_ = host_.limits.kept_log_bytes;
+};
+
+}  // namespace wick::replica

@@ -1,0 +1,211 @@
+#include "replica/host/member.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace wick::replica {
+
+Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
+    : host_(host),
+      id_(id),
+      raft_(id, host.self, std::move(persistent), host.loop.now(), host.loop.random_below(UINT64_MAX),
+            [&loop = host.loop](std::string_view event) {
+              ++loop.counter(fmt::format("replica_{}_total", event));
+            }) {}
+
+void Member::start() {
+  const bool loaded = unless_damaged([&] {
+    const Semaphore::Held alone = state_.lock();
+    state_.load();
+  });
+  if (!loaded) return;
+  stage_ = Stage::running;
+  news_.expire();
+  server_.raise_stamp(applied());
+  threads_.spawn([this] { unless_damaged([&] { applier_.run(); }); });
+  threads_.spawn([this] { unless_damaged([&] { snapshots_.run(); }); });
+  threads_.spawn([this] { governor_.run(); });
+  advance();
+}
+
+void Member::withdraw() {
+  stage_ = Stage::unloaded;
+  raft_.forget(host_.loop.now());
+  advance();
+  threads_.cancel();
+  const Semaphore::Held alone = state_.lock();
+  state_.withdraw();
+}
+
+void Member::stop() {
+  stage_ = Stage::stopped;
+  server_.stop();
+  threads_.cancel();
+  if (tenure_.term() != 0) stop_serving();
+}
+
+void Member::found(std::span<const ServerId> founders) {
+  const auto may_found = [&] { return is_running() && raft_.may_found(); };
+  const Semaphore::Held alone = state_.lock();
+  if (!may_found()) return;
+  const Applied first = first_state(founders);
+  state_.replace(first);
+  // The log is about to rely on it.
+  host_.store.flush();
+  if (may_found()) raft_.found(first.members(), host_.loop.now());
+  advance();
+}
+
+void Member::advance() {
+  raft_.check_invariants();
+  tenure_.leases().set_confirmed(raft_.lease_end() - kLease);
+  if (tenure_.term() != 0 && !tenure_.serving()) stop_serving();
+  if (tenure_.term() != 0) tenure_.warrants().set_lease_end(raft_.lease_end());
+  // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
+  if (raft_.role() == Raft::Role::leader) wake_applier();
+  snapshots_.check();
+  tenure_.changed().notify_all();
+  may_have_messages_ = true;
+  host_.pump.start_when_idle();
+}
+
+void Member::step(ServerId from, const RaftMessage& message, Instant now) {
+  if (!is_running()) return;
+  raft_.step(from, message, now);
+  if (message.has_append() && raft_.leader() == from) news_.on_heartbeat(from, now);
+  advance();
+}
+
+void Member::tick(Instant now, Duration running, Duration syncing, bool disk_full) {
+  if (!is_running()) return;
+  tenure_.tick(running);
+  const uint64_t behind = raft_.commit() - std::min(raft_.commit(), applied());
+  disk_.tick(now, running, syncing, behind > 0);
+  raft_.set_health({disk_.stalled() || behind > kFarBehind || host_.stopping, disk_full, disk_.slow(now),
+                    snapshots_.copying()});
+  if (disk_.stalled() && raft_.role() != Raft::Role::leader) server_.release_callers();
+  raft_.tick(now);
+  retention_.trim(applied(), now);
+  advance();
+}
+
+void Member::post_messages(Instant now) {
+  if (!is_running() || !std::exchange(may_have_messages_, false)) return;
+  raft_.take_messages(now, outgoing_);
+  for (Outgoing& outgoing : outgoing_) host_.peers.post(std::move(outgoing));
+  outgoing_.clear();
+}
+
+void Member::announce(Envelope& envelope) const {
+  if (!leading()) return;
+  Leadership& leadership = *envelope.add_leaderships();
+  leadership.set_group(id_);
+  leadership.set_term(raft_.term());
+  leadership.set_applied(applied());
+  if (raft_.log().members().index() <= applied()) *leadership.mutable_members() = raft_.log().members();
+}
+
+void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
+  if (!is_running() || news_.overtakes(leadership, now) || raft_.given_up(from)) return;
+  news_.on_announcement(from, leadership, now);
+  server_.raise_stamp(leadership.applied());
+  if (leadership.has_members() && !is_member(leadership.members(), host_.self)) {
+    raft_.leave({leadership.term(), leadership.applied()}, now);
+    advance();
+  }
+  tenure_.changed().notify_all();
+}
+
+void Member::on_applied(uint64_t first, std::vector<Outcome> outcomes) {
+  disk_.on_applied();
+  server_.raise_stamp(applied());
+  if (tenure_.serving()) {
+    for (Outcome& outcome : outcomes) proposals_.deliver(first++, std::move(outcome));
+  } else if (raft_.role() == Raft::Role::leader && state_.applied().term() == raft_.term()) {
+    start_serving();
+  }
+  tenure_.changed().notify_all();
+}
+
+void Member::start_serving() {
+  spdlog::info("server {} leads {} from index {} in term {}", host_.self, group_name(id_), applied(),
+               raft_.term());
+  ++host_.loop.counter("replica_leaderships_total");
+  tenure_.begin(Duration(state_.applied().time()));
+  proposals_.on_tenure_begun();
+  governor_.check();
+  host_.peers.announce_soon();
+  advance();
+}
+
+void Member::stop_serving() {
+  tenure_.end();
+  proposals_.abandon();
+  governor_.check();
+}
+
+Result<void> Member::require_room() const {
+  if (!tenure_.serving() || raft_.majority_has_room()) return {};
+  return fail(Code::no_space, "the servers' disks are full: remove files, or add a server");
+}
+
+Result<std::string> Member::commit(MachineId machine, std::string command, const CommitOptions& options) {
+  WICK_CHECK(state_.has_machine(machine));
+  Command entry;
+  entry.set_machine(static_cast<uint32_t>(machine));
+  entry.set_body(std::move(command));
+  return server_.commit(std::move(entry), options);
+}
+
+Result<void> Member::read(const std::function<Result<void>(View&)>& reader) {
+  Semaphore::Held share = state_.share();
+  if (!tenure_.serving()) return tenure_.not_here();
+  const uint64_t term = tenure_.term();
+  const uint64_t index = applied();
+  Batch view = state_.view();
+  view.footprint = tenure_.warrants().footprint();
+  Result<void> result;
+  if (!unless_damaged([&] { result = reader(view); })) return tenure_.not_here();
+  share = {};
+
+  // If the lease holds now, or is renewed, then nobody else has led since the read began.
+  tenure_.changed().wait_for([&] { return tenure_.term() != term || leading(); });
+  if (tenure_.term() != term || !tenure_.leases().settle(index, view.observed)) return tenure_.not_here();
+  return result;
+}
+
+Result<void> Member::read_stale(const std::function<Result<void>(View&)>& reader) {
+  const Semaphore::Held share = state_.share();
+  Batch view = state_.view();
+  Result<void> result;
+  if (state_.blank() || !unless_damaged([&] { result = reader(view); })) return tenure_.not_here();
+  return result;
+}
+
+GroupStatus Member::status() const {
+  const Members& own = raft_.log().members();
+  const Members& members = news_.members();
+  GroupStatus status{.leader = news_.leader(), .members = {members.voters().begin(), members.voters().end()}};
+  std::ranges::sort(status.members);
+  const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
+  status.member = expected || is_member(members, host_.self);
+  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self);
+  status.trusted = raft_.trusted();
+  status.applied = applied();
+  if (!status.member || status.voting) return status;
+
+  std::vector<std::string> silent;
+  for (const ServerId server : raft_.unanswered()) silent.push_back(host_.peers.name(server));
+  if (raft_.phase() == Raft::Phase::dormant) {
+    status.waiting_for = "any other member, since this server has no copy of the group";
+  } else if (raft_.phase() < Raft::Phase::catching_up) {
+    status.waiting_for =
+        fmt::format("more members with their data; {} did not answer or lost it", fmt::join(silent, ", "));
+  } else {
+    status.waiting_for = "the rest of the group's data";
+  }
+  return status;
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,79 @@
+// This server's links to the others. All groups' messages for one server travel in one envelope, and several
+// envelopes may be on their way at once, so a lost packet holds up only its own.
+//
+// Raft repairs whatever is lost, so a peer that cannot keep up drops what it has queued.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "protocol/cluster.h"
+#include "protocol/common.pb.h"
+#include "replica/host/peers.wick.h"
+#include "replica/raft/raft.h"
+
+namespace wick::replica {
+
+inline constexpr Duration kSnapshotPartTime = 20s;
+
+class Peers {
+ public:
+  struct Handlers {
+    std::function<void(const Envelope&)> deliver;
+    // Adds the groups that this server leads.
+    std::function<void(Envelope&)> announce;
+  };
+
+  Peers(Kernel& kernel, const ClusterKeys& keys, ServerId self, const Port& own_port, Handlers handlers);
+
+  void learn(const proto::ServerRecord& server);
+  // Queues a message until `flush`.
+  void post(Outgoing outgoing);
+  void announce_soon();
+  void flush();
+  // Every `kHeartbeat`, with the time for which this server has run since the last.
+  void tick(Duration running);
+  void stop() { senders_.cancel(); }
+
+  // The two halves of answering `Exchange`.
+  Result<void> receive(const Envelope& envelope, Address from);
+  Envelope reply_to(ServerId server);
+
+  Result<SnapshotPart> read_snapshot(ServerId server, const SnapshotCursor& cursor);
+
+  std::optional<Address> address(ServerId server) const;
+  std::string name(ServerId server) const;
+  Duration silence(ServerId server) const;
+
+ private:
+  struct Peer {
+    Port port;
+    Address address;
+    uint64_t listed_address = 0;
+    std::string name;
+    bool gone = false;
+    Duration silence{};
+    int ticks_unannounced = 0;
+    Envelope queued;
+    size_t queued_bytes = 0;
+    int calls = 0;
+    bool starting = false;  // A sender has been spawned, and will take whatever is queued.
+  };
+
+  static bool has_work(const Peer& peer);
+  void move(Peer& peer, Address address);
+  Envelope take(Peer& peer);
+  void send(Peer& peer);
+
+  Kernel& kernel_;
+  const ClusterKeys& keys_;
+  ServerId self_;
+  std::string own_port_;
+  Handlers handlers_;
+  std::map<ServerId, Peer> peers_;
+  int64_t& envelopes_;
+  Threads senders_;
+};
+
+}  // namespace wick::replica

@@ -1,0 +1,109 @@
+#include "replica/host/proposals.h"
+
+namespace wick::replica {
+namespace {
+
+constexpr size_t kMostCommandBytes = 8 << 20;
+constexpr size_t kMostProposals = 8192;
+constexpr uint64_t kMostUnappliedBytes = 16 << 20;
+
+}  // namespace
+
+std::unexpected<Error> leadership_lost() {
+  return fail(Code::outcome_unknown, "the server stopped leading its group during the change");
+}
+
+Proposals::Proposals(Loop& loop, Raft& raft, const GroupState& state, const LogRetention& retention,
+                     Tenure& tenure, std::function<void()> advance)
+    : loop_(loop),
+      raft_(raft),
+      state_(state),
+      retention_(retention),
+      tenure_(tenure),
+      advance_(std::move(advance)),
+      commits_(loop.counter("replica_commits_total")) {}
+
+Result<Outcome> Proposals::propose(Command command, const CommitOptions& options) {
+  if (command.body().size() > kMostCommandBytes)
+    return fail(Code::too_large, "a change may be at most 8 MiB");
+  tenure_.changed().wait_for([&] { return !held(); });
+  if (!tenure_.serving()) return tenure_.not_here();
+  const Log& log = raft_.log();
+  if (unapplied_.size() >= kMostProposals ||
+      log.bytes_after(state_.applied().index()) > kMostUnappliedBytes ||
+      log.bytes_after(log.base().index) > retention_.allowance() + kMostUnappliedBytes) {
+    ++loop_.counter("replica_busy_total");
+    return fail(Code::busy, "the group has too many changes in progress");
+  }
+
+  last_proposed_ = tenure_.log_time();
+  command.set_time(tenure_.log_time().count());
+  command.set_wall_time(loop_.wall_time());
+  const std::optional<CallId> call = options.answers != nullptr ? options.answers->id : std::nullopt;
+  if (call) {
+    command.set_client(call->client.data(), call->client.size());
+    command.set_sequence(call->sequence);
+    command.set_floor(call->floor);
+    command.set_stamp(call->stamp);
+    command.set_caller_ip(options.answers->from.ip);
+  }
+  const uint64_t term = tenure_.term();
+  const uint64_t index = raft_.propose(std::exchange(command, {}).SerializeAsString());
+  Waiter proposal{options.changer, Signal(loop_)};
+  unapplied_.emplace_hint(unapplied_.end(), index, &proposal);
+  ++unanswered_;
+  WICK_CHECK(unapplied_.size() <= unanswered_);
+  const Finally ended([&] {
+    if (!proposal.outcome) unapplied_.erase(index);
+    if (--unanswered_ == 0) tenure_.changed().notify_all();
+  });
+  advance_();
+
+  proposal.done.wait_for([&] { return proposal.outcome.has_value(); });
+  Outcome& outcome = *proposal.outcome;
+  if (tenure_.term() != term) return leadership_lost();
+  std::ranges::move(outcome.observed, std::back_inserter(outcome.invalidated));
+  if (!(outcome.repeated ? tenure_.leases().settle_all(index)
+                         : tenure_.leases().settle(index, outcome.invalidated))) {
+    return leadership_lost();
+  }
+  return std::move(outcome);
+}
+
+void Proposals::propose_time() {
+  last_proposed_ = tenure_.log_time();
+  Command time;
+  time.set_time(last_proposed_.count());
+  raft_.propose(time.SerializeAsString());
+  advance_();
+}
+
+void Proposals::deliver(uint64_t index, Outcome outcome) {
+  ++commits_;
+  const auto waiting = unapplied_.extract(index);
+  if (!outcome.invalidated.empty())
+    tenure_.leases().changed(index, outcome.invalidated, waiting ? waiting.mapped()->changer : 0);
+  if (!waiting) return;
+  waiting.mapped()->outcome = std::move(outcome);
+  waiting.mapped()->done.notify_all();
+}
+
+void Proposals::abandon() {
+  for (const auto& [index, proposal] : std::exchange(unapplied_, {})) {
+    proposal->outcome = {leadership_lost()};
+    proposal->done.notify_all();
+  }
+}
+
+void Proposals::hold() {
+  WICK_CHECK(intake_ == Intake::open);
+  intake_ = Intake::held;
+}
+
+void Proposals::resume() {
+  WICK_CHECK(intake_ == Intake::held);
+  intake_ = Intake::open;
+  tenure_.changed().notify_all();
+}
+
+}  // namespace wick::replica

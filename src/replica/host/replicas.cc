@@ -1,0 +1,282 @@
+// Puts one server's groups together with the log, the store, the links and the clock that they share.
+#include "replica/host/replicas.h"
+
+#include <array>
+#include <utility>
+
+#include "protocol/group_counts.h"
+#include "replica/host/member.h"
+#include "replica/host/snapshots.h"
+#include "replica/storage/log_writer.h"
+
+namespace wick::replica {
+namespace {
+
+constexpr size_t kCopiesAtOnce = 2;
+// A tick that comes later than this means that the server was not running.
+constexpr Duration kLateness = 20ms;
+
+class ServerReplicas final : public Replicas, public ReplicaService {
+ public:
+  ServerReplicas(Kernel& kernel, Disk& disk, const ClusterKeys& keys, ServerId self, const Port& own_port,
+                 const Consent& consent, const ReplicaLimits& limits)
+      : ReplicaService(keys.mint()),
+        loop_(kernel.loop()),
+        reserve_(loop_, disk),
+        store_(loop_, disk, reserve_, limits.cache_bytes, consent),
+        snapshots_(loop_, store_),
+        peers_(kernel, keys, self, own_port,
+               {std::bind_front(&ServerReplicas::deliver, this),
+                std::bind_front(&ServerReplicas::announce, this)}),
+        pump_(loop_, [this] { pump(); }),
+        clock_(loop_, [this] { on_clock(); }),
+        host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
+        threads_(loop_) {}
+  ~ServerReplicas() override { stop(); }
+
+  Result<void> load(Disk& disk, const Consent& consent) {
+    WICK_TRY(store_.open());
+    std::array<Applied, kMostGroups> applied;
+    const auto read_all = [&] {
+      for (GroupId group = 0; group < kMostGroups; ++group) applied[group] = read_applied(store_, group);
+    };
+    while (!unless_damaged(read_all)) store_.replace();
+    if (std::ranges::any_of(applied, [](const Applied& each) { return each.format() > kStoreFormat; })) {
+      return fail(Code::invalid,
+                  "this server's data was written by a later release of Wick: run that release");
+    }
+
+    std::array<PersistentState, kMostGroups> persistent;
+    Frame frame;
+    const auto replay = [&](std::string_view payload) {
+      WICK_CHECK(frame.ParseFromArray(payload.data(), static_cast<int>(payload.size())));
+      for (const LogRecord& record : frame.records()) {
+        persistent.at(record.group()).replay(record);
+        note_group(record.group());
+      }
+    };
+    WriteAheadLog log = WICK_TRY(WriteAheadLog::open(loop_, disk, replay, consent));
+    for (GroupId group = 0; group < kMostGroups; ++group) {
+      if (applied[group].index() > 0) note_group(group);
+      persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
+      members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
+    }
+    writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), members_);
+    return {};
+  }
+
+  Group& group(GroupId id) override { return *members_.at(id); }
+  GroupId groups() const override { return host_.groups; }
+
+  void start() override {
+    for (const auto& member : members_) member->start();
+    running_ = true;
+    writer_->start();
+    threads_.spawn([this] { reserve_.keep(); });
+    threads_.spawn([this] { replace_damaged_stores(); });
+    peers_.announce_soon();
+    last_tick_ = clock_due_ = loop_.now();
+    clock_.start(clock_due_);
+  }
+
+  void hand_over() override {
+    host_.stopping = true;
+    // This pause lets the server hear whether the whole cluster is stopping, in which case nothing need be
+    // handed over.
+    loop_.sleep_for(2 * kHeartbeat);
+    Threads handing(loop_);
+    for (const auto& member : in_use()) handing.spawn([&member] { member->abdicate(); });
+    handing.join();
+    // This pause lets the last messages leave, and lets waiting callers be sent to the successors.
+    loop_.sleep_for(kHeartbeat);
+  }
+
+  void stop() override {
+    running_ = false;
+    threads_.cancel();
+    if (writer_ != nullptr) writer_->stop();
+    for (const auto& member : members_) member->stop();
+    peers_.stop();
+    clock_.stop();
+  }
+
+  void set_roster(const proto::ClusterMap& map) override {
+    const std::vector<proto::ServerRecord> servers(map.servers().begin(), map.servers().end());
+    for (const proto::ServerRecord& server : servers) peers_.learn(server);
+    if (map.version() < roster_version_) return;
+    roster_version_ = map.version();
+    host_.may_change_members = map.version() > 0;
+    const GroupId groups = begun_groups(map);
+    note_group(groups - 1);
+    host_.placement = place_groups(servers, groups);
+    host_.placement.resize(kMostGroups);
+    host_.gone.clear();
+    for (const proto::ServerRecord& server : servers) {
+      if (server.state() == proto::ServerRecord::GONE) host_.gone.push_back(server.id());
+    }
+    for (const auto& member : in_use()) {
+      const std::vector<ServerId>& wanted = host_.placement[member->id()];
+      member->raft().prefer(wanted.empty() ? 0 : wanted.front());
+    }
+  }
+
+  void give_up_on(ServerId server) override {
+    if (server == host_.self) return;
+    for (const auto& member : members_) member->raft().give_up_on(server);
+  }
+
+  void on_new_leader(std::function<void(GroupId, ServerId)> listener) override {
+    host_.on_new_leader = std::move(listener);
+  }
+  GroupStatus status(GroupId id) const override { return members_.at(id)->status(); }
+  bool store_checked() const override { return store_.checked(); }
+  std::string disk_trouble() const override { return reserve_.trouble(); }
+  Duration silence(ServerId server) const override { return peers_.silence(server); }
+
+ private:
+  std::span<const std::unique_ptr<Member>> in_use() const { return std::span(members_).first(host_.groups); }
+
+  // The roster may be behind the disk or another server. False if there can be no such group.
+  bool note_group(uint32_t group) {
+    if (group >= kMostGroups) return false;
+    host_.groups = std::max<GroupId>(host_.groups, group + 1);
+    return true;
+  }
+
+  Result<void> verify(Call& call) override { return host_.keys.require_server(call.capability); }
+
+  Result<Envelope> exchange(Call& call, const Envelope& envelope) override {
+    if (!running_) return Envelope();
+    WICK_TRY(peers_.receive(envelope, call.from));
+    const Instant now = loop_.now();
+    for (const RaftMessage& message : envelope.messages()) {
+      if (message.group() < kMostGroups) members_[message.group()]->post_messages(now);
+    }
+    return peers_.reply_to(envelope.from());
+  }
+
+  Result<proto::Nothing> found(Call& /*call*/, const Founding& founding) override {
+    if (!running_) return fail(Code::busy);
+    if (founding.group() < kFoundedGroups || !among(founding.founders(), host_.self) ||
+        !note_group(founding.group()))
+      return fail(Code::invalid, "this server cannot found that group");
+    unless_damaged([&] {
+      members_[founding.group()]->found(
+          {founding.founders().data(), static_cast<size_t>(founding.founders_size())});
+    });
+    return proto::Nothing();
+  }
+
+  Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& cursor) override {
+    if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+    Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
+    if (running_) unless_damaged([&] { part = snapshots_.read(cursor); });
+    if (part) part->set_term(members_[cursor.group()]->raft().term());
+    return part;
+  }
+
+  void deliver(const Envelope& envelope) {
+    const Instant now = loop_.now();
+    for (const RaftMessage& message : envelope.messages()) {
+      if (note_group(message.group())) members_[message.group()]->step(envelope.from(), message, now);
+    }
+    for (const Leadership& leadership : envelope.leaderships()) {
+      if (note_group(leadership.group()))
+        members_[leadership.group()]->hear(envelope.from(), leadership, now);
+    }
+  }
+
+  void announce(Envelope& envelope) const {
+    for (const auto& member : in_use()) member->announce(envelope);
+  }
+
+  // It runs once the loop has nothing else to do, so that everything that is ready shares an envelope and a
+  // sync.
+  void pump() {
+    if (!running_) return;
+    const Instant now = loop_.now();
+    Instant due = last_tick_ + kHeartbeat;
+    for (const auto& member : in_use()) {
+      member->post_messages(now);
+      due = std::min(due, member->raft().election_due());
+    }
+    peers_.flush();
+    writer_->wake();
+    for (const auto& member : in_use()) member->wake_applier();
+    if (due < clock_due_ || !clock_.running()) clock_.start(clock_due_ = std::max(due, now));
+  }
+
+  void on_clock() {
+    const Instant now = loop_.now();
+    const Duration paused = now - clock_due_ > kLateness ? now - clock_due_ : Duration();
+    if (paused > Duration()) {
+      ++loop_.counter("replica_pauses_total");
+      for (const auto& member : in_use()) member->raft().was_paused(paused, now);
+    }
+    if (now >= last_tick_ + kHeartbeat) {
+      const Duration running = std::min(now - std::exchange(last_tick_, now), kHeartbeat + kLateness);
+      const Duration syncing = writer_->tick(running);
+      peers_.tick(running);
+      snapshots_.close_idle();
+      host_.laggards =
+          std::ranges::count_if(in_use(), [&](const auto& member) { return member->awaits_laggard(now); });
+      for (const auto& member : in_use()) member->tick(now, running, syncing, reserve_.running_out());
+      int64_t& log_bytes = loop_.counter("replica_log_bytes") = 0;
+      for (const auto& member : in_use()) {
+        const Log& log = member->raft().log();
+        log_bytes += static_cast<int64_t>(log.bytes_after(log.base().index));
+      }
+    }
+    for (const auto& member : in_use()) {
+      if (now < member->raft().election_due()) continue;
+      member->raft().check_election(now);
+      member->advance();
+    }
+    pump();
+  }
+
+  void replace_damaged_stores() {
+    while (true) {
+      store_.await_damage();
+      writer_->stop_flushing();
+      for (const auto& member : members_) member->withdraw();
+      snapshots_.close_all();
+      store_.replace();
+      for (const auto& member : members_) member->start();
+      writer_->start_flushing();
+    }
+  }
+
+  Loop& loop_;
+  Reserve reserve_;
+  SharedStore store_;
+  SnapshotSource snapshots_;
+  Peers peers_;
+  Timer pump_;
+  Timer clock_;
+  MemberContext host_;
+  std::vector<std::unique_ptr<Member>> members_;
+  std::unique_ptr<LogWriter> writer_;
+  bool running_ = false;
+  uint64_t roster_version_ = 0;
+  Instant last_tick_;
+  Instant clock_due_;
+  Threads threads_;
+};
+
+}  // namespace
+}  // namespace wick::replica
+
+namespace wick {
+
+Result<std::unique_ptr<Replicas>> Replicas::open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
+                                                 ServerId self, Server& own_port, const Consent& consent,
+                                                 const ReplicaLimits& limits) {
+  auto replicas =
+      std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(), consent, limits);
+  WICK_TRY(replicas->load(disk, consent));
+  own_port.add(*replicas);
+  return replicas;
+}
+
+}  // namespace wick

@@ -1,0 +1,82 @@
+// All the replicated groups of one server. They share its log, its syncs and its heartbeats.
+//
+// Nobody assigns groups to servers: members and preferred leaders follow from the roster, and each group's
+// leader moves its own group towards that, one change at a time.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/bad_sectors.h"
+#include "platform/disk.h"
+#include "protocol/cluster.h"
+#include "protocol/common.pb.h"
+#include "replica/group.h"
+
+namespace wick {
+
+struct GroupStatus {
+  ServerId leader = 0;            // As far as this server knows; 0 if it does not.
+  std::vector<ServerId> members;  // Empty if this server does not know.
+  bool member = false;
+  bool trusted = false;     // Its copy counts when others recover.
+  bool voting = false;      // A member that has recovered and caught up.
+  std::string waiting_for;  // For a member that is not voting: why, in one line.
+  uint64_t applied = 0;
+};
+
+// The defaults suit every cluster. Tests shrink them, to reach rare paths soon.
+struct ReplicaLimits {
+  uint64_t log_file_bytes = 16 << 20;  // Written to one of the log's two files before turning to the other.
+  uint64_t kept_log_bytes = 32 << 20;  // In memory, for each group. A member further behind gets a snapshot.
+  size_t cache_bytes = 128 << 20;      // For recently read keys.
+  Duration reply_lifetime = 5min;
+  size_t replies = 200'000;  // For each group.
+};
+
+class Replicas {
+ public:
+  // Writes the first state of every group to an empty disk. Each founder does this once, with the same list.
+  static Result<void> found(Loop& loop, Disk& disk, ServerId self,
+                            const std::vector<proto::ServerRecord>& founders);
+
+  // Blocks while it reads the disk, which may be empty, old or damaged. Adds its service to `own_port`.
+  // `consent` is asked, then and later, before a log or a store is set aside for a bad sector.
+  static Result<std::unique_ptr<Replicas>> open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
+                                                ServerId self, Server& own_port, const Consent& consent,
+                                                const ReplicaLimits& limits = {});
+  virtual ~Replicas() = default;
+
+  // For any id below `kMostGroups`, whether or not that group has been added yet.
+  virtual Group& group(GroupId id) = 0;
+  // How many groups this server has heard of.
+  virtual GroupId groups() const = 0;
+  // Once the machines and services have been added. Blocks while the machines load.
+  virtual void start() = 0;
+  // Blocks for up to a second while it hands its leaderships to other members, ahead of a clean stop.
+  virtual void hand_over() = 0;
+  // Cancels every thread, so that machines and services can be destroyed.
+  virtual void stop() = 0;
+
+  // Called before `start` and whenever the map changes. Only a map with a version above 0, which has come
+  // from the locate table, may change a group's members.
+  virtual void set_roster(const proto::ClusterMap& map) = 0;
+
+  // The operator's word that a server is gone for good, for groups that cannot go on without it. This server
+  // ignores it and counts majorities without it until the next start. What only it had is lost.
+  virtual void give_up_on(ServerId server) = 0;
+
+  // Call it before `start`. `listener` is told whenever this server hears that a group has a new leader, and
+  // must not block.
+  virtual void on_new_leader(std::function<void(GroupId, ServerId)> listener) = 0;
+  virtual GroupStatus status(GroupId id) const = 0;
+  // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
+  virtual bool store_checked() const = 0;
+  // The error of a write to the log or the store that is being tried again and again; else empty.
+  virtual std::string disk_trouble() const = 0;
+  // How long this server has run, unpaused, without hearing from that one.
+  virtual Duration silence(ServerId server) const = 0;
+};
+
+}  // namespace wick

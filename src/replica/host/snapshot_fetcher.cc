@@ -1,0 +1,68 @@
+#include "replica/host/snapshot_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "replica/host/snapshots.h"
+
+namespace wick::replica {
+
+SnapshotFetcher::SnapshotFetcher(MemberContext& context, GroupId group, Raft& raft, GroupState& state,
+                                 std::function<void()> restored)
+    : context_(context),
+      group_(group),
+      raft_(raft),
+      state_(state),
+      restored_(std::move(restored)),
+      has_work_(context.loop) {}
+
+void SnapshotFetcher::check() {
+  if (raft_.snapshot_source() != 0) has_work_.notify_all();
+}
+
+void SnapshotFetcher::sweep_soon() {
+  needs_sweep_ = true;
+  has_work_.notify_all();
+}
+
+void SnapshotFetcher::run() {
+  while (true) {
+    has_work_.wait_for([&] { return needs_sweep_ || raft_.snapshot_source() != 0; });
+    if (std::exchange(needs_sweep_, false))
+      sweep(context_.loop, context_.store, group_, state_.applied().generation());
+    // Only name groups take turns to copy. The other groups are small, and everything depends on them.
+    const bool takes_turns = group_ >= kFirstNameGroup && raft_.snapshot_source() != 0;
+    const Semaphore::Held turn = takes_turns ? context_.copies.acquire() : Semaphore::Held();
+    const ServerId source = raft_.snapshot_source();
+    if (source == 0) continue;
+    needs_sweep_ = copying_ = true;
+    const Finally ended([this] { copying_ = false; });
+    if (const Result<void> installed = install(source); !installed) {
+      spdlog::debug("no snapshot of {}: {}", group_name(group_), installed.error().message);
+      ++context_.loop.counter("replica_snapshots_failed_total");
+      raft_.snapshot_failed();
+    }
+  }
+}
+
+Result<void> SnapshotFetcher::install(ServerId source) {
+  uint32_t generation = 0;
+  while (generation == 0 || generation == state_.applied().generation())
+    generation = context_.loop.random_below(UINT32_MAX);
+  const SnapshotPart last =
+      WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source, group_, generation));
+  const Applied& copied = last.applied();
+  const Semaphore::Held alone = state_.lock();
+  if (raft_.role() == Raft::Role::leader || copied.index() <= raft_.commit())
+    return fail(Code::exists, "the log got there first");
+  state_.replace(copied);
+  // The snapshot is flushed first, because the log is about to rely on it.
+  context_.store.flush();
+  raft_.restore({copied.term(), copied.index()}, copied.members(), last.term(), context_.loop.now());
+  ++context_.loop.counter("replica_snapshots_installed_total");
+  restored_();
+  return {};
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,59 @@
+// Compares what this server holds with what the catalogue says it should, at every start and ever after.
+// It fetches what is missing and erases what is unwanted: destroyed, moved away, or never committed.
+//
+// Erasing is safe because of the order. First every group commits a horizon, below which it refuses this
+// server's receipts. Then the groups list the server's blobs. A blob whose stamp is below the horizon, and
+// which no group lists, can never become part of a file here. That holds even if one upload has been
+// committed several times over, so files may share a blob.
+#pragma once
+
+#include "servers/storage/records.wick.h"
+#include "servers/storage/repairer.h"
+
+namespace wick::files {
+
+// How long after an upload its commit is sure to be accepted.
+inline constexpr Duration kReceiptLife = 30s;
+
+class Audit {
+ public:
+  Audit(ServerContext& context, Holdings& holdings, Repairer& repairer);
+
+  // Files that this server should hold and does not.
+  uint64_t missing() const { return missing_; }
+  bool has_checked() const { return checked_opening_ == holdings_.chunk_store().openings(); }
+
+ private:
+  struct Listing {
+    std::map<BlobId, uint64_t> files;
+    std::string next;               // Complete up to this blob, or to the end if it is empty.
+    uint64_t horizon = UINT64_MAX;  // The lowest that a group had when it gave its part.
+  };
+
+  void run();
+  bool is_steady() const;
+  uint64_t inherited_time() const;
+  void inherit(uint64_t stamp);
+  Result<void> raise_horizon(uint64_t stamp);
+  Result<proto::CopiesPage> page_of(GroupId group, const proto::CopiesRequest& request);
+  Result<Listing> list_from(const std::string& from);
+  Result<std::string> compare_page(const std::string& from, std::vector<uint64_t>& lacking, uint64_t& count);
+  Result<std::vector<uint64_t>> survey();
+  Result<void> fetch(uint64_t file);
+  Via via(GroupId group) const;
+
+  ServerContext& context_;
+  Loop& loop_;
+  Holdings& holdings_;
+  Repairer& repairer_;
+  proto::LedgerStub ledger_;
+  uint64_t horizon_ = 0;  // Every group has committed at least this.
+  // The newest stamp that follows on from earlier runs, and when it was seen.
+  uint64_t inherited_stamp_ = 0;
+  Instant inherited_at_{};
+  uint64_t missing_ = 0;
+  std::optional<uint64_t> checked_opening_;
+  Threads threads_;
+};
+
+}  // namespace wick::files

@@ -1,0 +1,179 @@
+#include "servers/catalogue/catalogue_services.h"
+
+#include "client/leases/permits.h"
+#include "servers/catalogue/departures.h"
+#include "servers/common/silence.h"
+#include "servers/storage/storage_services.h"
+
+namespace wick::files {
+namespace {
+
+constexpr size_t kCopiesPerPage = 256;
+constexpr int kHoldsPerTurn = 256;
+
+proto::FileAtGeneration subject_of(const Call& call) {
+  proto::FileAtGeneration subject;
+  subject.set_file(call.object());
+  subject.set_generation(call.generation);
+  subject.set_rights(call.capability.rights);
+  return subject;
+}
+
+}  // namespace
+
+FileObjects::FileObjects(ServerContext& context, Group& group, Reclaimer& reclaimer, Carrier& carrier)
+    : FileCatalogueService(context.keys.mint()),
+      context_(context),
+      group_(group),
+      reclaimer_(reclaimer),
+      carrier_(carrier) {}
+
+Result<proto::FileRecord> FileObjects::record_of(uint64_t file) {
+  return group_.query([&](View& view) {
+    view.observe({file});
+    return read_record(view, file);
+  });
+}
+
+Result<uint64_t> FileObjects::generation(uint64_t object) { return WICK_TRY(record_of(object)).generation(); }
+
+Result<void> FileObjects::verify(Call& call) {
+  if (call.operation == kHoldCall) return {};
+  if (call.operation == kCreateCall) {
+    return busy_if_silent(context_.session.permits().check(call.capability, ObjectKind::file_pass, kWrite,
+                                                           context_.loop().now() + kPermitTime));
+  }
+  if (call.capability.port == group_.port() && kind_of(call.object()) == ObjectKind::directory) {
+    WICK_TRY(call.server->verify(call.capability));
+    return fail(Code::is_directory, "that is a directory, not a file");
+  }
+  return Service::verify(call);
+}
+
+Result<proto::Info> FileObjects::info(Call& call) {
+  call.allow_reuse();
+  proto::Info info;
+  info.set_kind("file");
+  info.set_size(WICK_TRY(record_of(call.object())).size());
+  return info;
+}
+
+Result<proto::Granted> FileObjects::revoke(Call& call) {
+  proto::CatalogueCommand command;
+  *command.mutable_revoke() = subject_of(call);
+  return commit_to_catalogue<proto::Granted>(group_, command, &call);
+}
+
+Result<proto::Nothing> FileObjects::destroy(Call& call) {
+  proto::CatalogueCommand command;
+  *command.mutable_destroy() = subject_of(call);
+  return commit_to_catalogue(group_, command, &call);
+}
+
+Result<proto::FileDescription> FileObjects::create(Call& call, const proto::UploadProof& proof) {
+  WICK_TRY(group_.require_room());
+  proto::CatalogueCommand command;
+  *command.mutable_create() = WICK_TRY(busy_if_silent(carrier_.admit(proof, call.message.bulk)));
+  command.mutable_create()->set_provisional(proof.provisional());
+  return commit_to_catalogue<proto::FileDescription>(group_, command, &call);
+}
+
+Result<proto::Nothing> FileObjects::keep(Call& call, const proto::Nothing& /*request*/) {
+  proto::CatalogueCommand command;
+  *command.mutable_keep() = subject_of(call);
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::FileDescription> FileObjects::open(Call& call, const proto::Nothing& /*request*/) {
+  call.allow_reuse();
+  return group_.query([&](View& view) -> Result<proto::FileDescription> {
+    view.observe({call.object()});
+    const proto::FileRecord record = WICK_TRY(read_record(view, call.object()));
+    if (record.carried()) call.reply_bulk = carried_bytes(view, call.object());
+    return describe({call.capability, record.size(), record.content()});
+  });
+}
+
+Result<proto::Nothing> FileObjects::hold(Call& /*call*/, const proto::HoldRequest& request) {
+  std::vector<uint64_t> orphans;
+  for (int index = 0; index < request.capabilities_size(); ++index) {
+    const Capability file = WICK_TRY(Capability::from_wire(request.capabilities(index)));
+    const Result<proto::FileRecord> record = record_of(file.object);
+    if (!record && record.error().code != Code::not_found) return fail(record.error());
+    if (record && record->orphaned_at() != 0 && mint().verify(file, record->generation()))
+      orphans.push_back(file.object);
+    if ((index + 1) % kHoldsPerTurn != 0) continue;
+    WICK_TRY(reclaimer_.hold(std::exchange(orphans, {})));
+    context_.loop().yield();
+  }
+  WICK_TRY(reclaimer_.hold(orphans));
+  return proto::Nothing();
+}
+
+Result<proto::FileDescription> Ledger::claim(Call& /*call*/, const proto::FileReference& request) {
+  const Capability file = WICK_TRY(Capability::from_wire(request.capability()));
+  if (file.port != group_.port()) return fail(Code::bad_capability, "the capability is not for a file");
+  const proto::FileRecord record = WICK_TRY(group_.query([&](View& view) {
+    view.observe({file.object});
+    return read_record(view, file.object);
+  }));
+  WICK_TRY(mint().verify(file, record.generation()));
+  // The debts may have been called in already, without this new link. So an orphan's grace time starts again.
+  if (record.orphaned_at() != 0) {
+    proto::CatalogueCommand command;
+    command.set_restart_grace(file.object);
+    WICK_TRY(commit_to_catalogue(group_, command));
+  }
+  return files::describe(File{file, record.size(), record.content()});
+}
+
+Result<proto::Nothing> Ledger::pay(Call& /*call*/, const proto::Debts& request) {
+  proto::CatalogueCommand command;
+  *command.mutable_payment() = request;
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::Nothing> Ledger::collect(Call& /*call*/, const proto::Collection& request) {
+  if (request.has_creditor()) {
+    proto::CatalogueCommand command;
+    command.set_call_in(request.creditor());
+    WICK_TRY(commit_to_catalogue(group_, command));
+  }
+  WICK_TRY(debts_.pay());
+  return proto::Nothing();
+}
+
+Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::NewRun& request) {
+  proto::CatalogueCommand command;
+  *command.mutable_start_run() = request;
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::Nothing> Ledger::drop_reference(Call& /*call*/, const proto::FileReference& request) {
+  proto::CatalogueCommand command;
+  *command.mutable_drop_reference() = request;
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::Nothing> Ledger::raise_horizon(Call& /*call*/, const proto::Horizon& request) {
+  proto::CatalogueCommand command;
+  *command.mutable_raise_horizon() = request;
+  return commit_to_catalogue(group_, command);
+}
+
+Result<proto::CopiesPage> Ledger::list_copies(Call& /*call*/, const proto::CopiesRequest& request) {
+  return group_.query([&](View& view) -> Result<proto::CopiesPage> {
+    return files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
+  });
+}
+
+Result<proto::FileRecord> Ledger::describe(Call& /*call*/, const proto::FileReference& request) {
+  return group_.query([&](View& view) { return read_record(view, request.file()); });
+}
+
+Result<proto::PairTotals> Ledger::totals(Call& /*call*/, const proto::Departures& request) {
+  WICK_TRY(learn_departures(group_, request));
+  return group_.query([](View& view) -> Result<proto::PairTotals> { return pair_totals(view); });
+}
+
+}  // namespace wick::files

@@ -1,0 +1,213 @@
+#include "servers/catalogue/file_server.h"
+
+#include "client/leases/permits.h"
+#include "client/locate/cluster_map.h"
+#include "client/locate/locator.h"
+#include "protocol/record.h"
+#include "servers/catalogue/audit.h"
+#include "servers/catalogue/catalogue_services.h"
+#include "servers/catalogue/departures.h"
+#include "servers/catalogue/permit_primer.h"
+#include "servers/catalogue/placer.h"
+#include "servers/common/growth.h"
+#include "servers/storage/compactor.h"
+#include "servers/storage/storage_services.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kFirstCheckWait = 300ms;
+
+struct GroupCatalogue {
+  GroupCatalogue(ServerContext& context, Group& group, files::UsageSurvey& survey)
+      : group(group),
+        table(context.keys, group.id()),
+        debts(context, group),
+        reclaimer(context, group),
+        placer(context, group, survey),
+        carrier(context, group, survey),
+        objects(context, group, reclaimer, carrier),
+        ledger(context.keys, group, debts) {
+    group.add_machine(MachineId::catalogue, table);
+    group.add_service(objects);
+    group.add_service(ledger);
+    group.while_leading([this] { debts.run(); });
+    group.while_leading([this] { reclaimer.run(); });
+    group.while_leading([this] { placer.run(); });
+    group.while_leading([this] { carrier.run(); });
+  }
+
+  Group& group;
+  files::FileTable table;
+  files::Debts debts;
+  files::Reclaimer reclaimer;
+  files::Placer placer;
+  files::Carrier carrier;
+  files::FileObjects objects;
+  files::Ledger ledger;
+};
+
+proto::FileReference message_for(uint64_t file, Reference reference) {
+  proto::FileReference message;
+  message.set_file(file);
+  message.set_group(reference.group);
+  message.set_number(reference.number);
+  return message;
+}
+
+class HostedFiles : public FileServer, private Catalogue {
+ public:
+  explicit HostedFiles(ServerContext& context) : context_(context) {
+    for (GroupId group = kFirstNameGroup; group < kMostGroups; ++group) {
+      groups_.push_back(std::make_unique<GroupCatalogue>(context, context.replicas.group(group), survey_));
+    }
+    context.own_port.add(storage_);
+    context.own_port.add(copies_);
+    threads_.spawn(
+        [this] { files::compact_volumes(loop_, holdings_, [this] { return checked() && lacking() == 0; }); });
+  }
+
+  Catalogue& catalogue() override { return *this; }
+
+  Result<uint64_t> files_short_of_copies() override {
+    const Instant deadline = loop_.now() + kFirstCheckWait;
+    while (!checked() && loop_.now() < deadline) loop_.sleep_for(10ms);
+    uint64_t count = std::max<uint64_t>(lacking(), checked() ? 0 : 1);
+
+    for (const auto& catalogue : groups_) {
+      // Reading fails in the groups that this server does not lead, which others count.
+      std::ignore = catalogue->group.read([&](View& view) -> Result<void> {
+        const proto::PairTotals totals = files::pair_totals(view);
+        for (const proto::PairTotal& pair : totals.pairs()) {
+          if (is_short({pair.first(), pair.second()})) count += pair.files();
+        }
+        return {};
+      });
+    }
+    return count;
+  }
+
+  Result<uint64_t> files_placed_on(ServerId server, Instant deadline) override {
+    const proto::Departures departures = files::departures_in(*context_.session.locator().known());
+    uint64_t count = 0;
+    WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
+      const auto totals = WICK_TRY(
+          ledger_.totals(context_.keys.server_pass(), departures, context_.to_group(group, deadline)));
+      for (const proto::PairTotal& pair : totals.pairs()) {
+        if (pair.first() == server || pair.second() == server) count += pair.files();
+      }
+      return {};
+    }));
+    return count;
+  }
+
+  uint64_t open_uploads() override { return holdings_.open_uploads(); }
+
+ private:
+  bool checked() const { return audit_.has_checked() && repairer_.has_checked(); }
+  uint64_t lacking() const { return audit_.missing() + repairer_.unmended(); }
+  const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }
+
+  bool is_short(const files::Places& places) {
+    const auto map = context_.session.locator().known();
+    return std::ranges::any_of(places, [&](ServerId server) {
+      const proto::ServerRecord* record = find_server(*map, server);
+      return files::is_absent(context_, *map, server) ||
+             (record != nullptr && record->state() != proto::ServerRecord::ACTIVE);
+    });
+  }
+
+  static Result<GroupId> home_of(uint64_t file) {
+    if (kind_of(file) != ObjectKind::file || group_of(file) < kFirstNameGroup ||
+        group_of(file) >= kMostGroups) {
+      return fail(Code::bad_capability, "the capability is not for a file");
+    }
+    return group_of(file);
+  }
+
+  Result<std::string> admit(GroupId group, const Capability& file_pass, const Upload& upload) override {
+    WICK_TRY(context_.session.permits().check(file_pass, ObjectKind::file_pass, kWrite,
+                                              loop_.now() + files::kPermitTime));
+    proto::UploadProof proof;
+    if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");
+    return WICK_TRY(groups_.at(group - kFirstNameGroup)->carrier.admit(proof, upload.bulk))
+        .SerializeAsString();
+  }
+
+  void announce(const Capability& file, std::string_view content) override {
+    primer_.announce(file, content);
+  }
+
+  Result<File> create(Transaction& transaction, GroupId group, std::string_view admitted,
+                      Reference reference) override {
+    const auto proof = parse_record<proto::UploadProof>(admitted);
+    return table_of(group).create(transaction, proof, reference);
+  }
+
+  Result<File> add_reference(Transaction& transaction, const Capability& file, Reference reference) override {
+    return table_of(WICK_TRY(home_of(file.object))).add_reference(transaction, file, reference);
+  }
+
+  void drop_reference(Transaction& transaction, uint64_t file, Reference reference) override {
+    files::FileTable::drop_reference(transaction, file, reference);
+  }
+
+  Result<uint64_t> generation(View& view, uint64_t file) override {
+    view.observe({file});
+    return WICK_TRY(files::read_record(view, file)).generation();
+  }
+
+  Result<FileAudit> audit(View& view, uint64_t file, Reference reference) override {
+    const proto::FileRecord record = WICK_TRY(files::read_record(view, file));
+    return FileAudit{record.generation(), record.size(),
+                     record.bare() || files::has_reference(view, file, record, reference),
+                     record.size() > 0 && is_short(WICK_TRY(files::Content::parse(record.content())).places)};
+  }
+
+  void revoke(Transaction& transaction, uint64_t file) override {
+    std::ignore = files::FileTable::raise_generation(transaction, file);
+  }
+
+  Result<File> claim(const Capability& file, Instant deadline) override {
+    proto::FileReference request;
+    request.set_capability(file.wire());
+    const Via home = context_.to_group(WICK_TRY(home_of(file.object)), deadline);
+    return files::file_from(WICK_TRY(ledger_.claim(context_.keys.server_pass(), request, home)));
+  }
+
+  Result<void> owe_reference(Transaction& transaction, GroupId group, uint64_t file, Reference reference,
+                             uint64_t planned_at) override {
+    return groups_.at(group - kFirstNameGroup)->debts.incur(transaction, file, reference.number, planned_at);
+  }
+
+  Result<void> collect_references() override { return files::collect_debts(context_, std::nullopt); }
+
+  Result<void> drop_reference(uint64_t file, Reference reference, Instant deadline) override {
+    const Via home = context_.to_group(WICK_TRY(home_of(file)), deadline);
+    WICK_TRY(ledger_.drop_reference(context_.keys.server_pass(), message_for(file, reference), home));
+    return {};
+  }
+
+  ServerContext& context_;
+  Loop& loop_ = context_.loop();
+
+  proto::LedgerStub ledger_{context_.kernel()};
+  files::UsageSurvey survey_{context_};
+  std::vector<std::unique_ptr<GroupCatalogue>> groups_;
+
+  files::Holdings holdings_{loop_, context_.disk, context_.keys, context_.self};
+  files::Repairer repairer_{context_, holdings_};
+  files::Audit audit_{context_, holdings_, repairer_};
+  files::Storage storage_{context_, holdings_, repairer_};
+  files::Copies copies_{context_, holdings_, repairer_, survey_};
+  files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};
+  Threads threads_{loop_};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FileServer>> host_files(ServerContext& context) {
+  return std::make_unique<HostedFiles>(context);
+}
+
+}  // namespace wick

@@ -1,0 +1,29 @@
+// The file server: storage on this server's own port, and the catalogue in every name group.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "servers/common/catalogue.h"
+#include "servers/common/context.h"
+
+namespace wick {
+
+class FileServer : public Hosted {
+ public:
+  virtual Catalogue& catalogue() = 0;
+  // Files with a copy on an absent or retiring server, in the groups that this one leads, and files whose
+  // copy here is missing or damaged. Summed over the servers, it covers the cluster. It is at least 1 from
+  // the server's start until it has checked its holdings.
+  virtual Result<uint64_t> files_short_of_copies() = 0;
+  // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
+  virtual Result<uint64_t> files_placed_on(ServerId server, Instant deadline) = 0;
+  // Files that are still being written, and have chunks here that their writers rely on.
+  virtual uint64_t open_uploads() = 0;
+};
+
+// The disk, which it reads in the background, may be empty, old or damaged. The context must outlive the
+// result.
+Result<std::unique_ptr<FileServer>> host_files(ServerContext& context);
+
+}  // namespace wick

@@ -1,0 +1,128 @@
+#include "servers/catalogue/reclaimer.h"
+
+#include "client/files/holds.h"
+#include "protocol/safety_times.h"
+#include "servers/catalogue/catalogue_keys.h"
+#include "servers/catalogue/debts.h"
+#include "servers/catalogue/file_table.h"
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kStep = 5s;
+constexpr int kMarksKept = kHoldGrace / kStep + 1;
+constexpr int kMarksKeptByFirstRelease = 8;
+constexpr size_t kFilesPerCommand = 128;
+static_assert(kHoldGrace % kStep == 0s);
+
+proto::Marks read_marks(View& view) { return parse_record<proto::Marks>(view.get(kMarksKey).value_or("")); }
+
+// The log index up to which unreferenced files have had their grace period.
+uint64_t ripe_through(const proto::Marks& marks, int kept) {
+  return marks.indexes_size() < kept ? 0 : marks.indexes(0);
+}
+
+uint64_t held_at(View& view, uint64_t file) { return number_at(view, hold_key(file)); }
+
+proto::Marks add_mark(Transaction& transaction, int kept) {
+  proto::Marks marks = read_marks(transaction);
+  marks.add_indexes(transaction.index());
+  if (marks.indexes_size() > kept) marks.mutable_indexes()->erase(marks.indexes().begin());
+  transaction.put(kMarksKey, marks.SerializeAsString());
+  return marks;
+}
+
+template <typename Files>
+void end_holds(Transaction& transaction, const Files& files, uint64_t through) {
+  for (const uint64_t file : files) {
+    if (held_at(transaction, file) <= through) transaction.erase(hold_key(file));
+  }
+}
+
+}  // namespace
+
+void record_grace(Transaction& transaction, const proto::Reclaim& command) {
+  for (const uint64_t file : command.held()) transaction.put(hold_key(file), big_endian(transaction.index()));
+  if (command.mark_keeping() > 0) add_mark(transaction, static_cast<int>(command.mark_keeping()));
+  end_holds(transaction, command.lapsed(), command.orphaned_by());
+  if (command.mark_and_sweep()) {
+    const proto::Marks marks = add_mark(transaction, kMarksKeptByFirstRelease);
+    std::string cursor;
+    end_holds(transaction, held_files(transaction, cursor, SIZE_MAX),
+              ripe_through(marks, kMarksKeptByFirstRelease));
+  }
+}
+
+Result<void> Reclaimer::hold(const std::vector<uint64_t>& orphans) {
+  if (orphans.empty()) return {};
+  proto::CatalogueCommand command;
+  command.mutable_reclaim()->mutable_held()->Add(orphans.begin(), orphans.end());
+  WICK_TRY(commit_to_catalogue(group_, command));
+  return {};
+}
+
+// Steps are counted, not read from the clock, so that time spent paused is no part of the grace.
+void Reclaimer::run() {
+  while (true) {
+    loop_.sleep_for(kStep);
+    if (mark()) std::ignore = reclaim();
+  }
+}
+
+// Logs a mark only while some file is waiting to be reclaimed, so that an idle group stays idle.
+Result<void> Reclaimer::mark() {
+  const bool idle = WICK_TRY(group_.query([](View& view) -> Result<bool> {
+    std::string cursor;
+    return orphans(view, view.index(), cursor, 1).empty();
+  }));
+  if (idle) return {};
+  proto::CatalogueCommand command;
+  command.mutable_reclaim()->set_mark_keeping(kMarksKept);
+  WICK_TRY(commit_to_catalogue(group_, command));
+  return {};
+}
+
+Result<void> Reclaimer::reclaim() {
+  const uint64_t ripe = WICK_TRY(group_.query(
+      [](View& view) -> Result<uint64_t> { return ripe_through(read_marks(view), kMarksKept); }));
+  WICK_TRY(end_lapsed_holds(ripe));
+  bool collected = false;
+  std::string cursor;
+  do {
+    proto::CatalogueCommand command;
+    proto::Reclaim& reclaim = *command.mutable_reclaim();
+    reclaim.set_orphaned_by(ripe);
+    WICK_TRY(group_.read([&](View& view) -> Result<void> {
+      for (const uint64_t file : orphans(view, ripe, cursor, kFilesPerCommand)) {
+        if (held_at(view, file) == 0) reclaim.add_files(file);
+      }
+      return {};
+    }));
+    loop_.yield();
+    if (reclaim.files().empty()) continue;
+    // If collecting the debts gives a file a reference, it is no longer an orphan, and the command spares it.
+    if (!std::exchange(collected, true)) WICK_TRY(collect_debts(context_, group_.id()));
+    WICK_TRY(commit_to_catalogue(group_, command));
+    loop_.counter("files_reclaimed_total") += reclaim.files_size();
+  } while (!cursor.empty());
+  return {};
+}
+
+Result<void> Reclaimer::end_lapsed_holds(uint64_t ripe) {
+  std::string cursor;
+  do {
+    proto::CatalogueCommand command;
+    command.mutable_reclaim()->set_orphaned_by(ripe);
+    WICK_TRY(group_.read([&](View& view) -> Result<void> {
+      for (const uint64_t file : held_files(view, cursor, kFilesPerCommand)) {
+        if (held_at(view, file) <= ripe) command.mutable_reclaim()->add_lapsed(file);
+      }
+      return {};
+    }));
+    loop_.yield();
+    if (!command.reclaim().lapsed().empty()) WICK_TRY(commit_to_catalogue(group_, command));
+  } while (!cursor.empty());
+  return {};
+}
+
+}  // namespace wick::files

@@ -1,0 +1,158 @@
+#include "servers/common/callers.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "client/leases/permits.h"
+#include "replica/leases/lease_table.h"
+#include "servers/common/growth.h"
+#include "servers/common/removals.wick.h"
+#include "servers/common/silence.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kPatience = 2s;
+constexpr std::string_view kRemovedKeys = "!";
+
+std::string key_of(uint64_t account) { return std::string(kRemovedKeys) + big_endian(account); }
+
+bool is_pass(const Capability& capability) {
+  const ObjectKind kind = kind_of(capability.object);
+  return group_of(capability.object) == kLocateGroup && kind >= ObjectKind::file_pass &&
+         kind <= ObjectKind::server_pass;
+}
+
+bool is_as_first_issued(const ServerContext& context, const Capability& pass) {
+  return context.keys.make(pass.object, 0, pass.rights) == pass;
+}
+
+class GroupRemovals final : public proto::RemovalsService, public StateMachine {
+ public:
+  GroupRemovals(const ServerContext& context, Group& group)
+      : RemovalsService(context.keys.mint()),
+        context_(context),
+        group_(group),
+        removed_(context.session.permits().removed),
+        change_ended_(context.loop()) {
+    group.add_machine(MachineId::removals, *this);
+    group.add_service(*this);
+    group.set_gate(std::bind_front(&GroupRemovals::serve, this));
+  }
+
+ private:
+  // A removal waits for the changes that were admitted before it. Any other call's answer is withheld if its
+  // account has been removed meanwhile.
+  Result<Message> serve(Call& call, const Server::Proceed& proceed) {
+    const uint64_t account = WICK_TRY(admit_caller(context_, call));
+    if (!call.id) {
+      // Such a pass was judged under the locate group's lease, which no warrant of this group covers.
+      if (call.reuse == Request::Reuse::wanted && !is_as_first_issued(context_, *call.pass))
+        call.reuse = Request::Reuse::no;
+      Result<Message> reply = proceed(call);
+      WICK_TRY(require_not_removed(context_, account));
+      return reply;
+    }
+    const auto change = changing_.insert(account);
+    const Finally ended([&] {
+      changing_.erase(change);
+      change_ended_.notify_all();
+    });
+    return proceed(call);
+  }
+
+  Result<void> verify(Call& call) override { return context_.keys.require_server(call.capability); }
+
+  Result<proto::Nothing> shut_out(Call& /*call*/, const proto::Accounts& accounts) override {
+    const auto news = WICK_TRY(group_.query([&](View& view) -> Result<proto::Accounts> {
+      proto::Accounts unstored;
+      for (const uint64_t account : accounts.numbers()) {
+        if (!view.get(key_of(account))) unstored.add_numbers(account);
+      }
+      return unstored;
+    }));
+    if (!news.numbers().empty()) WICK_TRY(group_.commit(MachineId::removals, news.SerializeAsString(), {}));
+    const auto is_changing = [&](uint64_t account) { return changing_.contains(account); };
+    if (!change_ended_.wait_for([&] { return std::ranges::none_of(accounts.numbers(), is_changing); },
+                                context_.loop().now() + kPatience)) {
+      return fail(Code::busy, "a change by the account is still in progress");
+    }
+    // An earlier call may have committed them, and still be waiting for the caches.
+    if (!group_.leases().settle_all(WICK_TRY(group_.latest_index())))
+      return fail(Code::not_here, "the group has changed its leader");
+    return proto::Nothing();
+  }
+
+  Result<std::string> apply(Transaction& transaction, std::string_view command) override {
+    const auto accounts = parse_record<proto::Accounts>(command);
+    for (const uint64_t account : accounts.numbers()) {
+      transaction.put(key_of(account), {});
+      // The servers that hold files' bytes learn of it from this, and the account's own leases are waited
+      // out.
+      transaction.invalidate({object_number(group_.id(), ObjectKind::removed_account, account)});
+      removed_.add(account);
+    }
+    return std::string();
+  }
+
+  void reload(View& view) override {
+    view.scan(kRemovedKeys, prefix_end(kRemovedKeys), [&](std::string_view key, std::string_view /*value*/) {
+      removed_.add(get_big_endian<uint64_t>(&key[kRemovedKeys.size()]));
+      return true;
+    });
+  }
+
+  const ServerContext& context_;
+  Group& group_;
+  RemovedAccounts& removed_;
+  std::multiset<uint64_t> changing_;  // The account of each change in progress.
+  Signal change_ended_;
+};
+
+struct RemovalsServer final : Hosted {
+  std::deque<GroupRemovals> groups;
+};
+
+}  // namespace
+
+Result<void> require_not_removed(const ServerContext& context, uint64_t account) {
+  if (!context.session.permits().removed.contains(account)) return {};
+  return fail(Code::bad_capability, "the login is not valid: its account has been removed");
+}
+
+Result<uint64_t> admit_caller(const ServerContext& context, const Call& call) {
+  const Capability& pass = call.pass ? *call.pass : call.capability;
+  if (pass == context.keys.server_pass()) return 0;
+  // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
+  if (!is_pass(pass) || !pass.allows(kWrite))
+    return fail(Code::bad_capability, "the call shows no login of this cluster");
+  if (!is_as_first_issued(context, pass)) {
+    WICK_TRY(busy_if_silent(
+        context.session.permits().check(pass, kind_of(pass.object), 0, context.loop().now() + kPatience)));
+  }
+  WICK_TRY(require_not_removed(context, sequence_of(pass.object)));
+  return sequence_of(pass.object);
+}
+
+std::unique_ptr<Hosted> host_removals(ServerContext& context) {
+  auto server = std::make_unique<RemovalsServer>();
+  for (GroupId group = kRunGroup; group < kMostGroups; ++group)
+    server->groups.emplace_back(context, context.replicas.group(group));
+  return server;
+}
+
+Result<void> shut_out(const ServerContext& context, std::span<const uint64_t> accounts) {
+  proto::Accounts request;
+  request.mutable_numbers()->Add(accounts.begin(), accounts.end());
+  const auto tell = [&](GroupId group) -> Result<void> {
+    const Via via = context.to_group(group, context.loop().now() + kPatience);
+    WICK_TRY(proto::RemovalsStub(context.kernel()).shut_out(context.keys.server_pass(), request, via));
+    return {};
+  };
+  return parallel_for(context.loop(), 2, 2, [&](size_t half) {
+    return half == 0 ? tell(kRunGroup) : for_each_name_group(context, tell);
+  });
+}
+
+}  // namespace wick

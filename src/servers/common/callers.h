@@ -1,0 +1,23 @@
+// Who may call. Every call to a server shows a pass, whose keyed hash the server checks by itself, and each
+// group keeps the set of accounts that have been removed. So this costs a call no round trip.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "servers/common/context.h"
+
+namespace wick {
+
+// The caller's account, or 0 for a server. `bad_capability` unless it has shown a pass of an account that
+// still exists. It blocks only for a pass that is forged, or was issued by `revoke`.
+Result<uint64_t> admit_caller(const ServerContext& context, const Call& call);
+Result<void> require_not_removed(const ServerContext& context, uint64_t account);
+
+// Has every group but `locate`, whose calls all take a pass as their capability, admit its callers.
+std::unique_ptr<Hosted> host_removals(ServerContext& context);
+
+// Tells all those groups. Repeating it is harmless, so after an error, try again.
+Result<void> shut_out(const ServerContext& context, std::span<const uint64_t> accounts);
+
+}  // namespace wick

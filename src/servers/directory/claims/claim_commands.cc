@@ -1,0 +1,127 @@
+#include "servers/directory/claims/claim_commands.h"
+
+#include <algorithm>
+
+#include "protocol/lock_ranges.h"
+#include "servers/directory/keys.h"
+#include "servers/directory/reading.h"
+#include "servers/directory/steps.h"
+
+namespace wick::directory {
+namespace {
+
+void shrink(ClaimTable& claims, Transaction& transaction, const stored::LockChange::Shrink& shrink) {
+  const stored::Claim* found = claims.find(shrink.id());
+  // The holder's answer applies only to the grant that it was asked about, and not to a later one.
+  if (found == nullptr || found->ticket() != shrink.ticket()) return;
+  LockRanges ranges = LockRanges::from_wire(found->ranges());
+  ranges.limit_to(LockRanges::from_wire(shrink.ranges()));
+  if (ranges.empty()) return claims.erase(transaction, shrink.id());
+  stored::Claim claim = *found;
+  *claim.mutable_ranges() = ranges.wire();
+  WICK_CHECK(claims.put(transaction, std::move(claim)).has_value());
+}
+
+}  // namespace
+
+void drop_pending(NameGroup& names, Transaction& transaction, const stored::Step& pending) {
+  const stored::Entry& entry = pending.put().entry();
+  names.catalogue().drop_reference(transaction, entry.object(), reference_of(entry));
+}
+
+void release_claim(NameGroup& names, Transaction& transaction, uint64_t id) {
+  const stored::Claim* claim = names.claims().find(id);
+  if (claim == nullptr) return;
+  // A step that is held may be about to name it, and must not fail.
+  if (claim->staged()) {
+    const auto directory = find_directory(transaction, claim->object());
+    if (directory && is_held(*directory, claim->name())) return;
+  }
+  if (claim->has_pending()) drop_pending(names, transaction, claim->pending());
+  names.claims().erase(transaction, id);
+  names.released();
+}
+
+Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const proto::ClaimIds& claims,
+                           uint32_t format) {
+  // Pending versions are named first, since they may use the reservations.
+  for (const uint64_t id : claims.ids()) {
+    const stored::Claim* claim = names.claims().find(id);
+    if (claim == nullptr || claim->lapsed() || claim->pending().put().entry().size() == 0) continue;
+    stored::Step step = claim->pending();
+    names.claims().erase(transaction, id);
+    Steps steps(names, transaction, format);
+    Result<void> named = steps.run(step);
+    if (!named && named.error().code != Code::busy) {
+      // The name has changed since, so the version can only go into its history.
+      step.clear_if_version();
+      step.mutable_put()->set_unfinished(true);
+      named = steps.run(step);
+    }
+    if (!named && named.error().code == Code::busy) return named;
+    if (!named) drop_pending(names, transaction, step);
+  }
+  for (const uint64_t id : claims.ids()) {
+    const stored::Claim* claim = names.claims().find(id);
+    if (claim == nullptr || !claim->has_pending() || claim->lapsed()) {
+      release_claim(names, transaction, id);
+      continue;
+    }
+    // Its writer may not have begun yet, so only its holder may name it.
+    stored::Claim empty = *claim;
+    empty.set_lapsed(true);
+    WICK_TRY(names.claims().put(transaction, std::move(empty)));
+  }
+  return {};
+}
+
+void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change) {
+  for (const stored::Claim* claim : names.claims().in_directory(change.object(), change.name())) {
+    if (claim->lapsed() && !claim->staged()) release_claim(names, transaction, claim->id());
+  }
+}
+
+void fence_locks(Transaction& transaction, const proto::ClaimIds& locks) {
+  for (const uint64_t id : locks.ids()) transaction.put(key::revoked_lock(id), {});
+}
+
+Result<void> check_lock(View& view, uint64_t id) {
+  if (!view.get(key::revoked_lock(id))) return {};
+  return fail(Code::fenced, "a file lock was lost while the servers could not reach this machine");
+}
+
+Result<std::string> change_lock(ClaimTable& claims, Transaction& transaction,
+                                const stored::LockChange& change) {
+  for (const auto& each : change.shrinks()) shrink(claims, transaction, each);
+  proto::LockReply reply;
+  if (!change.has_grant()) return reply.SerializeAsString();
+  stored::Claim claim = change.grant();
+  WICK_TRY(check_lock(transaction, claim.id()));
+
+  const LockRange wanted = LockRange::from_wire(claim.ranges(0));
+  LockRanges own;
+  // The whole file is granted as far as nobody else has it, so that the holder's next locks need no call.
+  LockMode spare = wanted.mode;
+  for (const stored::Claim* other : claims.on_lock(claim.kind(), claim.object())) {
+    LockRanges ranges = LockRanges::from_wire(other->ranges());
+    if (other->id() == claim.id()) {
+      own = std::move(ranges);
+    } else if (ranges.obstacle_to(wanted)) {
+      return reply.SerializeAsString();
+    } else {
+      spare =
+          std::min(spare, ranges.obstacle_to({.mode = LockMode::shared}) ? LockMode::none : LockMode::shared);
+    }
+  }
+  LockRanges granted({.mode = spare});
+  granted.set(wanted);
+  own.add(granted);
+  if (own.size() > 2 * LockRanges::kMost) return fail(Code::no_space, "the file has too many locks");
+  *claim.mutable_ranges() = own.wire();
+  WICK_TRY(claims.put(transaction, std::move(claim)));
+  *reply.mutable_granted() = granted.wire();
+  reply.set_ticket(transaction.index());
+  return reply.SerializeAsString();
+}
+
+}  // namespace wick::directory

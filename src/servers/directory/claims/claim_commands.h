@@ -1,0 +1,26 @@
+// What the commands about claims do to the state. Taking one on a name or a directory is a `Step`.
+#pragma once
+
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+
+// Lets go of a pending version's file.
+void drop_pending(NameGroup& names, Transaction& transaction, const stored::Step& pending);
+// Ends a claim, and with it any pending version.
+void release_claim(NameGroup& names, Transaction& transaction, uint64_t id);
+// Ends claims whose holder is silent, and names their pending versions.
+Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const proto::ClaimIds& claims,
+                           uint32_t format);
+
+// For a step that gives a name another entry, or none. No earlier version may be named after it.
+void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change);
+void fence_locks(Transaction& transaction, const proto::ClaimIds& locks);
+// `fenced` if the lock has been revoked.
+Result<void> check_lock(View& view, uint64_t id);
+
+// Gives a `LockReply`, with nothing granted if another claim is in the way.
+Result<std::string> change_lock(ClaimTable& claims, Transaction& transaction,
+                                const stored::LockChange& change);
+
+}  // namespace wick::directory

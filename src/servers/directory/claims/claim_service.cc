@@ -1,0 +1,145 @@
+#include "servers/directory/claims/claim_service.h"
+
+#include <algorithm>
+
+#include "client/leases/permits.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+using proto::LockRequest;
+
+constexpr size_t kRecallsAtOnce = 256;
+constexpr int kMostIds = 8192;
+// A waiter is answered after this long, so that one that has gone does not stay in the queue.
+constexpr Duration kLongestWait = 3s;
+
+}  // namespace
+
+Result<void> ClaimService::verify(Call& call) {
+  if (call.operation != kLockCall) return {};
+  return busy_if_silent(names_.context().session.permits().check(call.capability, ObjectKind::file_pass, 0,
+                                                                 names_.loop().now() + kPeerTimeout));
+}
+
+Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& request) {
+  if (lock_group(request.file()) != names_.id() || request.wanted().start() >= request.wanted().end())
+    return fail(Code::invalid, "the lock is not one of this group's");
+  const auto kind =
+      request.kind() == LockRequest::FLOCK ? stored::Claim::FLOCK_LOCK : stored::Claim::FCNTL_LOCK;
+  stored::Claim claim = WICK_TRY(new_claim(call, request.terms(), request.claimant(), kind));
+  claim.set_object(request.file());
+  claim.set_number(request.number());
+  *claim.add_ranges() = request.wanted();
+  ++names_.loop().counter("lock_requests_total");
+  return request.patience() == LockRequest::WAIT ? wait_in_turn(claim, request) : try_lock(claim, request);
+}
+
+Result<proto::LockReply> ClaimService::wait_in_turn(const stored::Claim& claim, const LockRequest& request) {
+  Loop& loop = names_.loop();
+  const LockRange wanted = LockRange::from_wire(request.wanted());
+  const uint64_t place = request.place() != 0 ? request.place() : WICK_TRY(names_.group().latest_index());
+  const std::pair key(claim.object(), claim.kind());
+  auto& waiters = queues_[key].waiters;
+  Signal turn(loop);
+  const auto own = waiters.emplace(place, Queue::Waiter{wanted, &turn});
+  const Finally leave([&] {
+    waiters.erase(own);
+    for (const auto& [unused, waiter] : waiters) waiter.turn->notify_all();
+    if (waiters.empty()) queues_.erase(key);
+  });
+  const auto first_in_line = [&] {
+    return request.holds_some() || std::none_of(waiters.begin(), own, [&](const auto& earlier) {
+             return earlier.second.wanted.conflicts_with(wanted);
+           });
+  };
+  // A waiter whose turn has not come still tries once, so that the order of the queue cannot cause a
+  // deadlock.
+  const Instant give_up = loop.now() + kLongestWait;
+  turn.wait_for(first_in_line, give_up);
+  for (;;) {
+    proto::LockReply reply = WICK_TRY(try_lock(claim, request));
+    reply.set_place(place);
+    if (!reply.has_obstacle() || loop.now() >= give_up) return reply;
+  }
+}
+
+Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, const LockRequest& request) {
+  for (const Instant give_up = names_.loop().now() + kLongestWait; names_.loop().now() < give_up;) {
+    stored::DirectoryCommand command;
+    stored::LockChange& change = *command.mutable_change_lock();
+    const std::optional<LockRange> obstacle = WICK_TRY(recall_holders(claim, request, change));
+    const bool asks = !obstacle && request.patience() != LockRequest::TEST;
+    if (asks) *change.mutable_grant() = claim;
+    proto::LockReply reply;
+    if (asks || !change.shrinks().empty())
+      reply = parse_record<proto::LockReply>(WICK_TRY(names_.commit(std::move(command))));
+    if (obstacle) *reply.mutable_obstacle() = obstacle->wire();
+    reply.set_good_for(names_.recalls().good_for(claim.claimant()).count());
+    if (!asks || !reply.granted().empty()) return reply;
+  }
+  return held_up();
+}
+
+Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Claim& claim,
+                                                              const LockRequest& request,
+                                                              stored::LockChange& change) {
+  const LockRange wanted = LockRange::from_wire(request.wanted());
+  std::vector<stored::Claim> holders;
+  WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
+    for (const stored::Claim* other : names_.claims().on_lock(claim.kind(), claim.object())) {
+      if (other->id() != claim.id() && LockRanges::from_wire(other->ranges()).obstacle_to(wanted))
+        holders.push_back(*other);
+    }
+    return {};
+  }));
+  std::optional<LockRange> obstacle;
+  WICK_TRY(parallel_for(names_.loop(), holders.size(), kRecallsAtOnce, [&](size_t index) -> Result<void> {
+    const stored::Claim& holder = holders[index];
+    proto::RecallRequest recall;
+    recall.set_ticket(holder.ticket());
+    recall.set_number(holder.number());
+    *recall.mutable_wanted() = request.wanted();
+    recall.set_waits(request.patience() == LockRequest::WAIT);
+    const proto::RecallReply reply = WICK_TRY(names_.recalls().ask(holder, std::move(recall)));
+    const LockRanges had = LockRanges::from_wire(holder.ranges());
+    LockRanges kept = LockRanges::from_wire(reply.ranges());
+    kept.limit_to(had);
+    if (const auto still = kept.obstacle_to(wanted)) obstacle = still;
+    if (kept == had) return {};
+    stored::LockChange::Shrink& shrink = *change.add_shrinks();
+    shrink.set_id(holder.id());
+    shrink.set_ticket(holder.ticket());
+    *shrink.mutable_ranges() = kept.wire();
+    return {};
+  }));
+  return obstacle;
+}
+
+Result<proto::Nothing> ClaimService::release(Call& /*call*/, const proto::ClaimIds& request) {
+  if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many claims are released at once");
+  stored::DirectoryCommand command;
+  WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
+    for (const uint64_t id : request.ids()) {
+      if (names_.claims().find(id) != nullptr) command.mutable_release_claims()->add_ids(id);
+    }
+    return {};
+  }));
+  if (command.has_release_claims()) WICK_TRY(names_.commit(std::move(command)));
+  return proto::Nothing();
+}
+
+Result<proto::Confirmation> ClaimService::confirm(Call& /*call*/, const proto::ClaimIds& request) {
+  if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many claims are confirmed at once");
+  return names_.group().query([&](View& /*view*/) -> Result<proto::Confirmation> {
+    proto::Confirmation reply;
+    for (const uint64_t id : request.ids()) {
+      if (names_.claims().find(id) == nullptr) reply.add_lost(id);
+    }
+    reply.set_good_for(names_.recalls().good_for(request.claimant()).count());
+    return reply;
+  });
+}
+
+}  // namespace wick::directory

@@ -1,0 +1,84 @@
+// A group's claims. They are part of its replicated state, and every member also keeps them in memory, since
+// each lookup has to ask whether there is one.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "replica/group.h"
+#include "servers/directory/records.pb.h"
+
+namespace wick::directory {
+
+class ClaimTable {
+ public:
+  using Claims = std::vector<const stored::Claim*>;
+
+  // The results last until the caller blocks.
+  const stored::Claim* find(uint64_t id) const;
+  // Those on the directory itself and on this name in it; with no name, on any of its names.
+  Claims in_directory(uint64_t directory, std::string_view name) const;
+  const stored::Claim* on_directory(uint64_t directory) const;
+  Claims on_lock(stored::Claim::Kind kind, uint64_t file) const;
+  Claims of_claimant(uint64_t claimant) const;
+  const std::map<uint64_t, stored::Claim>& all() const { return claims_; }
+
+  // Whether a holder may know better than the servers what the name stands for, so that it cannot be cached.
+  bool hides(uint64_t directory, std::string_view name) const;
+
+  // These change the state within a command, which `end_command` keeps or undoes. `put` sets the ticket of a
+  // claim that has none, and refuses a new claim if there are too many.
+  Result<void> put(Transaction& transaction, stored::Claim claim);
+  void erase(Transaction& transaction, uint64_t id);
+  void end_command(bool succeeded);
+  void reload(View& view);
+
+ private:
+  // Locks are apart from directories, since a file's serial may equal a directory's number.
+  using Subject = std::tuple<bool, uint64_t, std::string, uint64_t>;
+
+  static Subject subject_of(const stored::Claim& claim);
+  std::optional<stored::Claim> replace(uint64_t id, std::optional<stored::Claim> claim);
+  void gather(bool lock, uint64_t object, std::optional<std::string_view> name, Claims& found) const;
+
+  std::map<uint64_t, stored::Claim> claims_;
+  std::set<Subject> by_subject_;
+  std::set<std::pair<uint64_t, uint64_t>> by_claimant_;
+  std::vector<std::pair<uint64_t, std::optional<stored::Claim>>> undo_;
+};
+
+inline bool is_lock(const stored::Claim& claim) {
+  return claim.kind() == stored::Claim::FCNTL_LOCK || claim.kind() == stored::Claim::FLOCK_LOCK;
+}
+
+// Whether lookups must recall the claim. They need not for a plain reservation, which they do not see.
+inline bool hides_names(const stored::Claim& claim) {
+  return claim.kind() == stored::Claim::DIRECTORY || claim.kind() == stored::Claim::NAME ||
+         (claim.kind() == stored::Claim::PENDING_VERSION && !claim.lapsed()) || claim.hides();
+}
+
+// Whether granting the claim sets its directory's time, as creating the file would on a local disk. A reader
+// of that time then need not recall it.
+inline bool sets_time_when_granted(const stored::Claim& claim) {
+  return claim.kind() == stored::Claim::NAME || claim.hides();
+}
+
+inline bool claims_name(const stored::Step& step) {
+  return step.has_take() && step.claim().kind() == stored::Claim::NAME;
+}
+
+// Whether it is a reservation that keeps the step from making its name, or removing its directory. A claimant
+// knows the names that it has reserved, and may ask for a reservation while its own change is on its way.
+inline bool reserves_against(const stored::Claim& claim, const stored::Step& step) {
+  return claim.kind() == stored::Claim::RESERVATION && claim.id() != step.put().uses_claim() &&
+         (step.has_take() || claim.claimant() != step.claimant());
+}
+
+// The record for what a call asks for.
+Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms, uint64_t claimant,
+                                stored::Claim::Kind kind);
+
+}  // namespace wick::directory

@@ -1,0 +1,200 @@
+#include "servers/directory/claims/recalls.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "protocol/claim.wick.h"
+#include "protocol/safety_times.h"
+#include "servers/directory/name_group.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+using proto::RecallReply;
+
+constexpr size_t kRecallsAtOnce = 64;
+constexpr size_t kMostContested = 1024;
+// After this long with a holder that is still working, the wait goes back to the caller.
+constexpr Duration kLongestRecall = 5s;
+constexpr Duration kShortestCall = 50ms;
+constexpr Duration kContendedFor = 2s;
+constexpr size_t kContendedSlots = 1021;
+constexpr Duration kForgottenAfter = 7 * 24h;
+
+}  // namespace
+
+Recalls::Recalls(NameGroup& names)
+    : names_(names), one_contested_(names.loop()), contended_(kContendedSlots) {}
+
+Result<void> Recalls::make_way(const stored::Step& step) {
+  if (step.has_create() || step.has_reparent() || step.put().unfinished()) return {};
+  // A claim on a whole directory or on a name is only an optimization, so it recalls nobody else's.
+  if ((step.has_take() && step.name().empty()) || claims_name(step)) return {};
+  const bool needs_absence = step.has_take() || step.has_retire() || step.has_destroy() ||
+                             step.put().uses_claim() != 0 ||
+                             (step.has_if_version() && step.if_version() == 0);
+  std::vector<uint64_t> ids;
+  for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
+    // Two holders that each had to wait for the other before naming a pending version would wait for ever.
+    if (step.put().has_pending() && claim->kind() == stored::Claim::PENDING_VERSION) continue;
+    const bool reserves = reserves_against(*claim, step);
+    if ((hides_names(*claim) && claim->claimant() != step.claimant()) || (reserves && needs_absence))
+      ids.push_back(claim->id());
+  }
+  return recall_all(ids);
+}
+
+Result<void> Recalls::recall_all(std::span<const uint64_t> ids) {
+  if (ids.empty()) return {};
+  return parallel_for(names_.loop(), ids.size(), kRecallsAtOnce,
+                      [&](size_t index) { return recall(ids[index]); });
+}
+
+Result<void> Recalls::recall(uint64_t id) {
+  const uint64_t came = questions_;
+  Turn& turn = turns_.try_emplace(id, names_.loop()).first->second;
+  ++turn.askers;
+  const Finally leave([&] {
+    if (--turn.askers == 0) turns_.erase(id);
+  });
+  const Semaphore::Held asking = turn.asking.acquire(1, names_.loop().now() + kLongestRecall);
+  if (!asking) return held_up();
+  const stored::Claim* found = names_.claims().find(id);
+  if (found == nullptr || turn.answered > came) return {};
+
+  const stored::Claim claim = *found;
+  const auto note_contention = [&] {
+    if (claim.kind() != stored::Claim::DIRECTORY) return;
+    contended_[claim.object() % kContendedSlots] = {claim.object(), names_.loop().now() + kContendedFor};
+  };
+  note_contention();
+  const uint64_t question = ++questions_;
+  const RecallReply reply = WICK_TRY(ask(claim, {}));
+  note_contention();
+  if (reply.answer() != RecallReply::KEPT && names_.claims().find(id) != nullptr) {
+    stored::DirectoryCommand command;
+    command.mutable_release_claims()->add_ids(id);
+    WICK_TRY(names_.commit(std::move(command)));
+  }
+  turn.answered = question;
+  return {};
+}
+
+bool Recalls::contended(uint64_t directory) const {
+  const auto& [which, until] = contended_[directory % kContendedSlots];
+  return which == directory && names_.loop().now() < until;
+}
+
+Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallRequest request) {
+  ++names_.loop().counter("claim_recalls_total");
+  const std::shared_ptr<void> staying = names_.group().keep_leading();
+  request.set_id(claim.id());
+  request.set_round(names_.loop().random_below(UINT64_MAX));
+  for (const Instant give_up = names_.loop().now() + kLongestRecall; names_.loop().now() < give_up;) {
+    // A claim that is granted from now on is safe for the whole time of silence, counted from its request.
+    const uint64_t began = WICK_TRY(names_.group().latest_index());
+    const auto waiting = unanswered_.emplace(claim.claimant(), names_.loop().now());
+    const Finally answered([&] { unanswered_.erase(waiting); });
+    std::optional<RecallReply> reply = WICK_TRY(call_until_silent(claim, request));
+    if (reply && reply->answer() == RecallReply::WORKING) continue;
+    if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_lock(claim))) return *std::move(reply);
+
+    std::vector<uint64_t> ids;
+    for (const stored::Claim* each : names_.claims().of_claimant(claim.claimant())) {
+      if (each->id() == claim.id() || (!reply && each->ticket() <= began && !each->lapsed()))
+        ids.push_back(each->id());
+    }
+    // Another thread may have revoked it, or the holder's own release may have arrived.
+    if (std::ranges::count(ids, claim.id()) != 0) WICK_TRY(revoke(ids));
+    RecallReply revoked;
+    revoked.set_answer(RecallReply::RELEASED);
+    return revoked;
+  }
+  return held_up();
+}
+
+// Each call counts for no more than its own time limit, so a pause of this server is not the holder's
+// silence.
+Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Claim& claim,
+                                                              const proto::RecallRequest& request) {
+  Loop& loop = names_.loop();
+  Kernel& kernel = names_.context().kernel();
+  const Port port = WICK_TRY(Port::from_wire(claim.port()));
+  for (Duration silence = 0s; silence < kClaimSilence;) {
+    if (!names_.group().leading()) return held_up();
+    if (names_.claims().find(claim.id()) == nullptr) break;
+    const Instant began = loop.now();
+    kernel.hint(port, Address::unpack(claim.address()));
+    if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit}))
+      return *std::move(reply);
+    loop.sleep_until(began + kShortestCall);
+    silence += std::min<Duration>(loop.now() - began, kRecallCallLimit);
+  }
+  return std::nullopt;
+}
+
+Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
+  stored::DirectoryCommand command;
+  proto::ClaimIds locks;
+  for (const uint64_t id : ids) {
+    command.mutable_revoke_claims()->add_ids(id);
+    if (is_lock(*names_.claims().find(id))) locks.add_ids(id);
+  }
+  // A lock guards changes in any directory, so every group must refuse those before it goes to another.
+  if (!locks.ids().empty()) {
+    WICK_TRY(names_.for_each_group([&](GroupId group) -> Result<void> {
+      WICK_TRY(names_.ask(group, &proto::DirectoryPeersStub::fence_locks, locks));
+      return {};
+    }));
+  }
+  WICK_TRY(names_.commit(std::move(command)));
+  names_.loop().counter("claims_revoked_total") += std::ssize(ids);
+  return {};
+}
+
+Duration Recalls::good_for(uint64_t claimant) const {
+  const Instant now = names_.loop().now();
+  Instant since = now;
+  const auto [first, last] = unanswered_.equal_range(claimant);
+  for (const auto& [unused, began] : std::ranges::subrange(first, last)) since = std::min(since, began);
+  return kClaimSilence - (now - since);
+}
+
+void Recalls::contest(uint64_t id) {
+  if (!names_.group().leading() || contested_.size() >= kMostContested) return;
+  contested_.insert(id);
+  one_contested_.notify_all();
+}
+
+void Recalls::recall_contested() {
+  Threads threads(names_.loop());
+  for (;;) {
+    one_contested_.wait_for([&] { return !contested_.empty(); });
+    for (const uint64_t id : std::exchange(contested_, {})) {
+      // If this recall fails, the step contests the claim again when it is retried.
+      if (!turns_.contains(id) && threads.size() < kMostContested)
+        threads.spawn([this, id] { std::ignore = recall(id); });
+    }
+  }
+}
+
+void Recalls::recall_forgotten() {
+  for (;;) {
+    names_.loop().sleep_for(1h);
+    std::vector<uint64_t> ids;
+    std::ignore = names_.group().read([&](View& view) -> Result<void> {
+      const auto& all = names_.claims().all();
+      // Ids are random, so a run of them from a random start is a fair sample.
+      auto each = all.size() <= kMostContested ? all.begin()
+                                               : all.lower_bound(names_.loop().random_below(UINT64_MAX));
+      for (size_t seen = 0; each != all.end() && seen < kMostContested; ++each, ++seen) {
+        if (Duration(each->second.granted()) + kForgottenAfter < view.time()) ids.push_back(each->first);
+      }
+      return {};
+    });
+    std::ignore = recall_all(ids);
+  }
+}
+
+}  // namespace wick::directory

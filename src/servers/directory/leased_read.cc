@@ -1,0 +1,144 @@
+#include "servers/directory/leased_read.h"
+
+#include <algorithm>
+
+#include "replica/leases/lease_table.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+constexpr size_t kPageBytes = 1 << 20;
+// What a lookup costs, in entries.
+constexpr size_t kCostOfALookup = 4;
+constexpr size_t kKeptEntriesForTheCostOfOne = 16;
+
+proto::FetchedDirectory head_of(const LeasedRead::Opened& directory) {
+  proto::FetchedDirectory head;
+  head.set_capability(directory.capability.wire());
+  head.set_modified(directory.record.modified());
+  return head;
+}
+
+}  // namespace
+
+Result<LeasedRead::Opened> LeasedRead::open(const Capability& capability) {
+  cost_ += kCostOfALookup;
+  stored::Directory record = WICK_TRY(open_directory(view_, names_.keys(), names_.id(), capability));
+  WICK_TRY(require_rights(capability, kRead));
+  return Opened{capability, std::move(record)};
+}
+
+bool LeasedRead::is_claimed(const Opened& directory) const {
+  return names_.claims().hides(directory.capability.object, {});
+}
+
+bool LeasedRead::is_hot(const Opened& directory) const {
+  return names_.group().leases().too_hot(directory.capability.object);
+}
+
+Result<const Listing*> LeasedRead::page(const Opened& directory, const std::string& after, size_t limit) {
+  const auto& [capability, record] = directory;
+  limit = std::min(limit, kMostEntries);
+  view_.observe({capability.object});
+  if (const Listing* kept = names_.listings().find(capability, after, limit)) {
+    cost_ += kept->count / kKeptEntriesForTheCostOfOne;
+    return kept;
+  }
+  Listing listing;
+  proto::FetchedDirectory one;
+  const auto add = [&](std::string_view name, const stored::Entry& entry) {
+    one.Clear();
+    export_entry(names_.keys(), record, capability.rights, name, entry, *one.add_entries());
+    one.AppendToString(&listing.entries);
+    if (kind_of(entry) == EntryKind::directory && entry.home() && group_of(entry.object()) == names_.id()) {
+      listing.subdirectories.push_back(
+          capability_of(names_.keys(), entry, capability.rights & shown_rights(record, entry)));
+    }
+    return ++listing.count < limit && listing.entries.size() < kPageBytes;
+  };
+  if (!WICK_TRY(scan_entries(view_, capability.object, record, after, add)))
+    listing.through = one.entries(0).name();
+  cost_ += listing.count;
+  names_.loop().counter("directory_entries_listed_total") += static_cast<int64_t>(listing.count);
+  return &names_.listings().keep(capability, after, limit, std::move(listing), view_.time());
+}
+
+// Serialised messages merge when they are joined.
+Result<const Listing*> LeasedRead::add_whole(const Opened& directory, size_t limit) {
+  const stored::Directory& record = directory.record;
+  if (record.entries() >= std::min(limit, kMostEntries) || !record.held().empty() || is_hot(directory) ||
+      is_claimed(directory))
+    return nullptr;
+  const Listing* listing = WICK_TRY(page(directory, {}, kMostEntries));
+  if (listing->through) return nullptr;
+  proto::FetchedDirectory head = head_of(directory);
+  head.mutable_page();
+  reply_.add_directories(head.SerializeAsString() + listing->entries);
+  covered_.push_back({directory.capability.object});
+  return listing;
+}
+
+Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::string_view> names,
+                                  const std::string& page_after, size_t page_limit) {
+  const auto& [capability, record] = directory;
+  proto::FetchedDirectory head = head_of(directory);
+  for (const std::string_view name : names) {
+    WICK_TRY(check_name(name));
+    cost_ += kCostOfALookup;
+    if (const auto entry = WICK_TRY(get_entry(view_, capability.object, record, name))) {
+      export_entry(names_.keys(), record, capability.rights, name, *entry, *head.add_found());
+    } else {
+      head.add_absent(name.data(), name.size());
+    }
+    covered_.push_back({capability.object, std::string(name)});
+    shows_claimed_names_ |= names_.claims().hides(capability.object, name);
+  }
+  if (names.empty()) view_.observe({capability.object});
+  objects_.push_back(capability.object);
+  if (page_limit == 0) {
+    reply_.add_directories(head.SerializeAsString());
+    return {};
+  }
+  const Listing& listing = *WICK_TRY(page(directory, page_after, page_limit));
+  shows_claimed_names_ |= is_claimed(directory);
+  head.mutable_page()->set_after(page_after);
+  if (listing.through) head.mutable_page()->set_through(*listing.through);
+  head.mutable_page()->set_open(is_hot(directory));
+  if (head.page().open()) {
+    covered_entries_.emplace_back(capability.object, record.version());
+  } else {
+    covered_.push_back({capability.object});
+  }
+  reply_.add_directories(head.SerializeAsString() + listing.entries);
+  return {};
+}
+
+Result<bool> LeasedRead::has(const Opened& directory, std::string_view name) {
+  return WICK_TRY(get_entry(view_, directory.capability.object, directory.record, name)).has_value();
+}
+
+Result<std::optional<Capability>> LeasedRead::subdirectory(const Opened& directory, std::string_view name) {
+  const auto& [capability, record] = directory;
+  cost_ += kCostOfALookup;
+  const auto entry = WICK_TRY(get_entry(view_, capability.object, record, name));
+  if (!entry || kind_of(*entry) != EntryKind::directory || group_of(entry->object()) != names_.id())
+    return std::nullopt;
+  return capability_of(names_.keys(), *entry, capability.rights & shown_rights(record, *entry));
+}
+
+proto::FetchReply LeasedRead::finish(const proto::LeaseRequest& lease) {
+  LeaseTable& leases = names_.group().leases();
+  if (shows_claimed_names_) return std::move(reply_);
+  // A lease needs a valid capability.
+  if (reply_.directories().empty() && !leases.knows(lease)) return std::move(reply_);
+  if (LeaseHolder* holder = leases.grant(lease, *reply_.mutable_grant())) {
+    for (const uint64_t object : objects_) LeaseTable::cover_object(*holder, object);
+    for (const Topic& topic : covered_) leases.cover_names(*holder, topic);
+    for (const auto& [directory, version] : covered_entries_)
+      leases.cover_entries(*holder, directory, version);
+  }
+  return std::move(reply_);
+}
+
+}  // namespace wick::directory

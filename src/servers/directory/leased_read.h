@@ -1,0 +1,59 @@
+// One read on behalf of a cache: gathers directories for the reply, and records them under the cache's lease.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/directory_cache.pb.h"
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+
+// Reading this many holds the server's loop for a few milliseconds.
+inline constexpr size_t kMostEntries = 4096;
+
+class LeasedRead {
+ public:
+  // A directory whose capability has been verified, and has `r`.
+  struct Opened {
+    Capability capability;
+    stored::Directory record;
+  };
+
+  LeasedRead(NameGroup& names, View& view) : names_(names), view_(view) {}
+
+  Result<Opened> open(const Capability& capability);
+  // Whether a claim hides any of its names.
+  bool is_claimed(const Opened& directory) const;
+  bool is_hot(const Opened& directory) const;
+
+  // Adds all of a directory that has fewer entries than the limit, and seldom changes; otherwise gives null.
+  // The result lasts until the next call.
+  Result<const Listing*> add_whole(const Opened& directory, size_t limit);
+  // Adds the answers for these names and, unless the limit is 0, a page of entries.
+  Result<void> add_part(const Opened& directory, std::span<const std::string_view> names,
+                        const std::string& page_after = {}, size_t page_limit = 0);
+  Result<bool> has(const Opened& directory, std::string_view name);
+  // The capability that the name gives for a directory of this group, if it does.
+  Result<std::optional<Capability>> subdirectory(const Opened& directory, std::string_view name);
+
+  // About how many entries' worth of time it has taken.
+  size_t cost() const { return cost_; }
+  // Nothing may block between this and the end of the read.
+  proto::FetchReply finish(const proto::LeaseRequest& lease);
+
+ private:
+  Result<const Listing*> page(const Opened& directory, const std::string& after, size_t limit);
+
+  NameGroup& names_;
+  View& view_;
+  // A claim's holder must be asked each time, so an answer that shows claimed names is not leased.
+  bool shows_claimed_names_ = false;
+  proto::FetchReply reply_;
+  size_t cost_ = 0;
+  std::vector<uint64_t> objects_;
+  std::vector<Topic> covered_;
+  std::vector<std::pair<uint64_t, uint64_t>> covered_entries_;  // Directories, with their versions.
+};
+
+}  // namespace wick::directory

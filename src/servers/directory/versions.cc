@@ -1,0 +1,39 @@
+#include "servers/directory/versions.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "servers/directory/keys.h"
+#include "servers/directory/name_group.h"
+
+namespace wick::directory {
+namespace {
+
+constexpr int kGroupBits = 6;
+static_assert(kMostGroups <= 1 << kGroupBits);
+
+// A group seldom commits more than once in a tick. Versions stay below 2^53, and so are exact in JSON, until
+// the year 2200.
+constexpr Duration kTick = 40us;
+constexpr Duration kEpoch = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1).time_since_epoch();
+// Commands of earlier formats counted each directory's changes from 1, and never got this far.
+constexpr int64_t kFirstTick = int64_t{1} << 32;
+
+}  // namespace
+
+uint64_t Versions::after(uint64_t floor) {
+  if (format_ < kFirstFormatWithTicks) return floor + 1;
+  // The names of a batch share a version, or large batches would run ahead of the clock.
+  if (given_ != 0 && floor <= given_) return given_;
+  auto counters = get_record<stored::DirectoryCounters>(transaction_, key::kCounters)
+                      .value_or(stored::DirectoryCounters());
+  const uint64_t by_clock = std::max((Duration(transaction_.wall_time()) - kEpoch) / kTick, kFirstTick);
+  const uint64_t by_count = (std::max(counters.last_version(), floor) >> kGroupBits) + 1;
+  given_ = std::max(by_clock, by_count) << kGroupBits | group_;
+  counters.set_format(format_);
+  counters.set_last_version(given_);
+  transaction_.put(key::kCounters, counters.SerializeAsString());
+  return given_;
+}
+
+}  // namespace wick::directory

@@ -1,0 +1,32 @@
+// A port that the node serves for a job. The node holds the port's lease and checks each capability, and
+// passes the call to one of the job's handlers, each of which waits on a connection of its own.
+#pragma once
+
+#include <deque>
+
+#include "client/service/gateway_stream.h"
+#include "wick/user_service.h"
+
+namespace wick::process {
+
+class RelayedService final : public Service {
+ public:
+  RelayedService(Loop& loop, const UserService& host)
+      : Service(host.mint()), loop_(loop), host_(host), freed_(loop) {}
+
+  uint16_t number() const override { return 0; }
+  // Takes the stream, unless it fails.
+  Result<void> add_handler(GatewayStream& stream);
+
+ private:
+  Result<Message> dispatch(Call& call) override;
+  void release(GatewayStream handler);
+
+  Loop& loop_;
+  const UserService& host_;
+  std::deque<GatewayStream> idle_;
+  size_t at_work_ = 0;
+  Signal freed_;
+};
+
+}  // namespace wick::process

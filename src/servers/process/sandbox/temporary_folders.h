@@ -1,0 +1,16 @@
+// A job's private /tmp, /var/tmp and /dev/shm, which are in memory and end with it.
+#pragma once
+
+#include <string>
+
+#include "wick/error.h"
+
+namespace wick::process {
+
+Result<void> mount_temporary_folders();
+
+// The path of a file with bytes in it that is still in /tmp or /var/tmp, or nothing. Hidden files do not
+// count: /tmp is also the job's home, where programs keep their caches.
+std::string find_leftover();
+
+}  // namespace wick::process

@@ -1,0 +1,72 @@
+#include "servers/run/endings.h"
+
+namespace wick::run {
+namespace {
+
+using proto::Ending;
+
+// A command that never ran costs no retry, until it has failed on this many processors.
+constexpr size_t kFalseStarts = 8;
+// A service that ends sooner than this is started again only after a pause, which doubles each time.
+constexpr Duration kSoundRun = 10s;
+constexpr Duration kFirstPause = 250ms;
+constexpr int kMostDoublings = 7;
+constexpr uint8_t kMostQuickEnds = 100;
+
+bool never_ran(const Ending& ending) {
+  return ending.cause() == Ending::REFUSED || ending.cause() == Ending::NOT_STARTED;
+}
+
+bool has_succeeded(const Ending& ending) { return ending.cause() == Ending::EXITED && ending.status() == 0; }
+
+// A service's count of retries is the number of times in a row that it has ended quickly.
+Progress judge_service(const Placement& attempt, Instant now) {
+  Job& job = *attempt.job;
+  TaskTable::Task task = job.tasks[attempt.task()];
+  const bool quick = attempt.ending().cause() != Ending::LOST && now < attempt.since + kSoundRun;
+  if (quick && task.retries == kMostQuickEnds) return proto::FAILED;
+  if (quick) job.not_before = now + kFirstPause * (1 << std::min<int>(task.retries, kMostDoublings));
+  task.retries = quick ? task.retries + 1 : 0;
+  job.tasks.set(attempt.task(), task);
+  return proto::WAITING;
+}
+
+}  // namespace
+
+bool needs_fence(const Ending& ending) { return !never_ran(ending) && !has_succeeded(ending); }
+
+bool stands_alone(const Ending& ending) {
+  return never_ran(ending) || ending.cause() == Ending::EXITED || ending.cause() == Ending::OUTPUT_MISSING;
+}
+
+Progress judge(Placement& attempt, Pool& pool, Instant now) {
+  Job& job = *attempt.job;
+  Processor& processor = pool.at(attempt.processor());
+  const Ending& ending = attempt.ending();
+  const bool success = has_succeeded(ending) && !job.record.service();
+  // A task that was stopped to be done again is requeued even if it succeeded. One that was pre-empted keeps
+  // a success.
+  if (attempt.record.requeue() && !(success && attempt.record.preempted_for() != 0)) return proto::WAITING;
+  if (!success && has_ended(attempt.record.stop_as())) return attempt.record.stop_as();
+  if (job.record.service()) return judge_service(attempt, now);
+
+  std::vector<uint64_t>& failed_on = job.failed_on[attempt.task()];
+  if (success) {
+    pool.count_success(processor);
+    for (const uint64_t other : failed_on) pool.strike(pool.at(other));
+    return proto::SUCCEEDED;
+  }
+  if (ending.cause() != Ending::LOST) pool.count_failure(processor);
+  failed_on.push_back(processor.id());
+  if (ending.cause() == Ending::NOT_STARTED) {
+    pool.strike(processor);
+    if (failed_on.size() < kFalseStarts) return proto::WAITING;
+  }
+  TaskTable::Task task = job.tasks[attempt.task()];
+  if (task.retries >= job.record.retries()) return proto::FAILED;
+  ++task.retries;
+  job.tasks.set(attempt.task(), task);
+  return proto::WAITING;
+}
+
+}  // namespace wick::run

@@ -1,0 +1,90 @@
+#include "servers/run/job_changes.h"
+
+#include <fmt/format.h>
+
+#include "client/leases/passes.h"
+#include "servers/run/submission.h"
+#include "servers/run/wranglers.h"
+
+namespace wick::run {
+namespace {
+
+constexpr Duration kPassCheckTime = 5s;
+
+Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change) {
+  stored::Order order;
+  order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
+  order.set_frames(change.frames());
+  order.set_dependants(change.dependants());
+  if (change.admin_pass().empty()) {
+    order.set_account(job.record.account());
+  } else {
+    const Capability pass = WICK_TRY(Capability::from_wire(change.admin_pass()));
+    WICK_TRY(farm.context.session.permits().check(pass, ObjectKind::admin_pass, kWrite,
+                                                  farm.context.loop().now() + kPassCheckTime));
+  }
+  if (change.has_time_limit_ms()) order.set_time_limit_ms(change.time_limit_ms());
+  if (change.has_cores() || change.has_memory()) {
+    order.set_cores(change.has_cores() ? change.cores() : job.record.cores());
+    order.set_memory(change.has_memory() ? change.memory() : job.record.memory());
+    WICK_TRY(check_fit(farm.pool, {order.cores(), order.memory()}));
+  }
+  return order;
+}
+
+}  // namespace
+
+Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change) {
+  // Anyone may stop a removed user's job, but nothing may set it going.
+  if (change.action() != proto::JobChange::KILL && change.action() != proto::JobChange::PAUSE) {
+    const Result<void> owner = check_pass(farm.context.session, job->record.run_pass(), ObjectKind::run_pass);
+    if (is_revoked(owner))
+      return fail(Code::denied, fmt::format("job {} cannot be steered: {}", job->id(), kOwnerRemoved));
+    WICK_TRY(owner);
+    if (job->record.forgotten()) return no_such_job();
+  }
+  if (change.frames().size() > kMaxFramesText) return frames_too_long();
+  stored::Order order;
+  order.set_frames(change.frames());
+  switch (change.action()) {
+    case proto::JobChange::KILL:
+      return farm.steering.kill(job, "killed");
+    case proto::JobChange::SKIP:
+      order.set_action(stored::Order::SKIP);
+      return farm.steering.begin(job, order);
+    case proto::JobChange::RETRY:
+    case proto::JobChange::REDO:
+      return farm.steering.begin(job, WICK_TRY(order_to_run_again(farm, *job, change)));
+    case proto::JobChange::PAUSE:
+    case proto::JobChange::RESUME:
+      job->record.set_paused(change.action() == proto::JobChange::PAUSE);
+      break;
+    case proto::JobChange::SET_PRIORITY:
+      job->record.set_priority(change.priority());
+      break;
+    default:
+      return fail(Code::invalid, "this run service does not know that change; upgrade the servers");
+  }
+  job->record_changed = true;
+  farm.jobs.changed(*job);
+  farm.attempts.dispatch();
+  return job->tasks.count(proto::WAITING);
+}
+
+Result<void> rush_job(Farm& farm, const Capability& pass, const proto::Rushing& rushing) {
+  if (kind_of(pass.object) != ObjectKind::admin_pass &&
+      !WICK_TRY(is_wrangler(farm.journal, sequence_of(pass.object))))
+    return fail(Code::denied, "only an administrator or a wrangler can rush a job; see `wick wrangler`");
+  const std::shared_ptr<Job> job = WICK_TRY(farm.jobs.find(rushing.job()));
+  if (job->finished() && rushing.ahead())
+    return fail(Code::invalid, fmt::format("job {} has ended; retry it first", job->id()));
+  job->record.set_rushed_at(rushing.ahead() ? static_cast<uint64_t>(farm.journal.time().count()) + 1 : 0);
+  job->record.set_preempts(rushing.ahead() && rushing.preempt());
+  job->record_changed = true;
+  farm.jobs.changed(*job);
+  farm.attempts.dispatch();
+  farm.attempts.preempt();
+  return {};
+}
+
+}  // namespace wick::run

@@ -1,0 +1,13 @@
+// Changes that users make to a job. Each may block, but not once it has changed anything.
+#pragma once
+
+#include "servers/run/farm.h"
+
+namespace wick::run {
+
+// Returns how many tasks it changed.
+Result<uint32_t> change_job(Farm& farm, const std::shared_ptr<Job>& job, const proto::JobChange& change);
+// `pass` must be an administrator's or a wrangler's.
+Result<void> rush_job(Farm& farm, const Capability& pass, const proto::Rushing& rushing);
+
+}  // namespace wick::run

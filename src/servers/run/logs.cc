@@ -1,0 +1,115 @@
+#include "servers/run/logs.h"
+
+#include "protocol/file.wick.h"
+#include "protocol/process_objects.h"
+#include "servers/run/keys.h"
+
+namespace wick::run {
+namespace {
+
+constexpr Duration kKeepTimeout = 2s;
+constexpr Duration kDestroyTimeout = 10s;
+constexpr size_t kPiecesPerPage = 64;
+
+std::array<proto::Log*, 2> logs_of(proto::Ending& ending) {
+  return {ending.mutable_out(), ending.mutable_err()};
+}
+
+std::optional<Capability> file_of(const proto::Log& log) {
+  const Result<Capability> file = Capability::from_wire(log.file());
+  if (!file || kind_of(file->object) != ObjectKind::file) return std::nullopt;
+  return *file;
+}
+
+bool is_gone(const Error& error) {
+  return error.code == Code::not_found || error.code == Code::bad_capability || error.code == Code::denied;
+}
+
+proto::Attempt record_of(const proto::Ending& ending) {
+  proto::Attempt record;
+  *record.mutable_ending()->mutable_out() = ending.out();
+  *record.mutable_ending()->mutable_err() = ending.err();
+  return record;
+}
+
+Result<void> keep_files(Kernel& kernel, Journal& journal, const std::string& noted_at,
+                        proto::Ending& ending) {
+  // An oversized log is cut and not refused, or the processor would send it for ever.
+  for (proto::Log* log : logs_of(ending)) {
+    for (std::string* text : {log->mutable_text(), log->mutable_file()})
+      text->resize(std::min(text->size(), kInlineLog));
+  }
+  if (ending.out().file().empty() && ending.err().file().empty()) return {};
+  proto::Attempt files = record_of(ending);
+  for (proto::Log* log : logs_of(*files.mutable_ending())) {
+    if (!log->file().empty()) log->clear_text();
+  }
+  journal.put(noted_at, files);
+  WICK_TRY(journal.flush());
+  for (proto::Log* log : logs_of(ending)) {
+    const std::optional<Capability> file = file_of(*log);
+    if (!file || log->text().empty()) continue;
+    const auto kept = proto::FileCatalogueStub(kernel).keep(*file, {}, {kernel.loop().now() + kKeepTimeout});
+    if (!kept && !is_gone(kept.error())) return fail(Code::unavailable, kept.error().message);
+    kept ? log->clear_text() : log->clear_file();
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> keep_logs(Kernel& kernel, Journal& journal, const Placement& attempt, proto::Ending& ending) {
+  return keep_files(kernel, journal, key(Table::logs, attempt.job->id(), attempt.epoch()), ending);
+}
+
+Result<void> keep_piece(Kernel& kernel, Journal& journal, Placement& attempt, const proto::LogPiece& piece) {
+  proto::Ending logs;
+  *logs.mutable_out() = piece.out();
+  *logs.mutable_err() = piece.err();
+  const uint64_t job = attempt.job->id();
+  const std::string stored_at =
+      key(Table::piece, job, attempt.epoch(), piece.out().size() + piece.err().size());
+  attempt.may_have_pieces = true;
+  WICK_TRY(keep_files(kernel, journal, stored_at, logs));
+  journal.put(stored_at, record_of(logs));
+  // The sweeper may have erased this attempt's pieces while the files were being kept, so they are marked
+  // again.
+  if (attempt.stage == Placement::Stage::gone && attempt.ending().cause() != proto::Ending::LOST)
+    journal.put(key(Table::spent_pieces, job, attempt.epoch()));
+  return {};
+}
+
+Result<proto::LogPiecePage> list_pieces(Journal& journal, const Job& job, const proto::LogPieceQuery& query) {
+  proto::LogPiecePage page;
+  const auto add = [&](std::string_view, std::string_view bytes) {
+    proto::Ending logs = parse_record<proto::Attempt>(bytes).ending();
+    restrict_logs(logs);
+    proto::LogPiece& piece = *page.add_pieces();
+    *piece.mutable_out() = logs.out();
+    *piece.mutable_err() = logs.err();
+  };
+  WICK_TRY(journal.pace());
+  WICK_TRY(journal.scan(key(Table::piece, job.id(), query.epoch(), query.after()) + '\0',
+                        prefix_end(key(Table::piece, job.id(), query.epoch())), kPiecesPerPage, add));
+  return page;
+}
+
+void restrict_logs(proto::Ending& ending) {
+  for (proto::Log* log : logs_of(ending)) {
+    const Result<Capability> file = Capability::from_wire(log->file());
+    const std::optional<Capability> readable = file ? file->restricted(kRead) : std::nullopt;
+    log->set_file(readable ? readable->wire() : "");
+  }
+}
+
+Result<void> destroy_logs(Kernel& kernel, const proto::Ending& ending) {
+  for (const proto::Log* log : {&ending.out(), &ending.err()}) {
+    const std::optional<Capability> file = file_of(*log);
+    if (!file) continue;
+    const Result<void> destroyed = object::destroy(kernel, *file, kernel.loop().now() + kDestroyTimeout);
+    if (!destroyed && !is_gone(destroyed.error())) return destroyed;
+  }
+  return {};
+}
+
+}  // namespace wick::run

@@ -1,0 +1,56 @@
+#include "servers/run/service_watch.h"
+
+#include "protocol/process.wick.h"
+#include "protocol/process_objects.h"
+#include "protocol/safety_times.h"
+
+namespace wick::run {
+namespace {
+
+constexpr Duration kTick = 250ms;
+constexpr int kTicksOfSilence = 6;
+static_assert((kTicksOfSilence + 1) * kTick + kCacheLease + kPortLease + 1s <= 5s,
+              "a service must be back within 5 s of its processor's loss, with a second to start in");
+
+}  // namespace
+
+void ServiceWatch::start() {
+  threads_.spawn([this] {
+    for (const Group& group = context_.replicas.group(kRunGroup);; context_.loop().sleep_for(kTick)) {
+      if (!group.leading()) continue;
+      std::erase_if(unanswered_, [&](const auto& each) { return pool_.at(each.first).services == 0; });
+      for (auto& [id, processor] : pool_.all()) {
+        if (processor.services > 0) tick(processor);
+      }
+    }
+  });
+}
+
+void ServiceWatch::tick(Processor& processor) {
+  const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence;
+  context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
+  threads_.spawn([this, id = processor.id(), server = processor.capability(kPoolObject)] {
+    const Instant deadline = context_.loop().now() + kTicksOfSilence * kTick;
+    if (proto::ProcessStub(context_.kernel()).prepare(server, {}, {deadline})) unanswered_.erase(id);
+  });
+  if (!silent && !processor.record.draining()) return;
+
+  for (const auto& [slot, epoch] : std::map(processor.epochs)) {
+    const std::shared_ptr<Placement> attempt = attempts_.find(epoch);
+    if (!attempt || attempt->need.kind != Need::Kind::service || attempt->has_ended()) continue;
+    // A service stays if no other processor would take it, since it may still be serving where it is.
+    const auto would_take_it = [&](const Processor& other) {
+      return &other != &processor && other.can_run(attempt->job->record) && other.has_room(attempt->need);
+    };
+    if (!pool_.any_up(would_take_it)) continue;
+    if (silent) {
+      processor.answering = false;
+      pool_.update(processor);
+      attempts_.lose(attempt, "went silent");
+    } else if (!attempt->stopping()) {
+      attempts_.stop(epoch, proto::WAITING);
+    }
+  }
+}
+
+}  // namespace wick::run

@@ -1,0 +1,210 @@
+#include "servers/run/steering.h"
+
+#include "servers/run/dependencies.h"
+
+namespace wick::run {
+namespace {
+
+using Order = stored::Order;
+
+// Whether the order can undo a failure, and so make finished jobs unfinished again.
+bool revives(const Order& order) { return order.action() != Order::KILL; }
+
+bool changes_needs(const Order& order) {
+  return order.has_cores() || order.has_memory() || order.has_time_limit_ms();
+}
+
+void queue_again(Job& job, uint32_t task) {
+  job.tasks.set(task, {.state = proto::WAITING, .attempts = job.tasks[task].attempts});
+}
+
+}  // namespace
+
+std::optional<Progress> Steering::Pass::outcome(const Job& job, uint32_t task) const {
+  if (!frames.empty()) {
+    const auto [first, end] = overlapping(frames, job.chunks()[task]);
+    if (first >= end) return std::nullopt;
+  }
+  const Progress state = job.tasks[task].state;
+  const auto when = [](bool holds, Progress next) { return holds ? std::optional(next) : std::nullopt; };
+  switch (order.action()) {
+    case Order::KILL:
+      return when(!has_ended(state) || state == proto::CANCELLED, proto::KILLED);
+    case Order::SKIP:
+      return when(!is_done(state), proto::SKIPPED);
+    case Order::RETRY:
+      return when(has_ended(state) && !is_done(state), proto::WAITING);
+    default:
+      return when(has_ended(state), proto::WAITING);
+  }
+}
+
+void Steering::resume(const std::vector<std::shared_ptr<Job>>& jobs) {
+  for (const std::shared_ptr<Job>& job : jobs) start_thread(job, job->tasks.all());
+}
+
+void Steering::close() {
+  threads_.cancel();
+  ended_.notify_all();
+}
+
+Result<uint32_t> Steering::kill(const std::shared_ptr<Job>& job, std::string why) {
+  Order order;
+  order.set_action(Order::KILL);
+  order.set_why(std::move(why));
+  return begin(job, order);
+}
+
+Result<uint32_t> Steering::count(const Job& job, const Pass& pass) {
+  uint32_t changed = 0;
+  for (Span rest = job.tasks.all(); !rest.empty();) {
+    WICK_TRY(journal_.pace());
+    const Span slice = rest.take(kSlice);
+    journal_.charge(kJobCost + slice.end - slice.first);
+    for (uint32_t task = slice.first; task < slice.end; ++task) changed += pass.outcome(job, task) ? 1 : 0;
+  }
+  return changed;
+}
+
+Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& order) {
+  if (!order.frames().empty() && job->chunks().empty()) return fail(Code::invalid, "the job has no frames");
+  const Pass pass{order, WICK_TRY(read_frames(loop_, order.frames(), UINT32_MAX))};
+  const Job::Parents parents = WICK_TRY(jobs_.find_parents(job->record));
+  uint32_t changed = 0;
+  do {
+    wait_until_settled(*job);
+    changed = WICK_TRY(count(*job, pass));
+  } while (job->record.has_order());
+  if (job->record.forgotten()) return no_such_job();
+  if (changed == 0 && (job->finished() || !changes_needs(order))) return 0;
+
+  Span rest = job->tasks.all();
+  jobs_.amend(*job, parents, [&] {
+    *job->record.mutable_order() = order;
+    if (order.action() != Order::SKIP) job->record.set_why(order.why());
+    if (order.has_cores()) job->record.set_cores(order.cores());
+    if (order.has_memory()) job->record.set_memory(order.memory());
+    if (order.has_time_limit_ms()) job->record.set_time_limit_ms(order.time_limit_ms());
+    job->record_changed = true;
+  });
+  apply(*job, pass, rest.take(kSlice));
+  if (rest.empty() && !revives(order)) {
+    end(*job);
+  } else {
+    start_thread(job, rest);
+  }
+  return changed;
+}
+
+void Steering::apply(Job& job, const Pass& pass, Span slice) {
+  journal_.charge(slice.end - slice.first);
+  for (uint32_t task = slice.first; task < slice.end; ++task) {
+    const std::optional<Progress> next = pass.outcome(job, task);
+    if (!next) continue;
+    if (job.tasks[task].state == proto::RUNNING) {
+      attempts_.stop(job.running.at(task), *next);
+    } else if (next == proto::WAITING) {
+      queue_again(job, task);
+    } else {
+      job.set_state(task, *next);
+    }
+  }
+  jobs_.review(job, slice);
+}
+
+void Steering::start_thread(const std::shared_ptr<Job>& job, Span rest) {
+  if (revives(job->record.order())) reviving_[job->id()] = ++begun_;
+  threads_.spawn([this, job, rest] {
+    // It fails only if this server has stopped leading, and then the next reign must take the order over.
+    if (!carry_out(*job, rest)) return journal_.close();
+    end(*job);
+    std::ignore = journal_.flush();
+  });
+}
+
+Result<void> Steering::carry_out(Job& job, Span rest) {
+  const Order& order = job.record.order();
+  const Pass pass{order, WICK_TRY(read_frames(loop_, order.frames(), UINT32_MAX))};
+  while (!rest.empty()) {
+    WICK_TRY(journal_.pace());
+    apply(job, pass, rest.take(kSlice));
+  }
+  if (revives(order)) WICK_TRY(review_descendants(job));
+  return {};
+}
+
+// A parent's id is always lower than its child's, so in this order each is reviewed once, after its parents.
+// Jobs that do not change are passed through too: an earlier leader may have got only as far as them.
+Result<void> Steering::review_descendants(const Job& job) {
+  std::set<uint64_t> pending;
+  const auto note = [&](uint64_t child) { pending.insert(child); };
+  WICK_TRY(jobs_.list_children(job, note));
+  while (!pending.empty()) {
+    WICK_TRY(journal_.pace());
+    const Result<std::shared_ptr<Job>> found = jobs_.find(pending.extract(pending.begin()).value());
+    if (!found && found.error().code == Code::not_found) continue;
+    const std::shared_ptr<Job> descendant = WICK_TRY(found);
+    WICK_TRY(review_descendant(*descendant, job.record.order()));
+    WICK_TRY(jobs_.list_children(*descendant, note));
+  }
+  return {};
+}
+
+Result<void> Steering::review_descendant(Job& job, const Order& order) {
+  const bool redo = order.dependants() && (order.account() == 0 || order.account() == job.record.account());
+  if (job.finished() && job.tasks.count(proto::CANCELLED) == 0 && !redo) return {};
+  const Job::Parents parents = WICK_TRY(jobs_.find_parents(job.record));
+  for (Span rest = job.tasks.all(); !rest.empty();) {
+    WICK_TRY(journal_.pace());
+    if (job.record.forgotten()) return {};
+    jobs_.amend(job, parents, [&] {
+      const uint32_t first = rest.first;
+      journal_.charge(review_slice(job, rest));
+      if (redo) redo_stale(job, {first, rest.first});
+    });
+    attempts_.dispatch();
+  }
+  return {};
+}
+
+// Requeues the tasks that have run although a prerequisite is now unfinished, since they were made from what
+// is being done again.
+void Steering::redo_stale(Job& job, Span slice) {
+  const Prerequisites prerequisites(job);
+  for (uint32_t task = slice.first; task < slice.end; ++task) {
+    const Progress state = job.tasks[task].state;
+    const bool has_run = state == proto::RUNNING || state == proto::SUCCEEDED || state == proto::FAILED;
+    if (!has_run || prerequisites.of(task).verdict != Verdict::pending) continue;
+    if (state != proto::RUNNING) {
+      queue_again(job, task);
+      continue;
+    }
+    attempts_.find(job.running.at(task))->record.clear_preempted_for();
+    attempts_.stop(job.running.at(task), proto::WAITING);
+  }
+}
+
+void Steering::end(Job& job) {
+  reviving_.erase(job.id());
+  job.record.clear_order();
+  job.record_changed = true;
+  jobs_.changed(job);
+  attempts_.dispatch();
+  ended_.notify_all();
+}
+
+void Steering::wait_until_settled(const Job& job) {
+  const auto unsettled = [&, begun = begun_] {
+    if (journal_.closed()) return false;
+    if (job.record.has_order()) return true;
+    // Other jobs may seem to be waiting for a moment too long, but an ending that is taken back would
+    // mislead.
+    if (job.record.parents().empty() || (!job.finished() && job.tasks.count(proto::CANCELLED) == 0))
+      return false;
+    return std::any_of(reviving_.begin(), reviving_.lower_bound(job.id()),
+                       [&](const auto& each) { return each.second <= begun; });
+  };
+  ended_.wait_for([&] { return !unsettled(); });
+}
+
+}  // namespace wick::run

@@ -1,0 +1,150 @@
+#include "servers/storage/chunk_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kOpenWait = 2s;
+constexpr Duration kStallTime = 400ms;
+constexpr Duration kMeasureEvery = 1s;
+// Together these bound how much a restart must read again.
+constexpr Duration kFlushEvery = 2s;
+constexpr uint64_t kFlushBytes = 32 << 20;
+constexpr int kTurnsBeforeReleasesAreFlushed = 5;
+constexpr int kTurnsBetweenRereads = 5;
+
+uint64_t reserve_of(uint64_t total) { return std::min<uint64_t>(total / 8, uint64_t{2} << 30); }
+
+// Compacting one volume must fit well within the disk's reserve.
+uint64_t volume_limit_of(uint64_t total) { return reserve_of(total) / 8; }
+
+}  // namespace
+
+ChunkStore::Access::~Access() {
+  if (chunk_store_ != nullptr && --chunk_store_->users_ == 0 && !chunk_store_->open_)
+    chunk_store_->changed_.notify_all();
+}
+
+ChunkStore::ChunkStore(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self)
+    : loop_(loop),
+      disk_(disk),
+      changed_(loop),
+      volumes_(loop, disk, keys, self,
+               [this](VolumeId volume, uint64_t end, std::span<const Record> records) {
+                 for (const Record& record : records)
+                   unflushed_bytes_ += kRecordHeaderSize + record.location.size;
+                 return index_->add(volume, end, records);
+               }),
+      threads_(loop) {
+  threads_.spawn([this] { keep_open(); });
+}
+
+Result<ChunkStore::Access> ChunkStore::access() {
+  if (!open_ && !changed_.wait_for([&] { return open_; }, loop_.now() + kOpenWait)) {
+    return fail(Code::unavailable, "a server is still reading its volumes");
+  }
+  return Access(*this);
+}
+
+void ChunkStore::flush_index_soon() { unflushed_bytes_ = std::max(unflushed_bytes_, kFlushBytes); }
+
+bool ChunkStore::stalled() const { return !open_ || volumes_.stalled_for() > kStallTime; }
+
+void ChunkStore::keep_open() {
+  while (true) {
+    const Result<void> opened = open();
+    if (opened) tend();
+    const bool damaged = (!opened && opened.error().code == Code::corrupt) || (index_ && index_->damaged());
+    index_.reset();
+    if (damaged) {
+      spdlog::warn("rebuilding the index of files: {}", opened ? "it is damaged" : opened.error().message);
+      ++loop_.counter("file_index_rebuilds_total");
+      std::ignore = disk_.remove(ChunkIndex::kName);
+      loop_.sleep_for(100ms);
+    } else if (!opened) {
+      spdlog::warn("cannot open the index of files: {}", opened.error().message);
+      loop_.sleep_for(5s);
+    }
+  }
+}
+
+// Keeps the store open until its index is damaged, or could list more.
+void ChunkStore::tend() {
+  open_ = true;
+  ++openings_;
+  changed_.notify_all();
+  if (in_doubt()) spdlog::error("parts of {} volumes cannot be read", volumes_.gaps().size());
+  for (int turn = 1; !index_->damaged() && (turn % kTurnsBetweenRereads != 0 || !volumes_.can_read_a_gap());
+       ++turn) {
+    loop_.sleep_for(kFlushEvery);
+    const bool release_waits = turn % kTurnsBeforeReleasesAreFlushed == 0 && index_->has_unflushed_release();
+    if (unflushed_bytes_ < kFlushBytes && !release_waits) continue;
+    unflushed_bytes_ = 0;
+    std::ignore = index_->flush();
+  }
+  open_ = false;
+  changed_.wait_for([&] { return users_ == 0; });
+}
+
+Result<void> ChunkStore::open() {
+  // Only the index can be rebuilt, so a volume's error must not be mistaken for damage to the index.
+  if (const Result<void> loaded = volumes_.load(volume_limit_of(WICK_TRY(space()).total)); !loaded)
+    return fail(Code::io, loaded.error().message);
+  return outlast_failure(loop_, disk_, always, [this] { return open_index(); });
+}
+
+Result<void> ChunkStore::open_index() {
+  index_.reset();
+  index_ = std::make_unique<ChunkIndex>(loop_, disk_, WICK_TRY(disk_.open_store(ChunkIndex::kName)));
+  std::map<VolumeId, uint64_t> ends = WICK_TRY(index_->indexed_ends());
+  for (const auto& [volume, end] : ends) {
+    const auto found = volumes_.sizes().find(volume);
+    if (found == volumes_.sizes().end() ? !volumes_.gaps().contains(volume) : found->second < end) {
+      return fail(Code::corrupt, "it lists bytes that are not in the volumes");
+    }
+  }
+  for (const auto& [volume, size] : volumes_.sizes()) {
+    if (ends[volume] < size) WICK_TRY(replay(volume, ends[volume]));
+  }
+  return {};
+}
+
+Result<void> ChunkStore::replay(VolumeId volume, uint64_t from) {
+  unflushed_bytes_ += volumes_.sizes().at(volume) - from;
+  return volumes_.replay(volume, from,
+                         [&](VolumeId, uint64_t end, std::span<const Record> found) -> Result<void> {
+                           // Volumes are replayed in no particular order, but a blob's stamp must never go
+                           // down.
+                           std::vector<Record> records(found.begin(), found.end());
+                           for (Record& record : records) {
+                             if (!record.is_root()) continue;
+                             const std::optional<Seal> seal = WICK_TRY(index_->seal_of(record.blob));
+                             if (seal) record.stamp = std::max(record.stamp, seal->stamp);
+                           }
+                           return index_->add(volume, end, records);
+                         });
+}
+
+Result<DiskSpace> ChunkStore::space() {
+  measured_at_ = loop_.now();
+  measured_ = WICK_TRY(disk_.space());
+  free_ = measured_.free - std::min(measured_.free, reserve_of(measured_.total));
+  return DiskSpace{measured_.total, free_};
+}
+
+Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes) {
+  if (loop_.now() >= measured_at_ + kMeasureEvery || free_ < 2 * (promised_ + bytes)) WICK_TRY(space());
+  if (free_ < promised_ + bytes) {
+    return fail(Code::no_space,
+                "fewer than two servers have room for the file; remove files and `wick forget` them, or add "
+                "a server");
+  }
+  promised_ += bytes;
+  return std::shared_ptr<void>(this, [this, bytes](void*) {
+    promised_ -= bytes;
+    free_ -= std::min(free_, bytes);
+  });
+}
+
+}  // namespace wick::files

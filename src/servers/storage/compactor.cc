@@ -1,0 +1,117 @@
+// Nothing counts a volume's garbage as it accrues. One pass over the index finds the wasteful volumes, and a
+// second, once they take no more writes, lists everything in them that must move.
+#include "servers/storage/compactor.h"
+
+#include <ranges>
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kCheckEvery = 2s;
+// Catches garbage that no erasure accounts for, such as chunks that were sent twice.
+constexpr Duration kFullCheckEvery = 1h;
+constexpr Duration kFirstCheckAfter = 10s;
+constexpr Duration kCheckAgainAfter = 30s;
+constexpr size_t kMaxMovesPerRound = 1 << 18;
+constexpr size_t kMoveWidth = 64;
+
+struct Live {
+  uint64_t bytes = 0;
+  size_t chunks = 0;
+  // Only full chunks are shared, and no two of those start within one chunk's length of the volume.
+  std::vector<bool> full_chunks;
+};
+
+using Moves = std::map<VolumeId, std::deque<Indexed>>;
+
+Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkStore::Access& access) {
+  const std::map<VolumeId, uint64_t> sizes = access.volumes().sizes();
+  std::map<VolumeId, Live> live;
+  WICK_TRY(access.index().visit_all(loop, [&](const Indexed& entry) {
+    Live& volume = live[entry.location.volume];
+    ++volume.chunks;
+    if (entry.location.size == kChunkSize) {
+      const size_t slot = entry.location.offset / kChunkSize;
+      volume.full_chunks.resize(std::max(volume.full_chunks.size(), slot + 1));
+      if (volume.full_chunks[slot]) return;
+      volume.full_chunks[slot] = true;
+    }
+    volume.bytes += kRecordHeaderSize + entry.location.size;
+  }));
+  const uint64_t tolerated_share = chunk_store.nearly_full() ? 32 : 4;
+  Moves moves;
+  size_t chunks = 0;
+  for (const auto& [volume, size] : sizes) {
+    const bool wasteful = live[volume].bytes + size / tolerated_share < size || size == 0;
+    if (access.volumes().gaps().contains(volume) ? chunk_store.in_doubt() : !wasteful) continue;
+    if (chunks > 0 && chunks + live[volume].chunks > kMaxMovesPerRound) continue;
+    chunks += live[volume].chunks;
+    moves[volume];
+  }
+  return moves;
+}
+
+// Returns how many volumes it removed.
+Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
+  // Held throughout, since a rebuilt index could point into the chosen volumes again.
+  const ChunkStore::Access access = WICK_TRY(holdings.chunk_store().access());
+  if (!holdings.shared_chunks().recovered()) return fail(Code::unavailable);
+  Moves moves = WICK_TRY(choose_volumes(loop, holdings.chunk_store(), access));
+  if (moves.empty()) return 0;
+  const auto chosen = moves | std::views::keys;
+  const std::shared_ptr<void> withheld = holdings.shared_chunks().withhold({chosen.begin(), chosen.end()});
+  for (const VolumeId volume : chosen) access.volumes().close(volume);
+  WICK_TRY(access.index().visit_all(loop, [&](const Indexed& entry) {
+    if (const auto found = moves.find(entry.location.volume); found != moves.end())
+      found->second.push_back(entry);
+  }));
+
+  std::vector<Moves::value_type*> order;
+  for (auto& move : moves) order.push_back(&move);
+  std::ranges::sort(order, {}, [](const auto* move) { return move->second.size(); });
+  size_t removed = 0;
+  for (auto* move : order) {
+    std::vector<std::vector<Indexed>> chunks;  // The lines of each, in the volume's order.
+    loop.offload([&] {
+      std::ranges::sort(move->second, {}, [](const Indexed& entry) { return entry.location.offset; });
+      for (const Indexed& entry : std::exchange(move->second, {})) {
+        if (chunks.empty() || chunks.back().front().location != entry.location) chunks.emplace_back();
+        chunks.back().push_back(entry);
+      }
+    });
+    if (!parallel_for(loop, chunks.size(), kMoveWidth,
+                      [&](size_t index) { return holdings.relocate(chunks[index]); })) {
+      continue;
+    }
+    WICK_TRY(access.index().forget_volume(move->first));
+    // Without this flush, a crash could bring back an index that points into the removed volume.
+    WICK_TRY(access.index().flush());
+    WICK_TRY(access.volumes().remove(move->first));
+    ++loop.counter("file_volumes_compacted_total");
+    ++removed;
+  }
+  return removed;
+}
+
+}  // namespace
+
+void compact_volumes(Loop& loop, Holdings& holdings, const std::function<bool()>& is_whole) {
+  uint64_t garbage = 0;
+  Instant full_check = loop.now() + kFirstCheckAfter;
+  while (true) {
+    loop.sleep_for(kCheckEvery);
+    if (holdings.chunk_store().in_doubt() && is_whole()) {
+      holdings.chunk_store().note_whole();
+      full_check = loop.now();
+    }
+    garbage += holdings.take_erased_bytes();
+    const uint64_t worthwhile =
+        holdings.chunk_store().nearly_full() ? 0 : holdings.chunk_store().stored() / 100;
+    if (garbage <= worthwhile && loop.now() < full_check) continue;
+    garbage = 0;
+    const Result<size_t> removed = compact_once(loop, holdings);
+    full_check = loop.now() + (removed == 0U ? kFullCheckEvery : kCheckAgainAfter);
+  }
+}
+
+}  // namespace wick::files

@@ -1,0 +1,112 @@
+// The blobs that this server holds. A blob gathers chunks until it is sealed, which checks that its whole
+// tree is on the disk and earns a receipt.
+//
+// Each receipt has a stamp from this server's own clock, which is stored with the blob. A sealed blob is
+// erased only once every group refuses receipts with that stamp and none lists the blob (see audit.h).
+// An unsealed one has no receipts, so it can go whenever its writer has.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <unordered_set>
+
+#include "servers/storage/shared_chunks.h"
+
+namespace wick::files {
+
+// Who the room on the disk is for. Mending and compaction may use the reserve.
+enum class Need : uint8_t { ordinary, upkeep };
+
+class Holdings {
+ public:
+  Holdings(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self);
+
+  ChunkStore& chunk_store() { return chunk_store_; }
+  SharedChunks& shared_chunks() { return shared_chunks_; }
+  // Tells this start's receipts from earlier ones, which may be for a disk that has gone.
+  uint64_t run() const { return run_; }
+
+  // Both block until the chunks are synced. Their hashes must have been computed or checked here.
+  Result<void> put(const BlobId& blob, std::span<const Chunk> chunks, Need need, Lane lane = Lane::bulk);
+  // Blocks until these chunks have been put. False if the deadline comes first.
+  Result<bool> await_chunks(const BlobId& blob, std::span<const Hash> hashes, Instant deadline);
+  // The last chunk is the root. `corrupt` if any chunk of the tree is neither here nor among these.
+  Result<proto::Receipt> seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks, Need need);
+
+  // As `SharedChunks::borrow`.
+  Result<std::vector<bool>> borrow(const BlobId& blob, const BlobId& lender, std::span<const Hash> hashes);
+
+  // Unverified. `corrupt` if it is not here.
+  Result<Bytes> read(const BlobId& blob, const Hash& hash);
+  Result<Bytes> read_verified(const BlobId& blob, const Hash& hash);
+
+  // Its writer is still there, or has gone.
+  Result<void> keep(const BlobId& blob);
+  Result<void> release(const BlobId& blob);
+  // Records that a silent writer has gone, so that the next start need not wait for it again.
+  Result<void> release_if_idle(const Seal& seal);
+  // How many uploads have a live writer who has yet to seal or release them. It may block.
+  uint64_t open_uploads();
+
+  // Stamps are nanoseconds. They start from the wall clock, but nothing is lost if that is wrong.
+  uint64_t stamp_now() const;
+  uint64_t newest_stamp() const { return newest_stamp_; }
+  // Whether this run may have given the stamp, going by the wall clock alone.
+  bool is_by_wall_clock(uint64_t stamp) const;
+  // For a stamp that this server has given, perhaps in a run whose clock was ahead.
+  void note_stamp(uint64_t stamp);
+  void advance_clock_to(uint64_t stamp);
+  // When the clock last started or jumped.
+  Instant clock_set_at() const { return clock_set_at_; }
+
+  // Does nothing if the blob has been sealed again, or if a draft still reads from it.
+  Result<void> erase(const Seal& seal);
+  // Drops abandoned uploads, and chunks that were overwritten before their blob was sealed. Returns the
+  // sealed blobs that lack chunks.
+  Result<std::vector<BlobId>> tidy();
+  // Writes a chunk again elsewhere, once, for those of these lines that still have its location.
+  Result<void> relocate(std::span<const Indexed> sharers);
+  // Since the last call.
+  uint64_t take_erased_bytes() { return std::exchange(erased_bytes_, 0); }
+
+ private:
+  // A file may have millions of chunks, and a deque never has to move them all in one step.
+  using Hashes = std::deque<Hash>;
+  struct Writer {
+    Instant heard;
+    bool sealed = false;  // It has been sealed since its writer was last heard from.
+  };
+  using Locked = std::shared_ptr<void>;
+
+  Locked lock(const BlobId& blob);
+  Duration idle_time(const BlobId& blob) const;
+  bool writer_has_gone(const Seal& seal) const;
+  Result<void> append(const ChunkStore::Access& access, std::vector<Record> records, Lane lane, Need need);
+  void sweep_writers(const std::function<void(const Writer&)>& visit);
+  Result<void> check_tree(ChunkIndex& index, const BlobSummary& blob, const Bytes& root,
+                          std::span<const Chunk> arriving, Hashes* below = nullptr);
+  Result<void> erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
+                            const std::optional<Seal>& seal);
+  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash);
+  Result<void> tidy_one(const BlobId& blob);
+
+  Loop& loop_;
+  ServerId self_;
+  uint64_t run_ = loop_.random_below(UINT64_MAX) + 1;
+  Signer signer_;
+  Instant started_;
+  Instant clock_set_at_ = started_;
+  uint64_t first_stamp_;
+  uint64_t clock_offset_;
+  uint64_t newest_stamp_;
+  uint64_t erased_bytes_ = 0;
+  std::map<BlobId, Writer> writers_;
+  std::unordered_set<BlobId, FirstWord> locked_;
+  Signal unlocked_;
+  Signal chunks_put_{loop_};
+  ChunkStore chunk_store_;
+  SharedChunks shared_chunks_{loop_, chunk_store_};
+};
+
+}  // namespace wick::files

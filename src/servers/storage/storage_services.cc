@@ -1,0 +1,337 @@
+#include "servers/storage/storage_services.h"
+
+#include "client/files/file_cache.h"
+#include "client/files/staging.h"
+#include "client/leases/leases.h"
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
+#include "servers/common/callers.h"
+
+namespace wick::files {
+namespace {
+
+constexpr int kMaxChunksStored = 64;
+constexpr int kMaxChunksRead = 256;
+constexpr size_t kMaxBytesRead = 4 << 20;
+constexpr size_t kMaxSecretSize = 64;
+constexpr size_t kReadWidth = 16;
+// After this a seal fails for lack of a chunk, and its writer sends that again.
+constexpr Duration kAwaitTime = 100ms;
+
+Result<std::vector<Chunk>> chunks_in(const Bytes& bulk, const proto::StoreRequest& request, Hasher& hasher) {
+  const auto malformed = [] { return fail(Code::invalid, "the upload's chunks are malformed"); };
+  if (request.sizes().empty() || std::max(request.sizes_size(), request.awaited_size()) > kMaxChunksStored)
+    return malformed();
+  std::vector<Bytes> parts;
+  size_t offset = 0;
+  for (const uint32_t size : request.sizes()) {
+    if (size > kChunkSize) return malformed();
+    parts.push_back(bulk.slice(offset, size));
+    offset += size;
+  }
+  if (offset != bulk.size()) return malformed();
+  const bool streams = request.in_long_stream() && request.seal_size() == 0;
+  const std::vector<Hash> hashes = streams ? hasher.hash_in_stream(parts) : hasher.hash_all(parts);
+  std::vector<Chunk> chunks;
+  chunks.reserve(parts.size());
+  for (size_t index = 0; index < parts.size(); ++index) chunks.push_back({hashes[index], parts[index]});
+  return chunks;
+}
+
+Result<std::vector<Hash>> hashes_in(const google::protobuf::RepeatedPtrField<std::string>& fields) {
+  std::vector<Hash> hashes;
+  for (const std::string& field : fields) hashes.push_back(WICK_TRY(fixed_field<Hash>(field)));
+  return hashes;
+}
+
+Result<BlobId> blob_named(std::string_view secret) {
+  if (secret.size() > kMaxSecretSize) return fail(Code::invalid, "the upload's secret is too long");
+  return blob_of(secret);
+}
+
+// Replaces `io`, which a writer would take to mean that its own machine had refused. It should wait out a
+// server's disk, or avoid that server.
+template <typename Value>
+Result<Value> for_writer(Result<Value> result) {
+  if (!result && result.error().code == Code::io) result.error().code = Code::unavailable;
+  return result;
+}
+
+}  // namespace
+
+Storage::Storage(ServerContext& context, Holdings& holdings, Repairer& repairer)
+    : StorageService(context.keys.mint()),
+      context_(context),
+      holdings_(holdings),
+      repairer_(repairer),
+      signer_(context.keys),
+      tracker_(context.loop()),
+      readers_(context.loop(), 1) {}
+
+Result<void> Storage::permit(const Capability& capability, ObjectKind kind, Rights needed) {
+  Result<void> verdict =
+      context_.session.permits().check(capability, kind, needed, context_.loop().now() + kPermitTime);
+  if (!verdict && verdict.error().code == Code::timeout)
+    return fail(Code::unavailable, verdict.error().message);
+  return verdict;
+}
+
+Result<void> Storage::verify(Call& call) {
+  if (call.operation == kProbeCall) return {};
+  if (call.operation == kReadCall) {
+    WICK_TRY(admit_caller(context_, call));
+    return {};
+  }
+  if (call.operation == kExpectCall) return context_.keys.require_server(call.capability);
+  if (kind_of(call.object()) == ObjectKind::server_pass) return context_.keys.require_server(call.capability);
+  return permit(call.capability, ObjectKind::file_pass, kWrite);
+}
+
+Result<void> Storage::relay(proto::StoreRequest request, const Bytes& bulk) {
+  const proto::ServerRecord* other = find_server(*context_.session.locator().known(), request.relay_to());
+  if (other == nullptr) return fail(Code::unavailable);
+  const Via via{context_.loop().now() + kRelayTime, WICK_TRY(Port::from_wire(other->port())), bulk};
+  request.clear_relay_to();
+  // Through a courier, a long stream stays off both servers' first loops.
+  Kernel& kernel = context_.session.file_cache().couriers.kernel_for(other->id(), bulk.size(),
+                                                                     request.in_long_stream() ? SIZE_MAX : 0);
+  WICK_TRY(proto::StorageStub(kernel).store(context_.keys.server_pass(), request, via));
+  return {};
+}
+
+// A root is written only after all its chunks have been synced. If that means waiting, the seal's other
+// chunks are stored meanwhile. Returns those that are left for the seal.
+Result<std::span<const Chunk>> Storage::await_others(const BlobId& blob, std::span<const Chunk> chunks,
+                                                     std::span<const Hash> awaited) {
+  const Instant now = context_.loop().now();
+  if (awaited.empty() || WICK_TRY(holdings_.await_chunks(blob, awaited, now))) return chunks;
+  if (chunks.size() > 1) WICK_TRY(holdings_.put(blob, chunks.first(chunks.size() - 1), Need::ordinary));
+  WICK_TRY(holdings_.await_chunks(blob, awaited, now + kAwaitTime));
+  return chunks.last(1);
+}
+
+Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& request) {
+  if (request.seal_size() > kMaxFileSize) return fail(Code::too_large, "a file can be at most 1 TiB");
+  const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  proto::StoreReply reply;
+  Threads relaying(context_.loop());
+  if (request.relay_to() != 0 && request.seal_size() == 0) {
+    relaying.spawn([&] { reply.set_relayed(relay(request, call.message.bulk).has_value()); });
+  }
+  const std::vector<Chunk> chunks =
+      WICK_TRY(chunks_in(call.message.bulk, request, context_.session.file_cache().hasher));
+  context_.loop().counter("file_bytes_received_total") += static_cast<int64_t>(call.message.bulk.size());
+  if (request.seal_size() > 0) {
+    const std::span<const Chunk> rest =
+        WICK_TRY(for_writer(await_others(blob, chunks, WICK_TRY(hashes_in(request.awaited())))));
+    *reply.mutable_receipt() =
+        WICK_TRY(for_writer(holdings_.seal(blob, request.seal_size(), rest, Need::ordinary)));
+  } else {
+    WICK_TRY(for_writer(
+        holdings_.put(blob, chunks, Need::ordinary, request.in_long_stream() ? Lane::stream : Lane::bulk)));
+  }
+  relaying.join();
+  return reply;
+}
+
+Result<proto::StoreManyReply> Storage::store_many(Call& call, const proto::StoreManyRequest& request) {
+  if (request.files_size() > kMostStoredTogether)
+    return fail(Code::too_large, "the call stores too many files");
+  std::vector<Call> calls(request.files_size());
+  proto::StoreManyReply reply;
+  for (size_t offset = 0; const proto::StoreRequest& file : request.files()) {
+    Bytes& bytes = calls[reply.files_size()].message.bulk =
+        call.message.bulk.slice(offset, std::min<uint64_t>(file.seal_size(), kMaxCarriedSize));
+    offset += bytes.size();
+    reply.add_files();
+  }
+  WICK_TRY(parallel_for(context_.loop(), calls.size(), calls.size(), [&](size_t index) -> Result<void> {
+    const auto place = static_cast<int>(index);
+    *reply.mutable_files(place) = WICK_TRY(store(calls[index], request.files(place)));
+    return {};
+  }));
+  return reply;
+}
+
+Result<proto::Nothing> Storage::expect(Call& /*call*/, const proto::ExpectRequest& request) {
+  std::vector<Capability> files;
+  for (const std::string& wire : request.files()) files.push_back(WICK_TRY(Capability::from_wire(wire)));
+  // Verdicts are kept only under a lease, which one file is not reason enough to take.
+  const std::shared_ptr<void> leases_wanted =
+      files.size() > 1 ? context_.session.leases().expect_use() : nullptr;
+  context_.session.permits().prefetch(files);
+  return proto::Nothing();
+}
+
+Result<proto::BorrowReply> Storage::borrow(Call& /*call*/, const proto::BorrowRequest& request) {
+  if (std::cmp_greater(request.hashes_size(), kFanOut))
+    return fail(Code::too_large, "one call borrows at most 1024 chunks");
+  const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  const BlobId lender = WICK_TRY(identify(request.lender())).first;
+  const std::vector<Hash> hashes = WICK_TRY(hashes_in(request.hashes()));
+  proto::BorrowReply reply;
+  for (const bool lent : WICK_TRY(for_writer(holdings_.borrow(blob, lender, hashes)))) reply.add_lent(lent);
+  return reply;
+}
+
+Result<proto::Nothing> Storage::read_back(Call& call, const proto::UploadChunk& request) {
+  call.reply_bulk = WICK_TRY(
+      holdings_.read(WICK_TRY(blob_named(request.secret())), WICK_TRY(fixed_field<Hash>(request.hash()))));
+  return proto::Nothing();
+}
+
+Result<proto::Nothing> Storage::keep(Call& /*call*/, const proto::UploadChunk& request) {
+  WICK_TRY(holdings_.keep(WICK_TRY(blob_named(request.secret()))));
+  return proto::Nothing();
+}
+
+Result<proto::Nothing> Storage::release(Call& /*call*/, const proto::UploadChunk& request) {
+  WICK_TRY(holdings_.release(WICK_TRY(blob_named(request.secret()))));
+  return proto::Nothing();
+}
+
+Result<proto::StorageSpace> Storage::space(Call& /*call*/, const proto::Nothing& /*request*/) {
+  const DiskSpace disk = WICK_TRY(holdings_.chunk_store().space());
+  proto::StorageSpace space;
+  space.set_total(disk.total);
+  space.set_free(disk.free);
+  return space;
+}
+
+Result<proto::Nothing> Storage::probe(Call& /*call*/, const proto::Nothing& /*request*/) {
+  if (holdings_.chunk_store().stalled())
+    return fail(Code::unavailable, "the server's disk is not keeping up");
+  return proto::Nothing();
+}
+
+// Checks the capability, and that the blob is that file's.
+Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
+  const Capability capability = WICK_TRY(Capability::from_wire(request.capability()));
+  const BlobId blob = WICK_TRY(fixed_field<BlobId>(request.blob()));
+  const Hash hash = WICK_TRY(fixed_field<Hash>(request.hash()));
+  WICK_TRY(permit(capability, ObjectKind::file, kRead));
+  if (!signer_.is_genuine(blob, capability.object, request.tag())) {
+    return fail(Code::bad_capability, "the capability is for another file");
+  }
+  if (!request.has_child()) return std::pair(blob, hash);
+  const Result<Bytes> node = holdings_.read_verified(blob, hash);
+  if (!node && node.error().code == Code::corrupt) repairer_.report(blob);
+  return std::pair(blob, WICK_TRY(child_hash(WICK_TRY(Result<Bytes>(node)), request.child())));
+}
+
+Result<Bytes> Storage::read_chunk(const ChunkId& chunk, bool complaint) {
+  const auto& [blob, hash] = chunk;
+  Result<Bytes> bytes = complaint ? holdings_.read_verified(blob, hash) : holdings_.read(blob, hash);
+  if (!bytes && bytes.error().code == Code::corrupt) repairer_.report(blob);
+  return complaint ? Bytes() : bytes;
+}
+
+// Spreads reads over turns of the loop. A job asks for many megabytes at once, and while those were being
+// read, no reply to any call could leave.
+void Storage::await_turn() {
+  const Semaphore::Held first_in_line = readers_.acquire();
+  if (bytes_since_yield_ < kChunkSize) return;
+  context_.loop().yield();
+  bytes_since_yield_ = 0;
+}
+
+std::vector<Result<Storage::ChunkId>> Storage::identify_all(const proto::ReadRequest& request) {
+  std::vector<Result<ChunkId>> chunks(request.chunks_size());
+  std::shared_ptr<void> leases_wanted;
+  if (chunks.size() > kReadWidth) {
+    // Only under a lease can one call to each group bring all the verdicts.
+    leases_wanted = context_.session.leases().expect_use();
+    std::vector<Capability> capabilities;
+    for (const proto::ChunkRequest& chunk : request.chunks()) {
+      if (const auto capability = Capability::from_wire(chunk.capability()))
+        capabilities.push_back(*capability);
+    }
+    context_.session.permits().prefetch(capabilities);
+  }
+  WICK_CHECK(parallel_for(context_.loop(), chunks.size(), kReadWidth, [&](size_t index) -> Result<void> {
+    chunks[index] = identify(request.chunks(static_cast<int>(index)));
+    return {};
+  }));
+  return chunks;
+}
+
+Result<proto::ReadReply> Storage::referral(const Call& call, const proto::ReadRequest& request,
+                                           const ChunkId& chunk) {
+  const auto& [blob, hash] = chunk;
+  proto::ReadReply reply;
+  // The IP address is the caller's own, so nobody can point a crowd at a stranger.
+  const Tracker::Advice advice =
+      tracker_.refer(blob, hash,
+                     {WICK_TRY(Port::from_wire(request.peer_port())),
+                      {call.from.ip, static_cast<uint16_t>(request.peer_udp_port())}});
+  reply.set_has_company(advice.has_company);
+  for (const Tracker::Peer& earlier : advice.peers) {
+    proto::Peer& peer = *reply.add_peers();
+    peer.set_port(earlier.port.wire());
+    peer.set_address(earlier.address.packed());
+  }
+  return reply;
+}
+
+Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& request) {
+  if (request.chunks_size() > kMaxChunksRead)
+    return fail(Code::too_large, "one call reads at most 256 chunks");
+  const std::vector<Result<ChunkId>> chunks = identify_all(request);
+  // Checking the files has brought this server up to date on removed accounts.
+  WICK_TRY(admit_caller(context_, call));
+  proto::ReadReply reply;
+  if (chunks.size() == 1 && chunks[0] && !request.peer_port().empty() && !request.complaint()) {
+    reply = WICK_TRY(referral(call, request, *chunks[0]));
+    if (reply.peers_size() > 0) return reply;
+  }
+
+  if (!request.is_short() || chunks.size() > 1) await_turn();
+  for (size_t count = 0; count < chunks.size(); ++count) reply.add_chunks();
+  std::vector<Chunk> found(chunks.size());
+  size_t bytes_found = 0;
+  WICK_TRY(parallel_for(context_.loop(), found.size(), kReadWidth, [&](size_t index) -> Result<void> {
+    if (bytes_found > kMaxBytesRead) return fail(Code::too_large, "one call reads at most 4 MiB");
+    Result<Bytes> bytes =
+        chunks[index] ? read_chunk(*chunks[index], request.complaint()) : fail(chunks[index].error());
+    proto::ChunkOutcome& outcome = *reply.mutable_chunks(static_cast<int>(index));
+    if (bytes) {
+      outcome.set_size(bytes->size());
+      bytes_found += bytes->size();
+      bytes_since_yield_ += bytes->size();
+      found[index].bytes = std::move(*bytes);
+    } else {
+      outcome.set_error_code(static_cast<uint32_t>(bytes.error().code));
+      outcome.set_error_message(bytes.error().message);
+    }
+    return {};
+  }));
+  call.reply_bulk = join(found);
+  context_.loop().counter("file_bytes_served_total") += static_cast<int64_t>(bytes_found);
+  return reply;
+}
+
+Result<proto::Nothing> Copies::pull(Call& call, const proto::BlobChunk& request) {
+  const BlobId blob = WICK_TRY(fixed_field<BlobId>(request.blob()));
+  call.reply_bulk = WICK_TRY(holdings_.read(blob, WICK_TRY(fixed_field<Hash>(request.hash()))));
+  return proto::Nothing();
+}
+
+Result<proto::Receipt> Copies::take(Call& /*call*/, const proto::FileRecord& record) {
+  const Content content = WICK_TRY(Content::parse(record.content()));
+  auto receipt =
+      repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary);
+  if (!receipt && receipt.error().code == Code::no_space) std::ignore = holdings_.release(content.blob);
+  return receipt;
+}
+
+Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*request*/) {
+  const DiskSpace disk = WICK_TRY(holdings_.chunk_store().space());
+  proto::DiskUsage usage;
+  usage.set_total(disk.total);
+  usage.set_free(disk.free);
+  usage.set_stored(holdings_.chunk_store().stored());
+  usage.set_saw_unevenness(survey_.saw_unevenness());
+  return usage;
+}
+
+}  // namespace wick::files

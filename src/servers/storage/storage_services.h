@@ -1,0 +1,75 @@
+// The holdings as others see them, on this server's own port: clients upload and read, and servers copy.
+#pragma once
+
+#include "protocol/file.wick.h"
+#include "servers/storage/records.wick.h"
+#include "servers/storage/repairer.h"
+#include "servers/storage/tracker.h"
+#include "servers/storage/usage_survey.h"
+
+namespace wick::files {
+
+// How long a handler waits for a verdict on a capability before the caller is told to try again.
+inline constexpr Duration kPermitTime = 5s;
+
+class Storage : public proto::StorageService {
+ public:
+  Storage(ServerContext& context, Holdings& holdings, Repairer& repairer);
+
+ private:
+  using ChunkId = std::pair<BlobId, Hash>;
+
+  Result<void> verify(Call& call) override;
+  Result<proto::StoreReply> store(Call& call, const proto::StoreRequest& request) override;
+  Result<proto::StoreManyReply> store_many(Call& call, const proto::StoreManyRequest& request) override;
+  Result<proto::BorrowReply> borrow(Call& call, const proto::BorrowRequest& request) override;
+  Result<proto::Nothing> read_back(Call& call, const proto::UploadChunk& request) override;
+  Result<proto::Nothing> keep(Call& call, const proto::UploadChunk& request) override;
+  Result<proto::Nothing> release(Call& call, const proto::UploadChunk& request) override;
+  Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
+  Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
+  Result<proto::Nothing> probe(Call& call, const proto::Nothing& request) override;
+  Result<proto::Nothing> expect(Call& call, const proto::ExpectRequest& request) override;
+
+  Result<void> relay(proto::StoreRequest request, const Bytes& bulk);
+  Result<std::span<const Chunk>> await_others(const BlobId& blob, std::span<const Chunk> chunks,
+                                              std::span<const Hash> awaited);
+  Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
+  Result<ChunkId> identify(const proto::ChunkRequest& request);
+  std::vector<Result<ChunkId>> identify_all(const proto::ReadRequest& request);
+  Result<proto::ReadReply> referral(const Call& call, const proto::ReadRequest& request,
+                                    const ChunkId& chunk);
+  void await_turn();
+  Result<Bytes> read_chunk(const ChunkId& chunk, bool complaint);
+
+  ServerContext& context_;
+  Holdings& holdings_;
+  Repairer& repairer_;
+  Signer signer_;
+  Tracker tracker_;
+  Semaphore readers_;
+  size_t bytes_since_yield_ = 0;
+};
+
+class Copies : public proto::CopiesService {
+ public:
+  Copies(ServerContext& context, Holdings& holdings, Repairer& repairer, const UsageSurvey& survey)
+      : CopiesService(context.keys.mint()),
+        keys_(context.keys),
+        holdings_(holdings),
+        repairer_(repairer),
+        survey_(survey) {}
+
+ private:
+  Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
+  Result<proto::Nothing> pull(Call& call, const proto::BlobChunk& request) override;
+  Result<proto::Receipt> take(Call& call, const proto::FileRecord& record) override;
+  Result<proto::DiskUsage> usage(Call& call, const proto::Nothing& request) override;
+
+  const ClusterKeys& keys_;
+  Holdings& holdings_;
+  Repairer& repairer_;
+  const UsageSurvey& survey_;
+};
+
+}  // namespace wick::files

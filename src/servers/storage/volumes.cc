@@ -1,0 +1,307 @@
+#include "servers/storage/volumes.h"
+
+#include <sodium.h>
+
+#include "platform/bad_sectors.h"
+#include "platform/encoding.h"
+
+namespace wick::files {
+namespace {
+
+constexpr std::string_view kMagic = "WKV1";
+constexpr size_t kCheckedSize = kRecordHeaderSize - sizeof(uint64_t);
+// While one writer syncs, the others copy into the page cache.
+constexpr size_t kBulkWriters = 3;
+// The quick lane writes over zeros, since a sync that need not record a new size takes half as long.
+constexpr size_t kZerosAhead = 512 << 10;
+constexpr size_t kMaxOpenFiles = 256;
+constexpr size_t kReplayWindow = 4 << 20;
+constexpr size_t kBlock = 4096;
+// A drive can take seconds over each, so the rest of such a volume is left to the other copies.
+constexpr int kMostBadBlocks = 64;
+constexpr size_t kSampleSize = 1 << 20;
+constexpr uint64_t kOwnerBits = (1 << 24) - 1;
+
+uint64_t short_hash(const std::string& input, const Secret& key) {
+  std::array<uint8_t, crypto_shorthash_BYTES> sum{};
+  crypto_shorthash(sum.data(), as_octets(input).data(), input.size(), key.data());
+  return get_big_endian<uint64_t>(sum.data());
+}
+
+}  // namespace
+
+std::string volume_name(VolumeId volume) {
+  return std::string(kVolumeFolder) + "/" + to_hex(big_endian(volume));
+}
+
+std::optional<VolumeId> volume_id(std::string_view file_name) {
+  const std::optional<std::string> id = from_hex(file_name);
+  if (!id || id->size() != sizeof(VolumeId)) return std::nullopt;
+  return get_big_endian<VolumeId>(id->data());
+}
+
+VolumeId VolumeIds::make(uint64_t random) const {
+  const uint64_t high = random & ~kOwnerBits;
+  return high | (short_hash(big_endian(server_) + big_endian(high), key_) & kOwnerBits);
+}
+
+struct Volumes::Batch {
+  explicit Batch(Loop& loop) : done(loop) {}
+
+  std::vector<Record> records;
+  std::optional<Result<void>> result;
+  Signal done;
+};
+
+Volumes::Volumes(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self, Indexer indexer)
+    : loop_(loop),
+      disk_(disk),
+      key_(keys.derive("volume headers")),
+      ids_(keys, self),
+      indexer_(std::move(indexer)),
+      written_(loop),
+      threads_(loop) {
+  writers_.push_back(std::make_unique<Writer>(loop, Lane::quick));
+  for (size_t count = 0; count < kBulkWriters; ++count) {
+    for (const Lane lane : {Lane::bulk, Lane::stream})
+      writers_.push_back(std::make_unique<Writer>(loop, lane));
+  }
+  for (const auto& writer : writers_) threads_.spawn([this, &writer = *writer] { run(writer); });
+}
+
+Result<void> Volumes::load(uint64_t volume_limit) {
+  volume_limit_ = volume_limit;
+  zeros_ = Bytes(std::string(std::min<uint64_t>(kZerosAhead, volume_limit / 8), '\0'));
+  for (const auto& writer : writers_) writer->volume = 0;
+  sizes_.clear();
+  gaps_.clear();
+  open_.clear();
+  stored_ = 0;
+  const std::vector<std::string> names = WICK_TRY(disk_.list(kVolumeFolder));
+  return parallel_for(loop_, names.size(), 8, [&](size_t index) -> Result<void> {
+    const std::optional<VolumeId> id = volume_id(names[index]);
+    if (!id) return {};
+    const VolumeId volume = *id;
+    auto file = disk_.open_file(volume_name(volume));
+    if (!file && is_disk_failure(file.error().message)) {
+      gaps_[volume] = 0;
+      return {};
+    }
+    const uint64_t size = WICK_TRY(std::move(file))->size();
+    sizes_[volume] = size;
+    stored_ += size;
+    return {};
+  });
+}
+
+Result<std::shared_ptr<DiskFile>> Volumes::file_of(VolumeId volume) {
+  if (const auto found = open_.find(volume); found != open_.end()) return found->second;
+  if (!sizes_.contains(volume)) return fail(Code::corrupt, "a volume is missing");
+  std::shared_ptr<DiskFile> file = WICK_TRY(disk_.open_file(volume_name(volume)));
+  if (!sizes_.contains(volume)) return file;
+  if (open_.size() >= kMaxOpenFiles) {
+    // Ids are random, so closing a neighbour is as good as closing one at random. A writer's file must stay
+    // open, since it knows the volume's size.
+    auto victim = open_.lower_bound(volume);
+    if (victim == open_.end()) victim = open_.begin();
+    const auto writes_it = [&](const auto& writer) {
+      return writer->volume == victim->first || writer->writing == victim->first;
+    };
+    if (std::ranges::none_of(writers_, writes_it)) open_.erase(victim);
+  }
+  return open_.try_emplace(volume, std::move(file)).first->second;
+}
+
+Result<void> Volumes::append(std::vector<Record> records, Lane lane) {
+  const auto backlog = [lane](const std::unique_ptr<Writer>& writer) {
+    if (writer->lane != lane) return SIZE_MAX;
+    return (writer->busy_since == kNever ? 0 : 1) + (writer->next ? writer->next->records.size() : 0);
+  };
+  Writer& writer = **std::ranges::min_element(writers_, {}, backlog);
+  if (!writer.next) writer.next = std::make_shared<Batch>(loop_);
+  const std::shared_ptr<Batch> batch = writer.next;
+  std::ranges::move(records, std::back_inserter(batch->records));
+  writer.work.notify_one();
+  batch->done.wait_for([&] { return batch->result.has_value(); });
+  return *batch->result;
+}
+
+void Volumes::run(Writer& writer) {
+  while (true) {
+    writer.work.wait_for([&] { return writer.next != nullptr; });
+    const std::shared_ptr<Batch> batch = std::exchange(writer.next, nullptr);
+    writer.busy_since = loop_.now();
+    batch->result = write(writer, batch->records);
+    // After a failed write or sync nothing is known about the volume's end.
+    if (!*batch->result) writer.volume = 0;
+    writer.busy_since = kNever;
+    writer.writing = 0;
+    batch->done.notify_all();
+    written_.notify_all();
+  }
+}
+
+Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
+  if (writer.volume == 0 || sizes_[writer.volume] >= volume_limit_) {
+    do {
+      writer.volume = ids_.make(loop_.random_below(UINT64_MAX));
+    } while (sizes_.contains(writer.volume) || gaps_.contains(writer.volume));
+    sizes_[writer.volume] = 0;
+  }
+  const VolumeId volume = writer.writing = writer.volume;
+  const std::shared_ptr<DiskFile> file = WICK_TRY(file_of(volume));
+  const uint64_t start = sizes_[volume];
+  uint64_t end = start;
+  std::vector<Bytes> pieces;
+  for (Record& record : records) {
+    record.location = {volume, end + kRecordHeaderSize, static_cast<uint32_t>(record.chunk.bytes.size())};
+    end = record.location.offset + record.location.size;
+    pieces.emplace_back(header_of(record));
+    pieces.push_back(record.chunk.bytes);
+  }
+  if (writer.lane == Lane::quick && end > file->size() && end - start < zeros_.size() / 4)
+    pieces.push_back(zeros_);
+  sizes_[volume] = end;
+  stored_ += end - start;
+  WICK_TRY(file->write(start, pieces, true));
+  ++loop_.counter("file_volume_syncs_total");
+  if (writer.lane == Lane::stream) file->uncache();
+  return indexer_(volume, end, records);
+}
+
+Duration Volumes::stalled_for() const {
+  return loop_.now() - std::min(loop_.now(), writers_.front()->busy_since);
+}
+
+Result<Bytes> Volumes::read(const Location& location) {
+  Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size));
+  if (bytes.size() != location.size) return fail(Code::corrupt, "a volume has been cut short");
+  return bytes;
+}
+
+void Volumes::close(VolumeId volume) {
+  for (const auto& writer : writers_) {
+    if (writer->volume == volume) writer->volume = 0;
+    written_.wait_for([&] { return writer->writing != volume; });
+  }
+}
+
+Result<void> Volumes::remove(VolumeId volume) {
+  stored_ -= sizes_[volume];
+  sizes_.erase(volume);
+  gaps_.erase(volume);
+  open_.erase(volume);
+  return disk_.remove(volume_name(volume));
+}
+
+uint64_t Volumes::checksum(std::string_view header, VolumeId volume, uint64_t offset) const {
+  return short_hash(std::string(header.substr(0, kCheckedSize)) + big_endian(volume) + big_endian(offset),
+                    key_);
+}
+
+std::string Volumes::header_of(const Record& record) const {
+  std::string header(kMagic);
+  append_big_endian(header, record.location.size);
+  header.append(view_of(record.blob)).append(view_of(record.chunk.hash));
+  append_big_endian(header, record.file_size);
+  append_big_endian(header, record.stamp);
+  append_big_endian(header,
+                    checksum(header, record.location.volume, record.location.offset - kRecordHeaderSize));
+  return header;
+}
+
+std::optional<Record> Volumes::parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const {
+  if (bytes.size() < kRecordHeaderSize || !bytes.starts_with(kMagic) ||
+      get_big_endian<uint64_t>(bytes.data() + kCheckedSize) != checksum(bytes, volume, offset)) {
+    return std::nullopt;
+  }
+  Record record;
+  bytes.remove_prefix(kMagic.size());
+  record.location = {volume, offset + kRecordHeaderSize, *take_big_endian<uint32_t>(bytes)};
+  copy_exactly(bytes.substr(0, sizeof(BlobId)), record.blob);
+  copy_exactly(bytes.substr(sizeof(BlobId), sizeof(Hash)), record.chunk.hash);
+  bytes.remove_prefix(sizeof(BlobId) + sizeof(Hash));
+  record.file_size = *take_big_endian<uint64_t>(bytes);
+  record.stamp = *take_big_endian<uint64_t>(bytes);
+  return record;
+}
+
+Result<Volumes::Sample> Volumes::sample(VolumeId volume) {
+  constexpr size_t kHashAt = kMagic.size() + sizeof(uint32_t) + sizeof(BlobId);
+  const Bytes bytes = WICK_TRY(WICK_TRY(file_of(volume))->read(0, kSampleSize));
+  Sample sample;
+  for (size_t at = 0;
+       at + kRecordHeaderSize <= bytes.size() && bytes.view().substr(at).starts_with(kMagic);) {
+    const std::string_view rest = bytes.view().substr(at);
+    const auto size = get_big_endian<uint32_t>(rest.data() + kMagic.size());
+    if (std::optional<Record> record = parse_header(rest, volume, at)) {
+      sample.records.push_back(std::move(*record));
+    } else if (view_of(sha256(rest.substr(kRecordHeaderSize, size))) == rest.substr(kHashAt, sizeof(Hash))) {
+      ++sample.foreign;
+    }
+    at += kRecordHeaderSize + size;
+  }
+  return sample;
+}
+
+// What cannot be read comes as zeros.
+Bytes Volumes::salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks) {
+  if (Result<Bytes> whole = file.read(offset, size)) return *whole;
+  std::string bytes;
+  const uint64_t end = std::min(offset + size, file.size());
+  for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {
+    const size_t count = std::min(kBlock - at % kBlock, end - at);
+    if (const Result<Bytes> block = file.read(at, count)) {
+      bytes += block->view();
+    } else {
+      gaps_.try_emplace(volume, at);
+      ++bad_blocks;
+    }
+    bytes.resize(at + count - offset);
+  }
+  return Bytes(std::move(bytes));
+}
+
+bool Volumes::can_read_a_gap() {
+  return std::ranges::any_of(std::map(gaps_), [&](const auto& gap) {
+    const auto file = disk_.open_file(volume_name(gap.first));
+    return file && (*file)->sync() && (*file)->read(gap.second, 1);
+  });
+}
+
+Result<void> Volumes::replay(VolumeId volume, uint64_t offset, const Indexer& indexer) {
+  const std::shared_ptr<DiskFile> file = file_of(volume).value_or(nullptr);
+  // The volume is synced first, because a killed server leaves writes that are readable but not yet on the
+  // disk.
+  if (file == nullptr || !file->sync()) {
+    gaps_[volume] = offset;
+    return {};
+  }
+  uint64_t end = offset;
+  for (int bad_blocks = 0; offset < file->size() && bad_blocks < kMostBadBlocks;) {
+    // It overlaps the next window by the largest record.
+    const Bytes window =
+        salvage(volume, *file, offset, kReplayWindow + kRecordHeaderSize + kChunkSize, bad_blocks);
+    std::vector<Record> records;
+    size_t at = 0;
+    loop_.offload([&] {
+      while (at < kReplayWindow) {
+        std::optional<Record> record = parse_header(window.slice(at).view(), volume, offset + at);
+        if (!record) {
+          at = std::min(window.view().find(kMagic, at + 1), kReplayWindow);
+          continue;
+        }
+        const Bytes chunk = window.slice(at + kRecordHeaderSize, record->location.size);
+        at += kRecordHeaderSize + record->location.size;
+        if (sha256(chunk.view()) == record->chunk.hash) records.push_back(std::move(*record));
+      }
+    });
+    offset = std::min(offset + at, file->size());
+    loop_.counter("file_records_replayed_total") += static_cast<int64_t>(records.size());
+    if (bad_blocks == 0) end = offset;
+    WICK_TRY(indexer(volume, end, records));
+  }
+  return {};
+}
+
+}  // namespace wick::files

@@ -1,0 +1,146 @@
+// Volumes: append-only files of chunks, which are the truth about what a server holds.
+//
+// A volume is `volumes/ID`, and is only written by the run of the server that created it. ID is 16 hex
+// digits: ten at random, and six that say whose it is. It is a sequence of records, each an 80-byte header
+// and then the chunk:
+//
+//   "WKV1" | chunk size (4) | blob id (16) | SHA-256 (32) | file size (8) | stamp (8) | checksum (8)
+//
+// Numbers are big-endian. The last two before the checksum are 0 unless the chunk is its blob's root. The
+// checksum is keyed and also covers the volume and the offset, so no file's bytes can pass for a header.
+// Readers pass over anything else, such as a torn record or the zeros that a volume may end in.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "client/files/content.h"
+#include "platform/disk.h"
+#include "protocol/cluster.h"
+#include "wick/threads.h"
+
+namespace wick::files {
+
+using VolumeId = uint64_t;
+
+inline constexpr size_t kRecordHeaderSize = 80;
+
+inline constexpr std::string_view kVolumeFolder = "volumes";
+
+std::string volume_name(VolumeId volume);
+// Nothing for a file in their folder that is no volume.
+std::optional<VolumeId> volume_id(std::string_view file_name);
+
+// Makes and recognises the ids of one server's volumes.
+class VolumeIds {
+ public:
+  VolumeIds(const ClusterKeys& keys, ServerId server) : key_(keys.derive("volume ids")), server_(server) {}
+
+  VolumeId make(uint64_t random) const;
+  bool is_own(VolumeId volume) const { return make(volume) == volume; }
+
+ private:
+  Secret key_;
+  ServerId server_;
+};
+
+struct Location {
+  VolumeId volume = 0;
+  uint64_t offset = 0;  // Of the chunk, after its header.
+  uint32_t size = 0;
+
+  bool operator==(const Location&) const = default;
+};
+
+struct Record {
+  BlobId blob{};
+  Chunk chunk;
+  uint64_t file_size = 0;
+  uint64_t stamp = 0;
+  Location location = {};  // Once it has been written.
+  bool released = false;   // As in `Seal`. Only the index stores it.
+
+  bool is_root() const { return file_size > 0; }
+};
+
+// Small saves have a volume to themselves, so that they never wait for the sync of a large one. A long
+// stream's volumes are not kept in Linux's cache, where they would push out the files that are being read.
+enum class Lane : uint8_t { quick, bulk, stream };
+
+class Volumes {
+ public:
+  // Takes records that are on the disk, with all that precede them in their volume, up to `end`.
+  using Indexer = std::function<Result<void>(VolumeId, uint64_t end, std::span<const Record>)>;
+
+  Volumes(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self, Indexer indexer);
+
+  // Finds the volumes on the disk.
+  Result<void> load(uint64_t volume_limit);
+  const std::map<VolumeId, uint64_t>& sizes() const { return sizes_; }
+  uint64_t stored() const { return stored_; }
+
+  // Blocks until the records have been synced and indexed. Appends that wait together share one sync.
+  Result<void> append(std::vector<Record> records, Lane lane);
+  // How long the oldest append has waited.
+  Duration stalled_for() const;
+
+  Result<Bytes> read(const Location& location);
+  // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
+  // gives stays before any gap, so that the next replay tries that again.
+  Result<void> replay(VolumeId volume, uint64_t offset, const Indexer& indexer);
+  // Where each volume first failed to be opened or replayed, since `load`. Wanted chunks may lie there.
+  const std::map<VolumeId, uint64_t>& gaps() const { return gaps_; }
+  bool can_read_a_gap();
+
+  struct Sample {
+    std::vector<Record> records;  // Without their bytes.
+    int foreign = 0;              // Records that are whole, but were not written with this cluster's key.
+  };
+  // What the start of a volume holds.
+  Result<Sample> sample(VolumeId volume);
+
+  // Blocks until nothing more will be written to the volume or indexed for it.
+  void close(VolumeId volume);
+  Result<void> remove(VolumeId volume);
+
+ private:
+  struct Batch;
+  struct Writer {
+    Writer(Loop& loop, Lane lane) : lane(lane), work(loop) {}
+
+    Lane lane;
+    VolumeId volume = 0;  // 0 until it has a volume.
+    VolumeId writing = 0;
+    Instant busy_since = kNever;
+    std::shared_ptr<Batch> next;
+    Signal work;
+  };
+
+  void run(Writer& writer);
+  Result<void> write(Writer& writer, std::vector<Record>& records);
+  Result<std::shared_ptr<DiskFile>> file_of(VolumeId volume);
+  Bytes salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks);
+  uint64_t checksum(std::string_view header, VolumeId volume, uint64_t offset) const;
+  std::string header_of(const Record& record) const;
+  std::optional<Record> parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const;
+
+  Loop& loop_;
+  Disk& disk_;
+  Secret key_;
+  VolumeIds ids_;
+  Indexer indexer_;
+  uint64_t volume_limit_ = 0;
+  uint64_t stored_ = 0;
+  Bytes zeros_;
+  std::map<VolumeId, uint64_t> sizes_;
+  std::map<VolumeId, uint64_t> gaps_;
+  std::map<VolumeId, std::shared_ptr<DiskFile>> open_;
+  std::vector<std::unique_ptr<Writer>> writers_;  // The quick lane's comes first.
+  Signal written_;
+  Threads threads_;
+};
+
+}  // namespace wick::files

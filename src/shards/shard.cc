@@ -1,0 +1,97 @@
+#include "shards/shard.h"
+
+namespace wick::shards {
+namespace {
+
+constexpr Duration kCounterLag = 50ms;
+// By then the server has lost its groups. A shard that went on answering pings would keep its clients from
+// looking for the new leaders, and would queue their calls for nothing.
+constexpr Duration kLongestStall = 250ms;
+
+}  // namespace
+
+Shard::Shard(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits,
+             kernel::Classifier classifier, const kernel::ClockCheck& clock_check,
+             std::function<void(Requests)> post)
+    : loop_(loop),
+      clock_check_(clock_check),
+      cache_(loop, [this] { report_soon(); }),
+      replies_reused_(loop.counter("kernel_replies_reused_total")),
+      post_(std::move(post)),
+      flush_(loop, [this] { flush(); }),
+      report_(loop, [this] { report_counters(); }),
+      endpoint_(loop, std::move(socket)),
+      acceptor_(endpoint_, limits, [this](Instant now) { gathering().last_hello = now; }) {
+  acceptor_.set_classifier(std::move(classifier));
+  endpoint_.socket().set_receiver(std::bind_front(&Shard::receive, this));
+}
+
+void Shard::receive(Address from, std::span<uint8_t> datagram) {
+  kernel::Counters& counters = endpoint_.counters();
+  ++counters.packets_received;
+  counters.bytes_received += std::ssize(datagram);
+  report_soon();
+  const std::optional<kernel::Prefix> prefix = kernel::read_prefix(view_of(datagram));
+  if (!prefix || first_loop_has_stalled() || !acceptor_.receive(from, *prefix, datagram))
+    ++counters.packets_refused;
+}
+
+const Result<Message>* Shard::answer_or_gather(PortNumber port, Request& request, Instant deadline,
+                                               Instant now) {
+  // A call that casts doubt on this machine's clock casts it on the warrants' leases too.
+  if (clock_check_.is_settled(request.clock_level_since)) {
+    if (const Result<Message>* kept = cache_.find(port, request, now)) {
+      ++replies_reused_;
+      return kept;
+    }
+  }
+  gathering().calls.push_back({port, deadline, std::move(request)});
+  return nullptr;
+}
+
+bool Shard::first_loop_has_stalled() const {
+  const Instant since = oldest_unreceived_.load(std::memory_order_relaxed);
+  return since != kNever && loop_.now() - since > kLongestStall;
+}
+
+void Shard::accept(Answers answers) {
+  for (Answers::Opened& opened : answers.opened) {
+    const auto port = static_cast<PortNumber>(inboxes_.size());
+    inboxes_.push_back(acceptor_.inbox_of(opened.key.port));
+    inboxes_.back()->open_as_relay(opened.key, std::move(opened.stamp),
+                                   std::bind_front(&Shard::answer_or_gather, this, port));
+  }
+  const Instant now = loop_.now();
+  for (const auto& [call, when] : answers.taken)
+    inboxes_[call.port]->on_taken_elsewhere(call.handle, when, now);
+  for (auto& [call, result, warrant] : answers.replies) {
+    cache_.offer(call, result, std::move(warrant));
+    inboxes_[call.port]->reply(call.handle, std::move(result));
+  }
+  report_soon();
+}
+
+Requests& Shard::gathering() {
+  flush_.start_when_idle();
+  return gathered_;
+}
+
+void Shard::flush() {
+  Instant none = kNever;
+  oldest_unreceived_.compare_exchange_strong(none, loop_.now(), std::memory_order_relaxed);
+  post_(std::exchange(gathered_, {}));
+}
+
+void Shard::report_soon() {
+  if (!report_.running()) report_.start(loop_.now() + kCounterLag);
+}
+
+// Adds this shard's counters to the first loop's, which are reported for the whole node.
+void Shard::report_counters() {
+  for (const auto& [name, value] : loop_.counters()) {
+    const int64_t change = value - std::exchange(reported_[name], value);
+    if (change != 0) gathering().counters.emplace_back(name, change);
+  }
+}
+
+}  // namespace wick::shards

@@ -1,0 +1,110 @@
+// The versions of a file share the chunks that they have in common, and each outlives the others.
+#include "file/file_testing.h"
+
+namespace wick::test {
+namespace {
+
+constexpr size_t kSize = 40 * kChunk + 1000;
+
+Saved edit(const Client& client, Saved base, uint64_t offset, std::string_view text) {
+  const auto draft = Files(client).draft(&base.file);
+  must(draft->write(offset, text));
+  base.data.replace(offset, text.size(), text);
+  base.file = must(Files(client).commit(must(draft->upload())));
+  draft->saved_as(base.file);
+  return base;
+}
+
+// Each by a client of its own, which has nothing cached.
+std::vector<Saved> versions(SimCluster& cluster, size_t count) {
+  std::vector<Saved> all = {save(cluster.client(), 1, kSize)};
+  while (all.size() < count) {
+    Fresh editor(cluster);
+    all.push_back(edit(editor.client(), all.back(),
+                       all.size() % 2 ? all.back().data.size() : all.size() * kChunk, "edit"));
+  }
+  return all;
+}
+
+void destroy(SimCluster& cluster, const Saved& saved) {
+  must(
+      object::destroy(cluster.client().session.kernel(), saved.file.capability, cluster.client().deadline()));
+}
+
+TEST(Sharing, AnEditOrAnAppendStoresAboutOneChunk) {
+  SimCluster cluster(1, {.servers = 5});
+  cluster.run([&] {
+    const std::vector<Saved> all = versions(cluster, 11);
+    EXPECT_LT(cluster.world().total("file_bytes_received_total"), 2 * (kSize + 6 * kChunk));
+    EXPECT_LT(cluster.world().total("file_bytes_served_total"), 6 * kChunk);
+    expect_two_good_copies(cluster, all);
+  });
+}
+
+TEST(Sharing, BorrowedChunksSurviveALossOfPowerEverywhere) {
+  SimCluster cluster(2);
+  cluster.run([&] {
+    const std::vector<Saved> all = versions(cluster, 4);
+    for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).lose_power();
+    for (const std::string& name : cluster.names(Role::server)) cluster.start(name);
+    Fresh reader(cluster);
+    EXPECT_TRUE(reads_as(reader.client(), all.back().file, all.back().data));
+    ASSERT_TRUE(becomes_whole(cluster));
+    expect_two_good_copies(cluster, all);
+    EXPECT_GT(cluster.world().total("file_borrowed_chunks_recovered_total"), 0);
+    EXPECT_EQ(cluster.world().total("file_bytes_restored_total"), 0);
+  });
+}
+
+TEST(Sharing, ChunksStaySharedThroughErasingCompactionAndARebuiltIndex) {
+  SimCluster cluster(3);
+  cluster.run([&] {
+    // Written at the same time, so that the volumes of the first version become wasteful.
+    Threads filler(cluster.loop());
+    std::vector<Saved> garbage;
+    for (int seed = 2; seed < 8; ++seed)
+      filler.spawn([&, seed] { garbage.push_back(save(cluster.client(), seed, kSize)); });
+    std::vector<Saved> all = versions(cluster, 6);
+    filler.join();
+    garbage.push_back(all.front());
+    all.erase(all.begin());
+    for (const Saved& saved : garbage) destroy(cluster, saved);
+    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 2 * kSize * 3 / 2; }));
+    EXPECT_GT(cluster.world().total("file_volumes_compacted_total"), 0);
+
+    for (const std::string& name : cluster.names(Role::server))
+      cluster.machine(name).flip_disk_bits("holdings", 20);
+    EXPECT_TRUE(becomes(cluster, [&] { return cluster.world().total("file_index_rebuilds_total") >= 2; }));
+    cluster.loop().sleep_for(2min);
+    expect_two_good_copies(cluster, all);
+    EXPECT_EQ(cluster.world().total("file_bytes_restored_total"), 0);
+
+    for (const Saved& saved : all) destroy(cluster, saved);
+    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) == 0; }));
+  });
+}
+
+TEST(Sharing, AnEditIsSavedWhileAHolderOfItsBaseIsDown) {
+  SimCluster cluster(4);
+  cluster.run([&] {
+    const Saved base = save(cluster.client(), 1, kSize);
+    cluster.kill(holders_of(cluster, base.file).front());
+    Fresh editor(cluster);
+    EXPECT_TRUE(has_two_good_copies(cluster, edit(editor.client(), base, 5, "edit")));
+  });
+}
+
+TEST(Sharing, ARevokedFileLendsNothing) {
+  SimCluster cluster(5);
+  cluster.run([&] {
+    const Client& client = cluster.client();
+    const Saved base = save(client, 1, 8 * kChunk);
+    const auto draft = Files(client).draft(&base.file);
+    must(draft->write(8 * kChunk, "more"));
+    must(object::revoke(client.session.kernel(), base.file.capability, client.deadline()));
+    EXPECT_CODE(draft->upload(), Code::bad_capability);
+  });
+}
+
+}  // namespace
+}  // namespace wick::test

@@ -1,0 +1,186 @@
+// A user who has been removed can do nothing, whatever they had noted or cached.
+#include "cache/mount_model.h"
+#include "client/connect/admin.h"
+#include "client/service/calls_for_jobs.h"
+#include "directory/name_space.h"
+#include "protocol/locate.wick.h"
+#include "protocol/visitor_pass.h"
+#include "wick/jobs.h"
+#include "wick/processes.h"
+#include "wick/user_service.h"
+
+namespace wick::test {
+namespace {
+
+// A user with a session of their own, on the test's loop.
+struct User {
+  User(SimCluster& cluster, const Capability& root)
+      : passes(must(must(Admin::of(cluster.client()))
+                        .add_account("artist", {ObjectKind::file_pass, ObjectKind::run_pass}))),
+        session(must(Session::open(cluster.loop(), cluster.address(), {.pass = passes.at(0)}))),
+        client{*session, {root, passes.at(0), passes.at(1)}} {}
+
+  std::vector<Capability> passes;
+  std::unique_ptr<Session> session;
+  Client client;
+};
+
+void remove_user(SimCluster& cluster) { must(must(Admin::of(cluster.client())).remove_account("artist")); }
+
+TEST(Removal, EndsEveryNotedCapabilityAndWarmCache) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability home = names.make("/home");
+    const Entry cached = must(names.write(names.at("/home/cached"), "1"));
+    const Entry stored = must(names.write(names.at("/home/stored"), std::string(300'000, 'x')));
+    User user(cluster, home);
+    NameSpace theirs(user.client);
+    MountModel mount(user.client);
+    cluster.loop().sleep_for(1s);
+    // The holders have their verdicts on the file by now.
+    must(names.read(names.at("/home/stored")));
+    Threads keeping_warm(cluster.loop());
+    keeping_warm.spawn([&] {
+      for (;; cluster.loop().sleep_for(20ms)) {
+        std::ignore = mount.version(home, "cached");
+        std::ignore = Files(user.client).read(cached.file(), 0, 1);
+      }
+    });
+    cluster.loop().sleep_for(1s);
+    EXPECT_OK(Files(user.client).read(cached.file(), 0, 1));
+    remove_user(cluster);
+
+    EXPECT_CODE(mount.version(home, "cached"), Code::bad_capability);
+    EXPECT_CODE(Files(user.client).read(cached.file(), 0, 1), Code::bad_capability);
+    EXPECT_CODE(Files(user.client).read(stored.file(), 0, 1), Code::bad_capability);
+    EXPECT_CODE(theirs.rename(theirs.at("/cached"), theirs.at("/moved")), Code::bad_capability);
+    EXPECT_CODE(theirs.unlink(theirs.at("/stored")), Code::bad_capability);
+    EXPECT_CODE(object::destroy(user.session->kernel(), stored.capability, kNever), Code::bad_capability);
+    // A job of theirs calls with its processor's pass.
+    EXPECT_CODE(Names({cluster.client().session, user.client.login}).unlink({home, {"stored"}}),
+                Code::bad_capability);
+    EXPECT_EQ(must(names.read(names.at("/home/cached"))), "1");
+  });
+}
+
+TEST(Removal, EndsTheUseOfJobsAndSegments) {
+  SimCluster cluster(1, {.processors = 1});
+  cluster.run([&] {
+    User user(cluster, cluster.login().root);
+    const Capability segment = must(Processes(cluster.client()).create_segment("p0", 10));
+    const Capability job = must(Jobs(cluster.client()).submit(Command{{"true"}}));
+    for (const Capability& shared : {segment, job})
+      EXPECT_OK(object::info(user.session->kernel(), shared, kNever));
+    remove_user(cluster);
+    for (const Capability& shared : {segment, job})
+      EXPECT_CODE(object::info(user.session->kernel(), shared, kNever), Code::bad_capability);
+  });
+}
+
+TEST(Removal, EndsCallsToUsersServicesAlsoFromJobs) {
+  SimCluster cluster(1, {.processors = 1});
+  cluster.run([&] {
+    User user(cluster, cluster.login().root);
+    int executions = 0;
+    sim::Machine& host = cluster.world().add_machine("host");
+    host.start([&] {
+      const auto session = must(Session::open(host.loop(), cluster.address(), {}));
+      std::ignore = must(UserService::open({*session, cluster.login()}, Secret{1}))->serve([&](auto&&...) {
+        ++executions;
+        return Bytes();
+      });
+    });
+    const Capability service = must(must(UserService::open(cluster.client(), Secret{1}))->capability(1));
+    const auto call = [&](const Client& client) {
+      return call_handler(client.session.kernel(), service, 1, {}, client.deadline());
+    };
+    const auto call_for_job = [&](const Client& processor) {
+      return call_handler_for_job({processor.session, user.client.login}, service, 1, {},
+                                  processor.deadline());
+    };
+    EXPECT_OK(call(user.client));
+    cluster.on("p0", [&](Client& processor) {
+      EXPECT_OK(call_for_job(processor));
+      EXPECT_CODE(call(processor), Code::bad_capability);
+    });
+    remove_user(cluster);
+    EXPECT_CODE(call(user.client), Code::bad_capability);
+    EXPECT_CODE(object::revoke(user.session->kernel(), service, user.client.deadline()),
+                Code::bad_capability);
+    cluster.on("p0", [&](Client& processor) { EXPECT_CODE(call_for_job(processor), Code::bad_capability); });
+    EXPECT_EQ(executions, 2);
+    EXPECT_OK(call(cluster.client()));
+    host.kill();
+  });
+}
+
+TEST(Removal, APassThatAServiceWasShownIsGoodNowhereElse) {
+  SimCluster cluster(1, {.processors = 1});
+  cluster.run([&] {
+    Kernel& kernel = cluster.client().session.kernel();
+    const PortKey key = PortKey::from_secret(Secret{2});
+    std::optional<Capability> shown;
+    sim::Machine& host = cluster.world().add_machine("host");
+    host.start([&] {
+      const auto session = must(Session::open(host.loop(), cluster.address(), {}));
+      const Server noting(session->kernel(), key, [&](Call& call, const Server::Proceed&) -> Result<Message> {
+        shown = call.pass;
+        return Message();
+      });
+      kernel.hint(key.port, session->kernel().address());
+      std::ignore = must(UserService::open({*session, cluster.login()}, Secret{1}))->serve([](auto&&...) {
+        return Bytes();
+      });
+    });
+    const Capability service = must(must(UserService::open(cluster.client(), Secret{1}))->capability(1));
+    EXPECT_OK(call_handler(kernel, service, 1, {}, kNever));
+    EXPECT_OK(call_handler(kernel, {key.port}, 1, {}, kNever));
+    ASSERT_TRUE(shown);
+
+    const auto without_login = must(Session::open(cluster.loop(), cluster.address(), {}));
+    const auto replay = [&](const Capability& pass) {
+      return without_login->kernel().trans(service, 1, {pass.wire(), {}}, {});
+    };
+    EXPECT_CODE(replay(*shown), Code::bad_capability);
+    shown->port = service.port;
+    EXPECT_CODE(replay(*shown), Code::bad_capability);
+    EXPECT_OK(replay(*visitor_pass(cluster.login().file_pass, service.port)));
+    shown->port = cluster.login().file_pass.port;
+    EXPECT_CODE(object::info(kernel, *shown, kNever), Code::bad_capability);
+    host.kill();
+  });
+}
+
+TEST(Removal, ACallWithNoPassOrAWeakOrAlteredOneIsRefused) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Capability altered = cluster.login().file_pass;
+    ++altered.object;
+    for (const auto& pass :
+         {std::optional<Capability>(), cluster.login().file_pass.restricted(kRead), std::optional(altered)}) {
+      const auto session = must(Session::open(cluster.loop(), cluster.address(), {.pass = pass}));
+      EXPECT_CODE(object::info(session->kernel(), cluster.login().root, kNever), Code::bad_capability);
+    }
+  });
+}
+
+// Removing only the account is also what release 0.1 did.
+TEST(Removal, IsFinishedByTheServersAndOutlastsTheirRestart) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability home = names.make("/home");
+    must(names.put("/home/x", "1"));
+    User user(cluster, home);
+    proto::AccountRequest request;
+    request.set_name("artist");
+    must(proto::LocateStub(cluster.client().session.kernel())
+             .remove_account(*cluster.login().admin_pass, request, {}));
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      for (const std::string& server : cluster.names(Role::server)) cluster.restart(server);
+      cluster.wait_until_serving();
+      if (restarts == 0) cluster.loop().sleep_for(3s);
+      EXPECT_CODE(Names(user.client).lookup({home, {"x"}}), Code::bad_capability);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace wick::test

@@ -1,0 +1,45 @@
+"""What administrators and wranglers are promised: users, shares, limits, services, dependants and disks."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from record import Event, only
+
+
+def users(events: list[Event]) -> Iterator[str]:
+    yield from (f"a removed user could still act: {call}" for call in only(events, "shut_out")
+                if call["outcome"] == "ok")
+    yield from (f"a removed user's job went on: {look}" for look in only(events, "leavers_job")
+                if look.get("ended") is False)
+    yield from (f"an owner lost a file, or a right to it: {look}"
+                for look in only(events, "leaver", "custody") if look.get("intact") is False)
+    yield from (f"a version from before a restore still held: {call}"
+                for call in only(events, "stale_condition") if call["outcome"] == "ok")
+    yield from (f"a job saw other than its own user's files: {job}" for job in only(events, "tenant")
+                if "shown" in job and job["shown"] != job["expected"])
+    yield from (f"a job opened a file that had been revoked: {job}" for job in only(events, "borrower")
+                if job.get("bytes"))
+
+
+def steering(events: list[Event]) -> Iterator[str]:
+    yield from (f"a counted limit was exceeded: {look}" for look in only(events, "seats")
+                if look["held"] > look["units"])
+    yield from (f"a dependant ran {job['runs']} times: {job}" for job in only(events, "dependants")
+                if job.get("runs", job["expected"]) != job["expected"])
+    answers = defaultdict(list)
+    for call in only(events, "count"):
+        if call["outcome"] == "ok":
+            answers[call["who"]].append(call)
+    for calls in answers.values():
+        for earlier, later in itertools.pairwise(calls):
+            if later["number"] <= earlier["number"] or later["attempt"] < earlier["attempt"]:
+                yield f"a service was doubled, or lost its saved state: {earlier} {later}"
+
+
+def membership(events: list[Event]) -> Iterator[str]:
+    yield from (f"a foreign disk was accepted or changed: {trial}" for trial in only(events, "foreign")
+                if trial["started"] or trial["changed"])
+    expelled = {event["node"]: event["end"] for event in only(events, "expelled")}
+    yield from (f"an expelled processor ran a job: {job}" for job in only(events, "job")
+                if job.get("status") == 0 and expelled.get(job.get("node"), job["start"]) < job["start"])

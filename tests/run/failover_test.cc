@@ -1,0 +1,47 @@
+// What the loss of the queue's leader costs those who are waiting for jobs. Times are virtual.
+#include "run/studio.h"
+
+namespace wick::test {
+namespace {
+
+class QueueFailover : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(QueueFailover, AJobThatEndsJustAfterItIsReportedWithin350Milliseconds) {
+  const Shape shape{.servers = 5, .processors = 2, .server_cores = GetParam() % 2 == 0 ? 4U : 1U};
+  const auto lose_leader = [](Studio& studio) {
+    studio.sleep(2s);
+    bool ending = false;
+    const Capability job = studio.submit([&](Execution& run) {
+      while (!ending) run.process.work_for(1ms);
+      return 7;
+    });
+    Threads waiting(studio.cluster.loop());
+    waiting.spawn([&] { EXPECT_EQ(studio.status_of(job), 7); });
+    studio.sleep(2s + studio.random(1s));
+    studio.cluster.machine(studio.cluster.leader(kRunGroup)).pause();
+    const Instant lost = studio.now();
+    ending = true;
+    waiting.join();
+    EXPECT_LE((studio.now() - lost) / 1ms, 350);
+    EXPECT_EQ(studio.executions(job), 1);
+  };
+  Studio::test(GetParam(), shape, lose_leader, {.loss = 0.02});
+}
+
+TEST(QueueFailoverInALargePool, TheFewFreeProcessorsAreFoundWithoutWaitingForTheirPulses) {
+  Studio::test({.servers = 5, .processors = 200, .slots = 1}, [](Studio& studio) {
+    for (int job = 0; job < 190; ++job) studio.submit(lasting(1h));
+    studio.sleep(3s);
+    ASSERT_EQ(studio.running(), 190);
+    studio.cluster.kill(studio.cluster.leader(kRunGroup));
+    const Instant lost = studio.now();
+    for (int job = 0; job < 10; ++job) studio.submit(lasting(1h));
+    studio.sleep(lost + 450ms - studio.now());
+    EXPECT_EQ(studio.running(), 200);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QueueFailover, testing::ValuesIn(seeds(8)));
+
+}  // namespace
+}  // namespace wick::test

@@ -1,0 +1,248 @@
+"""File locks between machines, and the programs that depend on them."""
+
+import errno
+import fcntl
+import mmap
+import os
+import select
+import signal
+import sqlite3
+import struct
+import subprocess
+import sys
+import time
+
+from cluster import eventually
+from mounts import MountTest, failing_with, shell
+
+INSERTER = """
+import sqlite3, sys, uuid
+database = sqlite3.connect("rows.db", timeout=300, isolation_level=None)
+database.execute("create table if not exists rows(name)")
+for _ in range(int(sys.argv[1])):
+    name = uuid.uuid4().hex
+    database.execute("insert into rows values (?)", (name,))
+    print(name, flush=True)
+"""
+
+
+class Holder:
+    """Another process, which runs each line of Python that it is given."""
+
+    PROGRAM = """
+import errno, fcntl, os, sqlite3, sys
+for line in sys.stdin:
+    try:
+        exec(line)
+        print("ok", flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+    except sqlite3.Error as error:
+        print(error, flush=True)
+"""
+
+    def __init__(self, test, directory):
+        self.process = subprocess.Popen([sys.executable, "-c", self.PROGRAM], cwd=directory, text=True,
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        test.addCleanup(self.end)
+
+    def begin(self, line):
+        print(line, file=self.process.stdin, flush=True)
+
+    def answer(self):
+        return self.process.stdout.readline().strip()
+
+    def is_waiting(self):
+        return not select.select([self.process.stdout], [], [], 0.3)[0]
+
+    def __call__(self, line):
+        self.begin(line)
+        return self.answer()
+
+    def end(self):
+        self.process.kill()
+        self.process.communicate()
+
+
+class BetweenWorkstations(MountTest):
+    def test_flock_is_shared_or_exclusive_and_ends_with_the_last_close(self):
+        (self.a / "f").write_text("x")
+        with open(self.a / "f") as here, open(self.b / "f") as there:
+            fcntl.flock(here, fcntl.LOCK_SH)
+            fcntl.flock(there, fcntl.LOCK_SH)
+            with failing_with(self, errno.EAGAIN):
+                fcntl.flock(there, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.rename(self.a / "f", self.a / "renamed")
+            copy = os.dup(here.fileno())
+            here.close()
+            with open(self.b / "renamed") as renamed, failing_with(self, errno.EAGAIN):
+                fcntl.flock(renamed, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            os.close(copy)
+            fcntl.flock(there, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_the_taker_sees_what_the_last_holder_wrote_through_an_earlier_descriptor(self):
+        (self.a / "f").write_text("first")
+        with open(self.b / "f", "rb", 0) as reader, open(self.a / "f", "r+b", 0) as writer, \
+                open(self.a / "beside", "wb", 0) as beside:
+            self.assertEqual(reader.read(), b"first")
+            for text in (b"a longer second", b"3rd"):
+                fcntl.lockf(writer, fcntl.LOCK_EX)
+                writer.truncate(0)
+                os.pwrite(writer.fileno(), text, 0)
+                beside.write(b".")
+                fcntl.lockf(writer, fcntl.LOCK_UN)
+                fcntl.lockf(reader, fcntl.LOCK_SH)
+                self.assertEqual(os.pread(reader.fileno(), 100, 0), text)
+                self.assertEqual((self.b / "beside").stat().st_size, beside.tell())
+                fcntl.lockf(reader, fcntl.LOCK_UN)
+
+    def test_appends_and_mapped_writes_under_a_lock_are_all_kept(self):
+        (self.a / "log").touch()
+        (self.a / "count").write_bytes(bytes(8))
+        for_both = [(open(at / "log", "ab", 0), open(at / "count", "r+b", 0)) for at in (self.a, self.b)]
+        for turn in range(6):
+            log, count = for_both[turn % 2]
+            fcntl.flock(log, fcntl.LOCK_EX)
+            log.write(b"%d" % turn)
+            fcntl.flock(log, fcntl.LOCK_UN)
+            fcntl.lockf(count, fcntl.LOCK_EX)
+            with mmap.mmap(count.fileno(), 8) as memory:
+                memory[0] += 1
+            fcntl.lockf(count, fcntl.LOCK_UN)
+        for file in sum(for_both, ()):
+            file.close()
+        self.assertEqual((self.a / "log").read_text(), "012345")
+        self.assertEqual((self.a / "count").read_bytes()[0], 6)
+
+    def test_machines_that_lock_different_records_both_keep_their_writes(self):
+        (self.a / "f").write_text("....")
+        with open(self.a / "f", "r+b", 0) as here, open(self.b / "f", "r+b", 0) as there:
+            fcntl.lockf(here, fcntl.LOCK_EX, 2, 0)
+            fcntl.lockf(there, fcntl.LOCK_EX, 2, 2)
+            asked = struct.pack("hhqqi", fcntl.F_RDLCK, os.SEEK_SET, 1, 0, 0)
+            found = struct.unpack("hhqqi", fcntl.fcntl(here, fcntl.F_GETLK, asked))
+            self.assertEqual(found[:4], (fcntl.F_WRLCK, os.SEEK_SET, 2, 2))
+            os.pwrite(here.fileno(), b"aa", 0)
+            os.pwrite(there.fileno(), b"bb", 2)
+            fcntl.lockf(here, fcntl.LOCK_UN)
+            fcntl.lockf(there, fcntl.LOCK_UN)
+            fcntl.lockf(there, fcntl.LOCK_SH)
+            self.assertEqual(os.pread(there.fileno(), 4, 0), b"aabb")
+        self.assertEqual((self.a / "f").read_text(), "aabb")
+
+    def test_machines_that_create_a_lock_file_at_once_lock_the_same_one(self):
+        with open(self.a / "lock", "w") as here, open(self.b / "lock", "w") as there:
+            number = os.fstat(there.fileno()).st_ino
+            fcntl.flock(here, fcntl.LOCK_EX)
+            with failing_with(self, errno.EAGAIN):
+                fcntl.flock(there, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self.assertEqual((self.b / "lock").stat().st_ino, number)
+
+    def test_a_wait_ends_with_a_signal_or_in_its_turn(self):
+        (self.a / "f").touch()
+        holder, first, second = Holder(self, self.a), Holder(self, self.b), Holder(self, self.a)
+        self.assertEqual(holder("f = open('f'); fcntl.flock(f, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(shell("flock -w 0.2 f true || echo gave up", self.b), "gave up\n")
+        for waiter in (first, second):
+            waiter.begin("f = open('f'); fcntl.flock(f, fcntl.LOCK_EX)")
+            self.assertTrue(waiter.is_waiting())
+        holder.process.kill()
+        self.assertEqual(first.answer(), "ok")
+        self.assertTrue(second.is_waiting())
+        self.assertEqual(first("f.close()"), "ok")
+        self.assertEqual(second.answer(), "ok")
+
+    def test_a_process_that_has_lost_its_lock_changes_nothing_and_its_neighbours_carry_on(self):
+        (self.a / "f").write_text("old")
+        mount, directory = self.new_mount("w0")
+        holder = Holder(self, directory)
+        self.assertEqual(holder("f = open('f', 'r+b', 0); fcntl.lockf(f, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(holder("f.write(b'bad')"), "ok")
+        mount.process.send_signal(signal.SIGSTOP)
+        with open(self.b / "f", "r+") as successor:
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            (self.b / "journal").write_text("the successor's")
+        mount.process.send_signal(signal.SIGCONT)
+        for change in ("os.unlink('journal')", "f.write(b'worse')", "os.fsync(f.fileno())"):
+            self.assertEqual(holder(change), "EIO")
+        holder.end()
+        (directory / "other").write_text("fine")
+        self.assertEqual([(self.b / name).read_text() for name in ("f", "journal", "other")],
+                         ["old", "the successor's", "fine"])
+
+    def test_an_unlock_that_is_under_way_when_its_lock_is_lost_changes_nothing(self):
+        (self.a / "f").write_text("old")
+        mount, directory = self.new_mount("w0")
+        holder, neighbour = Holder(self, directory), Holder(self, directory)
+        self.assertEqual(holder("f = open('f', 'r+b', 0); fcntl.lockf(f, fcntl.LOCK_EX)"), "ok")
+        # The upload is long, and the neighbour's call makes the mount ask about its lock meanwhile.
+        self.cluster.run("fault", "pause", "s0", "s1", "s2")
+        holder.begin("f.write(os.urandom(16 << 20)); fcntl.lockf(f, fcntl.LOCK_UN)")
+        self.assertTrue(holder.is_waiting())
+        mount.process.send_signal(signal.SIGSTOP)
+        self.cluster.run("fault", "resume", "s0", "s1", "s2")
+        with open(self.b / "f", "r+") as successor:
+            fcntl.lockf(successor, fcntl.LOCK_EX)
+            successor.write("new")
+        neighbour.begin("os.listdir()")
+        mount.process.send_signal(signal.SIGCONT)
+        self.assertEqual(holder.answer(), "EIO")
+        self.assertEqual((self.b / "f").read_bytes()[:9], b"new")
+
+    def test_a_file_whose_close_has_returned_is_named_however_long_the_servers_are_away(self):
+        mount, directory = self.new_mount("w0", "--timeout", "1s")
+        with open(directory / "lock", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            file = os.open(directory / "f", os.O_WRONLY | os.O_CREAT)
+            os.write(file, b"kept")
+            # Linux releases the file only when this has ended, and it adds nothing to save.
+            keeper = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file])
+            os.close(file)
+            self.cluster.run("fault", "pause", "s0", "s1", "s2")
+            keeper.communicate()
+            time.sleep(3)
+            self.cluster.run("fault", "resume", "s0", "s1", "s2")
+        self.assertEqual((self.b / "f").read_text(), "kept")
+
+    def test_wal_mode_works_on_one_machine_at_a_time(self):
+        here, there = Holder(self, self.a), Holder(self, self.b)
+        connect = "d = sqlite3.connect('wal.db', timeout=0.2, isolation_level=None)"
+        self.assertEqual(here(f"{connect}; d.execute('pragma journal_mode=wal')"), "ok")
+        self.assertEqual(here("d.execute('create table t(x)')"), "ok")
+        self.assertEqual(there(connect), "ok")
+        refusal = there("d.execute('insert into t values (0)')")
+        self.assertIn(refusal, ("database is locked", "locking protocol"))
+        self.assertEqual(here("d.execute('insert into t values (1)'); d.close()"), "ok")
+        self.assertEqual(there("d.execute('insert into t values (2)'); d.close()"), "ok")
+        found = shell("sqlite3 wal.db 'select x from t; pragma integrity_check'", self.a)
+        self.assertEqual(found, "1\n2\nok\n")
+
+
+class InJobs(MountTest):
+    shape = {"servers": 5, "processors": 8, "workstations": 2}
+
+    def test_gcov_counts_every_run(self):
+        shell("echo 'int main() { return 0; }' > p.c; gcc --coverage -c p.c; gcc --coverage p.o -o p", self.a)
+        here = f"GCOV_PREFIX=. GCOV_PREFIX_STRIP={len(self.a.parts) - 1}"
+        self.job(f"for i in $(seq 25); do {here} ./p; done", "--frames", "1-8")
+        self.assertRegex(shell("gcov -t p.c", self.b), r"\b200: +1:int main")
+
+    def test_sixteen_jobs_insert_into_one_database_while_nodes_fail(self):
+        (self.a / "insert.py").write_text(INSERTER)
+        jobs = self.cluster.start("run", "--cwd", self.name, "--frames", "1-16", "--retries", "5", "--",
+                                  "/usr/bin/python3", "insert.py", "40", stdout=subprocess.PIPE,
+                                  stderr=subprocess.DEVNULL)
+        self.addCleanup(jobs.kill)
+        eventually(lambda: (self.a / "rows.db").exists())
+        for victim, harm, cure in [("p0", "pause", "fault resume"), ("s0", "kill", "node start"),
+                                   ("p1", "kill", "node start"), ("p2", "pause", "fault resume")]:
+            self.cluster.run("fault", harm, victim)
+            time.sleep(2.5)
+            self.cluster.run(*cure.split(), victim)
+        acknowledged = {word for word in jobs.communicate(timeout=400)[0].decode().split() if len(word) == 32}
+        self.assertEqual(jobs.returncode, 0)
+        database = sqlite3.connect(self.b / "rows.db")
+        self.addCleanup(database.close)
+        self.assertEqual(database.execute("pragma integrity_check").fetchall(), [("ok",)])
+        self.assertLessEqual(acknowledged, {name for name, in database.execute("select name from rows")})
+        self.assertGreaterEqual(len(acknowledged), 16 * 40)

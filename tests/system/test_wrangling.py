@@ -1,0 +1,134 @@
+"""A wrangler's day from the command and from Python, and services that the pool keeps alive."""
+
+import shutil
+import unittest
+
+from cluster import BUILD, SANITIZED, SOURCE, WICK, Cluster, ClusterTest, eventually
+
+import wick
+
+TAKE, GIVE_BACK, COUNT = 1, 2, 3
+PYTHON = "/usr/bin/python3"  # The one that jobs see.
+
+
+class Wrangling(ClusterTest):
+    shape = {"processors": 2, "slots": 1}
+
+    def setUp(self):
+        self.w = wick.connect(self.cluster.dir)
+        self.addCleanup(self.w.close)
+
+    def submit(self, *words, **options):
+        return self.w.job(self.cluster.text("submit", *words, **options))
+
+    def test_a_job_says_which_tag_or_limit_it_waits_for(self):
+        self.assertIn("no limit nuke", self.cluster.error("submit", "--uses", "nuke", "--", "true"))
+        self.cluster.run("limit", "nuke", "1")
+        job = self.submit("--tag", "gpu", "--uses", "nuke=2", "--", "true")
+        self.assertIn("has the tag gpu", self.cluster.text("jobs", "--state", "waiting"))
+        self.cluster.run("tag", "gpu", "p1")
+        self.assertEqual([each.tags for each in self.w.processors() if each.name == "p1"], [["gpu"]])
+        self.assertIn("waiting for 2 of the limit nuke: 0 of 1", self.cluster.text("jobs", str(job.id)))
+        self.w.set_limit("nuke", 2)
+        self.assertEqual(job.wait(30).node, "p1")
+        self.assertEqual(self.w.submit(["true"], tags=["gpu"], uses={"nuke": 2}).wait(30).node, "p1")
+        self.assertEqual(self.cluster.json("limit")["limits"],
+                         [{"name": "nuke", "count": 2, "in_use": 0, "withheld": 0}])
+
+    def test_a_wrangler_preempts_for_another_users_shot(self):
+        wes = {"WICK_LOGIN": self.cluster.text("user", "add", "wes")}
+        bulk = self.w.submit(["sh", "-c", "test $WICK_ATTEMPT = 2 || sleep 600"], frames="1-2")
+        shot = self.w.submit(["true"], frames="1-2")
+        self.assertIn("wrangler", self.cluster.error("rush", str(shot.id), env=wes))
+        self.cluster.run("wrangler", "wes")
+        self.cluster.error("kill", str(bulk.id), env=wes)
+        self.cluster.run("rush", "--preempt", str(shot.id), env=wes)
+        self.assertEqual((shot.wait(30).status, bulk.wait(30).status), (0, 0))
+        self.assertIn(f"pre-empted for job {shot.id}", self.cluster.text("trace", str(bulk.id)))
+
+    def test_a_frame_is_done_again_with_what_was_made_from_it(self):
+        self.w.mkdir("/shot")
+        render = self.w.submit(["sh", "-c", "echo take $WICK_ATTEMPT > f{frame}"], "/shot", frames="1-3",
+                               name="sh250_lighting")
+        comp = self.w.submit(["cp", "f{frame}", "c{frame}"], "/shot", frames="1-3", after_frames=render)
+        comp.wait(30)
+        self.assertIn("name its frames", self.cluster.error("retry", str(render.id)))
+        self.assertEqual(render.retry("1-3", failed=True), 0)
+        self.assertEqual(self.cluster.text("retry", str(render.id), "2", "--dependants"), "retrying 1 task")
+        comp.wait(30)
+        self.assertEqual([self.w.read(f"/shot/c{frame}") for frame in (1, 2, 3)],
+                         [b"take 1\n", b"take 2\n", b"take 1\n"])
+        self.assertEqual([job.id for job in self.w.jobs(name="SH250", state="succeeded")], [render.id])
+
+    def test_a_limit_is_raised_before_a_retry(self):
+        job = self.w.submit(["sleep", "0.5"], time_limit=0.05)
+        job.wait(30)
+        task = self.cluster.json("jobs", str(job.id))["tasks"][0]
+        self.assertRegex(task["node"], "^p[01]$")
+        self.assertIn("time limit", task["why"])
+        self.cluster.run("retry", str(job.id), "--time-limit", "1m", "--memory", "256M")
+        self.assertEqual(job.wait(30).status, 0)
+
+
+@unittest.skipIf(SANITIZED, "a job cannot load the sanitizer's runtime into Python")
+class Services(unittest.TestCase):
+    def setUp(self):
+        self.cluster = Cluster()
+        self.addCleanup(self.cluster.close)
+        self.cluster.up(processors=3)
+        software = self.cluster.scratch / "software"
+        shutil.copytree(BUILD / "python/wick", software / "wick")
+        shutil.copy(SOURCE / "examples/licences/licences.py", software)
+        shutil.copy(WICK, software / "command")
+        self.cluster.run("put", "-r", software, "/software")
+        self.w = wick.connect(self.cluster.dir)
+        self.addCleanup(self.w.close)
+        self.service = self.w.submit([PYTHON, "-B", "licences.py", "key", "2"], "/software", service=True)
+        self.product = wick.Capability(eventually(self.service.logs).split()[0].decode())
+
+    def test_the_licence_counter_keeps_its_seats_when_its_processor_dies_or_freezes(self):
+        self.assertEqual(self.w.call(self.product, TAKE, b"ann"), b"1")
+        self.cluster.run("fault", "kill", self.service.tasks()[0].node)
+        self.assertEqual(self.cluster.text("call", self.product, str(COUNT)), "1")
+        self.assertEqual(self.cluster.text("call", self.product, str(TAKE), "bob"), "2")
+        frozen = self.service.tasks()[0].node
+        self.cluster.run("fault", "pause", frozen)
+        eventually(lambda: self.service.tasks()[0].attempts == 3)
+        with wick.connect(self.cluster.dir) as fresh:
+            self.assertEqual(fresh.call(self.product, GIVE_BACK, b"ann"), b"1")
+            self.cluster.run("fault", "resume", frozen)
+            self.assertEqual(fresh.call(self.product, COUNT), b"1")
+        self.service.kill()
+
+    def test_the_gateway_names_what_is_wrong_with_a_message(self):
+        script = """if True:
+            import os, socket
+            for line in (b"hello\\n", b"x" * 256, b"call a 1 1 99999999999\\n", b"handle k 0\\n"):
+                with socket.socket(socket.AF_UNIX) as gateway:
+                    gateway.connect(os.environ["WICK_GATEWAY"])
+                    gateway.sendall(line)
+                    print(gateway.makefile().readline().split()[1])
+        """
+        result = self.w.submit([PYTHON, "-c", script], calls={"SEATS": self.product}).wait(60)
+        self.assertEqual(result.stdout.split(), [b"invalid", b"invalid", b"too_large", b"not_found"])
+
+    def test_a_job_calls_only_the_service_that_it_was_given(self):
+        script = """if True:
+            import os, wick
+            w = wick.connect()
+            print(w.call(os.environ["SEATS"], 1, b"job").decode())
+            for attempt in (lambda: w.call(os.environ["OTHER"], 1), lambda: w.call(os.environ["SEATS"], 9),
+                            lambda: wick.Service(w, "/tmp/key").capability()):
+                try:
+                    attempt()
+                except wick.Error as error:
+                    print(error.code)
+        """
+        other = wick.Service(self.w, self.cluster.scratch / "other.key").capability()
+        result = self.w.submit([PYTHON, "-Bc", script], "/software", {"OTHER": str(other)},
+                               calls={"SEATS": self.product}).wait(60)
+        self.assertEqual((result.stdout.split(), result.stderr),
+                         ([b"1", b"denied", b"handler_failed", b"denied"], b""))
+        reader = self.w.restrict(self.product, "r")
+        self.assertEqual(self.cluster.text("run", "--cwd", "/software", "--call", f"SEATS={reader}", "--",
+                                           "sh", "-c", f"./command call $SEATS {COUNT}"), "1")
