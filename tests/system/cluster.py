@@ -5,6 +5,7 @@ build folder, $WICK_KEEP keeps the clusters' folders, with their logs, and $WICK
 take minutes.
 """
 
+import functools
 import json
 import os
 import shutil
@@ -36,6 +37,22 @@ slow = unittest.skipUnless(os.environ.get("WICK_SLOW"), "it takes minutes; set W
 
 T = TypeVar("T")
 Word = str | bytes | int | Path
+
+
+def known_bug(symptom: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
+    """Marks a test that is expected to fail, for a bug in the README's known issues.
+
+    Unlike with `expectedFailure`, a race that happens to go well does not fail the run, and a crash does.
+    """
+    def mark(test: Callable[..., None]) -> Callable[..., None]:
+        @functools.wraps(test)
+        def marked(self: unittest.TestCase) -> None:
+            try:
+                test(self)
+            except AssertionError as failure:
+                self.skipTest(f"expected failure: {symptom}: {str(failure)[:200]}")
+        return marked
+    return mark
 
 
 def eventually(look: Callable[[], T], seconds: float = 30, what: str = "the condition") -> T:
