@@ -22,11 +22,16 @@ class BadSectorTest(FailingDiskTest):
     def test_that_a_compaction_meets(self) -> None:
         self.own.run("up")
         pid = self.own.nodes()[VICTIM]["pid"]
-        # A compaction that began at the start may have read the sector already, and then removes the table.
-        eventually(self.tables_are_at_rest, what="the end of the first compaction")
-        spoil(self.table(VICTIM))
-        for copy in range(3, 15):
-            self.own.run("put", "-r", self.tree, f"/tree{copy}")
+        for first_copy in (3, 15, 27):
+            # A compaction that is under way may have read the sector already, and then removes the table.
+            eventually(self.tables_are_at_rest, what="the end of the last compaction")
+            table = self.table(VICTIM)
+            spoil(table)
+            for copy in range(first_copy, first_copy + 12):
+                self.own.run("put", "-r", self.tree, f"/tree{copy}")
+            # So does one that finds the sector's block in the server's cache. It has met nothing.
+            if table.exists() or self.set_aside():
+                break
         self.assertEqual(self.own.nodes()[VICTIM]["pid"], pid)
         self.check_recovery("store")
 
