@@ -6,6 +6,7 @@
 
 #include "platform/encoding.h"
 #include "platform/linux/descriptor.h"
+#include "web/bounded_server.h"
 #include "web/metrics.h"
 #include "web/page.h"
 #include "web/views.h"
@@ -134,7 +135,7 @@ void answer(const Request& request, Response& response, const Gate& gate, const 
 }  // namespace
 
 Site::Site(const Gate& gate, const Board& board, Connection& connection)
-    : server_(std::make_unique<httplib::Server>()) {
+    : server_(std::make_unique<BoundedServer>()) {
   server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   server_->set_default_headers(safety_headers())
       .set_keep_alive_timeout(kKeepAliveSeconds)

@@ -86,6 +86,12 @@ class Serving(WebTest):
             connection.sendall(random.Random(1).randbytes(4000))
         self.assertEqual(self.web.get("/api/state").status, 200)
 
+    def test_an_endless_header_is_cut_off(self) -> None:
+        with socket.create_connection((self.web.host, self.web.port), 60) as stranger:
+            with self.assertRaises(ConnectionError):
+                stranger.sendall(b"GET / HTTP/1.1\r\nX: " + b"x" * (64 << 20))
+        self.assertEqual(self.web.get("/api/state").status, 200)
+
     def test_a_file_is_never_served_as_a_page(self) -> None:
         script = b"<svg xmlns='http://www.w3.org/2000/svg'><script>alert(1)</script></svg>"
         for name in ("/page.html", "/drawing.svg", "/liar.png"):
