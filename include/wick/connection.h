@@ -22,6 +22,8 @@
 
 namespace wick {
 
+struct ClientSettings;
+
 // A loop on a system thread of its own.
 class BackgroundLoop {
  public:
@@ -57,6 +59,9 @@ class Connection {
  public:
   // Reads the settings and the login. Sends nothing yet.
   static Result<std::unique_ptr<Connection>> open(const ConnectOptions& options = {});
+  // A connection with the same login, node and timeout, whatever the environment and the files say by now.
+  // This alone may be called in the child of a fork.
+  Result<std::unique_ptr<Connection>> open_another(std::shared_ptr<BackgroundLoop> loop) const;
   // No `run` may be in progress.
   ~Connection();
 
@@ -72,15 +77,17 @@ class Connection {
   // Only for use on the loop.
   Client& client() { return *client_; }
   // The node that the connection runs on. It is empty on a machine that is not a node.
-  const std::string& node() const { return node_; }
+  const std::string& node() const;
 
  private:
   Connection() = default;
+  static Result<std::unique_ptr<Connection>> open(std::shared_ptr<const ClientSettings> settings,
+                                                  std::shared_ptr<BackgroundLoop> loop, Duration timeout);
 
   std::shared_ptr<BackgroundLoop> loop_;
   std::unique_ptr<Session> session_;
   std::optional<Client> client_;
-  std::string node_;
+  std::shared_ptr<const ClientSettings> settings_;
 };
 
 }  // namespace wick

@@ -82,7 +82,7 @@ struct Request {
   std::shared_ptr<const kernel::Warrant> warrant = nullptr;  // Says for how long. It goes with the reply.
 };
 
-// Serves a port until destroyed.
+// Serves a port until destroyed. Of a kernel's listeners for one port, only the newest gets new requests.
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -91,6 +91,10 @@ class Listener {
   virtual Request get_request() = 0;
   // Never blocks. Exactly once for each request.
   virtual void put_reply(const Request& request, Result<Message> reply) = 0;
+  // False once the caller of a request that has no reply yet has given it up.
+  virtual bool is_awaited(const Request& request) = 0;
+  // Whether part of a reply has yet to reach a caller that still answers.
+  virtual bool is_sending() = 0;
 
   // Declares that this port has durable replies, and sets the stamp that handshakes and replies carry to
   // clients: a number that only rises. A call whose stamp is too old is answered `forgotten`; the

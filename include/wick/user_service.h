@@ -16,7 +16,8 @@ inline constexpr size_t kMaxPayloadSize = 64 << 20;
 
 class UserService {
  public:
-  // Runs off the loop, on a pool of system threads, and only for a valid capability.
+  // Runs off the loop, on a pool of system threads, and only for a valid capability. Those threads block
+  // signals, so a handler that starts a program gives it a signal mask of its own.
   using Handler =
       std::function<Result<Bytes>(uint64_t object, Rights rights, uint16_t operation, Bytes payload)>;
 
@@ -30,7 +31,8 @@ class UserService {
   virtual Result<Capability> capability(uint64_t object) = 0;
 
   // Takes the port and blocks while it serves. Succeeds after `stop`; gives `version_conflict` once a newer
-  // instance has taken over. Either way the calls in progress end first. Only once for each `UserService`.
+  // instance has taken over. Either way the calls in progress end, and their replies are sent, first. Only
+  // once for each `UserService`.
   virtual Result<void> serve(Service& service) = 0;
   virtual Result<void> serve(Handler handler) = 0;
   // Has `serve` give the port up, so that a successor need not wait. Never blocks.

@@ -44,6 +44,17 @@ void abandon(T orphan) {
   std::ignore = new T(std::move(orphan));
 }
 
+// The process in which it was made. An id alone would not do, since a descendant may be given the same one.
+class ProcessIdentity {
+ public:
+  bool is_current() const { return forks_ == forks_so_far(); }
+
+ private:
+  static uint64_t forks_so_far();
+
+  uint64_t forks_ = forks_so_far();
+};
+
 // wick.Connection. Objects that make calls of their own keep a `std::shared_ptr` to it.
 class PyConnection {
  public:
@@ -73,11 +84,9 @@ class PyConnection {
 
  private:
   void run(const std::function<void(Client&)>& body);
-  void connect();
 
-  ConnectOptions options_;
   std::shared_ptr<Connection> connection_;
-  pid_t process_ = 0;
+  ProcessIdentity process_;
 };
 
 using ConnectionClass = py::class_<PyConnection, std::shared_ptr<PyConnection>>;

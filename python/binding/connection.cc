@@ -1,5 +1,6 @@
 // The crossing between Python's threads and the loop, which must survive Ctrl-C, fork and the interpreter's
 // end.
+#include <pthread.h>
 #include <unistd.h>
 
 #include "binding.h"
@@ -14,18 +15,43 @@ void take_gil(PyThreadState* state) {
 // Never destroyed, since daemon threads may use it to the very end. A fork's child makes its own.
 std::shared_ptr<BackgroundLoop> process_loop() {
   static std::shared_ptr<BackgroundLoop>* loop = nullptr;
-  static pid_t process = 0;
-  if (process != ::getpid()) {
-    process = ::getpid();
+  static ProcessIdentity process;
+  if (loop == nullptr || !process.is_current()) {
+    process = {};
     loop = new std::shared_ptr(std::make_shared<BackgroundLoop>());
   }
   return *loop;
 }
 
+// A thread keeps its state between calls, and with it what a handler has put in `threading.local`.
+class ThreadState {
+ public:
+  ThreadState() = default;
+  ThreadState(const ThreadState&) = delete;
+  ThreadState& operator=(const ThreadState&) = delete;
+  ~ThreadState() {
+    if (Py_IsInitialized() == 0) return;
+    take_gil(state_);
+    unless_python_ends([this] { PyThreadState_Clear(state_); });
+    PyThreadState_DeleteCurrent();
+  }
+
+  PyThreadState* get() const { return state_; }
+
+ private:
+  PyThreadState* state_ = PyThreadState_New(PyInterpreterState_Main());
+};
+
 // Python runs signal handlers only on the main thread.
 bool is_main_thread() { return ::gettid() == ::getpid(); }
 
 }  // namespace
+
+uint64_t ProcessIdentity::forks_so_far() {
+  static uint64_t forks = 0;
+  [[maybe_unused]] static const int registered = ::pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  return forks;
+}
 
 void raise(const Error& error) {
   const py::module_ errors = py::module_::import("wick.errors");
@@ -44,10 +70,8 @@ void without_gil(const std::function<void()>& work) {
 }
 
 void with_gil(const std::function<void()>& work) {
-  // The thread keeps its state between calls, which saves making one each time.
-  thread_local PyThreadState* state = nullptr;
-  if (state == nullptr) state = PyThreadState_New(PyInterpreterState_Main());
-  take_gil(state);
+  thread_local const ThreadState state;
+  take_gil(state.get());
   work();
   PyEval_SaveThread();
 }
@@ -61,31 +85,28 @@ void unless_python_ends(const std::function<void()>& work) {
   returned = true;
 }
 
-PyConnection::PyConnection(ConnectOptions options) : options_(std::move(options)) { connect(); }
-
-void PyConnection::connect() {
-  options_.loop = process_loop();
-  connection_ = value_or_raise(Connection::open(options_));
-  options_.node = connection_->node();
-  process_ = ::getpid();
+PyConnection::PyConnection(ConnectOptions options) {
+  options.loop = process_loop();
+  connection_ = value_or_raise(Connection::open(options));
 }
 
 std::shared_ptr<Connection> PyConnection::connection() {
   if (!connection_) raise({Code::invalid, "the connection has been closed"});
-  if (process_ != ::getpid()) {
-    close();
-    connect();
+  if (!process_.is_current()) {
+    std::shared_ptr<Connection> own = value_or_raise(connection_->open_another(process_loop()));
+    abandon(std::exchange(connection_, std::move(own)));
+    process_ = {};
   }
   return connection_;
 }
 
 void PyConnection::close() {
-  if (process_ != ::getpid()) abandon(connection_);
+  if (!process_.is_current()) abandon(connection_);
   connection_.reset();
 }
 
 void PyConnection::leave() {
-  if (connection_ && process_ == ::getpid()) run([](Client& client) { client.session.leave(); });
+  if (connection_ && process_.is_current()) run([](Client& client) { client.session.leave(); });
 }
 
 void PyConnection::run(const std::function<void(Client&)>& body) {

@@ -1,4 +1,6 @@
 // The native half of wick.Service, and calls to such a service.
+#include <csignal>
+
 #include "binding.h"
 #include "platform/encoding.h"
 #include "wick/service_key.h"
@@ -30,8 +32,14 @@ class NativeService {
 
   void serve(const py::handle handler) {
     require_own_process();
+    sigset_t callers_mask;
+    ::pthread_sigmask(SIG_SETMASK, nullptr, &callers_mask);
     owner_->call([&](Client&) {
       return service_->serve([&](uint64_t object, Rights rights, uint16_t operation, const Bytes& payload) {
+        // The pool's threads block all signals, which the handler's children would inherit.
+        sigset_t own_mask;
+        ::pthread_sigmask(SIG_SETMASK, &callers_mask, &own_mask);
+        const Finally restore([&] { ::pthread_sigmask(SIG_SETMASK, &own_mask, nullptr); });
         Result<Bytes> reply = fail(Code::busy);
         if (service_->may_serve())
           with_gil([&] { reply = handle(handler, object, rights, operation, payload); });
@@ -56,28 +64,35 @@ class NativeService {
       unless_python_ends([&] { reply = PyObject_CallObject(handler.ptr(), arguments.ptr()); });
       if (reply == nullptr) throw py::error_already_set();
       return bytes_from(py::reinterpret_steal<py::object>(reply));
+    } catch (const py::error_already_set& error) {
+      // Its own `what` aborts the process if a file's name in the traceback is not UTF-8.
+      return failed(std::string(py::bytes(describe_failure_(error.value()))));
     } catch (const std::exception& error) {
-      const std::string_view text = error.what();
-      return fail(Code::handler_failed, std::string(text.substr(0, text.find('\n'))));
+      return failed(error.what());
     }
+  }
+
+  static Result<Bytes> failed(std::string_view text) {
+    return fail(Code::handler_failed, std::string(text.substr(0, text.find('\n'))));
   }
 
   // False in the child of a fork, where there is no such loop.
   bool on_loop(const std::function<void()>& body) {
-    if (process_ != ::getpid()) return false;
+    if (!process_.is_current()) return false;
     without_gil([&] { connection_->background().run(body); });
     return true;
   }
 
   void require_own_process() const {
-    if (process_ != ::getpid())
+    if (!process_.is_current())
       raise({Code::invalid, "a service does not survive a fork; make it in the child"});
   }
 
   std::shared_ptr<PyConnection> owner_;
   std::shared_ptr<Connection> connection_;  // Outlives the service, even if the owner is closed.
   std::unique_ptr<UserService> service_;
-  pid_t process_ = ::getpid();
+  py::object describe_failure_ = py::module_::import("wick.errors").attr("describe_failure");
+  ProcessIdentity process_;
 };
 
 py::bytes call(PyConnection& owner, const py::object& target, int64_t operation, const py::object& payload,

@@ -18,3 +18,12 @@ class Error(Exception):
 
 class OutcomeUnknown(Exception):
     """The server failed or went silent. The call took effect once, or not at all."""
+
+
+def describe_failure(error: BaseException) -> bytes:
+    """What the caller is told of a handler's exception. It never raises."""
+    try:
+        text = f"{type(error).__name__}: {error}"
+    except BaseException:
+        text = type(error).__name__
+    return text.encode(errors="replace")[:4096]

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from ._wick import Capability, read_service_key
-from .errors import Error, OutcomeUnknown
+from .errors import Error, OutcomeUnknown, describe_failure
 
 Handler = Callable[[int, str, int, bytes], bytes]
 
@@ -148,4 +148,4 @@ class JobService:
         try:
             return "ok", _checked(handler(int(number), rights.strip("-"), int(op), payload))
         except Exception as error:
-            return "failed", f"{type(error).__name__}: {error}".encode(errors="replace")[:4096]
+            return "failed", describe_failure(error)

@@ -69,6 +69,7 @@ class ChannelEnd : public Flushable {
   Outflow& outflow();
   // Stops sending this slot's message. True if part of it has never been sent.
   bool withdraw(uint16_t slot) { return outflow_ && outflow_->withdraw(slot); }
+  bool has_undelivered() const { return outflow_ && !outflow_->empty(); }
   virtual void on_outflow_resized(int64_t /*bytes*/) {}
 
   Endpoint& endpoint() const { return endpoint_; }

@@ -101,16 +101,29 @@ bool BackgroundLoop::run(const std::function<void()>& body, const std::function<
 }
 
 Result<std::unique_ptr<Connection>> Connection::open(const ConnectOptions& options) {
-  const ClientSettings settings = WICK_TRY(read_client_settings(Folder::choose(options.dir), options.node));
+  auto settings = std::make_shared<ClientSettings>(
+      WICK_TRY(read_client_settings(Folder::choose(options.dir), options.node)));
+  return open(std::move(settings), options.loop ? options.loop : std::make_shared<BackgroundLoop>(),
+              options.timeout);
+}
+
+Result<std::unique_ptr<Connection>> Connection::open_another(std::shared_ptr<BackgroundLoop> loop) const {
+  return open(settings_, std::move(loop), client_->timeout);
+}
+
+Result<std::unique_ptr<Connection>> Connection::open(std::shared_ptr<const ClientSettings> settings,
+                                                     std::shared_ptr<BackgroundLoop> loop, Duration timeout) {
   std::unique_ptr<Connection> connection(new Connection());
-  connection->loop_ = options.loop ? options.loop : std::make_shared<BackgroundLoop>();
-  connection->node_ = settings.node;
+  connection->loop_ = std::move(loop);
   Result<std::unique_ptr<Session>> session;
-  connection->loop_->run([&] { session = open_session(connection->loop_->loop(), settings); });
+  connection->loop_->run([&] { session = open_session(connection->loop_->loop(), *settings); });
   connection->session_ = WICK_TRY(std::move(session));
-  connection->client_.emplace(Client{*connection->session_, settings.login, options.timeout});
+  connection->client_.emplace(Client{*connection->session_, settings->login, timeout});
+  connection->settings_ = std::move(settings);
   return connection;
 }
+
+const std::string& Connection::node() const { return settings_->node; }
 
 Connection::~Connection() {
   loop_->run([this] {

@@ -18,6 +18,9 @@ constexpr size_t kHandlersAtOnce = 32;
 // How long a call waits here for the lease before its caller is told to look again.
 constexpr Duration kLeasePatience = 250ms;
 constexpr Duration kVerdictUpkeepPeriod = 50ms;
+// A short reply is not acknowledged. This leaves its caller time to ask for it again several times.
+constexpr Duration kLingerAfterReply = 300ms;
+constexpr Duration kLookAtRepliesEvery = 10ms;
 
 // A processor shows its own pass to no user's service. It puts its job's in the body, which a call to a
 // handler does not otherwise use.
@@ -35,20 +38,33 @@ Result<Bytes> send_to_handler(Kernel& kernel, const Capability& capability, uint
   return WICK_TRY(kernel.trans(capability, operation, std::move(request), {deadline})).bulk;
 }
 
+// Lets `kHandlersAtOnce` calls run, in order of arrival. After `end` nobody waits for a turn.
+class Turns {
+ public:
+  explicit Turns(Loop& loop)
+      : all_(loop, SIZE_MAX), withheld_(all_.try_acquire(SIZE_MAX - kHandlersAtOnce)) {}
+
+  Semaphore::Held take() { return all_.acquire(); }
+  void end() { withheld_ = {}; }
+  bool are_over() const { return !withheld_; }
+
+ private:
+  Semaphore all_;
+  Semaphore::Held withheld_;
+};
+
 class HandlerService final : public Service {
  public:
-  HandlerService(Loop& loop, const UserService& host, UserService::Handler handler)
-      : Service(host.mint()),
-        loop_(loop),
-        host_(host),
-        handler_(std::move(handler)),
-        turns_(loop, kHandlersAtOnce) {}
+  HandlerService(Loop& loop, const UserService& host, Turns& turns, UserService::Handler handler)
+      : Service(host.mint()), loop_(loop), host_(host), handler_(std::move(handler)), turns_(turns) {}
 
   uint16_t number() const override { return 0; }
 
  private:
   Result<Message> dispatch(Call& call) override {
-    const Semaphore::Held turn = turns_.acquire();
+    const Semaphore::Held turn = turns_.take();
+    if (turns_.are_over()) return fail(Code::not_here);
+    if (!call.server->listener().is_awaited(call)) return fail(Code::busy);
     WICK_TRY(admit(call, 0));
     Result<Bytes> reply = fail(Code::busy);
     loop_.offload([&] {
@@ -64,7 +80,7 @@ class HandlerService final : public Service {
   Loop& loop_;
   const UserService& host_;
   UserService::Handler handler_;
-  Semaphore turns_;
+  Turns& turns_;
 };
 
 class LeasedService final : public UserService {
@@ -74,6 +90,7 @@ class LeasedService final : public UserService {
         key_(key),
         mint_(mint_secret),
         tenure_(client, std::move(proof)),
+        turns_(session_.loop()),
         progress_(session_.loop()) {}
 
   const Mint& mint() const override { return mint_; }
@@ -84,7 +101,7 @@ class LeasedService final : public UserService {
   }
 
   Result<void> serve(Handler handler) override {
-    HandlerService service(session_.loop(), *this, std::move(handler));
+    HandlerService service(session_.loop(), *this, turns_, std::move(handler));
     return serve(service);
   }
 
@@ -108,9 +125,14 @@ class LeasedService final : public UserService {
       progress_.wait_for([&] { return outcome_.has_value(); });
     }
     tenure_.end();
+    turns_.end();
     // Handlers that have started may finish, but need not hold up the successor.
     tenure_.release();
     progress_.wait_for([&] { return calls_ == 0; });
+    // The program may end once this returns, which would cut the last replies off.
+    Loop& loop = session_.loop();
+    while (calls_ > 0 || loop.now() < last_reply_ + kLingerAfterReply || server.listener().is_sending())
+      loop.sleep_for(kLookAtRepliesEvery);
     return *outcome_;
   }
 
@@ -151,14 +173,18 @@ class LeasedService final : public UserService {
     const Result<void> admitted = check_caller(call);
     if (!tenure_.held()) return fail(Code::not_here);
     if (!admitted) return is_silence(admitted.error()) ? fail(Code::busy) : fail(admitted.error());
-    return run(call);
+    Result<Message> reply = run(call);
+    last_reply_ = session_.loop().now();
+    return reply;
   }
 
   Session& session_;
   PortKey key_;
   Mint mint_;
   PortTenure tenure_;
+  Turns turns_;
   bool started_ = false;
+  Instant last_reply_ = Instant::min();
   size_t calls_ = 0;
   std::optional<Result<void>> outcome_;
   Signal progress_;

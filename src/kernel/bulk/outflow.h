@@ -33,6 +33,7 @@ class Outflow {
   void send(Ticket ticket, const Encoded& message);
   // True if part of the slot's message has never been sent.
   bool withdraw(uint16_t slot);
+  bool empty() const { return transfers_.empty(); }
 
   void on_ack(const Ack& ack);
   void on_round_trip(Duration sample);

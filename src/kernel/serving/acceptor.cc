@@ -10,10 +10,13 @@ constexpr int64_t kLargeReplies = 256 << 10;
 
 class PortListener final : public Listener {
  public:
-  explicit PortListener(std::shared_ptr<Inbox> inbox) : inbox_(std::move(inbox)) {}
-  ~PortListener() override { inbox_->close(); }
+  PortListener(Acceptor& acceptor, const PortKey& key)
+      : acceptor_(acceptor), inbox_(acceptor.inbox_of(key.port)), number_(inbox_->open(key)) {}
+  ~PortListener() override { inbox_->close(number_); }
 
-  Request get_request() override { return inbox_->take(); }
+  Request get_request() override { return inbox_->take(number_); }
+  bool is_awaited(const Request& request) override { return inbox_->is_awaited(request.reply_handle); }
+  bool is_sending() override { return acceptor_.is_sending(*inbox_); }
 
   void put_reply(const Request& request, Result<Message> reply) override {
     if (reply && reply->body.size() + reply->bulk.size() > kMaxMessageSize) {
@@ -25,7 +28,9 @@ class PortListener final : public Listener {
   void set_stamp(uint64_t stamp) override { inbox_->set_stamp(stamp); }
 
  private:
+  Acceptor& acceptor_;
   std::shared_ptr<Inbox> inbox_;
+  uint32_t number_;
 };
 
 }  // namespace
@@ -50,9 +55,12 @@ std::shared_ptr<Inbox> Acceptor::inbox_of(const Port& port) {
 }
 
 std::unique_ptr<Listener> Acceptor::listen(const PortKey& key) {
-  std::shared_ptr<Inbox> inbox = inbox_of(key.port);
-  inbox->open(key);
-  return std::make_unique<PortListener>(std::move(inbox));
+  return std::make_unique<PortListener>(*this, key);
+}
+
+bool Acceptor::is_sending(const Inbox& inbox) const {
+  return std::ranges::any_of(channels_,
+                             [&](const auto& entry) { return entry.second->is_sending_for(inbox); });
 }
 
 bool Acceptor::receive(Address from, const Prefix& prefix, std::span<uint8_t> datagram) {

@@ -38,6 +38,9 @@ class Acceptor {
 
   std::unique_ptr<Listener> listen(const PortKey& key);
 
+  // See `Listener::is_sending`.
+  bool is_sending(const Inbox& inbox) const;
+
   // The port's inbox, which is made if there is none.
   std::shared_ptr<Inbox> inbox_of(const Port& port);
 

@@ -8,6 +8,7 @@ namespace wick::kernel {
 
 Inbox::Inbox(Acceptor& acceptor)
     : acceptor_(acceptor),
+      listener_closed_(acceptor.endpoint().loop()),
       arrived_(acceptor.endpoint().loop()),
       next_slice_(acceptor.endpoint().loop(), [this] {
         const Instant now = acceptor_.endpoint().loop().now();
@@ -17,10 +18,12 @@ Inbox::Inbox(Acceptor& acceptor)
         arrived_.notify_all();
       }) {}
 
-void Inbox::open(const PortKey& key) {
-  if (key_) panic("two listeners of one kernel serve the same port");
+uint32_t Inbox::open(const PortKey& key) {
   key_ = key;
   *stamp_ = kNotDurable;
+  // An older listener's threads must stop waiting here, or they would use up the new one's wake-ups.
+  arrived_.notify_all();
+  return listeners_.emplace_back(++last_listener_);
 }
 
 void Inbox::open_as_relay(const PortKey& key, SharedStamp stamp, Forward forward) {
@@ -29,11 +32,14 @@ void Inbox::open_as_relay(const PortKey& key, SharedStamp stamp, Forward forward
   forward_ = std::move(forward);
 }
 
-void Inbox::close() {
-  key_.reset();
-  while (!queue_.empty()) reply(queue_.pop().reply_handle, fail(Code::not_here));
+void Inbox::close(uint32_t listener) {
+  std::erase(listeners_, listener);
+  listener_closed_.notify_all();
+  if (listeners_.empty()) key_.reset();
+  while (!key_ && !queue_.empty()) reply(queue_.pop().reply_handle, fail(Code::not_here));
   for (uint64_t handle = 0; handle < origins_.size(); ++handle) {
-    if (origins_[handle]) reply(handle, fail(Code::outcome_unknown, "the service stopped during the call"));
+    if (origins_[handle] && (!key_ || origins_[handle]->taken_by == listener))
+      reply(handle, fail(Code::outcome_unknown, "the service stopped during the call"));
   }
 }
 
@@ -78,16 +84,28 @@ void Inbox::relay(Request& request, const Origin& origin, Instant now) {
   channel.reply(origin.ticket, *kept, {queued, 0ns}, now);
 }
 
-Request Inbox::take() {
+Request Inbox::take(uint32_t listener) {
+  const auto is_newest = [&] { return listeners_.back() == listener; };
   for (;;) {
-    arrived_.wait_for([this] { return !queue_.empty() && !next_slice_.running(); });
+    listener_closed_.wait_for(is_newest);
+    arrived_.wait_for([&] { return !is_newest() || (!queue_.empty() && !next_slice_.running()); });
+    if (!is_newest()) continue;
     Request request = queue_.pop();
+    origins_[request.reply_handle]->taken_by = listener;
     if (start(*origins_[request.reply_handle])) {
       ++acceptor_.endpoint().counters().requests;
       return request;
     }
     reply(request.reply_handle, fail(Code::busy));
   }
+}
+
+bool Inbox::is_awaited(uint64_t handle) {
+  const Origin& origin = origins_.at(handle).value();
+  if (acceptor_.endpoint().loop().now() >= origin.deadline) return false;
+  if (origin.relay != nullptr) return true;
+  const ServerChannel* channel = acceptor_.find(origin);
+  return channel != nullptr && channel->awaits(origin.ticket);
 }
 
 // False for a call that must not run.

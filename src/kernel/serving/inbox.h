@@ -50,6 +50,7 @@ struct Origin {
   Urgency urgency = Urgency::background;
   bool favoured = false;
   Duration queued = {};
+  uint32_t taken_by = 0;
   // For a call whose channel is on a shard. Of the fields above it has only the deadline.
   Relay* relay = nullptr;
   RelayedCall relayed = {};
@@ -59,14 +60,15 @@ class Inbox {
  public:
   explicit Inbox(Acceptor& acceptor);
 
-  void open(const PortKey& key);
+  // Returns the new listener's number. It takes the requests from now on, until it closes or another opens.
+  uint32_t open(const PortKey& key);
   // On a shard: requests are not queued here, but given to `forward` as they come.
   // It returns the reply if it has one already, and otherwise takes the request.
   using Forward = std::function<const Result<Message>*(Request& request, Instant deadline, Instant now)>;
   void open_as_relay(const PortKey& key, SharedStamp stamp, Forward forward);
   void on_taken_elsewhere(uint64_t handle, Instant when, Instant now);
-  // Answers every request that has no reply yet.
-  void close();
+  // Answers every request that the listener has taken and not answered, and after the last listener all.
+  void close(uint32_t listener);
   // Null while nobody listens.
   const PortKey* key() const { return key_ ? &*key_ : nullptr; }
 
@@ -77,7 +79,8 @@ class Inbox {
   bool full() const;
   size_t ahead_of(Urgency urgency) const { return queue_.ahead_of(urgency); }
   Result<void> push(Request&& request, const Origin& origin, Instant now);
-  Request take();
+  Request take(uint32_t listener);
+  bool is_awaited(uint64_t handle);
   void reply(uint64_t handle, Result<Message> result, std::shared_ptr<const Warrant> warrant = nullptr);
 
  private:
@@ -88,6 +91,9 @@ class Inbox {
 
   Acceptor& acceptor_;
   std::optional<PortKey> key_;
+  std::vector<uint32_t> listeners_;  // The newest is last.
+  uint32_t last_listener_ = 0;
+  Signal listener_closed_;
   SharedStamp stamp_ = std::make_shared<std::atomic<uint64_t>>(kNotDurable);
   Forward forward_;
   RequestQueue queue_;

@@ -155,6 +155,15 @@ bool ServerChannel::start(Ticket ticket) {
   return true;
 }
 
+bool ServerChannel::awaits(Ticket ticket) const {
+  const Slot& slot = slots_[ticket.slot];
+  return slot.sequence == ticket.sequence && slot.state == State::running;
+}
+
+bool ServerChannel::is_sending_for(const Inbox& inbox) const {
+  return inbox_.get() == &inbox && has_undelivered() && now() < last_heard() + endpoint().tuning().gone_after;
+}
+
 void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtServer stay, Instant now,
                           Duration least_gap) {
   Slot& slot = slots_[ticket.slot];

@@ -33,6 +33,9 @@ class ServerChannel final : public ChannelEnd {
 
   // Marks a queued call as started. False if the client has given it up, and then it must not run.
   bool start(Ticket ticket);
+  // Whether the client still wants the reply to a call that has started.
+  bool awaits(Ticket ticket) const;
+  bool is_sending_for(const Inbox& inbox) const;
   // For a queued call that another loop may start at any time.
   void hand_on(Ticket ticket) { slots_[ticket.slot].last_started = ticket.sequence; }
   // Does nothing if the client has moved on.

@@ -1,0 +1,132 @@
+"""How a Python service runs its handlers: their queue, their threads, and the service's end."""
+
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from cluster import ClusterTest, eventually
+
+import wick
+
+HANDLERS = 32
+
+ENDS_WITH_SERVE = """
+import sys, wick
+service = wick.Service(wick.connect(), sys.argv[1])
+def handle(object, rights, op, payload):
+    service.stop()
+    return bytes(60_000_000)
+print(service.capability(), flush=True)
+service.serve(handle)
+"""
+
+
+class Handlers(ClusterTest):
+    def setUp(self) -> None:
+        self.key = self.cluster.scratch / f"{self._testMethodName}.key"
+        self.w = self.connect()
+        self.threads = self.enterContext(ThreadPoolExecutor(2 * HANDLERS))
+
+    def connect(self) -> wick.Connection:
+        return self.enterContext(wick.connect(self.cluster.dir, timeout=60))
+
+    def serve(self, handler, w=None) -> Future:
+        service = wick.Service(w or self.connect(), self.key)
+        self.addCleanup(service.stop)
+        self.capability = service.capability()
+        return self.threads.submit(service.serve, handler)
+
+    def first_call(self) -> bytes:
+        def answer() -> bytes | None:
+            try:
+                return self.w.call(self.capability, 0)
+            except wick.Error as error:
+                self.assertEqual(error.code, "unavailable")
+                return None
+        return eventually(answer)
+
+    def occupy_all_handlers(self, w=None) -> Future:
+        """Their calls are in `self.occupants`, and end once `self.go` is set."""
+        self.started, self.go = [], threading.Event()
+
+        def handle(object, rights, op, payload):
+            if op:
+                self.started.append(payload)
+                self.go.wait()
+            return b"old"
+        served = self.serve(handle, w)
+        self.addCleanup(self.go.set)
+        self.first_call()
+        self.occupants = [self.threads.submit(self.w.call, self.capability, 1) for _ in range(HANDLERS)]
+        eventually(lambda: len(self.started) == HANDLERS)
+        return served
+
+    def test_a_call_given_up_while_it_waits_for_a_handler_never_runs(self) -> None:
+        self.occupy_all_handlers()
+        with self.assertRaises((wick.Error, wick.OutcomeUnknown)):
+            self.w.call(self.capability, 1, b"given up", timeout=1)
+        self.w.info(self.capability)  # It follows the cancellation on the same channel.
+        self.go.set()
+        self.w.call(self.capability, 1, b"next")
+        self.assertEqual(self.started[HANDLERS:], [b"next"])
+
+    def check_move(self, w) -> None:
+        old = self.occupy_all_handlers(w)
+        waiting = self.threads.submit(self.w.call, self.capability, 1, b"waiting")
+        eventually(waiting.running)
+        self.w.info(self.capability)
+        self.serve(lambda *call: b"new", w)
+        self.assertEqual(waiting.result(), b"new")
+        self.go.set()
+        self.assertEqual([call.result() for call in self.occupants], [b"old"] * HANDLERS)
+        self.assertEqual(old.exception().code, "version_conflict")
+        self.assertEqual(self.w.call(self.capability, 0), b"new")
+
+    def test_a_call_that_waits_for_a_handler_follows_a_move(self) -> None:
+        self.check_move(None)
+
+    def test_a_newer_instance_on_the_same_connection_takes_over(self) -> None:
+        self.check_move(self.connect())
+
+    def test_the_last_reply_arrives_though_the_program_ends_with_serve(self) -> None:
+        with subprocess.Popen([sys.executable, "-c", ENDS_WITH_SERVE, self.key], env=self.cluster.env,
+                              stdout=subprocess.PIPE, text=True) as program:
+            try:
+                self.capability = program.stdout.readline().strip()
+                self.assertEqual(len(self.first_call()), 60_000_000)
+                self.assertEqual(program.wait(60), 0)
+            finally:
+                program.kill()
+
+    def test_a_handlers_children_get_signals(self) -> None:
+        look = ["grep", "SigBlk", "/proc/self/status"]
+        self.serve(lambda *call: subprocess.check_output(look))
+        self.assertEqual(self.first_call(), subprocess.check_output(look))
+
+    def test_what_a_handlers_thread_kept_is_freed_when_the_thread_ends(self) -> None:
+        local, freed = threading.local(), threading.Event()
+
+        class Kept:
+            def __del__(self):
+                freed.set()
+
+        def handle(*call):
+            local.kept = Kept()
+            return b"kept"
+        self.serve(handle)
+        self.first_call()
+        self.assertTrue(freed.wait(60))
+
+    def test_an_exception_from_a_file_whose_name_is_not_utf8_is_reported(self) -> None:
+        self.serve(eval(compile("lambda *call: 1 // 0", os.fsdecode(b"/caf\xe9.py"), "eval")))
+        eventually(self.is_served)
+        with self.assertRaisesRegex(wick.Error, "handler_failed: ZeroDivisionError"):
+            self.w.call(self.capability, 0)
+
+    def is_served(self) -> bool:
+        try:
+            return bool(self.w.info(self.capability))
+        except wick.Error:
+            return False
