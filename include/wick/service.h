@@ -166,7 +166,7 @@ Result<Output> call(Kernel& kernel, const Capability& capability, Operation oper
 // The standard operations, on any object.
 namespace object {
 Result<proto::Info> info(Kernel& kernel, const Capability& capability, Instant deadline);
-// Makes a call only where `Capability::restricted` cannot do it.
+// Always asks the server, since `Capability::restricted` cannot tell a forgery.
 Result<Capability> restrict(Kernel& kernel, const Capability& capability, Rights keep, Instant deadline);
 Result<Capability> revoke(Kernel& kernel, const Capability& capability, Instant deadline);
 Result<void> destroy(Kernel& kernel, const Capability& capability, Instant deadline);

@@ -41,6 +41,10 @@ Batch batch_from(const py::dict& changes, const py::dict& versions) {
 
 Result<std::vector<Entry>> send(const Client& client, const std::string& target, Batch& batch) {
   const Capability directory = WICK_TRY(capability_at(client, target));
+  WICK_TRY(parallel_for(client.session.loop(), batch.changes.size(), kUploadsAtOnce, [&](size_t at) {
+    const auto* linked = std::get_if<Capability>(&batch.changes[at].action);
+    return linked != nullptr ? check_before_linking(client, *linked) : Result<void>();
+  }));
   std::vector<std::unique_ptr<Draft>> drafts(batch.files.size());
   WICK_TRY(parallel_for(client.session.loop(), drafts.size(), kUploadsAtOnce, [&](size_t at) -> Result<void> {
     const auto& [index, bytes] = batch.files[at];

@@ -32,10 +32,13 @@ class Listing {
   }
 
   Entry next() {
-    if (taken_ == page_.size() && !page_.empty()) {
-      page_ = connection_->call([&, after = page_.back().name](Client& client) {
-        return Names(client).list_page(directory_, after);
-      });
+    while (taken_ == page_.size() && !page_.empty()) {
+      const std::string after = page_.back().name;
+      std::vector<Entry> next =
+          connection_->call([&](Client& client) { return Names(client).list_page(directory_, after); });
+      // The call let go of the GIL, so another thread may have turned the page meanwhile.
+      if (page_.empty() || page_.back().name != after) continue;
+      page_ = std::move(next);
       taken_ = 0;
     }
     if (page_.empty()) throw py::stop_iteration();
@@ -63,10 +66,11 @@ Capability mkdir(PyConnection& connection, const py::object& target, bool parent
 uint64_t link_to(PyConnection& connection, const py::object& target, const py::object& object,
                  Version if_version) {
   const Capability capability = value_or_raise(Capability::parse(text_from(object)));
-  const auto enter = [&](Names& names, const Target& place) {
-    return names.link(place, capability, {if_version});
-  };
-  return at(connection, target, enter).version;
+  return connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
+    Names names(client);
+    WICK_TRY(check_before_linking(client, capability));
+    return WICK_TRY(names.link(WICK_TRY(names.target(text)), capability, {if_version})).version;
+  });
 }
 
 Entry symlink(PyConnection& connection, const py::object& target, const py::object& points_to) {

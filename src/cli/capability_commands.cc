@@ -1,4 +1,6 @@
 // `wick cap`: showing, restricting and revoking capabilities.
+#include <csignal>
+
 #include "cli/output.h"
 #include "cli/with_target.h"
 #include "client/connect/target_text.h"
@@ -45,6 +47,8 @@ Result<void> cap_revoke_command(Command& command) {
   std::string text;
   command.argument("TARGET", text, "a path, whose entry gets the new capability; or a capability");
   command.parse();
+  // Dying of a closed pipe would lose the new capability.
+  std::signal(SIGPIPE, SIG_IGN);
   return with_target(command, text, [&](Client& client, Names&, const Target&) -> Result<void> {
     return print_capability(command, WICK_TRY(revoke_at(client, text)));
   });

@@ -133,9 +133,15 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
   });
 }
 
-int Command::finish(const Result<void>& outcome) const {
+int Command::finish(const Result<void>& outcome, Effect effect) const {
   if (outcome) return success_status_;
   const Error& error = outcome.error();
+  // The text may be an object's only capability.
+  if (const auto& lost = unwritten_output(); lost && effect == Effect::changes) {
+    print_error(fmt::format("{}; any change that the command made stands, and it would have printed: {}",
+                            error.message, *lost));
+    return kExitUnknown;
+  }
   const bool unknown = error.code == Code::outcome_unknown;
   std::string message = error.message.empty() ? std::string(code_name(error.code)) : error.message;
   if (json_ && !data_begun_)

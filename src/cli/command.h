@@ -43,6 +43,9 @@ enum class Timing : uint8_t {
   if_given,  // All its calls together if --timeout was given, and otherwise each call.
 };
 
+// Status 1 says that nothing changed, so a command that `changes` must not give it because its output failed.
+enum class Effect : uint8_t { reads, changes };
+
 class Command {
  public:
   Command(std::string_view name, Timing timing, std::string_view summary, std::vector<std::string> words);
@@ -96,7 +99,7 @@ class Command {
   // Says that stdout now holds data, so that a later error must not be printed there.
   void begin_data() { data_begun_ = true; }
   // Prints the error, if any, and gives the exit status. With --json the error also goes to stdout.
-  int finish(const Result<void>& outcome) const;
+  int finish(const Result<void>& outcome, Effect effect = Effect::reads) const;
 
  private:
   void add_argument(const std::string& name, ValueReader reader, bool optional, bool many,
@@ -117,7 +120,7 @@ class Command {
   std::unique_ptr<LinuxLoop> loop_;
 };
 
-#define WICK_COMMAND(name, function, timing, summary) Result<void> function(Command& command);
+#define WICK_COMMAND(name, function, timing, effect, summary) Result<void> function(Command& command);
 #include "cli/commands.def"
 #undef WICK_COMMAND
 

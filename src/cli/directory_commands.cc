@@ -3,6 +3,7 @@
 
 #include "cli/entry_output.h"
 #include "cli/with_target.h"
+#include "client/connect/target_text.h"
 
 namespace wick::cli {
 namespace {
@@ -126,15 +127,17 @@ Result<void> ln_command(Command& command) {
   command.argument("SOURCE", source, "a path or a capability");
   command.argument("NEW", new_name, "the name to enter or replace");
   command.parse();
-  return with_target(command, new_name, [&](Client&, Names& names, const Target& target) -> Result<void> {
-    if (symbolic) return report(command, WICK_TRY(names.symlink(target, source, options)));
-    const Target from = WICK_TRY(names.target(source));
-    const Entry old = from.names.empty() ? Entry{.capability = from.start} : WICK_TRY(names.lookup(from));
-    if (old.kind == EntryKind::symlink)
-      return report(command, WICK_TRY(names.symlink(target, old.content, options)));
-    if (old.version != 0) options.mode = old.mode;
-    return report(command, WICK_TRY(names.link(target, old.capability, options)));
-  });
+  return with_target(
+      command, new_name, [&](Client& client, Names& names, const Target& target) -> Result<void> {
+        if (symbolic) return report(command, WICK_TRY(names.symlink(target, source, options)));
+        const Target from = WICK_TRY(names.target(source));
+        if (from.names.empty()) WICK_TRY(check_before_linking(client, from.start));
+        const Entry old = from.names.empty() ? Entry{.capability = from.start} : WICK_TRY(names.lookup(from));
+        if (old.kind == EntryKind::symlink)
+          return report(command, WICK_TRY(names.symlink(target, old.content, options)));
+        if (old.version != 0) options.mode = old.mode;
+        return report(command, WICK_TRY(names.link(target, old.capability, options)));
+      });
 }
 
 Result<void> rm_command(Command& command) {

@@ -1,6 +1,8 @@
 #include "cli/dispatch.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -44,9 +46,18 @@ Words::iterator find_name(Words& words) {
 
 bool asks_for_help(std::string_view word) { return word == "--help" || word == "-h" || word == "help"; }
 
+// The command's own descriptors would otherwise take these numbers. Each is opened the wrong way round, so
+// that using it still fails as it would if it were closed.
+void occupy_closed_standard_descriptors() {
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(standard, F_GETFD) < 0) ::open("/dev/null", standard == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 }  // namespace
 
 int dispatch(Commands commands, Words words) {
+  occupy_closed_standard_descriptors();
   const auto name = find_name(words);
   if (name == words.end()) {
     print_help(commands, "");
@@ -62,7 +73,7 @@ int dispatch(Commands commands, Words words) {
   if (chosen != commands.end()) {
     words.erase(name, name + (two_words ? 2 : 1));
     Command command(chosen->name, chosen->timing, chosen->summary, std::move(words));
-    return command.finish(chosen->function(command));
+    return command.finish(chosen->function(command), chosen->effect);
   }
 
   if (listing(commands, first + ' ').empty()) {

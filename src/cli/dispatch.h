@@ -12,6 +12,7 @@ struct Listed {
   Result<void> (*function)(Command&);
   Timing timing;
   std::string_view summary;
+  Effect effect = Effect::changes;
 };
 
 // Gives the exit status.

@@ -20,7 +20,8 @@ Result<void> run_in_tools(std::string_view name, const Command& command) {
 }
 
 constexpr Listed kCommands[] = {
-#define WICK_COMMAND(name, function, timing, summary) {name, function, Timing::timing, summary},
+#define WICK_COMMAND(name, function, timing, effect, summary) \
+  {name, function, Timing::timing, summary, Effect::effect},
 #include "cli/commands.def"
 #undef WICK_COMMAND
 #define WICK_TOOL(name, function, summary) \

@@ -10,6 +10,10 @@
 namespace wick::cli {
 namespace {
 
+constexpr size_t kMostUnwrittenKept = 4096;
+
+std::optional<std::string> unwritten;
+
 // The size of the well-formed UTF-8 character that `text` starts with, or 0.
 size_t character_size(std::string_view text) {
   const auto byte = [&](size_t index) { return static_cast<uint8_t>(text[index]); };
@@ -110,7 +114,14 @@ Result<void> write_all(int descriptor, std::string_view bytes) {
   return {};
 }
 
-Result<void> write_out(std::string_view bytes) { return write_all(STDOUT_FILENO, bytes); }
+Result<void> write_out(std::string_view bytes) {
+  Result<void> written = write_all(STDOUT_FILENO, bytes);
+  if (!written && !unwritten)
+    unwritten = bytes.substr(0, std::min(bytes.find_last_not_of('\n') + 1, kMostUnwrittenKept));
+  return written;
+}
+
+const std::optional<std::string>& unwritten_output() { return unwritten; }
 
 Result<void> print_line(std::string line) { return write_out(line += '\n'); }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,8 @@ Result<void> write_all(int descriptor, std::string_view bytes);
 Result<void> write_out(std::string_view bytes);
 Result<void> print_line(std::string line);
 Result<void> print_json(const Json& value);
+// The start of the first text that `write_out` could not write, if there was one.
+const std::optional<std::string>& unwritten_output();
 
 // One line on stderr, starting with "wick: ". It makes the message printable itself.
 void print_error(std::string_view message);

@@ -9,7 +9,6 @@ Result<proto::Info> info(Kernel& kernel, const Capability& capability, Instant d
 }
 
 Result<Capability> restrict(Kernel& kernel, const Capability& capability, Rights keep, Instant deadline) {
-  if (const auto narrower = capability.restricted(keep)) return *narrower;
   proto::Restriction restriction;
   restriction.set_keep(keep);
   const auto granted = WICK_TRY(call<proto::Granted>(kernel, capability, kRestrictOperation, Resend::harmless,

@@ -4,7 +4,9 @@
 #include <string_view>
 
 #include "client/connect/text.h"
+#include "client/locate/locator.h"
 #include "wick/names.h"
+#include "wick/service.h"
 
 namespace wick {
 
@@ -20,6 +22,16 @@ inline Result<Capability> capability_at(const Client& client, std::string_view t
   const Entry entry = WICK_TRY(names.lookup(parsed));
   if (entry.kind == EntryKind::symlink) return fail(Code::invalid, "a symlink has no capability");
   return entry.capability;
+}
+
+// Before a capability that a user has typed is linked. A directory checks only those of files and
+// directories.
+inline Result<void> check_before_linking(const Client& client, const Capability& capability) {
+  Locator& locator = client.session.locator();
+  WICK_TRY(locator.map(client.deadline()));
+  if (locator.group_at(capability.port) >= kFirstNameGroup) return {};
+  WICK_TRY(object::info(client.session.kernel(), capability, client.deadline()));
+  return {};
 }
 
 // As `Names::revoke`, but it refuses a path to the login's root, since there is no entry to hold the new
