@@ -29,9 +29,10 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                       drafts.uncover_closes(name.directory, name.name);
                     }),
       publisher(client, committer, kernel_cache, options.for_job),
-      drafts(client, processes, connection, publisher, kernel_cache, outputs, options.for_job),
+      drafts(client, processes, connection, inodes, publisher, kernel_cache, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, connection, claimed, options.caches, Descriptor(options.lister_descriptor)) {
+  inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
   kernel_cache.claimant_mark = mark_of(claimant_of(client));
 }
 

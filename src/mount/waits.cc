@@ -29,6 +29,7 @@ void Waits::add_path(Kind kind, std::string path, Duration time) {
 }
 
 void Waits::note_path(Kind kind, std::string path, Duration time) {
+  if (path.size() > kLongestPathReported) path = "..." + path.substr(path.size() - kLongestPathReported);
   paths_[{kind, std::move(path)}] += time;
   if (paths_.size() > kMostPathsKept)
     paths_.erase(std::ranges::min_element(paths_, {}, [](const auto& each) { return each.second; }));
@@ -49,8 +50,7 @@ proto::Waits Waits::report() const {
     const auto& [kind, path] = key;
     proto::Waits::Path& each = *report.add_longest();
     each.set_kind(kind);
-    each.set_path(
-        path.size() <= kLongestPathReported ? path : "..." + path.substr(path.size() - kLongestPathReported));
+    each.set_path(path);
     each.set_us(time / 1us);
   }
   return report;

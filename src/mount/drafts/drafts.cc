@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "mount/behind/behind.h"
+#include "mount/fuse/request.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -19,11 +20,12 @@ Error writer_killed() { return {Code::io, "its writer was killed"}; }
 
 }  // namespace
 
-Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, Publisher& publisher,
-               KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job)
+Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
+               Publisher& publisher, KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job)
     : client_(client),
       loop_(client.session.loop()),
       processes_(processes),
+      inodes_(inodes),
       publisher_(publisher),
       outputs_(outputs),
       releases_(loop_, connection),
@@ -121,26 +123,37 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
   return {};
 }
 
-Result<void> Drafts::write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data,
-                           WriteKind kind) {
+Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
-  kind == WriteKind::mapped ? writing->writers.written_through_mapping()
-                            : writing->writers.written_by(thread);
+  write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
+                                  : writing->writers.written_by(request.thread());
+  const bool appends = write.kind == WriteKind::appended;
+  // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
+  if (appends && inode.parent && !inode.unpublished()) {
+    for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
+      std::ignore = publish_so_far(other);
+  }
   const auto turn = take_turn(loop_, inode);
   Draft* draft = WICK_TRY(begin_change(inode));
-  if (kind != WriteKind::appended && writing->only_appended()) writing->origin = Origin::edited;
+  if (!appends) writing->changed_in_place(write.handle);
   // Linux may not have heard that a lock has brought a longer version.
-  if (kind == WriteKind::appended) offset = inode.entry.size;
-  writing->mapped |= kind == WriteKind::mapped;
-  if (writing->edits) writing->edits->set({offset, offset + data.size(), LockMode::exclusive});
-  if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
+  const uint64_t offset = appends ? inode.entry.size : write.offset;
+  writing->mapped |= write.kind == WriteKind::mapped;
   if (offset < inode.entry.size) writing->interim_version = 0;
-  return end_change(inode, draft->write(offset, data));
+  Result<void> written = draft->write(offset, write.data);
+  // A program repeats a write that was interrupted, and only an append would then be there twice.
+  const bool undone = written && appends && !request.see_through();
+  if (undone) written = draft->truncate(offset);
+  WICK_TRY(end_change(inode, std::move(written)));
+  if (undone) return std::nullopt;
+  if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
+  if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
+  return offset;
 }
 
-Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size) {
+Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_t handle) {
   const auto turn = take_turn(loop_, inode);
   if (!inode.writing) return fail(Code::io, "the file is closed");
   Writing& writing = *inode.writing;
@@ -150,17 +163,58 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size) {
     writing.origin = Origin::truncated;
     writing.has_saved_bytes = false;
     writing.undecided = false;
-  } else if (writing.only_appended()) {
-    writing.origin = Origin::edited;
+    writing.emptied_by = handle;
+  } else {
+    writing.changed_in_place(handle);
   }
   writing.interim_version = 0;
   writing.edits.reset();
   return end_change(inode, draft->truncate(size));
 }
 
+std::vector<InodeRef> Drafts::unsaved_logs(const Inode& parent, std::string_view name) const {
+  if (open_.empty()) return {};
+  std::vector<InodeRef> logs = inodes_.at_name(parent, name);
+  std::erase_if(logs, [&](const InodeRef& inode) {
+    const Writing* writing = inode->writing.get();
+    return !may_publish(*inode) || !writing->is(DraftState::changed) || !writing->writers.is_log() ||
+           !writing->only_appended() || writing->replaces() || writing->reservation;
+  });
+  return logs;
+}
+
+Result<void> Drafts::publish_so_far(const InodeRef& log) {
+  WICK_TRY(logs_.publish_so_far(log));
+  wait_to_open(log.get());
+  return {};
+}
+
+// A file has a second draft only if another machine has saved a version in between. The servers do not ask a
+// mount about its own pending versions, so this does what their recall would.
+void Drafts::recall_others(const Inode& inode) {
+  if (!inode.parent || open_.size() < 2) return;
+  for (const InodeRef& other : inodes_.at_name(*inode.parent, inode.entry.name)) {
+    if (other.get() != &inode && other->writing && other->writing->pending_version) recalled(other);
+  }
+}
+
+// Blocks until a pending version has been named, if its file has been closed for good.
+void Drafts::recalled(const std::weak_ptr<Inode>& file) {
+  releases_.collect();
+  const InodeRef kept = file.lock();
+  if (!kept) return;
+  released_.wait_for([&] { return !kept->writing || !kept->writing->closing; });
+  if (kept->writing) kept->writing->passed_over = true;
+}
+
 Result<void> Drafts::sync(Inode& inode) {
   wait_for_releases();
+  recall_others(inode);
   const auto turn = take_turn(loop_, inode);
+  return sync_in_turn(inode);
+}
+
+Result<void> Drafts::sync_in_turn(Inode& inode) {
   if (inode.writing && inode.writing->is(DraftState::queued)) behind_->queue().flush();
   if (!inode.writing) return {};
   if (inode.writing->handles > 0 && !inode.writing->closing) judge(inode, !stopped_);
@@ -216,6 +270,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
       return {};
     }
     wait_for_releases();
+    recall_others(inode);
   }
 
   const auto turn = take_turn(loop_, inode);
@@ -237,13 +292,12 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
 Result<void> Drafts::save_closed(Inode& inode) {
   Writing& writing = *inode.writing;
   if (writing.writers.is_log() || !writing.draft || writing.lost_lock) return finish(inode);
+  // Only a close can tell the writer that the name has changed since an earlier one.
+  if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending) && !writing.replaces())
+    writing.become(DraftState::changed);
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
-  const auto on_recall = [this, file = inode.weak_from_this()] {
-    releases_.collect();
-    const InodeRef kept = file.lock();
-    if (kept) released_.wait_for([&] { return !kept->writing || !kept->writing->closing; });
-  };
-  Result<void> saved = publisher_.save_as_pending(inode, on_recall);
+  Result<void> saved =
+      publisher_.save_as_pending(inode, [this, file = inode.weak_from_this()] { recalled(file); });
   writing.close_covered = saved.has_value();
   return saved ? saved : fail(failures_.spoil(inode, DraftState::failed, std::move(saved).error()));
 }

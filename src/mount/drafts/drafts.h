@@ -20,14 +20,22 @@
 namespace wick::mount {
 
 class Behind;
+class Request;
 
 // Where written bytes come from.
 enum class WriteKind : uint8_t { placed, appended, mapped };
 
+struct Write {
+  uint64_t handle = 0;
+  uint64_t offset = 0;
+  std::string_view data;
+  WriteKind kind = WriteKind::placed;
+};
+
 class Drafts {
  public:
-  Drafts(const Client& client, const Processes& processes, Connection& connection, Publisher& publisher,
-         KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job);
+  Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
+         Publisher& publisher, KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job);
 
   // Call it for a job that can tell others of a close only by its output, its exit and its later changes.
   // Those then wait for the releases before them, and under a claim its closes wait for nothing.
@@ -56,11 +64,18 @@ class Drafts {
   void create(Inode& inode);
 
   // All of these block, and take the inode's turn.
-  Result<void> write(Inode& inode, pid_t thread, uint64_t offset, std::string_view data, WriteKind kind);
-  Result<void> truncate(Inode& inode, pid_t thread, uint64_t size);
+  // `write` gives the offset at which the bytes are, or nothing for an append that was interrupted and
+  // undone.
+  Result<std::optional<uint64_t>> write(Inode& inode, Request& request, const Write& write);
+  Result<void> truncate(Inode& inode, pid_t thread, uint64_t size, uint64_t handle = 0);
   Result<void> sync(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
+
+  // The logs at the name that are open, and have lines that the servers lack.
+  std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
+  // Blocks until the servers have those lines, or never will. An error if they may yet.
+  Result<void> publish_so_far(const InodeRef& log);
 
   // For a claimed name that is being given back, or with no name for the directory. A close that relied on
   // the claim may not have been released yet, so its draft gets a pending version. The caller has no inode's
@@ -84,6 +99,8 @@ class Drafts {
   bool any_open() const { return !open_.empty(); }
   bool may_publish(const Inode& inode) const;
 
+  // As `sync`, for a caller that has the inode's turn.
+  Result<void> sync_in_turn(Inode& inode);
   // For these two the caller has the inode's turn. `adopt` makes a saved entry a draft, so that a change to
   // it can wait for the job's outcome. `moved` publishes a closed draft that has left a declared name, and
   // gives one that waits for its release a pending version at the new name.
@@ -103,6 +120,8 @@ class Drafts {
   Result<Draft*> begin_change(Inode& inode);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_declared(const Inode& inode) const;
+  void recall_others(const Inode& inode);
+  void recalled(const std::weak_ptr<Inode>& file);
   void judge(Inode& inode, bool in_time);
   Result<void> save_closed(Inode& inode);
   void cover_close_again(Inode& inode);
@@ -111,6 +130,7 @@ class Drafts {
   Client client_;
   Loop& loop_;
   const Processes& processes_;
+  const Inodes& inodes_;
   Publisher& publisher_;
   DeclaredOutputs& outputs_;
   Releases releases_;

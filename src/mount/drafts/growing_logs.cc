@@ -21,7 +21,7 @@ void GrowingLogs::watch() {
         if (!writing || !writing->is(DraftState::changed) || !drafts_.may_publish(*inode)) continue;
         writing->writers.ask_opener();
         if (writing->writers.is_log() && !std::exchange(writing->save_due, true))
-          saves.spawn([this, inode, writing] { publish_so_far(inode, writing); });
+          saves.spawn([this, inode] { std::ignore = publish_so_far(inode); });
       }
     }
   });
@@ -29,21 +29,24 @@ void GrowingLogs::watch() {
 
 // An outage or a full disk that ends before the log is closed must not fail a long render, so those only put
 // the save off.
-void GrowingLogs::publish_so_far(const InodeRef& inode, const std::shared_ptr<Writing>& writing) {
+Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
+  const std::shared_ptr<Writing> writing = inode->writing;
+  if (!writing) return {};
   drafts_.wait_for_releases();
   const auto turn = take_turn(loop_, *inode);
   writing->save_due = false;
   // It may have been closed meanwhile, and then be a batch's to save.
   if (writing->closing || inode->writing != writing || !writing->is(DraftState::changed) ||
       !drafts_.may_publish(*inode) || writing->lost_lock) {
-    return;
+    return {};
   }
   Result<void> published = publisher_.publish(*inode);
-  if (published) return;
+  if (published) return {};
   // Whether merged lines were added cannot be found out later, and they must not be added twice.
   const bool unknown = published.error().code == Code::outcome_unknown && writing->origin == Origin::merged;
-  if (unknown || !may_pass(published.error()))
-    drafts_.failures().spoil(*inode, DraftState::failed, std::move(published).error());
+  if (!unknown && may_pass(published.error())) return published;
+  drafts_.failures().spoil(*inode, DraftState::failed, std::move(published).error());
+  return {};
 }
 
 }  // namespace wick::mount

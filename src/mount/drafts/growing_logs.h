@@ -14,10 +14,10 @@ class GrowingLogs {
 
   // Looks at the open drafts now and then, until there are none.
   void watch();
+  // Gives an error only if the log may yet be saved. Blocks, and takes the inode's turn.
+  Result<void> publish_so_far(const InodeRef& inode);
 
  private:
-  void publish_so_far(const InodeRef& inode, const std::shared_ptr<Writing>& writing);
-
   Loop& loop_;
   Drafts& drafts_;
   Publisher& publisher_;

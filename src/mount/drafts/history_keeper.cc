@@ -10,6 +10,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostReported = 8;
+constexpr size_t kMostHomes = 32;
 // Beyond this many at once, a draft gets one try and does not wait for the servers, or for room on them.
 constexpr long kMostWaiting = 1024;
 constexpr Duration kRetryPause = 1s;
@@ -20,10 +21,12 @@ struct Home {
   std::string path;
 };
 
-// The directory in which the draft was, and then those above it, in case that one has been removed.
+// The directory in which the draft was, and then the nearest above it and the top, in case that one has been
+// removed.
 std::vector<Home> homes_of(const Place& place) {
   std::vector<Home> homes;
   for (InodeRef directory = place.parent; directory; directory = directory->parent) {
+    if (homes.size() >= kMostHomes && directory->parent) continue;
     homes.push_back({directory->entry.capability, Place{directory, place.name}.path()});
   }
   return homes;

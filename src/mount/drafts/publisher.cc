@@ -126,13 +126,16 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   NameOptions options = options_for(inode);
   const Upload upload = WICK_TRY(writing.draft->upload());
   Result<File> saved = writing.pending_version->save(upload, options);
-  if (!saved && lost_race(saved.error()) && !writing.reservation) {
+  for (const Instant deadline = client_.deadline();
+       !saved && lost_race(saved.error()) && !writing.reservation;) {
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
     // Appends can only be merged by naming the result, and they do no harm to a reader who sees them early.
     if (writing.only_appended() || writing.edits) return publish(inode);
     if (!same_file(current, inode.entry)) return changed_elsewhere();
+    if (client_.session.loop().now() > deadline)
+      return fail(Code::timeout, "other machines kept changing it");
     options.if_version = current->version;  // Only its mode or time was changed.
-    saved = writing.pending_version->save(upload, options);
+    saved = writing.pending_version->save(WICK_TRY(writing.draft->upload()), options);
   }
   writing.draft->saved_as(WICK_TRY(std::move(saved)));
   writing.become(DraftState::pending);
@@ -340,6 +343,7 @@ void Publisher::mark_saved(Inode& inode) {
   if (const InodeRef next = writing.continued_by.lock(); next && next->unpublished())
     next->writing->go_on_from(inode.entry, next->entry);
   writing.hides_entry = false;
+  if (writing.origin != Origin::merged) writing.origin = Origin::appended;
   writing.reservation = nullptr;
   writing.pending_version = nullptr;
   writing.appended_from = inode.entry.size;

@@ -11,6 +11,12 @@ void Writing::become(DraftState next) {
   WICK_CHECK(!is(DraftState::saved) || (!reservation && !pending_version && !hides_entry));
 }
 
+void Writing::changed_in_place(uint64_t handle) {
+  if (origin == Origin::truncated) return;
+  origin =
+      handle != 0 && handle == emptied_by && origin != Origin::merged ? Origin::truncated : Origin::edited;
+}
+
 void Writing::withdraw_pending() {
   if (is(DraftState::pending)) become(DraftState::changed);
   if (const auto version = std::move(pending_version)) std::ignore = version->withdraw();
@@ -26,6 +32,7 @@ void Writing::start_from(uint64_t size) {
   edits.reset();
   has_saved_bytes = true;
   origin = Origin::appended;
+  emptied_by = 0;
   appended_from = size;
   interim_version = 0;
 }

@@ -45,6 +45,13 @@ struct Writing {
   bool only_appended() const { return origin == Origin::appended || origin == Origin::merged; }
   bool replaces() const { return origin == Origin::truncated || hides_entry; }
 
+  // Whether nothing is left of the version that it began from, or that had no bytes.
+  bool is_all_new() const {
+    return origin == Origin::truncated || (origin != Origin::merged && appended_from == 0);
+  }
+
+  // For any change but an append.
+  void changed_in_place(uint64_t handle);
   // Checks that the change is allowed, and the invariants of the new state.
   void become(DraftState next);
   // Gives up the reservation and the pending version. Blocks, so that the name can be used again at once.
@@ -78,7 +85,8 @@ struct Writing {
   bool has_saved_bytes = true;
   std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
 
-  Origin origin = Origin::appended;
+  Origin origin = Origin::appended;  // Each save starts it afresh, unless it is `merged`.
+  uint64_t emptied_by = 0;        // The handle that truncated it, whose edits go on replacing other versions.
   uint64_t appended_from;         // The size when it was last published, while `only_appended`.
   uint64_t interim_version = 0;   // The version that was last published of a growing log.
   std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
@@ -91,7 +99,8 @@ struct Writing {
 
   std::unique_ptr<Reservation> reservation;
   std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.
-  bool hides_entry = false;                         // The servers still have another entry at its name.
+  bool passed_over = false;  // Somebody has asked about that version, and was shown the one before it.
+  bool hides_entry = false;  // The servers still have another entry at its name.
 
   // An upload that was made while earlier releases were being waited for. Any change drops it.
   std::optional<Upload> upload;

@@ -121,11 +121,11 @@ void on_init(void* owner, fuse_conn_info* connection) {
 }
 
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
-  const auto change = [values = *values, which, open = file != nullptr](
+  const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_SIZE) == 0) return set_attributes(tree, request, inode, values, which);
-    if (open && inode->writing) {
-      WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size));
+    if (handle != 0 && inode->writing) {
+      WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
     } else if (!WICK_TRY(truncate_closed_file(tree, request, inode, values.st_size))) {
       return {};
     }
@@ -138,15 +138,10 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
               fuse_file_info* file) {
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
-  const auto write = [=, access = access_of(file), message = dispatcher(raw).tree.connection.message()](
-                         Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-    WICK_TRY(tree.drafts.write(*inode, request.thread(), offset, {data, size}, kind));
-    // The file has gained a reader since this handle was opened, so Linux may have pages that this write
-    // makes stale.
-    if (access == Access::write_direct && inode->may_have_pages)
-      WICK_TRY(tree.kernel_cache.drop_pages(*inode, offset, size, tree.client.deadline()));
-    request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(size)});
-    return {};
+  const auto write = [wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
+                      message = dispatcher(raw).tree.connection.message()](Tree& tree, Request& request,
+                                                                           const InodeRef& inode) {
+    return write_file(tree, request, *inode, wanted);
   };
   start(raw, write, inode_at(raw, id));
 }

@@ -54,6 +54,10 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
     out.nodeid = inode->id;
     out.attr = inodes_.attributes(*inode);
   }
+  // A writer may have an older version open, and its next write must show.
+  const auto is_open = [](const InodeRef& inode) { return inode->writing && inode->writing->handles > 0; };
+  if (drafts_.any_open() && std::ranges::any_of(inodes_.at_name(*parent, name), is_open))
+    name_fresh_until = {};
   if (kernel_cache_.expects_change(*parent, name, !found.inode)) name_fresh_until = {};
   kernel_cache_.record(request.thread(), parent, name, name_fresh_until, found.inode.get());
   return {{{&out.entry_valid, &out.entry_valid_nsec, name_fresh_until},

@@ -20,6 +20,18 @@ bool same_version(const Inode& inode, const Entry& entry) {
   return inode.is(EntryKind::directory) || inode.entry.version == entry.version;
 }
 
+// Whether the entry has the inode's bytes, whatever has become of its mode and time.
+bool same_bytes(const Inode& inode, const Entry& entry) {
+  return !inode.superseded && inode.entry.version != 0 && inode.entry.serial == entry.serial &&
+         inode.entry.capability.same_object(entry.capability);
+}
+
+bool is_at_or_below(const Inode& inode, const Inode& top) {
+  const Inode* above = &inode;
+  while (above != nullptr && above != &top) above = above->parent.get();
+  return above != nullptr;
+}
+
 void split_time(int64_t time, uint64_t& seconds, uint32_t& nanoseconds) {
   const auto whole = std::chrono::floor<std::chrono::seconds>(Duration(time));
   seconds = whole.count();
@@ -42,10 +54,14 @@ void erase_value(Map& map, const Key& key, const Inode* inode) {
 
 bool Inode::unpublished() const { return writing && writing->unpublished(); }
 
+bool Inode::being_written() const { return unpublished() || (writing && writing->handles > 0); }
+
 std::string Place::path() const {
-  std::string path = "/" + name;
+  std::vector<std::string_view> names = {name};
   for (const Inode* above = parent.get(); above->parent; above = above->parent.get())
-    path.insert(0, "/" + above->entry.name);
+    names.push_back(above->entry.name);
+  std::string path;
+  for (const std::string_view each : names | std::views::reverse) path.append("/").append(each);
   return path;
 }
 
@@ -78,7 +94,25 @@ Inodes::~Inodes() {
 
 std::vector<InodeRef> Inodes::at_name(const Inode& parent, std::string_view name) const {
   std::vector<InodeRef> found;
+  for (const Inode* other : values_at(directories_, parent.entry.capability.object)) {
+    if (other == &parent || !other->entry.capability.same_object(parent.entry.capability)) continue;
+    for (Inode* inode : values_at(other->directory->children, name)) {
+      if (!inode->directory) found.push_back(inode->shared_from_this());
+    }
+  }
   for (Inode* inode : values_at(parent.directory->children, name)) found.push_back(inode->shared_from_this());
+  return found;
+}
+
+// A draft is left out of a path that may not change it, since an open would reach the draft's own directory.
+std::vector<const Inode*> Inodes::sharing_drafts(const Inode& directory) const {
+  const Capability& own = directory.entry.capability;
+  std::vector<const Inode*> found = {&directory};
+  for (const Inode* other : values_at(directories_, own.object)) {
+    const Capability& theirs = other->entry.capability;
+    const bool may_change = own.same_object(theirs) && (own.rights & theirs.rights & kWrite) != 0;
+    if (other != &directory && (own == theirs || (may_change && own.allows(kRead)))) found.push_back(other);
+  }
   return found;
 }
 
@@ -114,13 +148,37 @@ bool Inodes::any_open() const {
 }
 
 InodeRef Inodes::unpublished(const Inode& parent, std::string_view name) const {
-  for (Inode* inode : values_at(parent.directory->children, name) | std::views::reverse) {
-    if (inode->unpublished()) return inode->shared_from_this();
+  for (const Inode* directory : sharing_drafts(parent)) {
+    for (Inode* inode : values_at(directory->directory->children, name) | std::views::reverse) {
+      // A merged log lacks the lines of other machines.
+      if (inode->unpublished() && inode->writing->origin != Origin::merged) return inode->shared_from_this();
+    }
   }
   return nullptr;
 }
 
+InodeRef Inodes::find_file(const InodeRef& parent, const Entry& entry) {
+  Inode* found = nullptr;
+  for (const Inode* directory : sharing_drafts(*parent)) {
+    for (Inode* inode : values_at(directory->directory->children, entry.name)) {
+      if (!same_bytes(*inode, entry) || (found != nullptr && found->being_written())) continue;
+      const bool fits = inode->entry.capability == entry.capability && inode->entry.version <= entry.version;
+      if (fits || inode->being_written()) found = inode;
+    }
+  }
+  if (found == nullptr) return nullptr;
+  // A declared output is known by its path, so a writer's inode must hang where the writer found it.
+  if (found->parent != parent && !found->writing) move(*found, parent, entry.name);
+  if (entry.version > found->entry.version && !found->unpublished()) {
+    found->entry = entry;
+    linked_names_.note({parent, entry.name}, entry);
+    on_amended(*found);
+  }
+  return found->shared_from_this();
+}
+
 InodeRef Inodes::find_or_add(const InodeRef& parent, const Entry& entry) {
+  if (InodeRef file = entry.kind == EntryKind::file ? find_file(parent, entry) : nullptr) return file;
   for (Inode* inode : values_at(parent->directory->children, entry.name) | std::views::reverse) {
     if (!same_version(*inode, entry)) continue;
     if (inode->directory && entry.version > inode->entry.version) inode->entry = entry;
@@ -145,8 +203,12 @@ InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
 
 void Inodes::destroy(Inode* inode) {
   if (inode->directory) erase_value(directories_, inode->entry.capability.object, inode);
-  unlink(*inode);
-  delete inode;
+  if (inode->parent) erase_value(inode->parent->directory->children, inode->entry.name, inode);
+  // Deleting it may end its parent, which then only joins the list.
+  dying_.push_back(inode);
+  if (dying_.size() > 1) return;
+  for (size_t next = 0; next < dying_.size();) delete dying_[next++];
+  dying_.clear();
 }
 
 void Inodes::remember(const InodeRef& inode) {
@@ -164,7 +226,9 @@ void Inodes::forget(uint64_t id, uint64_t lookups) {
 }
 
 void Inodes::move(Inode& inode, const InodeRef& parent, std::string name) {
+  const bool loops = inode.directory && is_at_or_below(*parent, inode);
   unlink(inode);
+  if (loops) return;
   inode.parent = parent;
   inode.entry.name = name;
   linked_names_.note({parent, name}, inode.entry);
@@ -181,7 +245,8 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   const Entry& entry = inode.entry;
   fuse_attr attributes = {};
   attributes.ino = inode.number;
-  attributes.size = inode.is(EntryKind::symlink) ? entry.content.size() : entry.size;
+  attributes.size =
+      inode.is(EntryKind::symlink) ? entry.content.size() : inode.shown_size.value_or(entry.size);
   attributes.blocks = (attributes.size + 511) / 512;
   attributes.blksize = kBlockSize;
   attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);

@@ -1,14 +1,20 @@
 // The inodes that Linux knows, and the names under which it found them.
 //
-// One version, one inode: nothing that another machine does ever changes a file's inode, so Linux may keep
-// its pages and attributes for good. Several inodes can sit at one name, the versions that it has had.
+// One version, one inode: nothing that another machine does changes the bytes of a file's inode, so Linux may
+// keep its pages for good. Several inodes can sit at one name, the versions that it has had. Neither a change
+// of mode or time nor another path to its directory gives a file a second inode, which could get a second
+// draft.
+//
+// A user decides how deep a tree is, so nothing here recurses.
 #pragma once
 
 #include <sys/types.h>
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -24,6 +30,9 @@ struct Passthrough;
 struct Reading;
 struct Writing;
 using InodeRef = std::shared_ptr<Inode>;
+
+// Hints and reports are not worth a longer walk up the tree.
+inline constexpr size_t kDeepestHinted = 128;
 
 // What Linux has been told about one name.
 struct CachedName {
@@ -51,6 +60,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool is(EntryKind kind) const { return entry.kind == kind; }
   // It has contents that the servers lack, and stands in for its name on this mount.
   bool unpublished() const;
+  bool being_written() const;
   Target target() const { return {parent->entry.capability, {entry.name}}; }
   Target child(std::string_view name) const { return {entry.capability, {std::string(name)}}; }
 
@@ -69,6 +79,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool pages_pushed = false;
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
+  // Its size before an append, which Linux is told until it has dropped the page that ended there.
+  std::optional<uint64_t> shown_size;
   std::shared_ptr<void> hold;
   std::shared_ptr<Reading> reading;
   std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.
@@ -110,9 +122,13 @@ class Inodes {
 
   // Linux only names inodes that it has not forgotten.
   const InodeRef& at(uint64_t id) const { return known_.at(id); }
+  // It includes the files that were found by other paths to the directory.
   std::vector<InodeRef> at_name(const Inode& parent, std::string_view name) const;
   // A directory has an inode for each path by which it has been reached.
   std::vector<InodeRef> directories(const Port& port, uint64_t object) const;
+
+  // The directory, and its inodes for other paths, through which it shows the same drafts.
+  std::vector<const Inode*> sharing_drafts(const Inode& directory) const;
 
   LinkedNames& linked_names() { return linked_names_; }
 
@@ -125,6 +141,7 @@ class Inodes {
   // Counts an open, and gives it a number of its own for its handle.
   uint64_t number_open() { return ++opens_; }
   bool any_open() const;
+  // The draft that stands for the name.
   InodeRef unpublished(const Inode& parent, std::string_view name) const;
   // The inode for this version of a name, made if need be.
   InodeRef find_or_add(const InodeRef& parent, const Entry& entry);
@@ -134,6 +151,7 @@ class Inodes {
   void remember(const InodeRef& inode);
   void forget(uint64_t id, uint64_t lookups);
 
+  // A directory that would come to hang below itself is outdated, and loses its name instead.
   void move(Inode& inode, const InodeRef& parent, std::string name);
   static void unlink(Inode& inode);
 
@@ -144,10 +162,14 @@ class Inodes {
   void give_serial(Inode& inode, uint64_t serial);
   static uint32_t type_of(EntryKind kind);
 
+  // Called when a file's attributes have changed without Linux asking.
+  std::function<void(const Inode&)> on_amended;
+
   uint32_t uid() const { return uid_; }
   uint32_t gid() const { return gid_; }
 
  private:
+  InodeRef find_file(const InodeRef& parent, const Entry& entry);
   void destroy(Inode* inode);
 
   uint32_t uid_;
@@ -155,6 +177,7 @@ class Inodes {
   uint64_t next_id_ = FUSE_ROOT_ID;
   uint64_t opens_ = 0;
   std::unordered_multimap<uint64_t, Inode*> directories_;
+  std::vector<Inode*> dying_;
   LinkedNames linked_names_;
   std::map<uint64_t, uint64_t> numbers_;  // The inode numbers that differ from their serials, by serial.
   std::unordered_map<uint64_t, InodeRef> known_;

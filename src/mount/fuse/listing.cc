@@ -19,14 +19,16 @@ Result<void> Listing::fetch_page(Tree& tree) {
   // Drafts are gathered before and after the call, so one that is published meanwhile is not missed.
   std::map<std::string, Entry> merged;
   const auto add_drafts = [&] {
-    const auto& children = directory_->directory->children;
-    for (auto child = children.upper_bound(after_); child != children.end(); ++child) {
-      if (child->second->unpublished()) merged.emplace(child->first, child->second->entry);
+    for (const Inode* directory : tree.inodes.sharing_drafts(*directory_)) {
+      const auto& children = directory->directory->children;
+      for (auto child = children.upper_bound(after_); child != children.end(); ++child) {
+        if (child->second->unpublished()) merged.emplace(child->first, child->second->entry);
+      }
     }
   };
   tree.behind.queue().wait_for_sent(*directory_, {});
   add_drafts();
-  // Drafts that were opened by another path to this directory do not show here until they are published.
+  // Drafts that were opened by another path to this directory may not show here until they are published.
   const Capability& directory = directory_->entry.capability;
   const auto others_write = [&] {
     return tree.drafts.may_change(*directory_) &&
@@ -83,7 +85,11 @@ void Listing::look_for_end(Tree& tree, size_t room, bool plus) {
 
 Found Listing::inode_for(Tree& tree, const Entry& entry) const {
   const bool fresh = changes_ == directory_->directory->changes && fresh_until_ > tree.loop.now();
-  if (!fresh || tree.inodes.unpublished(*directory_, entry.name)) return {};
+  // Linux never forgets "." and "..", so their inodes would be kept for good.
+  if (!fresh || entry.name == "." || entry.name == ".." ||
+      std::ranges::any_of(tree.inodes.at_name(*directory_, entry.name), &Inode::unpublished)) {
+    return {};
+  }
   return {tree.inodes.find_or_add(directory_, entry), fresh_until_};
 }
 

@@ -20,17 +20,25 @@ Result<Leased<std::optional<Entry>>> find_entry(Tree& tree, const Inode& parent,
   return found;
 }
 
-// A draft shows only in the inode of the path by which it was opened. Other paths wait for its close.
-bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::string& name) {
-  const Capability& directory = parent.entry.capability;
-  for (const InodeRef& other : tree.inodes.directories(directory.port, directory.object)) {
-    if (other.get() == &parent) continue;
-    const auto is_open = [](const InodeRef& inode) {
-      return inode->writing && (inode->writing->handles > 0 || inode->writing->is(DraftState::queued));
-    };
-    if (std::ranges::any_of(tree.inodes.at_name(*other, name), is_open)) return true;
+// No inode has both a log's unsaved lines and those that another machine has added, so they are merged now.
+Result<void> merge_shared_logs(Tree& tree, const Inode& parent, const std::string& name) {
+  const std::vector<InodeRef> logs = tree.drafts.unsaved_logs(parent, name);
+  if (logs.empty()) return {};
+  const std::optional<Entry> entry = WICK_TRY(find_entry(tree, parent, name)).value;
+  for (const InodeRef& log : logs) {
+    if (log->entry.version != (entry ? entry->version : 0) || logs.size() > 1 ||
+        (log->writing && log->writing->origin == Origin::merged))
+      WICK_TRY(tree.drafts.publish_so_far(log));
   }
-  return false;
+  return {};
+}
+
+// A path that may not change the directory does not show its drafts, and waits for their closes instead.
+bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::string& name) {
+  return std::ranges::any_of(tree.inodes.at_name(parent, name), [&](const InodeRef& inode) {
+    return inode->parent.get() != &parent && inode->writing &&
+           (inode->writing->handles > 0 || inode->writing->is(DraftState::queued));
+  });
 }
 
 // Brings a directory's time up to date, and returns how long it stays so. A link to a directory that has
@@ -120,6 +128,7 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 }  // namespace
 
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
+  WICK_TRY(merge_shared_logs(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name)) {
     WICK_TRY(tree.drafts.wait_until_named(*draft));
     tree.behind.queue().wait_for_sent(*parent, name);

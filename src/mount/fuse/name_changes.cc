@@ -64,15 +64,22 @@ auto with_links(Tree& tree, const Place& place, std::optional<HardLinks>& links,
 // The inodes at a name. Their changes in progress have ended, and no more start while this lives.
 struct LockedInodes {
   LockedInodes(Tree& tree, const Place& place) : inodes(tree.inodes.at_name(*place.parent, place.name)) {
-    for (const InodeRef& inode : inodes) turns.push_back(take_turn(tree.loop, *inode));
+    // Calls that come by different paths must take the turns in one order.
+    std::vector<InodeRef> ordered = inodes;
+    std::ranges::sort(ordered, {}, &Inode::id);
+    for (const InodeRef& inode : ordered) turns.push_back(take_turn(tree.loop, *inode));
     tree.behind.queue().flush();
     draft = tree.inodes.unpublished(*place.parent, place.name);
   }
 
-  bool has_drafts_inside() const {
-    return std::ranges::any_of(inodes, [](const InodeRef& inode) {
+  bool has_drafts_inside(const Tree& tree) const {
+    const auto has_drafts = [](const Inode* directory) {
+      return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
+    };
+    return std::ranges::any_of(inodes, [&](const InodeRef& inode) {
       return inode->directory &&
-             std::ranges::any_of(inode->directory->children | std::views::values, &Inode::unpublished);
+             (inode->entry.home ? std::ranges::any_of(tree.inodes.sharing_drafts(*inode), has_drafts)
+                                : has_drafts(inode.get()));
     });
   }
   bool has_links() const { return !draft && !inodes.empty() && inodes.back()->entry.links > 1; }
@@ -82,7 +89,9 @@ struct LockedInodes {
       Inodes::unlink(*inode);
       if (links) links->pass_on(*inode);
     }
-    if (draft) draft->writing->let_go_of_name();
+    for (const InodeRef& inode : inodes) {
+      if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
+    }
   }
 
   std::vector<InodeRef> inodes;
@@ -119,6 +128,14 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
   Result<Entry> removed = tree.committer.change(place.target(), removal);
   if (!removed && !(there.draft && removed.error().code == Code::not_found)) return fail(removed.error());
   return {};
+}
+
+// Whether the draft's saved version, if any, has no business at the new name: it is only the empty file that
+// `mktemp` made, or has been overwritten and would replace a good one.
+bool moves_without_entry(const Inode& draft, bool replaces) {
+  const Writing& writing = *draft.writing;
+  if (draft.entry.version == 0) return true;
+  return !writing.writers.is_log() && writing.is_all_new() && (replaces || writing.appended_from == 0);
 }
 
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
@@ -176,7 +193,7 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal,
                                std::optional<HardLinks>& links) {
   tree.drafts.wait_for_releases();
   const LockedInodes there(tree, place);
-  if (there.has_drafts_inside()) return fail(Code::not_empty);
+  if (there.has_drafts_inside(tree)) return fail(Code::not_empty);
   if (there.has_links() && !tree.outputs.covers(place)) {
     WICK_TRY(with_links(tree, place, links, [&] { return links->remove(); }));
   } else {
@@ -302,8 +319,9 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
   if (must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
-    // Linux sends this if the name changed between its two lookups, and must then forget what they found.
-    if (from.parent == to.parent && from.name == to.name) {
+    // Linux sends this for two paths to one directory, or if the name changed between its two lookups. It
+    // must then forget what they found.
+    if (directory_of(from).same_object(directory_of(to)) && from.name == to.name) {
       request.answer();
       return false;
     }
@@ -318,7 +336,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     tree.drafts.wait_for_releases();
     LockedInodes source(tree, from);
     const LockedInodes replaced(tree, to);
-    if (replaced.has_drafts_inside()) return fail(Code::not_empty);
+    if (replaced.has_drafts_inside(tree)) return fail(Code::not_empty);
     // A rename between two names of one file does nothing. Linux takes them for two files, so it must forget
     // both.
     if (source.has_links() && replaced.has_links() &&
@@ -331,7 +349,11 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     for (const InodeRef& draft : {source.draft, replaced.draft}) {
       if (draft) WICK_TRY(tree.publisher.withdraw_pending(*draft));
     }
-    if (source.draft_never_saved() || (declared && source.draft)) {
+    const bool replaces = flags == 0 && !replaced.inodes.empty();
+    const bool moves_alone = source.draft && (declared || moves_without_entry(*source.draft, replaces));
+    // The servers' outdated version of the source must not take a good file's place.
+    if (source.draft && !moves_alone && replaces) WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
+    if (moves_alone) {
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
     } else if (replaced.has_links() && flags == 0) {
       WICK_TRY(with_links(tree, to, links,

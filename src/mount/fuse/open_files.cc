@@ -27,10 +27,11 @@ fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int f
   const uint64_t handle = tree.inodes.number_open() << 30 | static_cast<uint64_t>(request.thread()) << 8;
   const int mode = flags & O_ACCMODE;
   const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
-  // A write-only handle bypasses Linux's pages, since it cannot be mapped or read. A file with set-id bits
-  // does not, because Linux clears those only on writes through its pages.
-  if (mode == O_WRONLY && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0 && !inode.may_have_pages) {
-    return {.fh = handle | static_cast<uint64_t>(Access::write_direct),
+  // Linux would split an append at a page's end, and another machine's line could come between the halves.
+  // Other writes must go through its pages, or a mapping would write the old bytes back over them. So must
+  // those to a file with set-id bits, because only then does Linux clear the bits.
+  if (mode == O_WRONLY && (flags & O_APPEND) != 0 && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0) {
+    return {.fh = handle | static_cast<uint64_t>(Access::append),
             .open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO};
   }
   inode.may_have_pages = true;
@@ -66,6 +67,17 @@ Result<void> check_readable(Tree& tree, Inode& inode) {
   return give_pages(tree, inode);
 }
 
+// Whether a writer must look the name up again, so as not to start a second draft or change a reader's bytes.
+bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
+  if (inode.superseded || (inode.writing && inode.writing->spoiled())) return true;
+  const InodeRef draft = tree.inodes.unpublished(*inode.parent, inode.entry.name);
+  if (draft && draft.get() != &inode) return true;
+  if (inode.handles == 0 || inode.being_written()) return false;
+  const bool keeps_bytes = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
+  inode.superseded = inode.passthrough || !(keeps_bytes || tree.retries.awaits_writer(inode));
+  return inode.superseded;
+}
+
 // Counts a handle for writing. False if the request has been answered instead.
 bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   if (const int refusal = inode.parent ? refusal_by_rights(*inode.parent) : 0)
@@ -79,18 +91,19 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   tree.drafts.wait_to_open(&inode);
   if (inode.entry.links > 1) return !request.refuse(EPERM);
   const bool retry = tree.retries.is_retry(request);
-  const bool being_written = inode.unpublished() || (inode.writing && inode.writing->handles > 0);
-  const bool spoiled = inode.writing && inode.writing->spoiled();
-  if (!retry && inode.parent && (spoiled || (inode.handles > 0 && !being_written))) {
-    inode.superseded = true;
-    return !tree.retries.ask_for(request);
-  }
+  if (!retry && inode.parent && needs_other_inode(tree, inode, flags))
+    return !tree.retries.ask_for(request, &inode);
   // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
   if (inode.passthrough) return !request.refuse(ETXTBSY);
   if (!inode.writing) inode.superseded = false;
   add_handle(tree, inode);
   tree.drafts.open(inode, request.thread(), flags);
-  if (const InodeRef parent = inode.parent) tree.kernel_cache.changed(parent, std::string(inode.entry.name));
+  const InodeRef parent = inode.parent;
+  if (!parent) return true;
+  // An open of one of the name's other inodes may be on its way.
+  for (const InodeRef& other : tree.inodes.at_name(*parent, inode.entry.name))
+    other->superseded |= other->is(EntryKind::file) && !other->being_written();
+  tree.kernel_cache.changed(parent, std::string(inode.entry.name));
   return true;
 }
 
@@ -153,14 +166,15 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
   if (!truncates && (flags & O_ACCMODE) != O_WRONLY) WICK_TRY(check_readable(tree, *inode));
   if (access == Access::read) {
-    tree.inputs.pass_through(*inode);
+    if (!tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
     if (inode->passthrough)
       handle = {handle.fh, kOpenPassthrough | FOPEN_NOFLUSH, *inode->passthrough->backing};
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};
   }
-  const Result<void> ready = truncates ? tree.drafts.truncate(*inode, request.thread(), 0) : Result<void>();
+  const Result<void> ready =
+      truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) tree.behind.expect_close(inode);
   return request.answer_with(handle) ? Result<void>() : undo_open(tree, inode, access);
@@ -177,6 +191,7 @@ Result<void> create_file(Tree& tree, Request& request, const Place& place, uint3
     fuse_entry_out entry;
     fuse_open_out handle;
   } out = {{}, handle_for(tree, request, *inode, flags | O_CREAT)};
+  if ((flags & O_TRUNC) != 0) inode->writing->emptied_by = out.handle.fh;
   if (request.answer_with(out, tree.replies.describe(request, place.parent, place.name, {inode}, out.entry)))
     return {};
   tree.inodes.forget(inode->id, 1);
@@ -209,6 +224,25 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
   });
   if (!parts && parts.error().code == Code::not_found) return request.refuse(ESTALE);
   request.answer_in_parts(WICK_TRY(parts));
+  return {};
+}
+
+Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write& write) {
+  const bool bypasses = access_in(write.handle) == Access::append && write.kind != WriteKind::mapped;
+  const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
+  if (!offset) return {};
+  const auto drop_pages = [&](uint64_t from, size_t size) {
+    return tree.kernel_cache.drop_pages(inode, from, size, tree.client.deadline());
+  };
+  if (bypasses && inode.may_have_pages) {
+    // Readers would otherwise be given the zeros that fill the old last page.
+    if (write.kind == WriteKind::appended) inode.shown_size = offset;
+    const Finally show([&] { inode.shown_size.reset(); });
+    WICK_TRY(drop_pages(*offset, write.data.size()));
+  }
+  const bool heard = request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(write.data.size())});
+  // Linux does not know where the bytes are. It keeps their pages locked until it has been answered.
+  if (!heard || (!bypasses && *offset != write.offset)) return drop_pages(std::min(*offset, write.offset), 0);
   return {};
 }
 

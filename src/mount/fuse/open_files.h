@@ -1,7 +1,9 @@
 // Operations on open files.
 //
 // A file that somebody has open keeps its bytes. So a writer gets the same inode only if nobody else has it
-// open, or if it is being written already; otherwise the writer is sent back for a new one.
+// open, if it is being written already, or if the writer only appends. Otherwise the writer is sent back for
+// a new one. Linux allows that once for each open, so no inode is given up while a writer is on its way to
+// it.
 #pragma once
 
 #include "mount/fuse/name_changes.h"
@@ -9,7 +11,8 @@
 
 namespace wick::mount {
 
-enum class Access : uint8_t { read = 0, write = 1, write_direct = 2 };
+// Only `append` bypasses Linux's pages.
+enum class Access : uint8_t { read = 0, write = 1, append = 2 };
 
 // A handle has its access in the low 8 bits, its opener's thread in the next 22, and then a count that tells
 // it from others. So nothing need be kept for it.
@@ -21,6 +24,7 @@ Result<void> create_file(Tree& tree, Request& request, const Place& place, uint3
 // For `mknod`: the file is published at once, empty.
 Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_t mode);
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size);
+Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write& write);
 // For a truncation by name. False if the request has been answered instead.
 Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size);
 Result<void> release_file(Tree& tree, const InodeRef& inode, Access access);

@@ -102,12 +102,17 @@ bool Request::until_interrupted(const std::function<void()>& wait) {
   return done;
 }
 
+bool Request::see_through() {
+  interruptible_ = false;
+  return unanswered_ != nullptr;
+}
+
 // Even the first check for a fatal signal is delayed, so that a call which is about to succeed can do so.
 void Request::on_interrupt() {
   if (signal_check_) return;
   interrupted_.notify_all();
   signal_check_.emplace(loop_, [this] {
-    if (unanswered_ == nullptr) return;
+    if (unanswered_ == nullptr || !interruptible_) return;
     if (processes_.told_to_end(thread_)) std::ignore = refuse(EINTR);
     signal_check_->start(loop_.now() + kSignalCheckPeriod);
   });

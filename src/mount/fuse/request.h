@@ -40,6 +40,9 @@ class Request {
   // Runs a wait that any signal ends, as one for a lock. False if one did, and the wait has been cancelled.
   bool until_interrupted(const std::function<void()>& wait);
 
+  // From now on no signal ends the call. False if one has done so already.
+  bool see_through();
+
   // For a handler to return: the request has been dealt with.
   Result<void> refuse(int error_number);
   void refuse(const Error& error);
@@ -52,6 +55,7 @@ class Request {
   fuse_req_t unanswered_;
   pid_t thread_;
   uid_t user_;
+  bool interruptible_ = true;
   std::optional<Timer> signal_check_;
   Signal interrupted_{loop_};
 };

@@ -1,9 +1,11 @@
 // Asks Linux to retry a call. On ESTALE it looks the whole path up again and repeats the call, but only once.
 #pragma once
 
+#include <algorithm>
 #include <cerrno>
 #include <map>
 
+#include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
 
 namespace wick::mount {
@@ -12,9 +14,10 @@ class Retries {
  public:
   Retries(Loop& loop, Duration timeout) : loop_(loop), timeout_(timeout) {}
 
-  Result<void> ask_for(Request& request) {
-    std::erase_if(due_, [&](const auto& item) { return item.second < loop_.now(); });
-    due_[request.thread()] = loop_.now() + timeout_;
+  // `file` is for a writer that is sent to look for the file's next inode.
+  Result<void> ask_for(Request& request, const Inode* file = nullptr) {
+    std::erase_if(due_, [&](const auto& item) { return item.second.by < loop_.now(); });
+    due_.emplace(request.thread(), Due{loop_.now() + timeout_, file != nullptr ? file->serial : 0});
     ++loop_.counter("mount_retries_total");
     return request.refuse(ESTALE);
   }
@@ -22,13 +25,25 @@ class Retries {
   // Whether this is that one repeat. Ask once for each request.
   bool is_retry(const Request& request) {
     const auto due = due_.extract(request.thread());
-    return due && due.mapped() >= loop_.now();
+    return due && due.mapped().by >= loop_.now();
+  }
+
+  // Whether a writer that has been sent back for this file has yet to come again.
+  bool awaits_writer(const Inode& file) const {
+    return std::ranges::any_of(due_, [&](const auto& item) {
+      return item.second.serial == file.serial && item.second.by >= loop_.now();
+    });
   }
 
  private:
+  struct Due {
+    Instant by;
+    uint64_t serial = 0;
+  };
+
   Loop& loop_;
   Duration timeout_;
-  std::map<pid_t, Instant> due_;  // Threads, each with the time by which its repeat is due.
+  std::multimap<pid_t, Due> due_;  // By thread. Those outside the mount's pid namespace all show as 0.
 };
 
 }  // namespace wick::mount

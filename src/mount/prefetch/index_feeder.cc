@@ -1,5 +1,7 @@
 #include "mount/prefetch/index_feeder.h"
 
+#include <ranges>
+
 #include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
 #include "client/names/name_cache.h"
@@ -55,12 +57,18 @@ const CachedDirectory* IndexFeeder::cached(const Directory& directory) {
 // Null unless the caches still show the directory where this mount found it.
 IndexFeeder::Directory* IndexFeeder::find(const Inode& directory) {
   if (!index_) return nullptr;
-  if (!directory.parent) return directory.id == FUSE_ROOT_ID ? index_->root() : nullptr;
-  Directory* parent = find(*directory.parent);
-  if (parent == nullptr) return nullptr;
-  Directory* found = index_->child(*parent, directory.entry.name);
-  if (found == nullptr) found = copy_name(*directory.parent, *parent, directory.entry.name);
-  return found != nullptr && found->capability == directory.entry.capability ? found : nullptr;
+  std::vector<const Inode*> chain;
+  const Inode* top = &directory;
+  for (; top->parent && chain.size() < kDeepestHinted; top = top->parent.get()) chain.push_back(top);
+  Directory* found = top->id == FUSE_ROOT_ID ? index_->root() : nullptr;
+  for (const Inode* inode : chain | std::views::reverse) {
+    if (found == nullptr) break;
+    Directory& parent = *found;
+    found = index_->child(parent, inode->entry.name);
+    if (found == nullptr) found = copy_name(*inode->parent, parent, inode->entry.name);
+    if (found != nullptr && found->capability != inode->entry.capability) found = nullptr;
+  }
+  return found;
 }
 
 // Gives the directory that the name stands for, if it does.

@@ -3,12 +3,12 @@
 namespace wick::mount {
 namespace {
 
-// Gives nothing if the inode, or a directory above it, no longer has a name.
+// Gives nothing if the inode is very deep, or if it or a directory above it no longer has a name.
 std::optional<std::string> path_of(const Inode& inode) {
-  if (inode.id == FUSE_ROOT_ID) return "";
-  std::optional<std::string> path = inode.parent ? path_of(*inode.parent) : std::nullopt;
-  if (path) path->append(path->empty() ? "" : "/").append(inode.entry.name);
-  return path;
+  const Inode* top = &inode;
+  for (size_t depth = 0; top->parent && depth < kDeepestHinted; ++depth) top = top->parent.get();
+  if (top->id != FUSE_ROOT_ID) return std::nullopt;
+  return inode.parent ? Place{inode.parent, inode.entry.name}.path().substr(1) : "";
 }
 
 }  // namespace
