@@ -61,7 +61,8 @@ proto::ClusterMap first_map(const NodeConfig& config) {
 }  // namespace
 
 Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet::Maker& make_loops,
-                                                      Disk& disk, const NodeConfig& config) {
+                                                      Disk& disk, const NodeConfig& config,
+                                                      LineageWitness witness) {
   // Its large replies are all to reads. Each node that crashes would otherwise leave megabytes of them
   // behind.
   const KernelLimits limits{.large_reply_life = 20s};
@@ -69,7 +70,7 @@ Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet:
       WICK_TRY(shards::open_server_kernel(loop, config.address, plan_shards(config), make_loops, limits));
   auto session = Session::open(std::move(kernel), config.cluster, session_options(config));
   auto node = std::make_unique<ServerNode>(std::move(session), config);
-  WICK_TRY(node->host_servers(disk, config));
+  WICK_TRY(node->host_servers(disk, config, std::move(witness)));
   return node;
 }
 
@@ -81,7 +82,7 @@ ServerNode::~ServerNode() {
   if (replicas_) replicas_->stop();
 }
 
-Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config) {
+Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config, LineageWitness witness) {
   set_starting(true);
   disk_ = WICK_TRY(claim_disk(session().loop(), unclaimed, config));
   Disk& disk = *disk_;
@@ -89,7 +90,8 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config)
   const Consent consent = [this, self = config.id, lost = config.lost_servers](const Error& failure) {
     return may_set_aside(failure, self, lost);
   };
-  replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent));
+  replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent, {},
+                                      std::move(witness)));
   context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings});
   locate_ = host_locate(*context_);
   files_ = WICK_TRY(host_files(*context_));

@@ -6,6 +6,7 @@
 
 #include "node/node.h"
 #include "platform/loop_set.h"
+#include "replica/host/replicas.h"
 #include "servers/catalogue/file_server.h"
 
 namespace wick {
@@ -14,7 +15,7 @@ class ServerNode final : public Node {
  public:
   // Blocks while it reads the disk, which may be empty, old or damaged. It refuses one that is not its own.
   static Result<std::unique_ptr<ServerNode>> start(Loop& loop, const LoopSet::Maker& make_loops, Disk& disk,
-                                                   const NodeConfig& config);
+                                                   const NodeConfig& config, LineageWitness witness = {});
   ServerNode(std::unique_ptr<Session> session, const NodeConfig& config);
   ~ServerNode() override;
 
@@ -25,7 +26,7 @@ class ServerNode final : public Node {
   void leave() override { replicas_->hand_over(); }
 
  private:
-  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config);
+  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, LineageWitness witness);
   Result<void> give_up_on(const std::string& name);
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
   std::string disk_trouble();

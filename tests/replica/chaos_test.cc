@@ -91,11 +91,18 @@ class Workload {
 
 using Tallies = std::map<std::string, int64_t>;
 
-uint64_t run_seed(uint64_t seed, Tallies& tallies) {
+// With `grown`, one server founds the cluster, and its old disk is from before the others joined.
+uint64_t run_seed(uint64_t seed, Tallies& tallies, bool grown = false) {
   SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
   Rig rig(seed, kSmall);
   Workload workload(rig, seed);
-  rig.run(std::array{3, 3, 4, 5, 6}[seed % 5], [&](Rig::Client& client) {
+  const size_t servers = std::array{3, 3, 4, 5, 6}[seed % 5];
+  rig.run(grown ? 1 : servers, [&](Rig::Client& client) {
+    if (grown) {
+      rig.machine(1).remember_disk();
+      while (rig.nodes().size() < servers) rig.add_server();
+      ASSERT_TRUE(rig.await_settled()) << rig.describe();
+    }
     std::vector<sim::Machine*> clients;
     for (int i = 0; i < kClients; ++i) {
       clients.push_back(&rig.world().add_machine("c" + std::to_string(i)));
@@ -105,6 +112,7 @@ uint64_t run_seed(uint64_t seed, Tallies& tallies) {
       for (sim::Machine* machine : clients) machine->kill();
     });
     Mischief mischief(rig, clients, seed);
+    if (grown) mischief.note_remembered(1);
     for (int i = 0; i < kFaults; ++i) mischief.strike();
     mischief.cure();
     ASSERT_TRUE(rig.await_settled(60s)) << rig.describe();
@@ -144,6 +152,14 @@ TEST(Chaos, NoCallIsLostRepeatedOrStale) {
   for (const auto& [event, count] : tallies) {
     std::cout << event << ' ' << count << '\n';
     EXPECT_TRUE(count > 0 || chosen.size() < 15) << "no seed reached " << event;
+  }
+}
+
+TEST(Chaos, NoCallIsLostInAClusterThatOneServerFounded) {
+  Tallies tallies;
+  for (const uint64_t seed : seeds(5)) {
+    run_seed(seed, tallies, true);
+    if (HasFailure()) return;
   }
 }
 

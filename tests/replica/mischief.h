@@ -16,6 +16,8 @@ class Mischief {
 
   // One fault, and a random wait.
   void strike();
+  // The test has already chosen the disk that this server may go back to.
+  void note_remembered(ServerId server) { remembered_.insert(server); }
   void cure();
 
  private:

@@ -139,6 +139,15 @@ TEST(Raft, AChangeOfMembersNeedsTheOutgoingMajorityToo) {
   EXPECT_TRUE(group[1].can_change_members());
 }
 
+TEST(Raft, ASnapshotThatIsNotRestoredYetTrimsNothingUncommitted) {
+  Scenario group(3);
+  group.connect({{2, 3}});
+  group[1].propose("a");
+  group.settle();
+  group[1].trim(group[1].log().last().index, 0);
+  EXPECT_EQ(group.log(1), "a");
+}
+
 TEST(Recovery, ARestartedMemberWaitsForAMajorityOfTheOthers) {
   Scenario group(3);
   group.stop(3);

@@ -111,8 +111,13 @@ void Rig::serve(Node& node) {
   const auto kernel = must(Kernel::open(node.machine->loop(), {node.machine->ip(), kUdpPort}));
   kernel->set_resolver(this);
   Server own_port(*kernel, own_key(keys_, node.id));
-  const auto replicas =
-      must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always, limits_));
+  const auto witness = [&node](const LineageWitness::Ranks& ranks) -> Result<void> {
+    node.machine->loop().sleep_for(1ms);
+    node.witnessed = ranks;
+    return {};
+  };
+  const auto replicas = must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always,
+                                            limits_, {node.witnessed, witness}));
   std::deque<TallyServer> tallies;
   const Finally stop([&] {
     node.replicas = nullptr;

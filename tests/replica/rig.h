@@ -20,6 +20,7 @@ class Rig : private Resolver {
     sim::Machine* machine = nullptr;
     bool running = false;
     Replicas* replicas = nullptr;  // Null until it has started.
+    LineageWitness::Ranks witnessed = {};
   };
 
   class Client {

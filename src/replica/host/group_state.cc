@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/record.h"
+#include "replica/skipped_numbers.h"
 
 namespace wick::replica {
 namespace {
@@ -70,6 +71,7 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
     applied.set_term(entry.term());
     applied.set_time(std::max(applied.time(), command.time()));
     if (entry.has_members()) *applied.mutable_members() = entry.members();
+    if (entry.skip() != 0) batch.put(kSkippedNumbersKey, big_endian(skipped_numbers(batch) + entry.skip()));
     outcomes.push_back(execute(batch, applied, command));
     replies_.expire(batch, applied, limits_);
   }

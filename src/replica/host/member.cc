@@ -10,7 +10,10 @@ Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
     : host_(host),
       id_(id),
       raft_(id, host.self, std::move(persistent), host.loop.now(), host.loop.random_below(UINT64_MAX),
-            [&loop = host.loop](std::string_view event) {
+            [&loop = host.loop, id](std::string_view event) {
+              if (event == "lineages_dropped")
+                spdlog::warn("this copy of {} is from before other servers joined, so it is fetched again",
+                             group_name(id));
               ++loop.counter(fmt::format("replica_{}_total", event));
             }) {}
 
@@ -103,11 +106,17 @@ void Member::announce(Envelope& envelope) const {
   leadership.set_group(id_);
   leadership.set_term(raft_.term());
   leadership.set_applied(applied());
+  leadership.set_lineage(raft_.lineage().id);
+  leadership.set_lineage_committed(raft_.lineage().committed);
   if (raft_.log().members().index() <= applied()) *leadership.mutable_members() = raft_.log().members();
 }
 
 void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
-  if (!is_running() || news_.overtakes(leadership, now) || raft_.given_up(from)) return;
+  if (!is_running() || raft_.given_up(from)) return;
+  const bool was_blank = raft_.log().blank();
+  if (!raft_.reconcile({leadership.lineage(), leadership.lineage_committed()}, now)) return;
+  if (raft_.log().blank() != was_blank) advance();
+  if (news_.overtakes(leadership, now)) return;
   news_.on_announcement(from, leadership, now);
   server_.raise_stamp(leadership.applied());
   if (leadership.has_members() && !is_member(leadership.members(), host_.self)) {
@@ -191,7 +200,7 @@ GroupStatus Member::status() const {
   const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
   status.member = expected || is_member(members, host_.self);
   status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self);
-  status.trusted = raft_.trusted();
+  status.trusted = raft_.trusted() && !raft_.outgrown();
   status.applied = applied();
   if (!status.member || status.voting) return status;
 
@@ -199,6 +208,8 @@ GroupStatus Member::status() const {
   for (const ServerId server : raft_.unanswered()) silent.push_back(host_.peers.name(server));
   if (raft_.phase() == Raft::Phase::dormant) {
     status.waiting_for = "any other member, since this server has no copy of the group";
+  } else if (raft_.outgrown()) {
+    status.waiting_for = "any other member, since this server's data is from before they joined";
   } else if (raft_.phase() < Raft::Phase::catching_up) {
     status.waiting_for =
         fmt::format("more members with their data; {} did not answer or lost it", fmt::join(silent, ", "));

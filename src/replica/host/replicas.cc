@@ -34,7 +34,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         threads_(loop_) {}
   ~ServerReplicas() override { stop(); }
 
-  Result<void> load(Disk& disk, const Consent& consent) {
+  Result<void> load(Disk& disk, const Consent& consent, LineageWitness witness) {
     WICK_TRY(store_.open());
     std::array<Applied, kMostGroups> applied;
     const auto read_all = [&] {
@@ -59,9 +59,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (GroupId group = 0; group < kMostGroups; ++group) {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
+      persistent[group].witnessed_rank = witness.ranks[group];
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
-    writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), members_);
+    writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), std::move(witness), members_);
     return {};
   }
 
@@ -271,10 +272,10 @@ namespace wick {
 
 Result<std::unique_ptr<Replicas>> Replicas::open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
                                                  ServerId self, Server& own_port, const Consent& consent,
-                                                 const ReplicaLimits& limits) {
+                                                 const ReplicaLimits& limits, LineageWitness witness) {
   auto replicas =
       std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(), consent, limits);
-  WICK_TRY(replicas->load(disk, consent));
+  WICK_TRY(replicas->load(disk, consent, std::move(witness)));
   own_port.add(*replicas);
   return replicas;
 }

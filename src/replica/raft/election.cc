@@ -11,6 +11,8 @@ constexpr Duration kStagger = 20ms;
 constexpr Duration kTrialTime = 40ms;
 constexpr Duration kElectionTime = 120ms;
 constexpr Duration kLongQuiet = 10s;
+// More than a group can have given out while one of its members was behind.
+constexpr uint64_t kLeastSkip = 1 << 30;
 
 // The latest time on this clock that could be `quiet` ago on another member's, whose clock may run at a
 // different rate.
@@ -47,6 +49,7 @@ void Raft::campaign(Role role, Instant now, bool handed_over) {
   role_ = role;
   handed_over_ = handed_over;
   votes_ = {self_};
+  may_lack_entries_ = has_given_up_a_voter();
   Duration patience = kTrialTime;
   if (!trial) {
     observe_("elections");
@@ -90,6 +93,7 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   Vote& vote = *(request.trial() ? send(from) : send_once_saved(from)).mutable_vote();
   vote.set_trial(request.trial());
   vote.set_for_term(term);
+  vote.set_gave_up(has_given_up_a_voter());
   vote.set_quiet(std::min(now - last_backed_, kLongQuiet).count());
 }
 
@@ -101,6 +105,7 @@ void Raft::on_vote(ServerId from, const Vote& vote, Instant now) {
     predecessor_ended_ = std::max(predecessor_ended_, moment_before(now, vote.quiet()));
   }
   votes_.insert(from);
+  may_lack_entries_ |= vote.gave_up();
   count_votes(now);
 }
 
@@ -119,8 +124,20 @@ void Raft::lead(Instant now) {
   snapshot_source_ = 0;
   step_down_at_ = now + 4 * kPromise;
   track_members();
-  term_start_ = propose({});
+  LogEntry opening;
+  opening.set_term(term_);
+  // The size is random, since the entries that are lost may have had a skip of their own.
+  if (may_lack_entries_) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
+  log_.append(std::move(opening));
+  term_start_ = log_.last().index;
   count_acks();
+}
+
+bool Raft::has_given_up_a_voter() const {
+  return std::ranges::any_of(given_up_, [&](ServerId server) {
+    return among(log_.members().voters(), server) ||
+           (changing_members() && among(log_.earlier_members().voters(), server));
+  });
 }
 
 void Raft::hand_over(ServerId successor, Duration quiet, Instant now) {

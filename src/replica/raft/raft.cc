@@ -75,13 +75,14 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       voted_for_(self),
       promised_until_(now + kPromise),
       last_backed_(now),
+      witnessed_rank_(persistent.witnessed_rank),
       nonce_(seed) {
   for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
   if (!log_.blank()) begin_round(Phase::numbering, now);
 }
 
 void Raft::step(ServerId from, const RaftMessage& message, Instant now) {
-  if (given_up(from)) return;
+  if (given_up(from) || !reconcile({message.lineage(), message.lineage_committed()}, now)) return;
   const uint32_t life = merge_lives(from, message, now);
   if (phase_ < Phase::catching_up && !message.has_answer()) meet(from, now);
 
@@ -124,6 +125,8 @@ uint32_t Raft::life_of(ServerId server) const {
 uint32_t Raft::merge_lives(ServerId from, const RaftMessage& message, Instant now) {
   for_each_life(message, [&](ServerId server, uint32_t life) {
     if (life <= life_of(server)) return;
+    // A member saves its life's number before it tells anyone, so a disk that lacks it is old.
+    if (server == self_ && !has_recovered_ && std::exchange(trusted_, false)) observe_("old_disks");
     lives_[server] = life;
     state_changed_ = true;
     if (server != self_ && votes_.erase(server) > 0) observe_("earlier_life_discounted");
@@ -186,6 +189,9 @@ RaftMessage& Raft::address(std::vector<Outgoing>& queue, ServerId to) {
   message.set_group(group_);
   message.set_term(term_);
   write_lives(lives_, message);
+  const Lineage own = lineage();
+  message.set_lineage(own.id);
+  message.set_lineage_committed(own.committed);
   return message;
 }
 
@@ -237,7 +243,8 @@ void Raft::end_save() {
 }
 
 void Raft::trim(uint64_t applied, uint64_t most_bytes) {
-  const uint64_t most = std::min(applied, durable_);
+  // While a snapshot is being flushed, the state is ahead of what this log has committed.
+  const uint64_t most = std::min({applied, durable_, commit_});
   const uint64_t unneeded = std::min(most, held_by_all_);
   uint64_t through = std::max(log_.base().index, unneeded - std::min(unneeded, kLeastEntriesKept));
   while (through < most && log_.bytes_after(through) > most_bytes) ++through;

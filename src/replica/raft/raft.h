@@ -2,7 +2,8 @@
 //
 // Its host gives it messages and the time, and takes from it messages to send, records to save and committed
 // entries to apply. Beyond the paper it has pre-votes, leader leases and a recovery after every start, since
-// a disk cannot tell that it is old. The rules are in election.cc, replication.cc and recovery.cc.
+// a disk cannot tell that it is old. The rules are in election.cc, replication.cc, recovery.cc and
+// lineage.cc.
 #pragma once
 
 #include <functional>
@@ -26,6 +27,7 @@ struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
   Log log;
   uint64_t applied = 0;
+  uint32_t witnessed_rank = 0;  // See `LineageWitness`.
 
   void replay(const LogRecord& record);
   // Joins the log to the applied state. A log that cannot be joined leaves the member untrusted.
@@ -38,6 +40,11 @@ struct Health {
   bool full = false;
   bool slow = false;
   bool copying = false;  // It is copying a snapshot, and not just waiting for its turn to.
+};
+
+struct Lineage {
+  uint64_t id = 0;
+  bool committed = false;
 };
 
 struct Outgoing {
@@ -116,6 +123,8 @@ class Raft {
   void forget(Instant now);
   // A leader has committed this far in its own term, and this server is not one of its members.
   void leave(Position committed, Instant now);
+  // Whether to listen to a member of that lineage. It may make this one blank.
+  bool reconcile(Lineage theirs, Instant now);
 
   Role role() const { return role_; }
   Phase phase() const { return phase_; }
@@ -123,6 +132,11 @@ class Raft {
   ServerId leader() const { return leader_; }
   uint64_t commit() const { return commit_; }
   const Log& log() const { return log_; }
+  Lineage lineage() const;
+  // It rises each time that the group gains its second voter.
+  uint32_t lineage_rank() const;
+  // The log names this member as the only voter, but is known to be from before others joined.
+  bool outgrown() const { return is_outgrown(log_.members()); }
   bool given_up(ServerId server) const { return given_up_.contains(server); }
   const std::map<ServerId, Follower>& followers() const { return followers_; }
   // No other member can be elected before this.
@@ -155,6 +169,7 @@ class Raft {
   void on_hand_over(const HandOver& hand_over, Instant now);
   void count_votes(Instant now);
   void lead(Instant now);
+  bool has_given_up_a_voter() const;
 
   // replication.cc
   void track_members();
@@ -186,6 +201,10 @@ class Raft {
   void on_fetch(ServerId from, const Fetch& fetch);
   void on_copy(ServerId from, const Copy& copy, Instant now);
   void finish_if_caught_up(Instant now);
+
+  // lineage.cc
+  uint64_t lineage_for(const Members& next);
+  bool is_outgrown(const Members& members) const;
 
   GroupId group_;
   ServerId self_;
@@ -224,6 +243,7 @@ class Raft {
   int failed_elections_ = 0;
   bool handed_over_ = false;
   std::set<ServerId> votes_;
+  bool may_lack_entries_ = false;  // This candidate, or one of its voters, has given up on a voter.
   Instant predecessor_ended_ = kLongAgo;
 
   // Leading.
@@ -248,6 +268,8 @@ class Raft {
     uint32_t life = 0;
   };
   Phase phase_ = Phase::dormant;
+  bool has_recovered_ = false;  // At any time since this start.
+  uint32_t witnessed_rank_;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

@@ -8,8 +8,8 @@
 //                can complete a majority with them.
 //   catching_up  It copies the most up-to-date log among the answers, from a leader if there is one.
 //
-// Members answer from their disks while they recover themselves, but a blank one's answer does not count.
-// A member with no state is dormant until another writes to it.
+// Members answer from their disks while they recover themselves, but the answer of one whose disk is blank,
+// or is known to be old, does not count. A member with no state is dormant until another writes to it.
 #include <tuple>
 
 #include "replica/raft/raft.h"
@@ -112,7 +112,7 @@ void Raft::count_answers(Instant now) {
     best = answer;
     source_ = server;
   }
-  if (best.members().voters().empty()) return;
+  if (best.members().voters().empty() || is_outgrown(best.members())) return;
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
@@ -135,7 +135,8 @@ void Raft::count_answers(Instant now) {
 
 void Raft::on_fetch(ServerId from, const Fetch& fetch) {
   if (log_.blank()) return;
-  Copy& copy = *send(from).mutable_copy();
+  // A number that is still being saved must not leave, or after a crash it would make this disk look old.
+  Copy& copy = *(phase_ == Phase::announcing ? send_once_saved(from) : send(from)).mutable_copy();
   fill(*copy.mutable_append(), std::clamp(fetch.after(), log_.base().index, log_.last().index), true);
   copy.set_last_term(log_.last().term);
   copy.set_last_index(log_.last().index);
@@ -164,6 +165,7 @@ void Raft::finish_if_caught_up(Instant now) {
   if (phase_ != Phase::catching_up || log_.last() < target_) return;
   observe_("recoveries");
   phase_ = Phase::recovered;
+  has_recovered_ = true;
   answers_.clear();
   voted_for_ = self_;
   if (!trusted_) state_changed_ = true;

@@ -1,15 +1,18 @@
 #include "replica/storage/log_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 namespace wick::replica {
 
-LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log,
+LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, LineageWitness witness,
                      const std::vector<std::unique_ptr<Member>>& members)
     : host_(host),
       reserve_(reserve),
       log_(std::move(log)),
+      witness_(std::move(witness)),
       members_(members),
       work_(host.loop),
       turn_changed_(host.loop),
@@ -56,13 +59,17 @@ void LogWriter::write_frame() {
   const bool turn = may_turn_ && log_.used() >= host_.limits.log_file_bytes;
   Frame frame;
   std::vector<Member*> saving;
+  LineageWitness::Ranks ranks = witness_.ranks;
   for (const auto& member : in_use()) {
     if (!turn && !member->raft().needs_save()) continue;
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
+    ranks[member->id()] = std::max(ranks[member->id()], member->raft().lineage_rank());
   }
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());
+  // The witness must never be ahead of a sound log, and should know before a second voter counts.
+  tell_witness(ranks);
   ++syncs_;
   writing_ = false;
   writing_for_ = {};
@@ -74,6 +81,18 @@ void LogWriter::write_frame() {
   ++host_.loop.counter("replica_log_turns_total");
   may_turn_ = false;
   turn_changed_.notify_all();
+}
+
+// A failure stops nothing, since the other members still refuse an old lineage.
+void LogWriter::tell_witness(const LineageWitness::Ranks& ranks) {
+  constexpr Duration kRetryPause = 10s;
+  if (ranks == witness_.ranks || !witness_.save || host_.loop.now() < witness_retry_at_) return;
+  if (const Result<void> saved = witness_.save(ranks); !saved) {
+    spdlog::warn("{}", saved.error().message);
+    witness_retry_at_ = host_.loop.now() + kRetryPause;
+    return;
+  }
+  witness_.ranks = ranks;
 }
 
 void LogWriter::flush_after_turns() {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "platform/encoding.h"
+#include "replica/skipped_numbers.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/common/growth.h"
 #include "servers/storage/records.wick.h"
@@ -22,9 +23,12 @@ std::string debt_key(uint64_t index, uint64_t file, uint64_t number) {
   return debts_key(index) + big_endian(file) + big_endian(number);
 }
 
+// A creditor ignores a debt whose index it has passed, so these must rise even if the log has gone back.
+uint64_t debt_index(View& view) { return view.index() + skipped_numbers(view); }
+
 // A page never divides a command's debts, because a creditor tells a repeated payment by its log index.
 uint64_t read_page(View& view, uint64_t after, proto::Debts& page) {
-  uint64_t through = view.index();
+  uint64_t through = debt_index(view);
   view.scan(debts_key(after + 1), prefix_end("w"), [&](std::string_view key, std::string_view) {
     const auto index = get_big_endian<uint64_t>(&key[1]);
     if (page.debts_size() >= kDebtsPerPage && index > page.debts().rbegin()->index()) {
@@ -63,7 +67,7 @@ Result<void> collect_debts(ServerContext& context, std::optional<GroupId> credit
 Result<void> Debts::incur(Transaction& transaction, uint64_t file, uint64_t number, uint64_t planned_at) {
   if (planned_at < number_at(transaction, calling_key(group_of(file))))
     return fail(Code::busy, "the file's group is reclaiming space");
-  transaction.put(debt_key(transaction.index(), file, number), "");
+  transaction.put(debt_key(debt_index(transaction), file, number), "");
   owing_ = true;
   incurred_.notify_one();
   return {};
@@ -91,7 +95,8 @@ Result<void> Debts::pay_page() {
 }
 
 Result<void> Debts::pay() {
-  const uint64_t due = WICK_TRY(group_.latest_index());
+  const uint64_t due =
+      WICK_TRY(group_.query([](View& view) -> Result<uint64_t> { return debt_index(view); }));
   const Semaphore::Held turn = paying_.acquire(1, context_.loop().now() + kPaymentTime);
   if (!turn) return fail(Code::busy, "another group is not answering");
   while (paid_through_ < due) WICK_TRY(pay_page());

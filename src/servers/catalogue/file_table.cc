@@ -2,6 +2,7 @@
 
 #include "platform/encoding.h"
 #include "protocol/record.h"
+#include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/departures.h"
@@ -185,7 +186,7 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
     if (!carried) WICK_TRY(require_fresh(transaction, receipt));
   }
   const uint64_t sequence = number_at(transaction, kSequenceKey) + 1;
-  const uint64_t file = object_number(group_, ObjectKind::file, sequence);
+  const uint64_t file = object_number(group_, ObjectKind::file, sequence + skipped_numbers(transaction));
   proto::FileRecord record;
   record.set_size(proof.size());
   if (proof.size() > 0) {

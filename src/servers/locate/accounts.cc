@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "platform/encoding.h"
+#include "replica/skipped_numbers.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -89,7 +90,9 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
     return fail(Code::exists, "there is already an account of that name");
   }
   const std::optional<std::string> last = transaction.get("c");
-  const uint64_t number = (last ? get_big_endian<uint64_t>(last->data()) : kFounderAccount) + 1;
+  const uint64_t number = std::max(last ? get_big_endian<uint64_t>(last->data()) : kFounderAccount,
+                                   skipped_numbers(transaction)) +
+                          1;
   AccountRecord record;
   record.set_name(request.name());
   record.mutable_passes()->Resize(kPassKinds.size(), 0);

@@ -34,6 +34,7 @@ JobTable::JobTable(Loop& loop, Journal& journal, Backlog& backlog)
 Result<std::vector<std::shared_ptr<Job>>> JobTable::load() {
   last_version_ = journal_.reign() << 40;
   last_id_ = WICK_TRY(journal_.get_bytes(key(Table::last_job))).transform(last_number).value_or(0);
+  last_id_ = std::max(last_id_, journal_.skipped());
   std::vector<std::shared_ptr<Job>> steered;
   const std::string end = prefix_end(key(Table::unfinished));
   // In order of id, so that parents come before their children.

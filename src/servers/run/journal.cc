@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "protocol/retry.h"
+#include "replica/skipped_numbers.h"
 #include "servers/run/keys.h"
 
 namespace wick::run {
@@ -94,6 +95,7 @@ Result<void> Journal::begin_reign() {
   reign_ = WICK_TRY(group_.change<stored::Head>(MachineId::run, takeover)).reign();
   return group_.read([&](View& view) -> Result<void> {
     time_zero_ = loop_.now() - view.time();
+    skipped_ = skipped_numbers(view);
     return {};
   });
 }

@@ -37,7 +37,9 @@ class Journal {
 
   // From here on no command of an earlier reign can take effect.
   Result<void> begin_reign();
-  uint64_t reign() const { return reign_; }
+  // It is higher than any earlier one, even one that the group has lost.
+  uint64_t reign() const { return reign_ + skipped_ / kNumbersPerReign; }
+  uint64_t skipped() const { return skipped_; }  // See skipped_numbers.h.
   // Log time, carried on from the start of the reign.
   Duration time() const { return loop_.now() - time_zero_; }
 
@@ -106,7 +108,9 @@ class Journal {
   Group& group_;
   const JournalMachine& machine_;
   int64_t& commands_;
+  static constexpr uint64_t kNumbersPerReign = 1 << 20;
   uint64_t reign_ = 0;
+  uint64_t skipped_ = 0;
   Instant time_zero_;
 
   std::map<std::string, std::optional<std::string>> staged_;

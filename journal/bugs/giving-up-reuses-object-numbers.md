@@ -1,0 +1,18 @@
+# After giving up on servers, old capabilities open other people's objects
+
+**Found by** the outside check of release 0.1.0.
+
+**Symptom.** Two of three servers were lost while the third was behind. After `--give-up-on`, capabilities and logins
+from the lost changes opened files and homes that were made later.
+
+**Cause.** Files, directories, accounts and jobs are numbered by counters in their group's state, which had gone back.
+So had the job queue's reign, from which fences are numbered.
+
+**Fix.** A leader that is elected while it or one of its voters has given up on a voter opens its term with a *skip* of
+one to two billion. The group keeps the total, and each of those counters starts beyond it. The size is random, so a
+second loss that takes the first skip with it repeats nothing either. A skip is a new field of the entry, so old logs
+replay as before.
+
+**Cost.** Job numbers have ten digits afterwards. The 40 bits of a number allow about 700 skips in a group.
+
+**Test.** `test_lost_capabilities_open_nothing_that_is_made_later` in `tests/system/test_giving_up.py`.

@@ -1,0 +1,15 @@
+// A group that has gone on without a server may have gone back in time, to before it gave out numbers that
+// clients and other groups still hold. So its leader then skips a billion or more. A service adds the total
+// to any counter or log index that must never repeat.
+#pragma once
+
+#include "replica/group.h"
+
+namespace wick {
+
+inline constexpr std::string_view kSkippedNumbersKey = "+";  // No machine has keys that begin with it.
+
+// It changes only with the first entry of a leader's term.
+inline uint64_t skipped_numbers(View& view) { return number_at(view, kSkippedNumbersKey); }
+
+}  // namespace wick

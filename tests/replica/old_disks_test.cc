@@ -1,0 +1,177 @@
+// Old disks that asking a majority cannot make good: the founder's from before the others joined, and one
+// beside a second bad disk.
+#include <gtest/gtest.h>
+
+#include "platform/random.h"
+#include "replica/rig.h"
+#include "support/seeds.h"
+
+namespace wick::test {
+namespace {
+
+constexpr GroupId kGroup = kFirstNameGroup;
+
+void add_to_all(Rig::Client& client, int times) {
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
+    for (int i = 0; i < times; ++i) must(client.add(group));
+  }
+}
+
+void expect_all_at(Rig& rig, Rig::Client& client, uint64_t value) {
+  ASSERT_TRUE(rig.await_settled()) << rig.describe();
+  for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.get(group)), value);
+}
+
+void stop_all(Rig& rig) {
+  for (const auto& node : rig.nodes()) rig.lose_power(node.id);
+}
+
+void start_all(Rig& rig) {
+  for (const auto& node : rig.nodes()) rig.start(node.id);
+}
+
+// Every group is at 1 on the founder's remembered disk, and at 3 in the end.
+void outgrow_the_founder(Rig& rig, Rig::Client& client, size_t servers) {
+  add_to_all(client, 1);
+  rig.machine(1).remember_disk();
+  while (rig.nodes().size() < servers) rig.add_server();
+  ASSERT_TRUE(rig.await_settled()) << rig.describe();
+  add_to_all(client, 2);
+}
+
+TEST(OldDisks, AFounderDoesNotServeACopyFromBeforeTheOthersJoined) {
+  for (const size_t servers : {2, 3, 7}) {
+    Rig rig(servers);
+    rig.run(1, [&](Rig::Client& client) {
+      outgrow_the_founder(rig, client, servers);
+      stop_all(rig);
+      rig.machine(1).roll_back_disk();
+      rig.start(1);
+      EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
+      EXPECT_TRUE(rig.node(1).replicas->status(kGroup).waiting_for.contains("before they joined"));
+      start_all(rig);
+      expect_all_at(rig, client, 3);
+    });
+  }
+}
+
+TEST(OldDisks, AFounderWhoseLogIsDamagedDoesNotServeItsFirstStore) {
+  Rig rig;
+  rig.run(1, [&](Rig::Client& client) {
+    outgrow_the_founder(rig, client, 3);
+    stop_all(rig);
+    rig.machine(1).flip_disk_bits("replica/log", 2000);
+    rig.start(1);
+    EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
+    start_all(rig);
+    expect_all_at(rig, client, 3);
+  });
+}
+
+TEST(OldDisks, NobodyGivesWayToAFounderWhoseWholeMachineWentBack) {
+  for (const uint64_t seed : seeds(8)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(1, [&](Rig::Client& client) {
+      const LineageWitness::Ranks witnessed = rig.node(1).witnessed;
+      outgrow_the_founder(rig, client, std::array{3, 5, 7}[seed % 3]);
+      stop_all(rig);
+      rig.machine(1).roll_back_disk();
+      rig.node(1).witnessed = witnessed;
+      // Its terms and indexes pass those of the others.
+      for (uint64_t starts = 1 + random.below(8); starts > 0; --starts) {
+        rig.kill(1);
+        rig.start(1);
+        add_to_all(client, 8);
+      }
+      start_all(rig);
+      for (uint64_t crashes = random.below(4); crashes > 0; --crashes) {
+        rig.loop().sleep_for(1ms * random.below(300));
+        const ServerId server = random.chance(0.5) ? 1 : 1 + random.below(rig.nodes().size());
+        rig.lose_power(server);
+        rig.start(server);
+      }
+      expect_all_at(rig, client, 3);
+    });
+  }
+}
+
+TEST(OldDisks, PowerCutsWhileTheOthersJoinDoNotMakeTheFounderLookOld) {
+  for (const uint64_t seed : seeds(8)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(1, [&](Rig::Client& client) {
+      add_to_all(client, 1);
+      for (int joining = 0; joining < 2; ++joining) rig.add_server();
+      for (int cuts = 0; cuts < 20; ++cuts) {
+        rig.loop().sleep_for(1us * random.below(700'000));
+        for (const auto& node : rig.nodes()) {
+          if (random.chance(0.5)) rig.lose_power(node.id);
+        }
+        start_all(rig);
+      }
+      expect_all_at(rig, client, 1);
+      EXPECT_EQ(rig.total("old_disks"), 0);
+    });
+  }
+}
+
+TEST(OldDisks, ALoneSurvivorDoesNotServeACopyFromBeforeNewServersJoined) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    for (const ServerId lost : {2, 3}) {
+      rig.kill(lost);
+      rig.node(1).replicas->give_up_on(lost);
+      rig.set_state(lost, proto::ServerRecord::GONE);
+    }
+    ASSERT_TRUE(rig.await_settled());
+    outgrow_the_founder(rig, client, 5);
+    stop_all(rig);
+    rig.machine(1).roll_back_disk();
+    rig.start(1);
+    EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
+    for (const ServerId server : {4, 5}) rig.start(server);
+    expect_all_at(rig, client, 3);
+  });
+}
+
+// Leaves all servers off. The minority has missed a change, server 1 is on a disk from an earlier life, and
+// server 2 is blank.
+void spoil_two_holders(Rig& rig, Rig::Client& client) {
+  rig.lose_power(1);
+  rig.machine(1).remember_disk();
+  rig.start(1);
+  ASSERT_TRUE(rig.await_settled());
+  for (ServerId server = rig.nodes().size() / 2 + 2; server <= rig.nodes().size(); ++server)
+    rig.lose_power(server);
+  add_to_all(client, 1);
+  stop_all(rig);
+  rig.machine(1).roll_back_disk();
+  rig.machine(2).wipe_disk();
+}
+
+TEST(OldDisks, AnOldOneAndABlankOneOfThreeStallTheGroup) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    spoil_two_holders(rig, client);
+    start_all(rig);
+    EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
+    EXPECT_TRUE(rig.node(3).replicas->status(kGroup).waiting_for.contains("s1, s2"));
+  });
+}
+
+TEST(OldDisks, AnOldOneAndABlankOneOfFiveWaitForTheSoundHolder) {
+  Rig rig;
+  rig.run(5, [&](Rig::Client& client) {
+    spoil_two_holders(rig, client);
+    for (const ServerId server : {1, 2, 4, 5}) rig.start(server);
+    EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
+    rig.start(3);
+    expect_all_at(rig, client, 1);
+  });
+}
+
+}  // namespace
+}  // namespace wick::test

@@ -1,0 +1,63 @@
+"""After `--give-up-on`, a group that has gone back in time uses no number a second time."""
+
+import itertools
+
+from cluster import Cluster, ClusterTest, eventually
+
+import wick
+
+
+class GoingBack(ClusterTest):
+    shape = None
+
+    def give_up(self, cluster: Cluster, *survivors: str) -> None:
+        cluster.run("fault", "kill", "s0", "s1")
+        cluster.run("node", "stop", *survivors)
+        cluster.run("node", "start", *survivors, "--give-up-on", "s0", "--give-up-on", "s1")
+        eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
+
+    def test_lost_capabilities_open_nothing_that_is_made_later(self) -> None:
+        cluster = self.new_cluster().up()
+
+        def make_things(user: str) -> None:
+            cluster.run("user", "add", user, "--login", f"{user}.toml")
+            cluster.run("put", "-", f"/users/{user}/private")
+
+        cluster.run("node", "stop", "s2")
+        with wick.connect(cluster.dir) as system:
+            lost = [system.create(b"") for _ in range(24)]
+        make_things("ann")
+        job = cluster.json("submit", "--", "true")["id"]
+        self.give_up(cluster, "s2")
+
+        with wick.connect(cluster.dir) as system:
+            later = [system.create(b"") for _ in range(100)]
+        self.assertEqual({str(each) for each in lost} & {str(each) for each in later}, set())
+        make_things("bob")
+        ann, bob = ({*(cluster.scratch / f"{user}.toml").read_text().splitlines()} for user in ("ann", "bob"))
+        self.assertEqual([line for line in ann & bob if "_pass" in line], [])
+        next_job = cluster.json("submit", "--", "true")["id"]
+        self.assertGreater(next_job, job)
+        cluster.run("kill", next_job)
+
+    def test_later_links_between_groups_are_counted(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        folders = [f"/d{number}" for number in range(12)]
+        pairs = list(itertools.permutations(folders, 2))
+        with wick.connect(cluster.dir) as system:
+            for folder in folders:
+                system.mkdir(folder)
+            files = {folder: system.save(f"{folder}/file", b"").capability for folder in folders}
+            cluster.run("node", "stop", "s2")
+            for _, (one, other) in itertools.product(range(5), pairs):
+                system.link(f"{other}/link", files[one])
+            for folder in folders:
+                system.unlink(f"{folder}/link")
+        # It has every debt paid that it comes across.
+        cluster.run("fsck")
+        self.give_up(cluster, "s2", "s3")
+
+        with wick.connect(cluster.dir) as system:
+            for one, other in pairs:
+                system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
+        self.assertNotIn("kept-", cluster.text("fsck", status=None))
