@@ -22,6 +22,12 @@ struct MountedFolder {
   std::string shows = "/";
 };
 
+// A path under a job's root, and the inode number that it had in a mount.
+struct KnownFolder {
+  std::string path;
+  uint64_t inode = 0;
+};
+
 // What to run, and within what bounds.
 struct Command {
   std::vector<std::string> arguments;
@@ -43,7 +49,8 @@ struct Command {
   uint32_t umask = 022;
   // The program's path on the submitter's machine. A processor that lacks it says so in the log.
   std::string intended_program = {};
-  std::vector<Capability> callable = {};  // Users' services that it may call, through its gateway.
+  std::vector<Capability> callable = {};   // Users' services that it may call, through its gateway.
+  std::optional<KnownFolder> origin = {};  // It does not start if that path has come to mean another folder.
 
   Result<proto::Descriptor> describe(const Login& login) const;
 };
@@ -58,8 +65,7 @@ struct JobOptions {
   std::string name = {};
   bool paused = false;
   // For a caller that stands in for the command, as `wick run` does. It learns of a missing directory from
-  // the result, and of a success as soon as that is certain, which may be before the run service has stored
-  // it.
+  // the result, and its job is never pre-empted.
   bool foreground = false;
   std::vector<std::string> tags = {};         // Its processor must have all of these.
   std::map<std::string, uint32_t> uses = {};  // The units of each counted limit that a running task holds.
@@ -93,6 +99,8 @@ struct JobResult {
 
 enum class Stream : uint8_t { out, err };
 using OutputSink = std::function<Result<void>(const proto::Attempt&, Stream, std::string_view)>;
+// Is told of an attempt that has ended, after the last of its output.
+using EndSink = std::function<Result<void>(const proto::Attempt&)>;
 
 // Blocks until it has the bytes at that offset of a standard input. Empty at the end. It is asked for a
 // second piece only once the command has read the first.
@@ -115,7 +123,8 @@ class Jobs {
   // The same, but every attempt's output goes to `sink` as it is written, and each is fed from `input`. With
   // `whole`, missing any of it is a failure.
   Result<JobResult> follow(const Capability& job, const OutputSink& sink, Instant deadline = kNever,
-                           const InputSource& input = nullptr, bool whole = false);
+                           const InputSource& input = nullptr, bool whole = false,
+                           const EndSink& ended = nullptr);
   // What every attempt has written so far, in order of task and attempt. No frames means all.
   Result<void> logs(const Capability& job, const OutputSink& sink, std::string_view frames = {});
 
@@ -129,6 +138,8 @@ class Jobs {
   // Of the attempts that are running now.
   Result<std::vector<Capability>> processes(const Capability& job);
 
+  // Signals every attempt that is running. `incomplete` if only some were reached.
+  Result<void> signal(const Capability& job, int number);
   // Returns once the job has ended: its processes are gone or fenced.
   Result<void> kill(const Capability& job);
   Result<void> pause(const Capability& job);

@@ -23,7 +23,7 @@ class Processes {
   // What it has written so far or, with `follow`, until it ends.
   Result<void> logs(const Capability& process, bool follow, const OutputSink& sink);
   Result<void> signal(const Capability& process, int number);
-  // Sends SIGTERM, and SIGKILL after the grace period. It does not wait for either.
+  // Sends SIGTERM, and SIGKILL after the grace period. Returns once the process can change nothing more.
   Result<void> kill(const Capability& process);
   Result<void> pause(const Capability& process);
   Result<void> resume(const Capability& process);

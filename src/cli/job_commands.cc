@@ -6,6 +6,7 @@
 
 #include "cli/job_options.h"
 #include "cli/output.h"
+#include "client/jobs/each.h"
 #include "wick/processes.h"
 #include "wick/service.h"
 
@@ -170,11 +171,7 @@ Result<void> signal_command(Command& command) {
   const auto signal = [&](Client& client, const Capability& job) -> Result<void> {
     const std::optional<int> number = signal_number(name);
     if (!number) command.wrong_usage("a signal is a number or a name such as TERM");
-    const std::vector<Capability> processes =
-        is_job(job) ? WICK_TRY(Jobs(client).processes(job)) : std::vector{job};
-    if (processes.empty()) return fail(Code::not_found, "the job has nothing running");
-    return parallel_for(command.loop(), processes.size(), 64,
-                        [&](size_t index) { return Processes(client).signal(processes[index], *number); });
+    return is_job(job) ? Jobs(client).signal(job, *number) : Processes(client).signal(job, *number);
   };
   return with_job(command, signal, [&] { command.argument("SIGNAL", name, "such as TERM or 15"); });
 }
@@ -186,8 +183,8 @@ Result<void> drain_command(Command& command) {
   command.flag("--undo", undo, "take it back, also if it was set aside");
   command.parse();
   return command.with_client([&](Client& client) {
-    return parallel_for(command.loop(), names.size(), 16,
-                        [&](size_t index) { return Jobs(client).drain(names[index], !undo); });
+    return change_each(command.loop(), names.size(),
+                       [&](size_t index) { return Jobs(client).drain(names[index], !undo); });
   });
 }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "cli/output.h"
+#include "client/jobs/each.h"
 #include "platform/linux/offloaded.h"
 #include "protocol/cluster.h"
 
@@ -16,7 +17,7 @@ JobRequest parse_job_request(Command& command, JobOption::Scope scope) {
     if (option.arity == JobOption::Arity::flag) {
       command.add_flag(option.name, read, option.help);
     } else {
-      command.add_option(option.name, option.value_name, read, option.arity == JobOption::Arity::many,
+      command.add_option(option.name, option.value_name, read, option.arity != JobOption::Arity::one,
                          option.help);
     }
   }
@@ -45,8 +46,7 @@ Result<void> with_jobs(Command& command,
     std::vector<Capability> jobs;
     jobs.reserve(words.size());
     for (const std::string& word : words) jobs.push_back(WICK_TRY(find_job(client, word)));
-    return parallel_for(command.loop(), jobs.size(), 64,
-                        [&](size_t index) { return body(client, jobs[index]); });
+    return change_each(command.loop(), jobs.size(), [&](size_t index) { return body(client, jobs[index]); });
   });
 }
 

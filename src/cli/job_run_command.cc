@@ -7,6 +7,7 @@
 
 #include "cli/job_input.h"
 #include "cli/job_options.h"
+#include "cli/job_output.h"
 #include "cli/signals.h"
 #include "platform/linux/descriptor.h"
 #include "protocol/cluster.h"
@@ -47,6 +48,7 @@ class Foreground {
   bool one_attempt() const { return request_.options.frames.empty() && request_.options.retries == 0; }
   int next_signal(Instant deadline);
   void pass_signals_on();
+  Result<void> write(Stream stream, std::string_view bytes);
   Result<JobResult> follow(const wick::Command& process, JobInput& input, Instant deadline);
 
   Command& command_;
@@ -88,21 +90,38 @@ void Foreground::pass_signals_on() {
   std::ignore = Jobs(client_).kill(*job_);
 }
 
+Result<void> Foreground::write(Stream stream, std::string_view bytes) {
+  if (!command_.json()) return write_stream(loop_, stream, bytes);
+  (stream == Stream::out ? out_ : err_) += bytes;
+  return {};
+}
+
 Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& input, Instant deadline) {
   bool failed_here = false;
   const auto noted = [&](auto outcome) {
     failed_here |= !outcome;
     return outcome;
   };
-  const OutputSink sink = [&](const proto::Attempt&, Stream stream, std::string_view bytes) -> Result<void> {
-    if (!command_.json()) return noted(write_stream(loop_, stream, bytes));
-    (stream == Stream::out ? out_ : err_) += bytes;
-    return {};
+  // A terminal is read by a person, who wants to see every attempt as it goes.
+  const bool exact = command_.json() || (isatty(STDOUT_FILENO) == 0 && !request_.options.service);
+  const uint32_t held = command_.json() ? UINT32_MAX : exact ? request_.options.retries : 0;
+  JobOutput output(loop_, held, [&](std::string_view bytes) { return write(Stream::out, bytes); });
+  const OutputSink sink = [&](const proto::Attempt& attempt, Stream stream, std::string_view bytes) {
+    return noted(stream == Stream::out ? output.add(attempt, bytes) : write(stream, bytes));
   };
+  const EndSink ended = [&](const proto::Attempt& attempt) { return noted(output.end(attempt)); };
   InputSource source;
   if (process.input_open) source = [&](uint64_t offset) { return noted(input.at(offset)); };
 
-  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output);
+  Result<JobResult> result = Jobs(client_).follow(*job_, sink, deadline, source, process.whole_output, ended);
+  if (!failed_here) {
+    if (const Result<void> finished = noted(output.finish()); !finished) result = fail(finished.error());
+  }
+  if (result && result->status == 0 && exact && output.spliced()) {
+    result->cause = proto::Ending::NOT_SAVED;
+    result->status = kExitJobError;
+    result->reason = "it succeeded, but ran more than once, so what was passed on mixes its attempts' output";
+  }
   if (result || result.error().code == Code::outcome_unknown) return result;
   if (failed_here) {
     std::ignore = Jobs(client_).kill(*job_);

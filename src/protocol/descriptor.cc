@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxDirectorySize = 4095;
 constexpr Duration kLongestGrace = 10min;
 constexpr int kMaxCallable = 64;
+constexpr int kMaxWords = 100'000;
 
 bool is_plain_path(const std::string& path) {
   return path.starts_with('/') && path.size() <= kMaxDirectorySize && !path.contains('\0') &&
@@ -35,8 +36,16 @@ std::string path_in_job(const std::string& path, const MountedFolders& mounts) {
   return rebased(path, "/", "/wick");
 }
 
+std::unexpected<Error> descriptor_too_large() {
+  return fail(Code::too_large, "a command with its environment and input takes at most 1 MiB; use a file");
+}
+
 Result<void> check_descriptor(const proto::Descriptor& process) {
   if (process.arguments().empty()) return fail(Code::invalid, "there is no command to run");
+  // The count comes first, since even measuring millions of words would hold up a node.
+  if (process.arguments_size() + process.environment_size() > kMaxWords)
+    return fail(Code::too_large, "a command has at most 100,000 arguments and variables; use a file");
+  if (process.ByteSizeLong() > kMaxDescriptorSize) return descriptor_too_large();
   if (std::max({process.directory().size(), process.alias().size(), process.alias_of().size()}) >
       kMaxDirectorySize) {
     return fail(Code::too_large, "the path of a command's directory takes at most 4095 bytes");
@@ -44,6 +53,9 @@ Result<void> check_descriptor(const proto::Descriptor& process) {
   if (process.outputs_size() > kMaxOutputs) {
     return fail(Code::too_large, "a command can declare at most 1000 outputs; use frames");
   }
+  const auto is_too_long = [](const std::string& path) { return path.size() > kMaxDirectorySize; };
+  if (std::ranges::any_of(process.outputs(), is_too_long))
+    return fail(Code::too_large, "the path of a declared output takes at most 4095 bytes");
   if (std::cmp_greater(process.grace_ms(), kLongestGrace / 1ms))
     return fail(Code::invalid, "the grace period is at most 10 minutes");
   const auto can_show = [](const proto::MountedFolder& mount) {
@@ -54,6 +66,8 @@ Result<void> check_descriptor(const proto::Descriptor& process) {
     return fail(Code::invalid,
                 "a job is shown at most 64 mounts, each at a plain path that is not the sandbox's own");
   }
+  if (process.has_origin() && !is_plain_path(process.origin().path()))
+    return fail(Code::invalid, "the folder in which a command was submitted needs a plain path");
   if (process.callable_size() > kMaxCallable)
     return fail(Code::too_large, "a command can be given at most 64 services");
   const auto has_zero = [](const std::string& text) { return text.contains('\0'); };

@@ -8,9 +8,11 @@ namespace wick {
 
 inline constexpr int kMaxOutputs = 1000;
 inline constexpr size_t kMaxMounts = 64;
+inline constexpr size_t kMaxDescriptorSize = 1 << 20;
 
 using MountedFolders = google::protobuf::RepeatedPtrField<proto::MountedFolder>;
 
+std::unexpected<Error> descriptor_too_large();
 Result<void> check_descriptor(const proto::Descriptor& process);
 
 // False for the few places that a sandbox cannot do without, such as /proc, and for a path that is not plain.

@@ -302,7 +302,7 @@ TEST(Faults, AProcessorThatMissedEveryServersMoveIsShownTheWayBack) {
   });
 }
 
-TEST(Faults, OnlyAForegroundJobWithoutRetriesHearsOfItsSuccessBeforeTheCommit) {
+TEST(Faults, NoJobHearsOfItsSuccessBeforeTheCommit) {
   under_loss(3, {.processors = 1}, [](Studio& studio) {
     const std::vector<std::string> servers = studio.cluster.names(Role::server);
     for (const JobOptions& options :
@@ -316,7 +316,7 @@ TEST(Faults, OnlyAForegroundJobWithoutRetriesHearsOfItsSuccessBeforeTheCommit) {
       };
       const Capability job = studio.submit(stall, options);
       EXPECT_EQ(studio.status_of(job), 0);
-      EXPECT_EQ(studio.now() < exited + 200ms, options.foreground && options.retries == 0);
+      EXPECT_GE(studio.now(), exited + 200ms);
 
       for (const std::string& server : servers) studio.cluster.machine(server).lose_power();
       for (const std::string& server : servers) studio.cluster.start(server);

@@ -67,7 +67,7 @@ TEST(Scale, AJobCostsUnderFiveRoundTrips) {
   Studio::test(1, {.processors = 2}, body, {.delay = kRoundTrip / 2});
 }
 
-TEST(Scale, AForegroundJobCostsThreeRoundTripsThoughJobsAreRare) {
+TEST(Scale, AForegroundJobCostsFourRoundTripsThoughJobsAreRare) {
   constexpr Duration kLongTrip = 20ms;
   const auto body = [&](Studio& studio) {
     // Passes are the locate group's, and checking one costs nothing where it has the same leader.
@@ -82,7 +82,7 @@ TEST(Scale, AForegroundJobCostsThreeRoundTripsThoughJobsAreRare) {
     }
     std::ranges::sort(trips);
     testing::Test::RecordProperty("round_trips", std::to_string(trips[trips.size() / 2]));
-    EXPECT_LT(trips[trips.size() / 2], 3.5);
+    EXPECT_LT(trips[trips.size() / 2], 4.5);
   };
   Studio::test(1, {.servers = 5, .processors = 2}, body, {.delay = kLongTrip / 2});
 }

@@ -72,7 +72,7 @@ class Surroundings(ClusterTest):
         self.cluster.run("mkdir", "/narrow")
         ours, foreign = self.mount(), self.mount(cluster=self.new_cluster().up())
         script = f"for each in '{ours}' '{foreign}'; do test ! -e \"$each\" || echo \"$each\"; done"
-        self.assertEqual(self.both(script, at=foreign), [str(ours)])
+        self.assertEqual(self.both(script, at=foreign, cwd="/"), [str(ours)])
         self.assertEqual(self.both(f"{script}; pwd", at=ours, root="/narrow"), ["/wick"])
 
     def test_the_environment_and_umask_are_passed_on_less_what_is_local(self):

@@ -23,6 +23,7 @@ struct SettledFiles {
   // One line that names what went into the history unfinished, if anything did.
   std::string unfinished = {};
   proto::Waits waits = {};
+  bool in_doubt = false;  // The process has no fence, and one of its changes may yet take effect.
 };
 
 }  // namespace wick

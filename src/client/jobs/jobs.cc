@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 
 #include "client/connect/admin.h"
+#include "client/jobs/each.h"
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
 #include "protocol/cluster.h"
 #include "protocol/descriptor.h"
 #include "wick/names.h"
+#include "wick/processes.h"
 
 namespace wick {
 namespace {
@@ -72,6 +74,10 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_whole_output(whole_output);
   process.set_umask(umask);
   process.set_intended_program(intended_program);
+  if (origin) {
+    process.mutable_origin()->set_path(origin->path);
+    process.mutable_origin()->set_inode(origin->inode);
+  }
   for (const MountedFolder& mount : mounts) {
     proto::MountedFolder& described = *process.add_mounts();
     described.set_folder(mount.folder);
@@ -146,15 +152,30 @@ Result<uint32_t> Jobs::change(const Capability& job, proto::JobChange::Action ac
   return WICK_TRY(run_service(client_).change(job, change, {client_.deadline()})).tasks();
 }
 
+Result<void> Jobs::signal(const Capability& job, int number) {
+  const std::vector<Capability> running = WICK_TRY(processes(job));
+  size_t gone = 0;
+  const Result<void> sent = change_each(client_.session.loop(), running.size(), [&](size_t index) {
+    Result<void> signalled = Processes(client_).signal(running[index], number);
+    // An attempt that has just ended, or has yet to start, is not running.
+    if (signalled || signalled.error().code != Code::not_found) return signalled;
+    ++gone;
+    return Result<void>();
+  });
+  if (gone == running.size()) return fail(Code::not_found, "the job has nothing running");
+  return sent;
+}
+
 Result<void> Jobs::kill(const Capability& job) {
   const Instant deadline = client_.deadline();
   WICK_TRY(change(job, proto::JobChange::KILL));
-  if (!job.allows(kRead)) return {};
+  proto::Patience patience;
+  patience.set_wait_ms(2000);
   for (;;) {
-    const Result<proto::JobNews> news = wait_for_news(client_, job, 0, deadline);
-    if (!news)
+    const Result<proto::EndState> state = run_service(client_).await_end(job, patience, {deadline});
+    if (!state)
       return fail(Code::outcome_unknown, "the job is being killed, but has not been seen to end yet");
-    if (is_final(*news)) return {};
+    if (state->ended()) return {};
   }
 }
 

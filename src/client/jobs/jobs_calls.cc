@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "client/jobs/frames.h"
+#include "client/jobs/stops.h"
 #include "client/locate/locator.h"
 #include "protocol/process.wick.h"
 #include "wick/files.h"
@@ -33,7 +34,9 @@ Result<void> check_status(const proto::JobStatus& status) {
 
 Result<proto::TaskPage> list_tasks(const Client& client, const Capability& job,
                                    const proto::TaskRange& range) {
-  auto page = WICK_TRY(proto::RunStub(client.session.kernel()).list_tasks(job, range, {client.deadline()}));
+  auto page = WICK_TRY(despite_stops(client.session.loop(), [&] {
+    return proto::RunStub(client.session.kernel()).list_tasks(job, range, {client.deadline()});
+  }));
   uint32_t end = range.first();
   for (const proto::TaskStatus& task : page.tasks()) {
     if (task.index() != end++) return malformed();
@@ -50,13 +53,15 @@ Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job
   constexpr Duration kTimeToAnswer = 250ms;
   if (kind_of(job.object) != ObjectKind::job) return fail(Code::invalid, "that capability is not for a job");
   Loop& loop = client.session.loop();
-  const Duration hold = std::clamp<Duration>(deadline - loop.now(), 0s, at_most);
-  proto::WaitRequest request;
-  request.set_seen(seen);
-  request.set_wait_ms(static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold).count()));
-  const Instant give_up =
-      deadline == kNever ? client.deadline() + hold : std::max(deadline, loop.now()) + kTimeToAnswer;
-  proto::JobNews news = WICK_TRY(proto::RunStub(client.session.kernel()).wait(job, request, {give_up}));
+  proto::JobNews news = WICK_TRY(despite_stops(loop, [&] {
+    const Duration hold = std::clamp<Duration>(deadline - loop.now(), 0s, at_most);
+    proto::WaitRequest request;
+    request.set_seen(seen);
+    request.set_wait_ms(static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold).count()));
+    const Instant give_up =
+        deadline == kNever ? client.deadline() + hold : std::max(deadline, loop.now()) + kTimeToAnswer;
+    return proto::RunStub(client.session.kernel()).wait(job, request, {give_up});
+  }));
   WICK_TRY(check_status(news.status()));
   if (!is_final(news) && loop.now() >= deadline) {
     return fail(Code::timeout,
@@ -115,10 +120,13 @@ Result<void> read_log(const Client& client, const proto::Log& log, uint64_t offs
   if (offset >= log.size()) return {};
   if (log.file().empty()) return sink(log.size() - std::min(log.size(), log.text().size()), log.text());
   Files files(client);
-  const File file = WICK_TRY(files.open(WICK_TRY(Capability::from_wire(log.file()))));
+  const Capability capability = WICK_TRY(Capability::from_wire(log.file()));
   offset = std::max(offset, log.file_offset());
-  return files.stream(file, offset - log.file_offset(), log.size() - offset, [&](const Bytes& piece) {
-    return sink(std::exchange(offset, offset + piece.size()), piece.view());
+  return despite_stops(client.session.loop(), [&]() -> Result<void> {
+    const File file = WICK_TRY(files.open(capability));
+    return files.stream(file, offset - log.file_offset(), log.size() - offset, [&](const Bytes& piece) {
+      return sink(std::exchange(offset, offset + piece.size()), piece.view());
+    });
   });
 }
 
@@ -131,9 +139,10 @@ Result<void> read_output(const Client& client, const Capability& process, bool f
   request.set_err_offset(offsets[1]);
   request.set_wait_ms(follow ? kOutputPollMs : 0);
   for (;;) {
-    const proto::Output output =
-        WICK_TRY(proto::ProcessStub(client.session.kernel())
-                     .read_output(process, request, {client.deadline() + request.wait_ms() * 1ms}));
+    const proto::Output output = WICK_TRY(despite_stops(client.session.loop(), [&] {
+      return proto::ProcessStub(client.session.kernel())
+          .read_output(process, request, {client.deadline() + request.wait_ms() * 1ms});
+    }));
     WICK_TRY(sink(Stream::out, request.out_offset(), output.out()));
     WICK_TRY(sink(Stream::err, request.err_offset(), output.err()));
     if (output.ended() || (!follow && output.out().empty() && output.err().empty())) return {};

@@ -7,9 +7,11 @@
 
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
+#include "client/jobs/stops.h"
 #include "protocol/outage.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
+#include "protocol/retry.h"
 
 namespace wick {
 namespace {
@@ -18,6 +20,8 @@ namespace {
 constexpr Duration kQuickJob = 20ms;
 // A busy job changes all the time, and each look at it lists its tasks.
 constexpr Duration kBetweenLooks = 100ms;
+constexpr Duration kFirstPause = 2ms;
+constexpr Duration kLongestPause = 1s;
 constexpr size_t kMaxLiveAttempts = 256;
 constexpr size_t kMaxKeptOutput = 64 << 20;
 constexpr std::string_view kCutReason = "its output was too long to keep, and is cut; write it to a file";
@@ -26,13 +30,14 @@ constexpr std::string_view kOutputCut = "\n[wick: cut here; the job's logs have 
 class Reader {
  public:
   Reader(const Client& client, const Capability& job, const OutputSink& sink, const InputSource& input,
-         bool whole = false)
+         bool whole = false, EndSink ended = nullptr)
       : client_(client),
         loop_(client.session.loop()),
         job_(job),
         sink_(sink),
         input_(input),
         whole_(whole),
+        ended_(std::move(ended)),
         writing_(loop_, 1) {}
 
   Result<void> read_so_far(const proto::Attempt& attempt);
@@ -67,6 +72,7 @@ class Reader {
   const OutputSink& sink_;
   const InputSource& input_;
   bool whole_;
+  EndSink ended_;
   bool cut_ = false;
 
   std::vector<uint32_t> attempts_read_;  // By task.
@@ -94,15 +100,16 @@ Result<void> Reader::read_live(const proto::Attempt& attempt, bool follow) {
   return read_output(
       client_, WICK_TRY(process_of(client_, attempt)), follow,
       [&](Stream stream, uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); },
-      {}, whole_);
+      position(attempt).offsets, whole_);
 }
 
 Result<void> Reader::read_pieces(const proto::Attempt& attempt) {
   proto::LogPieceQuery query;
   query.set_epoch(attempt.epoch());
   for (;;) {
-    const auto page =
-        WICK_TRY(proto::RunStub(client_.session.kernel()).list_log_pieces(job_, query, {client_.deadline()}));
+    const auto page = WICK_TRY(despite_stops(loop_, [&] {
+      return proto::RunStub(client_.session.kernel()).list_log_pieces(job_, query, {client_.deadline()});
+    }));
     if (page.pieces().empty()) return {};
     for (const proto::LogPiece& piece : page.pieces()) {
       const uint64_t end = piece.out().size() + piece.err().size();
@@ -134,7 +141,9 @@ Result<void> Reader::read_ended(const proto::Attempt& attempt) {
                       [&](uint64_t at, std::string_view bytes) { return emit(attempt, stream, at, bytes); }));
   }
   positions_.erase({attempt.task(), attempt.number()});
-  return {};
+  if (!ended_) return {};
+  const Semaphore::Held turn = writing_.acquire();
+  return ended_(attempt);
 }
 
 Result<void> Reader::read_so_far(const proto::Attempt& attempt) {
@@ -148,8 +157,8 @@ Result<void> Reader::read_so_far(const proto::Attempt& attempt) {
     if (later.number() == attempt.number() && later.has_ending()) return read_ended(later);
   }
   // The attempt is not yet counted as lost. If its processor is out of reach, the pieces that it has sent to
-  // the run service are the log so far.
-  return is_outage(live.error()) ? read_pieces(attempt) : live;
+  // the run service are the log so far. If its order has yet to arrive there, there are none.
+  return is_outage(live.error()) || live.error().code == Code::not_found ? read_pieces(attempt) : live;
 }
 
 Result<void> Reader::feed(const Capability& process) {
@@ -166,9 +175,12 @@ Result<void> Reader::feed(const Capability& process) {
     input.set_offset(input.offset() + input.data().size());
     input.set_data(WICK_TRY(input_(input.offset())));
     input.set_last(input.data().empty());
-    while (!proto::ProcessStub(client_.session.kernel()).write_input(process, input, {client_.deadline()})) {
-      loop_.sleep_for(kBetweenLooks);  // The attempt's end cancels this thread.
-    }
+    const auto write = [&] {
+      return proto::ProcessStub(client_.session.kernel())
+          .write_input(process, input, {client_.deadline() + kLongestInputWait});
+    };
+    std::ignore =
+        retry({loop_, kFirstPause, kLongestPause}, write, any_error);  // The attempt's end cancels this.
   }
   return {};
 }
@@ -182,7 +194,12 @@ Result<void> Reader::take(const proto::Attempt& attempt) {
   if (attempt.process().empty() || (positions_.size() >= kMaxLiveAttempts && !input_)) return {};
   Position& live = position(attempt);
   if (std::exchange(live.attached, true)) return {};
-  live.threads.spawn([this, attempt] { std::ignore = read_live(attempt, true); });
+  // The processor may be out of reach for a while, or not have its order yet. The attempt's end cancels this.
+  live.threads.spawn([this, attempt] {
+    std::ignore = retry(
+        {loop_, kFirstPause, kLongestPause}, [&] { return read_live(attempt, true); },
+        [this](const Error&) { return sink_state_.has_value(); });
+  });
   if (input_) {
     live.threads.spawn([this, process = WICK_TRY(process_of(client_, attempt))] {
       if (Result<void> fed = feed(process); !fed) sink_state_ = std::move(fed);
@@ -216,9 +233,10 @@ Result<void> Reader::look(const proto::JobStatus& status) {
   attempts_read_.resize(status.tasks());
   // The tasks that are waiting are usually the last, and need not be listed.
   int64_t unseen = int64_t{status.tasks()} - status.counts(proto::WAITING) - first_open_task_;
-  uint32_t detailed = 0;
   for (uint32_t next = first_open_task_; next < status.tasks() && unseen > 0;) {
     const proto::TaskPage page = WICK_TRY(list(next, status.tasks(), false));
+    // Details cover a task only if they were listed after it was.
+    uint32_t detailed = 0;
     for (const proto::TaskStatus& task : page.tasks()) {
       if (task.index() >= detailed && has_news(task)) {
         const proto::TaskPage details = WICK_TRY(list(task.index(), kTasksAtOnce, true));
@@ -304,8 +322,8 @@ Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
 }
 
 Result<JobResult> Jobs::follow(const Capability& job, const OutputSink& sink, Instant deadline,
-                               const InputSource& input, bool whole) {
-  Reader reader(client_, job, sink, input, whole);
+                               const InputSource& input, bool whole, const EndSink& ended) {
+  Reader reader(client_, job, sink, input, whole, ended);
   JobResult result = WICK_TRY(result_of(WICK_TRY(reader.follow(deadline))));
   if (!reader.cut() || !result.reason.empty()) return result;
   if (!whole) {

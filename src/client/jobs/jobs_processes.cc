@@ -2,6 +2,8 @@
 #include <algorithm>
 
 #include "client/jobs/jobs_calls.h"
+#include "client/jobs/stops.h"
+#include "protocol/descriptor.h"
 #include "protocol/process.wick.h"
 #include "wick/processes.h"
 
@@ -22,6 +24,16 @@ proto::SegmentRange range(uint64_t offset, uint64_t size) {
   return range;
 }
 
+Result<void> set_paused(const Client& client, const Capability& process, bool paused) {
+  const Via via{client.deadline()};
+  const proto::Turn turn = WICK_TRY(server(client).take_turn(process, {}, via));
+  const auto done =
+      paused ? server(client).pause(process, turn, via) : server(client).resume(process, turn, via);
+  // Whatever became of the last copy, an earlier one may have taken effect.
+  if (!done) return fail(Code::outcome_unknown, done.error().message);
+  return {};
+}
+
 }  // namespace
 
 Result<Capability> Processes::process_server(std::string_view processor) {
@@ -40,6 +52,7 @@ Result<Capability> Processes::spawn(std::string_view processor, const Command& c
   proto::NewProcess request;
   request.set_run_pass(client_.login.run_pass.wire());
   *request.mutable_process() = WICK_TRY(command.describe(client_.login));
+  WICK_TRY(check_descriptor(request.process()));
   for (const auto& [name, segment] : segments) {
     proto::SegmentMapping& mapping = *request.mutable_process()->add_segments();
     mapping.set_name(name);
@@ -59,8 +72,10 @@ Result<JobResult> Processes::wait(const Capability& process, Instant deadline) {
     const Instant give_up = std::min(lost_at - 250ms, std::max(deadline, loop.now())) + 250ms;
     proto::Patience patience;
     patience.set_wait_ms(static_cast<uint32_t>(hold / 1ms));
+    const StopWatcher watcher(loop);
     const Result<proto::ProcessState> state = server(client_).wait(process, patience, {give_up});
     if (!state) {
+      if (is_outage(state.error()) && watcher.was_stopped()) continue;
       const Code code = state.error().code;
       if (loop.now() < lost_at && (code != Code::unavailable || loop.now() >= give_up))
         return fail(state.error());
@@ -95,19 +110,22 @@ Result<void> Processes::signal(const Capability& process, int number) {
 }
 
 Result<void> Processes::kill(const Capability& process) {
-  WICK_TRY(server(client_).terminate(process, {}, {client_.deadline()}));
-  return {};
+  const Instant deadline = client_.deadline();
+  proto::Patience patience;
+  patience.set_wait_ms(kLongestPoll / 1ms);
+  for (bool told = false;; told = true) {
+    const Result<proto::EndState> state = server(client_).terminate(process, patience, {deadline});
+    // The processor forgets an attempt's process as soon as it has ended.
+    if (state ? state->ended() : told && state.error().code == Code::not_found) return {};
+    if (state) continue;
+    if (!told || state.error().code == Code::outcome_unknown) return fail(state.error());
+    return fail(Code::outcome_unknown, "the process is being killed, but has not been seen to end yet");
+  }
 }
 
-Result<void> Processes::pause(const Capability& process) {
-  WICK_TRY(server(client_).pause(process, {}, {client_.deadline()}));
-  return {};
-}
+Result<void> Processes::pause(const Capability& process) { return set_paused(client_, process, true); }
 
-Result<void> Processes::resume(const Capability& process) {
-  WICK_TRY(server(client_).resume(process, {}, {client_.deadline()}));
-  return {};
-}
+Result<void> Processes::resume(const Capability& process) { return set_paused(client_, process, false); }
 
 Result<Capability> Processes::create_segment(std::string_view processor, uint64_t size) {
   proto::NewSegment request;

@@ -46,7 +46,9 @@ Result<void> read_grace(JobRequest& job, Text text) {
 }
 
 Result<void> read_frames(JobRequest& job, Text text) {
-  return set(job.options.frames, WICK_TRY(tidy_frames(text)));
+  std::string& frames = job.options.frames;
+  const std::string more = WICK_TRY(tidy_frames(text));
+  return set(frames, frames.empty() ? more : frames + "," + more);
 }
 
 Result<void> read_call(JobRequest& job, Text text) {
@@ -93,7 +95,7 @@ constexpr JobOption kOptions[] = {
     {"--network", "network", process, flag, "", "let it use the network, if the site allows that",
      [](JobRequest& job, Text) { return set(job.process.network, true); }},
 
-    {"--frames", "frames", queued_job, one, "LIST", "a task for each of these, such as 1-240 or 1-99x2,150",
+    {"--frames", "frames", queued_job, list, "LIST", "a task for each of these, such as 1-240 or 1-99x2,150",
      read_frames},
     {"--chunk", "chunk", queued_job, one, "N", "frames in each task",
      [](JobRequest& job, Text text) { return read_number(text, job.options.chunk); }},

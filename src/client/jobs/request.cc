@@ -9,6 +9,7 @@
 #include "client/connect/target_text.h"
 #include "client/connect/text.h"
 #include "client/jobs/frame_tokens.h"
+#include "client/jobs/starting_place.h"
 #include "protocol/descriptor.h"
 
 namespace wick {
@@ -76,15 +77,9 @@ Result<void> JobRequest::check() const {
 }
 
 Result<void> JobRequest::resolve(const Client& client) {
-  if (root) process.root = WICK_TRY(capability_at(client, *root));
-  const Capability given_root = process.root.value_or(client.login.root);
-  const std::string here = name_of(submitter.directory, submitter.mounts_of(given_root)).value_or("/");
-  process.cwd = cwd.value_or(here);
-  if (!process.cwd.starts_with('/') && !starts_with_capability(process.cwd)) {
-    process.cwd = here + "/" + process.cwd;
-  }
+  WICK_TRY(choose_starting_place(client, *this));
   // A `cwd` that starts with a capability replaces the root.
-  const Target start = WICK_TRY(Target::parse(given_root, process.cwd));
+  const Target start = WICK_TRY(Target::parse(process.root.value_or(client.login.root), process.cwd));
   process.mounts = submitter.mounts_of(start.start);
   if (name_of(submitter.directory, process.mounts)) {
     const std::optional<MountedFolder> way =

@@ -37,7 +37,8 @@ struct JobRequest {
 
 struct JobOption {
   enum class Scope : uint8_t { process, queued_job };
-  enum class Arity : uint8_t { flag, one, many };
+  // A `list` is one value, to which the command line may add by repeating the option.
+  enum class Arity : uint8_t { flag, one, list, many };
 
   const char* name;     // On the command line.
   const char* keyword;  // In Python.

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -61,6 +64,11 @@ Submitter Submitter::this_process() {
   Submitter submitter{.umask = current_umask(),
                       .directory = std::filesystem::current_path(removed),
                       .mounts = read_mount_table()};
+  // With no mask Linux asks the file system nothing, and answers even in another user's mount.
+  if (struct statx status{}; statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0) {
+    submitter.directory_inode = status.stx_ino;
+    submitter.directory_mount = std::to_string(status.stx_mnt_id);
+  }
   for (char** each = environ; *each != nullptr; ++each) submitter.environment.emplace_back(*each);
   return submitter;
 }
@@ -80,6 +88,23 @@ std::vector<MountedFolder> Submitter::mounts_of(const Capability& root) const {
   if (holder != found.end()) std::rotate(found.begin(), holder, holder + 1);
   if (found.size() > kMaxMounts) found.resize(kMaxMounts);
   return found;
+}
+
+bool Submitter::is_in_mount() const {
+  const auto mount = std::ranges::find(mounts, directory_mount, &MountRecord::id);
+  if (mount != mounts.end()) return mount->type == kWickMountType;
+  // After a lazy unmount the table no longer says whose mount it was.
+  struct statfs system{};
+  return directory.empty() && (statfs(".", &system) != 0 || system.f_type == FUSE_SUPER_MAGIC);
+}
+
+std::optional<std::string> Submitter::directory_under(const Capability& root) const {
+  const auto mount = std::ranges::find(mounts, directory_mount, &MountRecord::id);
+  if (mount == mounts.end() || mount->type != kWickMountType || mount->source != mount_source(root) ||
+      !is_within(directory, mount->folder)) {
+    return std::nullopt;
+  }
+  return rebased(directory, mount->folder, mount->root);
 }
 
 std::vector<std::string> Submitter::portable_environment() const {

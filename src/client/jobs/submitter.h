@@ -20,13 +20,20 @@ struct Submitter {
   // The mounts of `root` that a job can be shown. The one that holds the working directory comes first, and
   // then the newest.
   std::vector<MountedFolder> mounts_of(const Capability& root) const;
+  // Whether the working directory is in a mount of any name space, or may be.
+  bool is_in_mount() const;
+  // The working directory's path under `root`, as Linux last knew it. Nothing if it is not in a mount of
+  // `root`.
+  std::optional<std::string> directory_under(const Capability& root) const;
   // The environment, less what belongs to this machine, its desktop or Wick.
   std::vector<std::string> portable_environment() const;
   std::optional<std::string> variable(std::string_view name) const;
 
   std::vector<std::string> environment;  // NAME=VALUE
   uint32_t umask = 022;
-  std::filesystem::path directory;  // Without symlinks.
+  std::filesystem::path directory;  // Without symlinks. Empty if it has been removed or unmounted.
+  uint64_t directory_inode = 0;
+  std::string directory_mount = {};  // Its `MountRecord::id`.
   std::vector<MountRecord> mounts;
 };
 

@@ -17,7 +17,11 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
     if (inode->writing->spoiled()) failures_.keep(*inode);
   }
   tree_.drafts.forget_held();
-  return {std::move(saved), failures_.report(), tree_.waits.report()};
+  // No fence will stop the changes that a spawned process has sent, so its end waits for them.
+  const bool in_doubt =
+      tree_.processes.for_job() && !tree_.client.login.fence &&
+      (!tree_.open_changes.settle() || (!saved && saved.error().code == Code::outcome_unknown));
+  return {std::move(saved), failures_.report(), tree_.waits.report(), in_doubt};
 }
 
 Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {

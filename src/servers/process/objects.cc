@@ -85,6 +85,7 @@ Capability Objects::hand_out(const std::string& owner) {
 void Objects::watch_owners() {
   for (;;) {
     session_.loop().sleep_for(kOwnerCheckInterval);
+    trim_spawned();
     std::set<std::string> distinct;
     for (const auto& [number, object] : objects_) {
       const bool idle = object.process && object.process->ending();
@@ -97,13 +98,19 @@ void Objects::watch_owners() {
         std::erase_if(objects_, [&](const auto& each) {
           const Object& object = each.second;
           if (object.owner != owners[index]) return false;
-          if (object.process) object.process->kill(proto::Ending::KILLED, "its owner's login was revoked");
+          if (object.process) discard(object.process, "its owner's login was revoked");
           return true;
         });
       }
       return Result<void>();
     });
   }
+}
+
+// A process that is dropped before its end would leave its segments grown and its files unsettled.
+void Objects::discard(const std::shared_ptr<Process>& process, std::string reason) {
+  process->kill(proto::Ending::KILLED, std::move(reason));
+  discarded_.spawn([process] { process->wait(); });
 }
 
 void Objects::kill_all(const std::string& reason) {
@@ -132,15 +139,27 @@ Result<uint64_t> Objects::get(uint64_t object) {
   return found->second.generation;
 }
 
+// Nothing can take a mapped segment away from a process, so revoking one kills those that were given it.
 Result<void> Objects::raise(uint64_t object, uint64_t from) {
-  ++WICK_TRY(at_generation(object, from))->generation;
+  Object& revoked = *WICK_TRY(at_generation(object, from));
+  ++revoked.generation;
+  if (!revoked.segment.memory) return {};
+  std::vector<std::shared_ptr<Process>> holders;
+  for (const auto& [number, each] : objects_) {
+    if (each.process && each.process->was_given(*revoked.segment.memory)) holders.push_back(each.process);
+  }
+  for (const auto& process : holders) process->kill(proto::Ending::KILLED, "one of its segments was revoked");
+  for (const auto& process : holders) process->wait_for_exit();
   return {};
 }
 
 Result<void> Objects::destroy(uint64_t object, uint64_t from) {
-  const Object* found = WICK_TRY(at_generation(object, from));
-  if (found->process) found->process->kill(proto::Ending::KILLED, "it was destroyed");
+  const std::shared_ptr<Process> process = WICK_TRY(at_generation(object, from))->process;
   forget(object);
+  if (!process) return {};
+  discard(process, "it was destroyed");
+  process->wait();
+  if (process->in_doubt()) return change_in_doubt();
   return {};
 }
 

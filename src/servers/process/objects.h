@@ -15,6 +15,10 @@ struct Segment {
   uint64_t size = 0;
 };
 
+inline std::unexpected<Error> change_in_doubt() {
+  return fail(Code::outcome_unknown, "the process has ended, but a change that it sent may yet take effect");
+}
+
 class Objects final : public Generations {
  public:
   Objects(Session& session, Sandboxes& sandboxes, std::string node, const Port& port, const Mint& mint)
@@ -56,6 +60,7 @@ class Objects final : public Generations {
   size_t trim_spawned();
   Capability hand_out(const std::string& owner);
   void watch_owners();
+  void discard(const std::shared_ptr<Process>& process, std::string reason);
 
   Session& session_;
   Sandboxes& sandboxes_;
@@ -64,6 +69,7 @@ class Objects final : public Generations {
   Mint mint_;
   uint64_t next_object_ = kFirstOwnObject;
   std::map<uint64_t, Object> objects_;
+  Threads discarded_{session_.loop()};  // Each holds a forgotten process until it has ended.
   Threads watcher_{session_.loop()};
 };
 

@@ -1,24 +1,17 @@
 #include "servers/process/order.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <map>
 
 #include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
+#include "servers/process/job_paths.h"
 
 namespace wick::process {
 namespace {
 
 constexpr uint64_t kLongestTimeLimitMs = std::chrono::years(100) / 1ms;
 constexpr uint32_t kUsualUmask = 022;
-
-// `..` never climbs above the root.
-std::string from_root(const std::string& directory, const std::string& path) {
-  std::string normal = (std::filesystem::path("/") / directory / path).lexically_normal();
-  if (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
-  return normal;
-}
 
 void add_environment(const proto::Descriptor& descriptor, const std::string& node, proto::Plan& plan) {
   std::map<std::string, std::string> values{{"PATH", "/usr/local/bin:/usr/bin:/bin"}, {"HOME", "/tmp"}};
@@ -46,21 +39,21 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   for (const std::string& path : descriptor.outputs()) {
     // It may be written as the command's own arguments are.
     const std::string name = is_within(path, "/wick") ? rebased(path, "/wick", "/").string() : path;
-    order.outputs.push_back(from_root(descriptor.directory(), name));
+    order.outputs.push_back(name.starts_with('/') ? name : descriptor.directory() + "/" + name);
   }
 
   *order.plan.mutable_arguments() = descriptor.arguments();
   add_environment(descriptor, node, order.plan);
-  order.plan.set_directory(from_root(descriptor.directory(), ""));
+  order.plan.set_directory(normal_path(descriptor.directory()));
+  if (descriptor.has_origin()) *order.plan.mutable_origin() = descriptor.origin();
   *order.plan.mutable_mounts() = descriptor.mounts();
   if (can_show_mount_at(descriptor.alias())) {
     proto::MountedFolder& mount = *order.plan.add_mounts();
     mount.set_folder(descriptor.alias());
-    mount.set_shows(from_root(descriptor.alias_of(), ""));
+    mount.set_shows(normal_path(descriptor.alias_of()));
   }
   order.plan.set_intended_program(descriptor.intended_program());
   order.plan.set_umask(descriptor.has_umask() ? descriptor.umask() : kUsualUmask);
-  order.plan.mutable_outputs()->Add(order.outputs.begin(), order.outputs.end());
   order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());
   order.plan.set_memory(descriptor.memory());

@@ -17,12 +17,12 @@ struct Order {
   std::string input = {};
   bool input_open = false;
   bool whole_output = false;
-  std::vector<std::string> outputs = {};                      // From the root.
+  std::vector<std::string> outputs = {};                      // From the root, as they were written.
   std::vector<std::shared_ptr<SegmentMemory>> segments = {};  // Kept for as long as it runs.
   std::shared_ptr<Gateway> gateway = {};
 };
 
-// Leaves out the segments, the gateway and the fence.
+// Leaves out the segments, the gateway, the fence and the plan's outputs.
 Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node);
 
 }  // namespace wick::process

@@ -42,7 +42,7 @@ Process::Process(Session& session, Sandboxes& sandboxes, Order order)
   }
   sandbox_ = std::move(*sandbox);
   threads_.spawn(
-      [this] { std::ignore = write_input(0, std::exchange(order_.input, {}), !order_.input_open); });
+      [this] { std::ignore = pass_input_on(0, std::exchange(order_.input, {}), !order_.input_open); });
   threads_.spawn([this] { live(); });
 }
 
@@ -58,6 +58,14 @@ void Process::start() {
 
 bool Process::wait(Instant deadline) {
   return ended_.wait_for([this] { return ending_.has_value(); }, deadline);
+}
+
+bool Process::was_given(const SegmentMemory& segment) const {
+  return std::ranges::any_of(order_.segments, [&](const auto& each) { return each.get() == &segment; });
+}
+
+void Process::wait_for_exit() {
+  exited_.wait_for([this] { return !running_; });
 }
 
 void Process::release_output() {
@@ -114,8 +122,17 @@ void Process::give_up_reader() {
   pace_output(true);
 }
 
-Result<void> Process::write_input(uint64_t offset, std::string_view data, bool last) {
+// A writer that has given up must not leave its bytes here, or each of its repeats would add a copy.
+Result<void> Process::write_input(uint64_t offset, std::string_view data, bool last, Instant deadline) {
   input_heard_ = loop_.now();
+  Result<void> written = fail(Code::timeout, "the process is not reading its input");
+  Threads writer(loop_);
+  writer.spawn([&] { written = pass_input_on(offset, data, last); });
+  writer.join(deadline);
+  return written;
+}
+
+Result<void> Process::pass_input_on(uint64_t offset, std::string_view data, bool last) {
   if (data.empty() && !last) return {};
   const Semaphore::Held turn = input_turn_.acquire();
   const std::shared_ptr<Sandbox> sandbox = sandbox_;
@@ -143,8 +160,10 @@ void Process::signal(int number) {
   if (!ending_) sandbox_->signal(number);
 }
 
-void Process::set_paused(bool paused) {
-  if (!ending_) sandbox_->set_paused(paused);
+void Process::set_paused(bool paused, uint64_t turn) {
+  if (ending_ || turn <= last_turn_ || turn > turns_) return;
+  last_turn_ = turn;
+  sandbox_->set_paused(paused);
 }
 
 void Process::terminate(Ending::Cause cause, std::string reason) {
@@ -177,7 +196,11 @@ void Process::kill(Ending::Cause cause, std::string reason) {
 }
 
 void Process::live() {
+  Threads checking(loop_);
+  checking.spawn([this] { check_directory(); });
+  declare_outputs();
   sandbox_->prepare(order_.plan, client_);
+  checking.join();
   started_.wait_for([this] { return may_start_; });
   ++loop_.counter("processes_started_total");
   const ClockStopWatch clock_stop(loop_, [this](const ClockStop& stop) {
@@ -188,6 +211,7 @@ void Process::live() {
   gate_->start();
   Ending ending = run();
   running_ = false;
+  exited_.notify_all();
   ending.set_input_read(sandbox_->input_read());
   ending.set_exited_us(age_in_microseconds());
   await_last_pass();
@@ -204,6 +228,40 @@ void Process::live() {
   loop_.yield();  // Yielding lets the result be sent first.
   sandbox_.reset();
   order_ = {};
+}
+
+// A directory that has been revoked can still be entered, and then only looks empty. If the servers are
+// silent, the command starts all the same, since it may need nothing of them.
+void Process::check_directory() {
+  const auto check = [&]() -> Result<void> {
+    const std::string& path = order_.plan.directory();
+    Capability directory = client_.login.root;
+    if (path != "/") {
+      const std::optional<Entry> entry = WICK_TRY(follow(path, {}, loop_.now())).entry;
+      if (!entry || entry->kind != EntryKind::directory) return {};  // The sandbox finds that out.
+      directory = entry->capability;
+    }
+    WICK_TRY(Names({client_.session, client_.login, kLookupTimeout}).directory_time(directory));
+    return {};
+  };
+  const Result<void> checked = check();
+  if (!checked && (checked.error().code == Code::bad_capability || checked.error().code == Code::not_found))
+    kill(Ending::REFUSED,
+         fmt::format("cannot start in {}: {}", order_.plan.directory(), checked.error().message));
+}
+
+// The mount knows a file only by its real path. A command may write through a symlink or replace it, so the
+// symlink's own name is declared too.
+void Process::declare_outputs() {
+  const bool limited = order_.time_limit > 0s && order_.time_limit < kPatienceWithOutputs;
+  const Instant deadline = loop_.now() + (limited ? order_.time_limit : kPatienceWithOutputs);
+  std::ignore = parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) {
+    const std::string& path = order_.outputs[i];
+    const Result<FollowedPath> found = follow(path, {}, deadline);
+    order_.plan.add_outputs(found ? found->path : normal_path(path));
+    if (found && !found->last_links.empty()) order_.plan.add_outputs(found->last_links.front());
+    return Result<void>();
+  });
 }
 
 // If this machine was paused, the command may have read stale names under leases that only seemed valid. So
@@ -257,6 +315,7 @@ std::string Process::judge_files(Ending& ending) {
     return found && !killed_;
   });
   *ending.mutable_waits() = files.waits;
+  in_doubt_ = files.in_doubt;
   if (ending.cause() == Ending::EXITED && !files.saved) {
     const std::string& cause = files.saved.error().message;
     ending.MergeFrom(make_ending(Ending::NOT_SAVED, files.unfinished.starts_with(cause) ? "" : cause));
@@ -267,28 +326,32 @@ std::string Process::judge_files(Ending& ending) {
 }
 
 Result<void> Process::check_outputs(const HeldOutputs& held) const {
+  const Instant deadline = loop_.now() + kPatienceWithOutputs;
   return parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) -> Result<void> {
+    const std::string& path = order_.outputs[i];
     const auto missing = [&](std::string_view why) {
-      return fail(Code::not_found, fmt::format("its output {} {}", quoted_name(order_.outputs[i]), why));
+      return fail(Code::not_found, fmt::format("its output {} {}", quoted_name(normal_path(path)), why));
     };
-    const auto ours = held.find(order_.outputs[i]);
-    if (ours != held.end() && !ours->second) return missing("was removed");
-    const Result<Entry> entry = ours != held.end() ? *ours->second : look_up_patiently(order_.outputs[i]);
-    if (!entry && entry.error().code == Code::not_found) return missing("was not written");
-    if (!entry) return missing("could not be checked: " + entry.error().message);
-    if (entry->kind != EntryKind::file) return missing("is not a file");
-    if (entry->size == 0) return missing("is empty");
+    const Result<FollowedPath> found = follow(path, held, deadline);
+    if (!found) return missing("could not be checked: " + found.error().message);
+    if (!found->entry) return missing(held.contains(found->path) ? "was removed" : "was not written");
+    if (found->entry->kind != EntryKind::file) return missing("is not a file");
+    if (found->entry->size == 0) return missing("is empty");
     return {};
   });
 }
 
-Result<Entry> Process::look_up_patiently(const std::string& path) const {
+Result<FollowedPath> Process::follow(const std::string& path, const HeldOutputs& held,
+                                     Instant deadline) const {
   Names names({client_.session, client_.login, kLookupTimeout});
-  const Target target = WICK_TRY(names.target(path));
-  const Instant deadline = loop_.now() + kPatienceWithOutputs;
-  return retry(
-      {loop_, kLookupPause}, [&] { return names.lookup(target); },
-      [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
+  return follow_path(path, order_.plan.mounts(), held, [&](const std::string& whole) -> Result<Entry> {
+    loop_.yield();  // A cached answer does not block, and a path can take thousands.
+    if (killed_) return fail(Code::unavailable, "the command has been killed");
+    const Target target = WICK_TRY(names.target(whole));
+    return retry(
+        {loop_, kLookupPause}, [&] { return names.lookup(target); },
+        [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
+  });
 }
 
 void Process::end(Ending ending) {

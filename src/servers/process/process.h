@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/leases/output_gate.h"
+#include "servers/process/job_paths.h"
 #include "servers/process/order.h"
 #include "servers/process/output_log.h"
 #include "servers/process/sandbox.h"
@@ -25,6 +26,11 @@ class Process {
   const std::optional<proto::Ending>& ending() const { return ending_; }
   // Blocks until it has ended (true) or until the deadline (false).
   bool wait(Instant deadline = kNever);
+  // Whether one of its changes may yet take effect, although it has ended.
+  bool in_doubt() const { return in_doubt_; }
+  bool was_given(const SegmentMemory& segment) const;
+  // Blocks while its command is running. Its files may still be settling afterwards.
+  void wait_for_exit();
   const Client& client() const { return client_; }
 
   const OutputLog& log(Stream stream) const { return stream == Stream::out ? out_ : err_; }
@@ -32,21 +38,24 @@ class Process {
   void release_output();
   // Blocks until there is something new, or the end, or the deadline.
   Result<proto::Output> read_output(const proto::OutputRequest& request, Instant deadline);
-  // Blocks while the process is not reading.
-  Result<void> write_input(uint64_t offset, std::string_view data, bool last);
+  // Blocks while the process is not reading, until the deadline.
+  Result<void> write_input(uint64_t offset, std::string_view data, bool last, Instant deadline);
 
   // Blocks until it has read that much of its input.
   Result<void> wait_until_read(uint64_t size, Instant deadline);
 
   // These do nothing once it has ended.
   void signal(int number);
-  void set_paused(bool paused);
+  uint64_t take_turn() { return ++turns_; }
+  // Does nothing unless the turn is later than the last that took effect.
+  void set_paused(bool paused, uint64_t turn);
   // Asks it to end, and kills it after its grace period.
   void terminate(proto::Ending::Cause cause, std::string reason);
   void kill(proto::Ending::Cause cause, std::string reason);
 
  private:
   void live();
+  Result<void> pass_input_on(uint64_t offset, std::string_view data, bool last);
   void wait_out_grace();
   void give_up_reader();
   void end(proto::Ending ending);
@@ -57,7 +66,10 @@ class Process {
   // Returns the line that names the unfinished ones.
   std::string judge_files(proto::Ending& ending);
   Result<void> check_outputs(const HeldOutputs& held) const;
-  Result<Entry> look_up_patiently(const std::string& path) const;
+  void check_directory();
+  void declare_outputs();
+  // Waits out an outage until the deadline.
+  Result<FollowedPath> follow(const std::string& path, const HeldOutputs& held, Instant deadline) const;
   uint64_t age_in_microseconds() const;
 
   Loop& loop_;
@@ -69,15 +81,19 @@ class Process {
   OutputLog err_{order_.whole_output};
   Instant input_heard_ = born_;
   uint64_t input_taken_ = 0;
+  uint64_t turns_ = 0;
+  uint64_t last_turn_ = 0;
   bool input_ended_ = false;
   bool may_start_ = false;
   bool running_ = false;
+  bool in_doubt_ = false;
   std::optional<proto::Ending> terminated_;
   std::optional<proto::Ending> killed_;
   // It has succeeded, so it is too late for a kill to keep the old versions of its outputs.
   bool publishes_outputs_ = false;
   std::optional<proto::Ending> ending_;
   Signal started_{loop_};
+  Signal exited_{loop_};
   Signal output_grew_{loop_};
   Signal output_taken_{loop_};
   Timer reader_watch_{loop_, [this] { give_up_reader(); }};

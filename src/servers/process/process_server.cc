@@ -17,7 +17,6 @@ using proto::Granted;
 using proto::Nothing;
 
 constexpr Duration kLongestWait = 60s;
-constexpr Duration kLongestInputWait = 10s;
 constexpr Duration kPassTimeout = 10s;
 constexpr uint64_t kMostSegmentBytesAtOnce = 64 << 20;
 
@@ -154,17 +153,29 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     return {};
   }
 
-  Result<Nothing> terminate(Call& call, const Nothing& /*request*/) override {
-    WICK_TRY(objects_.process(call.object()))->terminate(proto::Ending::KILLED, "it was killed");
-    return {};
+  Result<proto::EndState> terminate(Call& call, const proto::Patience& patience) override {
+    const auto process = WICK_TRY(objects_.process(call.object()));
+    process->terminate(proto::Ending::KILLED, "it was killed");
+    proto::EndState state;
+    state.set_ended(process->wait(deadline_after(patience.wait_ms())));
+    if (process->in_doubt()) return change_in_doubt();
+    return state;
   }
 
-  Result<Nothing> set_paused(const Call& call, bool paused) {
-    WICK_TRY(objects_.process(call.object()))->set_paused(paused);
+  Result<proto::Turn> take_turn(Call& call, const Nothing& /*request*/) override {
+    proto::Turn turn;
+    turn.set_number(WICK_TRY(objects_.process(call.object()))->take_turn());
+    return turn;
+  }
+
+  Result<Nothing> set_paused(const Call& call, bool paused, const proto::Turn& turn) {
+    WICK_TRY(objects_.process(call.object()))->set_paused(paused, turn.number());
     return {};
   }
-  Result<Nothing> pause(Call& call, const Nothing& /*request*/) override { return set_paused(call, true); }
-  Result<Nothing> resume(Call& call, const Nothing& /*request*/) override { return set_paused(call, false); }
+  Result<Nothing> pause(Call& call, const proto::Turn& turn) override { return set_paused(call, true, turn); }
+  Result<Nothing> resume(Call& call, const proto::Turn& turn) override {
+    return set_paused(call, false, turn);
+  }
 
   Instant deadline_after(uint32_t milliseconds) {
     return session_.loop().now() + std::min<Duration>(milliseconds * 1ms, kLongestWait);
@@ -180,14 +191,15 @@ class Processor final : public ProcessServer, private proto::ProcessService {
 
   Result<proto::Output> read_output(Call& call, const proto::OutputRequest& request) override {
     const auto process = WICK_TRY(objects_.process(call.object()));
+    if (request.whole()) WICK_TRY(require_rights(call.capability, kWrite));
     return process->read_output(request, deadline_after(request.wait_ms()));
   }
 
   Result<Nothing> write_input(Call& call, const proto::Input& input) override {
     const auto process = WICK_TRY(objects_.process(call.object()));
-    WICK_TRY(process->write_input(input.offset(), input.data(), input.last()));
-    if (input.offset() == 0)
-      WICK_TRY(process->wait_until_read(input.data().size(), deadline_after(kLongestInputWait / 1ms)));
+    const Instant deadline = session_.loop().now() + kLongestInputWait;
+    WICK_TRY(process->write_input(input.offset(), input.data(), input.last(), deadline));
+    if (input.offset() == 0) WICK_TRY(process->wait_until_read(input.data().size(), deadline));
     return {};
   }
 

@@ -24,12 +24,6 @@ Result<Reply> once_committed(Farm& farm, Reply reply) {
   return reply;
 }
 
-// No later leader would run it again, so its success is a fact whether or not the record of it commits.
-bool has_succeeded_for_good(const Job& job) {
-  return job.record.foreground() && job.tasks.size() == 1 && job.record.retries() == 0 && job.finished() &&
-         job.tasks.count(proto::SUCCEEDED) == 1;
-}
-
 }  // namespace
 
 Result<uint64_t> JobService::generation(uint64_t object) {
@@ -133,6 +127,15 @@ Result<proto::ProcessorAccess> JobService::find_processor(Call& call, const prot
   return once_committed(*farm, access);
 }
 
+Result<proto::Nothing> JobService::check_attempt(Call& call, const proto::AttemptEpoch& asked) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::run_pass));
+  const std::shared_ptr<Placement> attempt = farm->attempts.find(asked.epoch());
+  const bool running = attempt && !attempt->has_ended();
+  WICK_TRY(farm->journal.sync());
+  if (!running) return fail(Code::fenced, "the attempt has been given up");
+  return proto::Nothing{};
+}
+
 Result<proto::Nothing> JobService::drain(Call& call, const proto::Draining& draining) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
   farm->membership.drain(*WICK_TRY(farm->pool.named(draining.name())), draining.drain());
@@ -184,8 +187,6 @@ Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& re
                   context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
   farm->steering.wait_until_settled(*job);
   if (revoked()) return fail(Code::bad_capability, "the job's capability has been revoked");
-  if (has_succeeded_for_good(*job) && context_.replicas.group(kRunGroup).leading())
-    return job_news(*farm, *job);
   return once_committed(*farm, WICK_TRY(job_news(*farm, *job)));
 }
 
@@ -196,7 +197,18 @@ Result<proto::TaskPage> JobService::list_tasks(Call& call, const proto::TaskRang
 
 Result<proto::TaskPage> JobService::list_running(Call& call, const proto::Nothing& /*nothing*/) {
   const auto [farm, job] = WICK_TRY(subject(call));
+  if (!call.capability.allows(kWrite)) WICK_TRY(require_rights(call.capability, kRead));
   return once_committed(*farm, running_tasks(*farm, *job, call.capability.rights));
+}
+
+Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience& patience) {
+  const auto [farm, job] = WICK_TRY(subject(call));
+  farm->jobs.wait(
+      *job, [&] { return job->finished(); },
+      context_.loop().now() + std::min<Duration>(patience.wait_ms() * 1ms, kLongestWait));
+  proto::EndState state;
+  state.set_ended(job->finished());
+  return once_committed(*farm, state);
 }
 
 Result<proto::LogPiecePage> JobService::list_log_pieces(Call& call, const proto::LogPieceQuery& query) {

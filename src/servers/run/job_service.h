@@ -41,6 +41,8 @@ class JobService : public proto::RunService {
   Result<proto::JobNews> wait(Call& call, const proto::WaitRequest& request) override;
   Result<proto::TaskPage> list_tasks(Call& call, const proto::TaskRange& range) override;
   Result<proto::TaskPage> list_running(Call& call, const proto::Nothing& nothing) override;
+  Result<proto::Nothing> check_attempt(Call& call, const proto::AttemptEpoch& asked) override;
+  Result<proto::EndState> await_end(Call& call, const proto::Patience& patience) override;
   Result<proto::LogPiecePage> list_log_pieces(Call& call, const proto::LogPieceQuery& query) override;
   Result<proto::TaskCount> change(Call& call, const proto::JobChange& change) override;
 

@@ -34,9 +34,7 @@ Result<void> check_process(const proto::Descriptor& process, const ServerSetting
 }
 
 Result<void> check_limits(const proto::Submission& submission) {
-  if (submission.ByteSizeLong() > kMaxSubmissionSize) {
-    return fail(Code::too_large, "a command with its environment and input takes at most 1 MiB; use a file");
-  }
+  if (submission.ByteSizeLong() > kMaxSubmissionSize) return descriptor_too_large();
   if (submission.frames().size() > kMaxFramesText) return frames_too_long();
   if (submission.name().size() > kMaxNameSize)
     return fail(Code::too_large, "a job's name takes at most 255 bytes");

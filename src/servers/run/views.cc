@@ -97,7 +97,8 @@ proto::Attempt for_readers(proto::Attempt attempt) {
 proto::Attempt running_attempt(Farm& farm, const Placement& attempt, Rights rights) {
   proto::Attempt shown = attempt.record.attempt();
   shown.clear_ending();
-  if (attempt.stage == Placement::Stage::started) {
+  // The command may be running before this leader has heard so, and its process lasts until it is recorded.
+  if (attempt.stage >= Placement::Stage::ordered && attempt.ending().cause() != proto::Ending::LOST) {
     const Processor& processor = farm.pool.at(attempt.record.fence().processor());
     const uint64_t generation = attempt.job->record.generation();
     shown.set_process(processor.capability(attempt.epoch(), rights & (kRead | kWrite), generation).wire());
@@ -197,9 +198,15 @@ proto::TaskPage running_tasks(Farm& farm, const Job& job, Rights rights) {
   proto::TaskPage page;
   for (const auto& [task, epoch] : job.running) {
     const std::shared_ptr<Placement> attempt = farm.attempts.find(epoch);
+    proto::Attempt shown = running_attempt(farm, *attempt, rights);
+    if ((rights & kRead) == 0) {
+      page.add_attempts()->set_process(shown.process());
+      page.mutable_attempts()->rbegin()->set_address(shown.address());
+      continue;
+    }
     *page.add_tasks() = task_status(job, attempt->task());
-    page.mutable_tasks()->rbegin()->set_node(attempt->record.attempt().node());
-    *page.add_attempts() = running_attempt(farm, *attempt, rights);
+    page.mutable_tasks()->rbegin()->set_node(shown.node());
+    *page.add_attempts() = std::move(shown);
   }
   return page;
 }

@@ -63,6 +63,30 @@ Result<void> pin(const Template& shared, const proto::Plan& plan) {
   return shared.pinning_filter.load();
 }
 
+// A path can lead through any open descriptor, by /proc/self/fd. The two that stay are no files or folders.
+Result<void> close_all_but(int one, int other) {
+  unsigned next = STDERR_FILENO + 1;
+  for (const unsigned kept : {std::min(one, other), std::max(one, other)}) {
+    if (kept > next) WICK_TRY(must(close_range(next, kept - 1, 0), "close descriptors"));
+    next = kept + 1;
+  }
+  return must(close_range(next, ~0U, 0), "close descriptors");
+}
+
+// Returns the note that says why it cannot.
+std::optional<Note> enter_directory(const proto::Plan& plan) {
+  if (chdir(path_in_job(plan.directory(), plan.mounts()).c_str()) != 0)
+    return Note{Note::Kind::no_directory, errno};
+  if (!plan.has_origin()) return std::nullopt;
+  const std::string& origin = plan.origin().path();
+  const std::string path = origin == plan.directory() ? "." : path_in_job(origin, plan.mounts());
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return Note{Note::Kind::no_directory, errno};
+  if (status.stx_ino != plan.origin().inode()) return Note{.kind = Note::Kind::other_directory};
+  return std::nullopt;
+}
+
 [[noreturn]] void give_up(int socket, const Note& why) {
   std::ignore = send_note(socket, why);
   _exit(kCannotRun);
@@ -111,9 +135,10 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   if (const Result<void> pinned = plan.pinned_to().empty() ? Result<void>() : pin(shared, plan); !pinned) {
     give_up(descriptors.node, Note::failure(pinned.error().message));
   }
-  if (chdir(path_in_job(plan.directory(), plan.mounts()).c_str()) != 0) {
-    give_up(descriptors.node, {Note::Kind::no_directory, errno});
+  if (const Result<void> closed = close_all_but(descriptors.gate, descriptors.node); !closed) {
+    give_up(descriptors.node, Note::failure(closed.error().message));
   }
+  if (const std::optional<Note> refusal = enter_directory(plan)) give_up(descriptors.node, *refusal);
   umask(plan.umask());
   eventfd_t raised = 0;
   if (eventfd_read(descriptors.gate, &raised) != 0) _exit(kCannotRun);

@@ -286,6 +286,11 @@ class LinuxSandbox final : public Sandbox {
       kill();
       if (note.kind == Note::Kind::no_directory) {
         cut_short = ending_for_directory(plan, note.value);
+      } else if (note.kind == Note::Kind::other_directory) {
+        cut_short =
+            make_ending(Ending::REFUSED, fmt::format("it was submitted in {}, and that folder has since been "
+                                                     "moved or replaced",
+                                                     plan.origin().path()));
       } else if (note.kind == Note::Kind::over_memory) {
         cut_short = ending_for_memory(plan);
       } else {

@@ -28,11 +28,12 @@ struct Note {
     signal_all,
     terminate,  // SIGTERM for all, and the command's exit no longer ends the others.
     // To the node.
-    failed,        // `text` says why.
-    map_me,        // From a launcher in a new user namespace. `value`: its pid in the node's /proc.
-    ready,         // From a sandbox, with the descriptors of `ReadyDescriptor`. `value`: the job's uid.
-    no_directory,  // `value`: the error from entering the working directory.
-    executing,     // Sent before the `exec`, so without it the command has certainly not run.
+    failed,           // `text` says why.
+    map_me,           // From a launcher in a new user namespace. `value`: its pid in the node's /proc.
+    ready,            // From a sandbox, with the descriptors of `ReadyDescriptor`. `value`: the job's uid.
+    no_directory,     // `value`: the error from entering the working directory.
+    other_directory,  // The plan's `origin` is no longer at its path.
+    executing,        // Sent before the `exec`, so without it the command has certainly not run.
     over_memory,
     exited,  // Every process has gone. `value`: the command's wait status. `text`: from `find_leftover`.
   };

@@ -67,11 +67,19 @@ Result<void> make_place(const fs::path& place) {
   return move(kStage, parent);
 }
 
+Descriptor open_folder(const std::string& path, uint64_t resolve) {
+  open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = resolve};
+  return Descriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+}
+
 // The submitter chooses the path, and can fill the name space with symlinks. None is followed.
 Descriptor open_in_name_space(const std::string& path) {
-  open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  const std::string whole = path == "/" ? "/wick" : "/wick" + path;
-  return Descriptor(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, whole.c_str(), &how, sizeof how)));
+  return open_folder(path == "/" ? "/wick" : "/wick" + path, RESOLVE_NO_SYMLINKS);
+}
+
+// As /dev/fd/3 does. The keeper's descriptors lead out of the sandbox.
+bool leads_through_descriptor(const std::string& path) {
+  return !open_folder(path, RESOLVE_NO_MAGICLINKS) && errno == ELOOP;
 }
 
 }  // namespace
@@ -92,6 +100,7 @@ Result<void> finish_own_root(const proto::Plan& plan) {
   // Every place is resolved before the first is mounted, so that no path leads through the name space.
   std::vector<std::pair<fs::path, const proto::MountedFolder*>> places;
   for (const proto::MountedFolder& mounted : plan.mounts()) {
+    if (leads_through_descriptor(mounted.folder())) continue;
     std::error_code error;
     const fs::path place = fs::weakly_canonical(mounted.folder(), error);
     if (!error && can_show_mount_at(place)) places.emplace_back(place, &mounted);

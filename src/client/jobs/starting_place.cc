@@ -1,0 +1,91 @@
+#include "client/jobs/starting_place.h"
+
+#include <fmt/format.h>
+
+#include "client/connect/target_text.h"
+#include "protocol/outage.h"
+
+namespace wick {
+namespace {
+
+bool is_relative(std::string_view target) {
+  return !target.starts_with('/') && !starts_with_capability(target);
+}
+
+std::string path_of(const Target& target) { return fmt::format("/{}", fmt::join(target.names, "/")); }
+
+// The present folder, under `root`. Nothing outside a mount.
+Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
+                                                  const Capability& root) {
+  if (!submitter.is_in_mount()) return std::nullopt;
+  const auto refuse = [](std::string_view why) {
+    return fail(Code::not_found,
+                fmt::format("the present folder {}; go to it anew, or give whole paths", why));
+  };
+  const std::optional<std::string> path = submitter.directory_under(root);
+  if (!path && submitter.directory.empty()) return refuse("has been moved, removed or unmounted");
+  if (!path) {
+    return fail(Code::invalid,
+                "the present folder is in a mount of another login or cluster; use that login, or "
+                "give whole paths");
+  }
+  if (*path != "/") {
+    const Result<Entry> entry = Names(client).lookup(WICK_TRY(Target::parse(root, *path)));
+    if (!entry && is_outage(entry.error())) return fail(entry.error());
+    // A mount gives a directory its object's number, less the sign bit, as its inode number.
+    if (!entry || (entry->capability.object & INT64_MAX) != submitter.directory_inode)
+      return refuse("is no longer at " + *path);
+  }
+  return KnownFolder{*path, submitter.directory_inode};
+}
+
+Result<Target> find_root(const Client& client, const JobRequest& request) {
+  const std::string& text = *request.root;
+  Target root = WICK_TRY(Target::parse(client.login.root, text));
+  if (!is_relative(text)) return root;
+  const std::optional<KnownFolder> here =
+      WICK_TRY(present_folder(client, request.submitter, client.login.root));
+  if (here) return Target::parse(client.login.root, here->path + "/" + text);
+  if (root.names.empty())
+    return fail(Code::invalid,
+                "outside a mount that root would be your whole name space; give its whole path");
+  return root;
+}
+
+// The present folder, under a root that was given. Nothing if it lies elsewhere.
+Result<std::optional<KnownFolder>> present_folder_within(const Client& client, const Submitter& submitter,
+                                                         const Target& root, const Capability& capability) {
+  const bool within = is_within(submitter.directory_under(root.start).value_or(""), path_of(root));
+  if (within) {
+    std::optional<KnownFolder> here = WICK_TRY(present_folder(client, submitter, root.start));
+    if (here) here->path = rebased(here->path, path_of(root), "/");
+    return here;
+  }
+  // A folder that has lost its path may well lie within the root.
+  if (submitter.directory.empty() || submitter.directory_under(capability))
+    return present_folder(client, submitter, capability);
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<void> choose_starting_place(const Client& client, JobRequest& request) {
+  Command& process = request.process;
+  std::optional<Target> root;
+  if (request.root) {
+    root = WICK_TRY(find_root(client, request));
+    process.root = WICK_TRY(capability_at(client, root->start.text() + path_of(*root)));
+  }
+  process.cwd = request.cwd.value_or(".");
+  if (!is_relative(process.cwd)) return {};
+  const std::optional<KnownFolder> here =
+      WICK_TRY(root ? present_folder_within(client, request.submitter, *root, *process.root)
+                    : present_folder(client, request.submitter, process.root.value_or(client.login.root)));
+  process.cwd = (here ? here->path : "") + "/" + process.cwd;
+  // The root needs no check, since the job has it by its capability.
+  if (here && here->path != "/" && is_within(path_of(WICK_TRY(Target::parse({}, process.cwd))), here->path))
+    process.origin = here;
+  return {};
+}
+
+}  // namespace wick

@@ -1,0 +1,74 @@
+"""What `wick run` prints and exits with is what its command did, whatever happened on the way."""
+
+import signal
+import subprocess
+import time
+
+from cluster import ClusterTest, eventually
+
+import wick
+
+
+class Output(ClusterTest):
+    shape = {"processors": 1}
+
+    def start_run(self, *words):
+        run = self.cluster.start("run", *words, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                                 stderr=subprocess.PIPE)
+        self.enterContext(run)
+        self.addCleanup(run.kill)
+        return run
+
+    def newest_job(self):
+        return wick.connect(dir=self.cluster.dir).jobs(limit=1)[0]
+
+    def test_only_the_last_attempt_reaches_standard_output(self):
+        script = "echo attempt $WICK_ATTEMPT >&2; seq $WICK_ATTEMPT 400000; test $WICK_ATTEMPT = $0"
+        for last, status in ((1, 0), (2, 0), (3, 0), (4, 1)):
+            done = self.cluster.run("run", "--retries", 2, "--", "sh", "-c", script, last, status=status)
+            attempts = min(last, 3)
+            self.assertTrue(done.stdout.split() == [b"%d" % each for each in range(attempts, 400001)], last)
+            self.assertEqual(done.stderr.count(b"attempt "), attempts)
+        script = "echo {frame}-$WICK_ATTEMPT; test $WICK_ATTEMPT = {frame}"
+        options = ("--retries", 2, "--frames", "1-3", "--", "sh", "-c", script)
+        for said in (self.cluster.text("run", *options), self.cluster.json("run", *options)["stdout"]):
+            self.assertEqual(sorted(said.split()), ["1-1", "2-2", "3-3"])
+
+    def test_output_that_a_retry_by_hand_has_doubled_is_a_failure(self):
+        script = ("echo {frame}; while test {frame} = 2 -a ! -e go; do sleep 0.05; done; "
+                  "test {frame}$WICK_ATTEMPT != 11")
+        run = self.start_run("--frames", "1-2", "--", "sh", "-c", script)
+        self.assertEqual(sorted(run.stdout.readline() for _ in range(2)), [b"1\n", b"2\n"])
+        job = self.newest_job()
+        eventually(lambda: job.tasks()[0].state == "failed")
+        job.retry()
+        self.assertEqual(run.stdout.readline(), b"1\n")
+        self.cluster.run("put", "-", "/go")
+        self.assertIn(b"more than once", run.communicate()[1])
+        self.assertEqual(run.returncode, 125)
+
+    def test_every_list_of_frames_counts(self):
+        said = self.cluster.text("run", "--frames", "1-2", "--frames", "2,1", "--frames", 5,
+                                 "--", "echo", "{frame}")
+        self.assertEqual(sorted(said.split()), ["1", "2", "5"])
+        with self.assertRaises(wick.Error):
+            wick.connect(dir=self.cluster.dir).submit(["echo", "{frame}"], frames="")
+
+    def test_waiters_that_were_stopped_for_longer_than_their_timeout_go_on(self):
+        command = ("--", "sh", "-c", "echo begun; until test -e continued; do sleep 0.05; done; echo done")
+        run = self.start_run(*command)
+        self.assertEqual(run.stdout.readline(), b"begun\n")
+        waiters = [run]
+        for capability in (self.newest_job().capability, self.cluster.text("spawn", "--on", "p0", *command)):
+            waiters.append(self.cluster.start("wait", str(capability), stdout=subprocess.DEVNULL))
+            self.addCleanup(waiters[-1].kill)
+        # They pass wherever the stop finds them, but only inside a call does it test anything.
+        time.sleep(1)
+        for waiter in waiters:
+            waiter.send_signal(signal.SIGSTOP)
+        time.sleep(33)
+        for waiter in waiters:
+            waiter.send_signal(signal.SIGCONT)
+        self.cluster.run("put", "-", "/continued")
+        self.assertEqual([waiter.wait(60) for waiter in waiters], [0, 0, 0])
+        self.assertEqual(run.stdout.read(), b"done\n")
