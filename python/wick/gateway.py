@@ -147,5 +147,5 @@ class JobService:
             return "late", b""
         try:
             return "ok", _checked(handler(int(number), rights.strip("-"), int(op), payload))
-        except Exception as error:
+        except BaseException as error:
             return "failed", describe_failure(error)

@@ -1,9 +1,9 @@
 // wick call: one call of a user's service, from a workstation or, through its gateway, from a job.
 #include <fmt/format.h>
-
-#include <iostream>
+#include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/local_file.h"
 #include "cli/output.h"
 #include "client/connect/target_text.h"
 #include "client/service/gateway_stream.h"
@@ -15,11 +15,10 @@ namespace {
 Result<std::string> read_standard_input() {
   std::string input;
   std::array<char, 1 << 16> block{};
-  do {
-    std::cin.read(block.data(), block.size());
-    input.append(block.data(), std::cin.gcount());
+  while (const size_t size = WICK_TRY(read_up_to(STDIN_FILENO, block, "the standard input"))) {
+    input.append(block.data(), size);
     if (input.size() > kMaxPayloadSize) return fail(Code::too_large, "a payload can have at most 64 MiB");
-  } while (std::cin);
+  }
   return input;
 }
 

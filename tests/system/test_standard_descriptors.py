@@ -48,6 +48,9 @@ class Descriptors(ClusterTest):
             self.assertEqual(status, 123)
             self.assertEqual(self.w.read(re.search(r"(\w+:){3}\w+", said)[0]), b"the only copy")
 
+    def test_a_payload_that_cannot_be_read_is_not_sent(self) -> None:
+        self.assertIn("standard input", self.redirected("</", "call", str(self.w.create(b"")), 1, "-")[1])
+
     def test_a_job_with_closed_input_sees_its_end(self) -> None:
         self.assertEqual(self.redirected("<&-", "run", "--", "cat"), (0, ""))
 

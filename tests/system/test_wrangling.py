@@ -112,6 +112,20 @@ class Services(unittest.TestCase):
         result = self.w.submit([PYTHON, "-c", script], calls={"SEATS": self.product}).wait(60)
         self.assertEqual(result.stdout.split(), [b"invalid", b"invalid", b"too_large", b"not_found"])
 
+    def test_a_service_outlives_handlers_that_exit(self):
+        script = """if True:
+            import sys, wick
+            service = wick.Service(wick.connect(), "/tmp/key")
+            print(service.capability(), flush=True)
+            service.serve(lambda object, rights, op, payload: payload or sys.exit(2))
+        """
+        job = self.w.submit([PYTHON, "-Bc", script], "/software", service=True)
+        capability = wick.Capability(eventually(job.logs).split()[0].decode())
+        for _ in range(40):
+            with self.assertRaisesRegex(wick.Error, "handler_failed: SystemExit"):
+                self.w.call(capability, 0)
+        self.assertEqual(self.w.call(capability, 0, b"alive"), b"alive")
+
     def test_a_job_calls_only_the_service_that_it_was_given(self):
         script = """if True:
             import os, wick

@@ -37,8 +37,20 @@ void Claimant::use_lock(uint64_t claim, bool in_use) {
   }
 }
 
-Result<void> Claimant::send_change(proto::ChangeOrigin origin,
+Result<void> Claimant::send_change(const proto::ChangeOrigin& origin,
                                    const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  for (;;) {
+    const bool carries_locks = !locks_in_use_.empty();
+    Result<void> outcome = send_once(origin, send);
+    if (outcome || outcome.error().code != Code::fenced || !carries_locks || !notice_refusal_) return outcome;
+    notice_refusal_();
+    // Only an operation can say whether the change is a holder's or a bystander's.
+    if (!operations_.contains(&Thread::current())) return outcome;
+  }
+}
+
+Result<void> Claimant::send_once(proto::ChangeOrigin origin,
+                                 const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
   if (refusal_) return fail(*refusal_);
   for (auto [each, end] = operations_.equal_range(&Thread::current()); each != end; ++each) {
     if (each->second->refusal_) return fail(*each->second->refusal_);
@@ -48,8 +60,8 @@ Result<void> Claimant::send_change(proto::ChangeOrigin origin,
   const auto sending = sending_.emplace(++changes_, locks_in_use_).first;
   Result<void> outcome = fail(Code::outcome_unknown);
   const Finally end([&] {
-    if (!outcome && (outcome.error().code == Code::outcome_unknown || outcome.error().code == Code::fenced))
-      in_doubt_.merge(sending->second);
+    if (!outcome && outcome.error().code == Code::outcome_unknown) in_doubt_.merge(sending->second);
+    if (!outcome && outcome.error().code == Code::fenced) refused_.merge(sending->second);
     sending_.erase(sending);
     change_ended_.notify_all();
   });

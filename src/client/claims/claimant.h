@@ -47,17 +47,21 @@ class Claimant {
 
   uint64_t id() const { return id_; }
 
-  // Each change carries the claims behind the locks in use, and is refused if one has been revoked.
+  // Each change carries the claims behind the locks in use, and is refused if one has been revoked. Those
+  // locks are then lost, and the change is sent again without them unless its operation has been fenced.
   void use_lock(uint64_t claim, bool in_use);
-  Result<void> send_change(proto::ChangeOrigin origin,
+  Result<void> send_change(const proto::ChangeOrigin& origin,
                            const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
   // Blocks until the changes that were sent under locks before now have ended.
   void wait_for_changes();
   // Whether a change that carried the claim is on its way.
   bool is_sending_under(uint64_t claim) const;
-  // Whether a change under this claim was refused for a lost lock, or has an unknown outcome. The lock must
-  // then be treated as lost.
-  bool is_in_doubt(uint64_t claim) const { return in_doubt_.contains(claim); }
+  // Whether a change under this claim was refused for a lost lock. This lock must then be treated as lost.
+  bool was_refused_under(uint64_t claim) const { return refused_.contains(claim); }
+  // The same, or a change under it has an unknown outcome. Nobody else may have the lock until it is revoked.
+  bool is_in_doubt(uint64_t claim) const { return in_doubt_.contains(claim) || was_refused_under(claim); }
+  // `notice` has the locks that were refused give themselves up. It must not block.
+  void on_refusal(std::function<void()> notice) { notice_refusal_ = std::move(notice); }
 
   // The further changes of each operation that is fenced now fail with this.
   void fence_operations(const Error& cause);
@@ -66,9 +70,14 @@ class Claimant {
   const std::optional<Error>& refusal() const { return refusal_; }
 
  private:
+  Result<void> send_once(proto::ChangeOrigin origin,
+                         const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
+
   uint64_t id_;
   std::set<uint64_t> locks_in_use_;
   std::set<uint64_t> in_doubt_;
+  std::set<uint64_t> refused_;
+  std::function<void()> notice_refusal_;
   std::map<uint64_t, std::set<uint64_t>> sending_;  // The locks of each change, by its number.
   std::multimap<const Thread*, Operation*> operations_;
   uint64_t changes_ = 0;

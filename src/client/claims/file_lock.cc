@@ -37,6 +37,7 @@ FileLock::~FileLock() {
 
 void FileLock::take_new_claim() {
   if (claim_) claim_->abandon();
+  unlocked_in_doubt_ = false;
   claim_ = std::make_unique<Claim>(
       client_,
       Claim::Handlers{[this](const auto& request) { return recalled(request); }, [this] { lose(); }});
@@ -53,8 +54,17 @@ void FileLock::lose() {
   hooks_.lost({keys.begin(), keys.end()});
 }
 
+// A change whose outcome is unknown may yet take effect, so only whoever held the lock then may go on with
+// it.
+void FileLock::settle_doubt_for(Owner owner) {
+  if (!client_.claimant->is_in_doubt(claim_->id())) return;
+  if (!unlocked_in_doubt_ && owners_.size() == 1 && owners_.contains(owner)) return;
+  lose();
+  take_new_claim();
+}
+
 void FileLock::check() {
-  if (client_.claimant->is_in_doubt(claim_->id())) {
+  if (client_.claimant->was_refused_under(claim_->id())) {
     lose();
     take_new_claim();
   } else if (in_use()) {
@@ -97,7 +107,7 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
       if (!wait) return obstacle;
       changed_.wait();
       just_granted = false;
-    } else if (!granted_.covers(needed)) {
+    } else if (settle_doubt_for(owner); !granted_.covers(needed)) {
       // A blocking request goes on waiting while the servers are out of reach.
       const proto::LockReply reply = WICK_TRY(retry(
           {loop, kRetryPause},
@@ -168,7 +178,6 @@ Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Pati
   claim_->granted(sent, Duration(reply->good_for()));
   granted_.add(LockRanges::from_wire(reply->granted()));
   wanted_elsewhere_ = false;
-  ++grants_;
   return reply;
 }
 
@@ -176,6 +185,7 @@ void FileLock::limit(Owner owner, const LockRanges& ranges) {
   const auto found = owners_.find(owner);
   if (found == owners_.end()) return;
   found->second.limit_to(ranges);
+  unlocked_in_doubt_ |= client_.claimant->is_in_doubt(claim_->id());
   if (found->second.empty()) owners_.erase(found);
   if (wanted_elsewhere_ && !(whole_ && in_use())) granted_.limit_to(held());
   client_.claimant->use_lock(claim_->id(), in_use());

@@ -46,9 +46,6 @@ class FileLock {
   // Cuts the owner's locks down to these ranges. Never blocks.
   void limit(Owner owner, const LockRanges& ranges);
   bool in_use() const { return !owners_.empty(); }
-  // Counts the servers' grants. Before each one, another claimant may have held the lock and changed the
-  // file.
-  uint64_t grants() const { return grants_; }
 
   // For a file that the owners share as memory, which no other machine can see. From now on the claimant has
   // all of the file to itself while any of them has a lock.
@@ -66,6 +63,7 @@ class FileLock {
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
   void lose();
+  void settle_doubt_for(Owner owner);
 
   Client client_;
   uint64_t serial_;
@@ -73,8 +71,8 @@ class FileLock {
   Hooks hooks_;
   std::map<Owner, LockRanges> owners_;  // No owner in this map has an empty set of ranges.
   LockRanges granted_;
-  uint64_t grants_ = 0;
   bool whole_ = false;
+  bool unlocked_in_doubt_ = false;
   // The lock has been recalled since the last grant, so ranges that no owner holds are given back.
   bool wanted_elsewhere_ = false;
   uint64_t recalled_through_ = 0;  // A grant with this ticket or an earlier one has been given back.

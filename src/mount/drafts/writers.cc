@@ -147,6 +147,7 @@ bool Writers::may_have_logged(pid_t thread) const {
 std::vector<pid_t> Writers::processes() const {
   std::vector<pid_t> all;
   for (const Thread& thread : threads_ | std::views::values) all.push_back(thread.process);
+  for (const Thread& thread : loggers_ | std::views::values) all.push_back(thread.process);
   return all;
 }
 

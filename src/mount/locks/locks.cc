@@ -27,6 +27,12 @@ Error lock_lost(const Inode& inode) {
                             " was lost while this machine could not reach the servers"};
 }
 
+bool gives_up_exclusive(const LockRanges& held, const LockRanges& kept) {
+  return std::ranges::any_of(held.wire(), [&](const proto::LockRange& range) {
+    return range.exclusive() && !kept.covers(LockRange::from_wire(range));
+  });
+}
+
 }  // namespace
 
 Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
@@ -41,8 +47,13 @@ Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind
 
 Locks::Locks(Tree& tree) : tree_(tree), threads_(tree.loop) {}
 
+Locks::~Locks() { tree_.client.claimant->on_refusal(nullptr); }
+
 Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
-  if (files_.empty()) threads_.spawn([this] { release_idle(); });
+  if (files_.empty()) {
+    threads_.spawn([this] { release_idle(); });
+    tree_.client.claimant->on_refusal([this] { check_all(); });
+  }
   const auto is_idle = [](const auto& each) {
     return each.second.use_count() == 1 && each.second->holders.empty();
   };
@@ -76,7 +87,7 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
     if (call.kind == kFlock && !held.covers(call.range)) kept = {};
     if (kept != held) {
       const Releases::Ticket ticket(file->unlocks);
-      WICK_TRY(give_up(file, call.owner, kept,
+      WICK_TRY(give_up(file, call.owner, kept, open_now(),
                        access_in(call.handle) == Access::write ? Pages::unsent : Pages::sent));
     }
   }
@@ -103,11 +114,17 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   if (!outcome) return request.refuse(outcome.error().code == Code::no_space ? ENOLCK : EIO);
   if (*outcome) return request.refuse(EAGAIN);
 
-  Result<void> fresh = refresh(tree_, *inode);
-  if (const uint64_t grants = file->lock.grants(); fresh && file->refreshed_at != grants) {
-    fresh = refresh_open_drafts(tree_, process);
-    if (fresh) file->refreshed_at = grants;
+  // The refresh starts a spoiled draft afresh, after which nothing else would tell its writers.
+  if (inode->writing && inode->writing->spoiled()) {
+    for (auto& [owner, holder] : file->holders) {
+      const LockRanges held = owner == call.owner ? before : file->lock.held_by(owner);
+      if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure;
+    }
   }
+  Result<void> fresh = refresh(tree_, *inode);
+  // A shell may open the files and have another program take the lock.
+  if (fresh)
+    fresh = refresh_others(tree_, *inode, {process, tree_.processes.process_of(opener_in(call.handle))});
   if (inode->writing) inode->writing->may_be_named_late = false;
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
   if (fresh && file->lock.held_by(call.owner).empty()) return fail(lock_lost(*inode));
@@ -135,15 +152,14 @@ Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall
 }
 
 // The lock is given up even if publishing fails. If a change may yet take effect, the lock counts as lost.
-Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& kept, Pages pages) {
+Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
+                            const OpenDrafts& open, Pages pages) {
   const auto found = file->holders.find(owner);
   if (found == file->holders.end()) return {};
   const Holder holder = found->second;
   Inode& inode = *holder.inode;
-  const LockRanges held = file->lock.held_by(owner);
-  const bool was_writer = std::ranges::any_of(held.wire(), [&](const proto::LockRange& range) {
-    return range.exclusive() && !kept.covers(LockRange::from_wire(range));
-  });
+  const bool was_writer = gives_up_exclusive(file->lock.held_by(owner), kept);
+  const std::set<pid_t> processes = was_writer && !open.empty() ? processes_of(holder) : std::set<pid_t>();
   const auto publish = [&]() -> Result<void> {
     if (was_writer && pages == Pages::unsent)
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
@@ -151,11 +167,16 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     // A reader's lock says nothing of the files that it is still writing.
     return tree_.drafts.publish_all([&](const Inode& each) {
       const Writers& writers = each.writing->writers;
-      return was_writer &&
-             (each.serial == inode.serial || writers.is_log() || writers.includes(holder.process));
+      if (!was_writer || !open.contains(each.writing)) return false;
+      keep_from_late_naming(each);
+      return each.serial == inode.serial || writers.is_log() ||
+             std::ranges::any_of(processes, [&](pid_t process) { return writers.includes(process); });
     });
   };
-  const Result<void> published = publish();
+  Result<void> published = publish();
+  if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
+  if (was_writer && published && inode.writing && inode.writing->spoiled())
+    published = fail(*inode.writing->failure);
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
   if (!file->holders.contains(owner)) return fail(lock_lost(inode));
@@ -163,6 +184,37 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();
   return published;
+}
+
+Locks::OpenDrafts Locks::open_now() const {
+  OpenDrafts open;
+  for (const InodeRef& inode : tree_.drafts.open_files()) open.insert(inode->writing);
+  return open;
+}
+
+// A log that meets an outage is named once that ends. By then a lock that it was written under has gone.
+void Locks::keep_from_late_naming(const Inode& inode) const {
+  if (!inode.writing || !inode.writing->may_be_named_late || !inode.writing->writers.is_log()) return;
+  std::set<pid_t> holders;
+  for (const File& file : files_ | std::views::values) {
+    for (const Holder& holder : file->holders | std::views::values) holders.merge(processes_of(holder));
+  }
+  for (const pid_t each : fenced_ | std::views::values) holders.insert(each);
+  if (holders.empty()) return;
+  inode.writing->may_be_named_late =
+      std::ranges::none_of(inode.writing->writers.processes(), [&](pid_t writer) {
+        // The ancestors of a writer that has ended cannot be found out.
+        return tree_.processes.parent_of(writer) == 0 ||
+               is_or_descends_from(writer, [&](pid_t each) { return holders.contains(each); });
+      });
+}
+
+// The opener counts too, because a shell may open the file and have another program lock it.
+std::set<pid_t> Locks::processes_of(const Holder& holder) const {
+  std::set<pid_t> processes = {holder.process};
+  for (const uint64_t handle : holder.handles)
+    processes.insert(tree_.processes.process_of(opener_in(handle)));
+  return processes;
 }
 
 Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
@@ -178,9 +230,12 @@ Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
       tickets.emplace_back(found->second->unlocks);
     }
   }
+  // `close` does not wait for a release, so the program may open other files before the lock is given up.
+  const OpenDrafts open = ending.empty() ? OpenDrafts() : open_now();
+  keep_from_late_naming(inode);
   Result<void> outcome = rest();
   for (const auto& [file, owner] : ending) {
-    const Result<void> ended = give_up(file, owner, {}, Pages::sent);
+    const Result<void> ended = give_up(file, owner, {}, open, Pages::sent);
     if (outcome) outcome = ended;
   }
   return outcome;
@@ -206,14 +261,13 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
   for (const FileLock::Owner owner : owners) {
     const auto holder = file.holders.extract(owner);
     if (!holder) continue;
-    const auto& [inode, process, handles] = holder.mapped();
+    const InodeRef& inode = holder.mapped().inode;
     const Error cause = lock_lost(*inode);
     if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
-    // The opener is fenced too, because a shell may open the file and have another program lock it.
-    for (const uint64_t handle : handles) {
-      for (const pid_t each : {process, tree_.processes.process_of(opener_in(handle))})
-        fenced_.emplace(handle, each);
+    for (const pid_t process : processes_of(holder.mapped())) {
+      for (const uint64_t handle : holder.mapped().handles) fenced_.emplace(handle, process);
     }
+    for (const InodeRef& each : tree_.drafts.open_files()) keep_from_late_naming(*each);
     tree_.drafts.fail_all(cause, [&](const Inode& each) {
       return tree_.processes.for_job() || each.serial == inode->serial ||
              std::ranges::any_of(each.writing->writers.processes(),
@@ -225,18 +279,26 @@ void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) 
 
 // A process is also fenced if an ancestor is, since a holder's children work under its lock.
 bool Locks::is_fenced(pid_t process) const {
+  return is_or_descends_from(
+      process, [&](pid_t each) { return std::ranges::count(fenced_ | std::views::values, each) > 0; });
+}
+
+bool Locks::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
   for (int depth = 0; depth < kMostAncestors; ++depth, process = tree_.processes.parent_of(process)) {
-    if (std::ranges::count(fenced_ | std::views::values, process) > 0 && (process != 0 || depth == 0))
-      return true;
+    if (is_wanted(process) && (process != 0 || depth == 0)) return true;
     if (process == 0) break;
   }
   return false;
 }
 
+void Locks::check_all() {
+  for (const File& file : files_ | std::views::values) file->lock.check();
+}
+
 bool Locks::refuses(pid_t thread) {
   if (!files_.empty() && tree_.loop.now() >= next_check_) {
     next_check_ = tree_.loop.now() + kCheckPeriod;
-    for (const File& file : files_ | std::views::values) file->lock.check();
+    check_all();
   }
   return tree_.client.claimant->refusal() || is_fenced_thread(thread);
 }

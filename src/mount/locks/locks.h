@@ -28,6 +28,7 @@ struct LockCall {
 class Locks {
  public:
   explicit Locks(Tree& tree);
+  ~Locks();
 
   // These two answer the request.
   Result<void> set(Request& request, const InodeRef& inode, const LockCall& call);
@@ -49,6 +50,7 @@ class Locks {
     InodeRef inode;
     pid_t process = 0;
     std::set<uint64_t> handles = {};
+    std::optional<Error> dropped = std::nullopt;  // Why what it wrote under the lock will not be published.
   };
   struct LockedFile {
     LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
@@ -57,9 +59,9 @@ class Locks {
     FileLock lock;
     std::map<FileLock::Owner, Holder> holders;
     Instant last_used;
-    uint64_t refreshed_at = 0;  // The grant after which every open file was last refreshed.
   };
   using File = std::shared_ptr<LockedFile>;
+  using OpenDrafts = std::set<std::shared_ptr<Writing>>;
   using Key = std::pair<uint64_t, FileLock::Kind>;
   using Ending = std::function<bool(FileLock::Kind, FileLock::Owner, const Holder&)>;
   // Whether Linux may have pages that were written through a mapping, and that it has not sent yet.
@@ -67,10 +69,16 @@ class Locks {
 
   File file_for(const Inode& inode, FileLock::Kind kind);
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
-  Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept, Pages pages);
+  Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
+                       const OpenDrafts& open, Pages pages);
+  OpenDrafts open_now() const;
+  void keep_from_late_naming(const Inode& inode) const;
+  std::set<pid_t> processes_of(const Holder& holder) const;
   Result<void> end_with(const Inode& inode, const Ending& ends, const std::function<Result<void>()>& rest);
   void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
   bool is_fenced(pid_t process) const;
+  bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
+  void check_all();
   void release_idle();
 
   Tree& tree_;

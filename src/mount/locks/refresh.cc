@@ -15,7 +15,12 @@ void become_version(Tree& tree, Inode& inode, Entry entry) {
   inode.entry = std::move(entry);
   inode.hold = Files(tree.client).hold(inode.entry.file());
   inode.has_stale_pages = true;
-  if (inode.writing) inode.writing->start_from(inode.entry.size);
+  if (inode.writing) {
+    // The holder of another range may write before this lock's taker goes on.
+    const bool under_range_locks = inode.writing->edits.has_value();
+    inode.writing->start_from(inode.entry.size);
+    if (under_range_locks) inode.writing->edits.emplace();
+  }
   ++tree.loop.counter("mount_files_refreshed_total");
 }
 
@@ -32,9 +37,33 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
 }
 
-}  // namespace
+// A taker that finds its lock file removed starts again with a new one, so it must be able to tell.
+Result<void> notice_removal(Tree& tree, Inode& inode) {
+  if (!inode.parent || inode.entry.version == 0 || (inode.writing && inode.writing->hides_entry)) return {};
+  const Place place{inode.parent, inode.entry.name};
+  const std::optional<Entry> current =
+      WICK_TRY(tree.committer.lookup(tree.client, place.parent->entry.capability, place.name)).value;
+  const auto is_ours = [&](const Entry& entry) {
+    return Inodes::serial_of(*place.parent, entry) == inode.serial;
+  };
+  if (current && is_ours(*current)) return {};
+  // Only the history tells a removal from a rename, after which writes must not be dropped.
+  const std::vector<PastEntry> history = WICK_TRY(Names(tree.client).history(place.target()));
+  const bool removed = std::ranges::any_of(history, [&](const PastEntry& past) {
+    return past.removed && is_ours(past.entry) && past.entry.version >= inode.entry.version;
+  });
+  if (!removed) return {};
+  const auto turn = take_turn(tree.loop, inode);
+  if (inode.parent != place.parent || inode.entry.name != place.name) return {};
+  tree.index.will_change(inode);
+  Inodes::unlink(inode);
+  if (inode.writing) inode.writing->let_go_of_name();
+  tree.kernel_cache.drop_attributes(inode);
+  tree.kernel_cache.drop(*place.parent, place.name);
+  return {};
+}
 
-Result<void> refresh(Tree& tree, Inode& inode) {
+Result<void> bring_up_to_date(Tree& tree, Inode& inode) {
   tree.drafts.wait_to_open(&inode);
   if (inode.writing && (inode.writing->spoiled() || inode.writing->lost_lock)) {
     const auto turn = take_turn(tree.loop, inode);
@@ -54,11 +83,35 @@ Result<void> refresh(Tree& tree, Inode& inode) {
   return inode.has_stale_pages ? drop_pages(tree, inode) : Result<void>();
 }
 
-Result<void> refresh_open_drafts(Tree& tree, pid_t process) {
+// An appender that lost the race to create its file has added to the winner's, and never had an entry.
+Result<void> join_merged_file(Tree& tree, Inode& inode) {
+  const std::optional<Entry> theirs = WICK_TRY(tree.committer.current(inode.target()));
+  if (!theirs || theirs->kind != EntryKind::file || !inode.parent) return {};
+  tree.index.will_change(inode);
+  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
+  return {};
+}
+
+}  // namespace
+
+Result<void> refresh(Tree& tree, Inode& inode) {
+  WICK_TRY(notice_removal(tree, inode));
+  return bring_up_to_date(tree, inode);
+}
+
+Result<void> refresh_others(Tree& tree, const Inode& locked, const std::set<pid_t>& takers) {
+  if (locked.parent) {
+    for (const InodeRef& version : tree.inodes.at_name(*locked.parent, locked.entry.name)) {
+      if (version.get() != &locked && version->serial == locked.serial && version->handles > 0 &&
+          !version->writing)
+        WICK_TRY(bring_up_to_date(tree, *version));
+    }
+  }
   for (const InodeRef& inode : tree.drafts.open_files()) {
     const std::shared_ptr<Writing> writing = inode->writing;
-    if (writing && writing->is(DraftState::saved) && writing->writers.includes(process))
-      WICK_TRY(refresh(tree, *inode));
+    if (inode.get() != &locked && writing && writing->is(DraftState::saved) &&
+        std::ranges::any_of(takers, [&](pid_t taker) { return writing->writers.includes(taker); }))
+      WICK_TRY(bring_up_to_date(tree, *inode));
   }
   return {};
 }
@@ -68,6 +121,8 @@ Result<void> give_stored_number(Tree& tree, Inode& inode) {
   tree.drafts.wait_for_releases();
   const auto turn = take_turn(tree.loop, inode);
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
+  if (inode.entry.version == 0 && inode.parent && inode.writing && inode.writing->origin == Origin::merged)
+    return join_merged_file(tree, inode);
   // A draft that was renamed over an entry, or is a declared output, cannot be in a race to create the name.
   if (inode.entry.version != 0 || !tree.drafts.may_publish(inode) || inode.writing->hides_entry) return {};
   Writing& writing = *inode.writing;

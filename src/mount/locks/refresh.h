@@ -1,14 +1,18 @@
 // The one exception to "one version, one inode": a lock's taker must see what the last holder wrote.
 #pragma once
 
+#include <set>
+
 #include "mount/tree.h"
 
 namespace wick::mount {
 
-// Makes the inode stand for its file's present version, unless the name has gone to another file. Blocks.
+// Makes the inode stand for its file's present version, unless it has been renamed. One that has been removed
+// loses its name here too. Blocks.
 Result<void> refresh(Tree& tree, Inode& inode);
-// The same for the files that the process has open for writing, and has not changed. Its lock may guard them.
-Result<void> refresh_open_drafts(Tree& tree, pid_t process);
+// The same for the locked file's other open versions, and for the files that these processes have open for
+// writing and have not changed, since the lock may guard them.
+Result<void> refresh_others(Tree& tree, const Inode& locked, const std::set<pid_t>& takers);
 
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.

@@ -1,0 +1,15 @@
+# A taker could not tell that its lock file had been removed
+
+**Found by** the independent check of the mount and jobs.
+
+**Symptom.** After another machine had removed a lock file and made a new one, a waiter's `st_nlink` and `st_ino` still said
+that the old one was current. Its close then put the old file back.
+
+**Cause.** Taking a lock refreshed a file only if its name still led to it.
+
+**Fix.** If the name no longer leads to it and the name's history shows its removal, the file loses its name on this mount
+too. A rename leaves no such record, and must not be taken for a removal, since later writes would then vanish.
+
+**Cost.** One call, when a locked file's name has gone.
+
+**Test.** `tests/system/test_mount_lock_files.py`.

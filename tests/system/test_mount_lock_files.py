@@ -1,0 +1,159 @@
+"""Lock files as programs use them: made, removed and lost, beside the files that they guard."""
+
+import fcntl
+import os
+
+from cluster import eventually
+from mounts import MountTest, shell
+from test_mount_locks import Holder
+
+
+def is_free(file) -> bool:
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+class LockFiles(MountTest):
+    def test_appenders_that_create_a_lock_file_at_once_lock_the_same_one(self):
+        for name in map(str, range(5)):
+            with open(self.a / name, "a") as here, open(self.b / name, "a") as there:
+                os.fsync(here.fileno())
+                os.fsync(there.fileno())
+                self.assertEqual([is_free(here), is_free(there)], [True, False])
+
+    def test_a_taker_can_tell_that_its_lock_file_was_removed(self):
+        (self.b / "lock").touch()
+        with open(self.a / "lock", "w+") as late:
+            (self.b / "lock").unlink()
+            with open(self.b / "lock", "w") as newcomer:
+                self.assertTrue(is_free(newcomer) and is_free(late))
+                self.assertEqual(os.fstat(late.fileno()).st_nlink, 0)
+                self.assertEqual((self.a / "lock").stat().st_ino, os.fstat(newcomer.fileno()).st_ino)
+                newcomer.write("the newcomer's")
+        self.assertEqual((self.a / "lock").read_text(), "the newcomer's")
+
+    def test_a_lock_file_that_was_renamed_is_not_taken_for_removed(self):
+        (self.b / "lock").touch()
+        with open(self.a / "lock") as file:
+            (self.b / "lock").rename(self.b / "renamed")
+            self.assertTrue(is_free(file))
+            self.assertEqual(os.fstat(file.fileno()).st_nlink, 1)
+
+    def test_every_taker_on_a_machine_sees_the_guarded_file_afresh(self):
+        (self.a / "lock").touch()
+        (self.a / "count").write_text("0")
+        there, looker, adder = workers = [Holder(self, folder) for folder in (self.b, self.a, self.a)]
+        for worker in workers:
+            self.assertEqual(worker("lock = open('lock')"), "ok")
+        for worker in (there, adder):
+            self.assertEqual(worker("count = os.open('count', os.O_RDWR)"), "ok")
+        add = "os.pwrite(count, b'%d' % (int(os.pread(count, 9, 0)) + 1), 0)"
+        for worker, step in [(there, add), (looker, "pass"), (adder, add)] * 3:
+            line = f"fcntl.flock(lock, fcntl.LOCK_EX); {step}; fcntl.flock(lock, fcntl.LOCK_UN)"
+            self.assertEqual(worker(line), "ok")
+        self.assertEqual(self.cluster.text("cat", f"{self.name}/count"), "6")
+
+    def test_a_lock_refreshes_the_takers_other_descriptor_for_the_file(self):
+        (self.a / "f").write_text("old")
+        with open(self.a / "f", "rb", 0) as reader, open(self.a / "f", "r+b", 0) as writer:
+            self.assertEqual(reader.read(), b"old")
+            with open(self.b / "f", "r+") as there:
+                fcntl.flock(there, fcntl.LOCK_EX)
+                there.write("new")
+            fcntl.flock(writer, fcntl.LOCK_EX)
+            self.assertEqual(os.pread(reader.fileno(), 9, 0), b"new")
+
+    def test_closing_a_lock_file_publishes_no_file_that_is_opened_afterwards(self):
+        for name in map(str, range(6)):
+            (self.a / name).write_text("good")
+            writer = Holder(self, self.a)
+            self.assertEqual(writer("lock = open('lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX); "
+                                    "lock.write('pid'); lock.close(); "
+                                    f"frame = open('{name}', 'wb', 0); frame.write(b'half')"), "ok")
+            with open(self.b / "lock") as next_taker:
+                fcntl.flock(next_taker, fcntl.LOCK_EX)
+            self.assertEqual((self.b / name).read_text(), "good")
+            writer.end()
+
+    def test_a_shells_unlock_publishes_what_the_shell_wrote(self):
+        (self.a / "state").write_text("old")
+        script = 'exec 9>lock 8<>state; flock 9; printf new >&8; flock -u 9; cat "$1/state"'
+        self.assertEqual(shell(script, self.a, self.b), "new")
+
+    def test_an_unlock_fails_if_what_was_written_under_the_lock_was_dropped(self):
+        (self.a / "f").write_text("old")
+        writer, idle = Holder(self, self.a), Holder(self, self.a)
+        for process in (writer, idle):
+            self.assertEqual(process("f = open('f', 'r+b', 0)"), "ok")
+        self.assertEqual(writer("fcntl.lockf(f, fcntl.LOCK_EX); f.write(b'new')"), "ok")
+        idle.end()
+        unlocked = writer("fcntl.lockf(f, fcntl.LOCK_UN)")
+        self.assertIn((unlocked, (self.b / "f").read_text()), [("EIO", "old"), ("ok", "new")])
+
+    def test_several_processes_on_each_machine_write_their_own_ranges(self):
+        (self.a / "f").write_bytes(bytes(6))
+        writers = [Holder(self, folder) for folder in (self.a, self.b) * 3]
+        for writer in writers:
+            self.assertEqual(writer("f = os.open('f', os.O_RDWR)"), "ok")
+        for at, writer in enumerate(writers):
+            writer.begin(f"for _ in range(100): fcntl.lockf(f, fcntl.LOCK_EX, 1, {at}); "
+                         f"os.pwrite(f, bytes([os.pread(f, 1, {at})[0] + 1]), {at}); "
+                         f"fcntl.lockf(f, fcntl.LOCK_UN, 1, {at})")
+        self.assertEqual([writer.answer() for writer in writers], ["ok"] * 6)
+        self.assertEqual(self.cluster.run("cat", f"{self.name}/f").stdout, bytes([100] * 6))
+
+
+class LostLocks(MountTest):
+    def hold_lock(self, *options):
+        (self.a / "lock").touch()
+        mount, directory = self.new_mount("w0", *options)
+        # Unmounting would report the changes that these tests make fail.
+        self.addCleanup(mount.process.kill)
+        holder, bystander = Holder(self, directory), Holder(self, directory)
+        self.assertEqual(holder("lock = open('lock'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(bystander("pass"), "ok")
+        return holder, bystander
+
+    def take_lock_elsewhere(self):
+        fcntl.flock(self.enterContext(open(self.b / "lock")), fcntl.LOCK_EX)
+
+    def test_a_bystanders_change_is_made_although_the_lock_was_lost(self):
+        holder, bystander = self.hold_lock()
+        self.assertEqual(bystander("log = open('log', 'ab', 0); os.fsync(log.fileno())"), "ok")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        bystander.begin("log.write(b'line'); os.fsync(log.fileno())")
+        self.take_lock_elsewhere()
+        self.cluster.run("fault", "heal")
+        self.assertEqual(bystander.answer(), "ok")
+        self.assertEqual((self.b / "log").read_text(), "line")
+        self.assertEqual(holder("os.mkdir('late')"), "EIO")
+
+    def test_an_append_under_a_lost_lock_goes_only_into_the_history(self):
+        (self.a / "ledger").touch()
+        holder, _ = self.hold_lock("--timeout", "3s")
+        self.assertEqual(holder("ledger = open('ledger', 'ab', 0)"), "ok")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(holder("ledger.write(b'seat 1'); ledger.close()"), "EIO")
+        self.take_lock_elsewhere()
+        self.cluster.run("fault", "heal")
+        self.assertIn("unfinished", eventually(lambda: self.cluster.text("history", f"{self.name}/ledger")))
+        self.assertEqual((self.b / "ledger").read_text(), "")
+
+    def test_a_lock_that_nobody_wants_survives_a_change_whose_outcome_is_unknown(self):
+        holder, bystander = self.hold_lock("--timeout", "3s")
+        self.assertEqual(bystander("os.mkdir('one')"), "ok")
+        # The mount's calls arrive, but no answer comes back.
+        self.cluster.run("fault", "partition", "s0,s1,s2", "--one-way")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(bystander("os.rename('one', 'two')"), "EIO")
+        self.cluster.run("fault", "heal")
+        eventually(lambda: bystander("os.listdir()") == "ok")
+        self.assertEqual(holder("os.mkdir('result')"), "ok")
+        with open(self.b / "lock") as rival:
+            self.assertEqual(holder("lock.close()"), "ok")
+            fcntl.flock(rival, fcntl.LOCK_EX)
