@@ -11,6 +11,7 @@
 
 #include "preload/answers.h"
 #include "preload/next_symbol.h"
+#include "preload/object_order.h"
 
 namespace wick::preload {
 namespace {
@@ -210,8 +211,13 @@ int isatty(int descriptor) noexcept {
   return 0;
 }
 
-// A program built with AddressSanitizer refuses to start unless that library comes first.
-const char* __asan_default_options() { return "verify_asan_link_order=0"; }
+// A program built with AddressSanitizer refuses to start unless that library comes first in this list. So in
+// such a program, this one comes last.
+[[gnu::weak]] void __asan_init();
+int dl_iterate_phdr(ObjectVisitor visit, void* data) {
+  WICK_NEXT(dl_iterate_phdr);
+  return __asan_init == nullptr ? (*next)(visit, data) : visit_own_object_last(*next, visit, data);
+}
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming, bugprone-macro-parentheses)
 #pragma GCC visibility pop

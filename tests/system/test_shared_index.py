@@ -220,6 +220,12 @@ print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw)""")
                     ASAN_OPTIONS=detect_leaks=0 ./a.out && echo ran"""
         self.assertEqual(self.sh("/", script), "ran")
 
+    def test_a_sanitized_program_may_have_options_of_its_own_and_throw(self):
+        script = """cd /tmp; echo 'extern "C" auto __asan_default_options() { return "detect_leaks=0"; }
+                    int main() { try { throw 0; } catch (int status) { return status; } }' > m.cc
+                    g++ -fsanitize=address m.cc; ./a.out && echo ran"""
+        self.assertEqual(self.sh("/", script), "ran")
+
 
 class PathCalls(MountTest):
     shape = {"workstations": 2, "processors": 1}
