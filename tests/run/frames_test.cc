@@ -93,5 +93,15 @@ RC_GTEST_PROP(Frames, NoFrameIsMissedRepeatedOrInvented, (uint8_t chunk_size)) {
   RC_ASSERT(given == std::vector(asked.begin(), asked.end()));
 }
 
+TEST(Frames, AJobOfRelease01KeepsTheSpellingsThatItWasWrittenFor) {
+  constexpr Spellings kOld = Spellings::of_release_0_1;
+  const std::string text = "{frame:04d} {FRAME} { frame } {frame_start} {frame:%03} {frame_end:d}";
+  EXPECT_EQ(with_frames(text, {7, 8}, kOld), text);
+  EXPECT_EQ(with_frames("{frame} {frame_end} {frame:03} {frame_end:02} ${frame}", {7, 8}, kOld),
+            "7 8 007 08 $7");
+  EXPECT_EQ(outputs_of("{frame_each:02}", {7, 8}, kOld), (std::vector<std::string>{"07", "08"}));
+  EXPECT_EQ(outputs_of("{FRAME_EACH}", {7, 8}, kOld), (std::vector<std::string>{"{FRAME_EACH}"}));
+}
+
 }  // namespace
 }  // namespace wick::test

@@ -49,7 +49,7 @@ Token read_token(std::string_view text, std::string_view content) {
   return token;
 }
 
-std::vector<Token> tokens_in(std::string_view text) {
+std::vector<Token> tokens_in(std::string_view text, Spellings spellings = Spellings::all) {
   std::vector<Token> tokens;
   for (size_t at = 0; (at = text.find('{', at)) != std::string_view::npos; ++at) {
     const size_t end = text.substr(at, kLongestToken).find_first_of("{}", 1);
@@ -58,16 +58,22 @@ std::vector<Token> tokens_in(std::string_view text) {
     std::erase(content, ' ');
     if (!content.starts_with("frame")) continue;
     Token token = read_token(text.substr(at, end + 1), content);
-    if (at > 0 && text[at - 1] == '$') token.kind = Kind::shell_variable;
+    if (spellings == Spellings::of_release_0_1) {
+      const bool known = content == text.substr(at + 1, end - 1) && !content.starts_with("frame_start") &&
+                         !content.contains('%') && (content == "frame_end" || !content.ends_with('d'));
+      if (!known) continue;
+    } else if (at > 0 && text[at - 1] == '$') {
+      token.kind = Kind::shell_variable;
+    }
     tokens.push_back(token);
   }
   return tokens;
 }
 
-std::string replaced(std::string_view text, Chunk chunk, std::optional<int32_t> each) {
+std::string replaced(std::string_view text, Chunk chunk, std::optional<int32_t> each, Spellings spellings) {
   std::string result;
   const char* copied = text.begin();
-  for (const Token& token : tokens_in(text)) {
+  for (const Token& token : tokens_in(text, spellings)) {
     const std::optional<int32_t> frame = token.kind == Kind::first  ? chunk.first
                                          : token.kind == Kind::last ? chunk.last
                                          : token.kind == Kind::each ? each
@@ -105,17 +111,20 @@ std::unexpected<Error> not_a_token(std::string_view text) {
 
 }  // namespace
 
-std::string with_frames(std::string_view text, Chunk chunk) { return replaced(text, chunk, std::nullopt); }
+std::string with_frames(std::string_view text, Chunk chunk, Spellings spellings) {
+  return replaced(text, chunk, std::nullopt, spellings);
+}
 
 bool is_for_each_frame(std::string_view pattern) {
   return std::ranges::count(tokens_in(pattern), Kind::each, &Token::kind) > 0;
 }
 
-std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk) {
-  if (!is_for_each_frame(pattern)) return {with_frames(pattern, chunk)};
+std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk, Spellings spellings) {
+  if (std::ranges::count(tokens_in(pattern, spellings), Kind::each, &Token::kind) == 0)
+    return {with_frames(pattern, chunk, spellings)};
   std::vector<std::string> paths;
   for (int64_t frame = chunk.first; frame <= chunk.last; ++frame) {
-    paths.push_back(replaced(pattern, chunk, static_cast<int32_t>(frame)));
+    paths.push_back(replaced(pattern, chunk, static_cast<int32_t>(frame), spellings));
   }
   return paths;
 }

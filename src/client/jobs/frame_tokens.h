@@ -10,13 +10,18 @@
 
 namespace wick {
 
+// Release 0.1 knew fewer spellings, and its stored jobs may have the others as text. It read only `{frame}`,
+// `{frame_end}` and `{frame_each}`, with a width but no letter, and also after a `$`.
+enum class Spellings : uint8_t { of_release_0_1, all };
+
 // Replaces `{frame}` or `{frame_start}`, and `{frame_end}`, in either case of letters. `{frame:04}` and
 // `{frame:04d}` pad. Other braces stay, and so does a shell's `${frame}`.
-std::string with_frames(std::string_view text, Chunk chunk);
+std::string with_frames(std::string_view text, Chunk chunk, Spellings spellings = Spellings::all);
 
 // Whether a declared output has `{frame_each}`, and so stands for a file for every frame of a chunk.
 bool is_for_each_frame(std::string_view pattern);
-std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk);
+std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk,
+                                    Spellings spellings = Spellings::all);
 
 struct FramedCommand {
   std::span<const std::string> arguments;

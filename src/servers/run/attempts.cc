@@ -23,10 +23,13 @@ using Ending = proto::Ending;
 
 using Stage = Placement::Stage;
 
-void apply_frames(proto::Descriptor& process, Chunk chunk) {
-  for (std::string& argument : *process.mutable_arguments()) argument = with_frames(argument, chunk);
+void apply_frames(proto::Descriptor& process, const Job& job, uint32_t task) {
+  const Chunk chunk = job.chunks()[task];
+  const Spellings spellings = job.record.all_spellings() ? Spellings::all : Spellings::of_release_0_1;
+  for (std::string& argument : *process.mutable_arguments())
+    argument = with_frames(argument, chunk, spellings);
   for (const std::string& pattern : std::exchange(*process.mutable_outputs(), {})) {
-    for (std::string& path : outputs_of(pattern, chunk)) process.add_outputs(std::move(path));
+    for (std::string& path : outputs_of(pattern, chunk, spellings)) process.add_outputs(std::move(path));
   }
   process.add_environment(fmt::format("WICK_FRAME={}", chunk.first));
   process.add_environment(fmt::format("WICK_FRAME_END={}", chunk.last));
@@ -189,7 +192,7 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   if (job.record.service()) process.set_run_pass(job.record.run_pass());
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
-  if (!job.chunks().empty()) apply_frames(process, job.chunks()[attempt.task()]);
+  if (!job.chunks().empty()) apply_frames(process, job, attempt.task());
   process.add_environment(fmt::format("WICK_ATTEMPT={}", attempt.record.attempt().number()));
   return launch;
 }

@@ -170,6 +170,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
   record.set_account(sequence_of(run_pass.object));
   record.set_name(submission.name().empty() ? default_name(process) : submission.name());
   record.set_frames(submission.frames());
+  record.set_all_spellings(true);
   record.set_chunk(submission.chunk());
   record.set_priority(submission.priority());
   record.set_retries(submission.retries());
