@@ -11,6 +11,8 @@ page as covering the next, which was listed later.
 **Fix.** It attaches again at the offsets that it has reached, until the attempt ends. Details count only for the page
 that was listed before them.
 
+A follower also never went back to a frame that had succeeded, so it missed one that was done again. It now does.
+
 **Cost.** None.
 
 **Test.** tests/run/following_test.cc.

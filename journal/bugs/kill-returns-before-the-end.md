@@ -13,4 +13,4 @@
 
 **Cost.** Killing a process that ignores SIGTERM takes its grace period.
 
-**Test.** tests/run/control_test.cc, and tests/system/test_job_limits.py.
+**Test.** tests/run/control_test.cc, and tests/system/test_process_ends.py.

@@ -65,6 +65,28 @@ TEST(Following, ATaskThatEndsBetweenTwoPagesIsNotPassedOver) {
   });
 }
 
+TEST(Following, AFrameThatIsDoneAgainIsShownAgain) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const Capability job = studio.submit(
+        [](Execution& run) {
+          run.process.print("x");
+          return run.exit_after(run.frame == 1 ? 0s : 10s);
+        },
+        {.frames = "1-2"});
+    Threads wrangler(studio.cluster.loop());
+    wrangler.spawn([&] {
+      studio.sleep(5s);
+      EXPECT_OK(studio.jobs().retry(job, "1", {.succeeded = true}));
+    });
+    std::string seen;
+    EXPECT_OK(studio.jobs().follow(job, [&](const proto::Attempt&, Stream, std::string_view bytes) {
+      seen += bytes;
+      return Result<void>();
+    }));
+    EXPECT_EQ(seen, "xxx");
+  });
+}
+
 TEST(Following, InputThatIsNotReadIsNotKeptForEver) {
   Studio::test({.processors = 1}, [](Studio& studio) {
     Command command = studio.command(lasting(1h));

@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from cluster import WICK
+from cluster import WICK, known_bug
 from mounts import Mount, MountTest
 
 import wick
@@ -44,6 +44,11 @@ class Folders(MountTest):
                 self.assertEqual(result.ending, "refused", link)
             through = f"/proc/self/fd/{number}/1/root/bin/true"
             self.assertIn(connection.spawn("p0", [through]).wait().status, (126, 127), through)
+
+    @known_bug("a job can execute the node's own program, and so reach that file")
+    def test_no_path_leads_to_the_nodes_program(self):
+        done = self.cluster.run("run", "--", "/proc/self/exe", "--version", status=None)
+        self.assertIn(done.returncode, (126, 127))
 
     def test_a_folder_that_was_replaced_under_the_shell_is_refused(self):
         self.make_shot(self.a, "old")

@@ -231,6 +231,10 @@ bool Reader::has_news(const proto::TaskStatus& task) const {
 Result<void> Reader::look(const proto::JobStatus& status) {
   constexpr uint32_t kTasksAtOnce = 64;
   attempts_read_.resize(status.tasks());
+  // Tasks that were done may have been retried by hand. If the counts do not show that, the last look does.
+  if (status.finished() != 0 ||
+      status.counts(proto::SUCCEEDED) + status.counts(proto::SKIPPED) < first_open_task_)
+    first_open_task_ = 0;
   // The tasks that are waiting are usually the last, and need not be listed.
   int64_t unseen = int64_t{status.tasks()} - status.counts(proto::WAITING) - first_open_task_;
   for (uint32_t next = first_open_task_; next < status.tasks() && unseen > 0;) {
