@@ -72,8 +72,11 @@ Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> to
     if (each.name.empty()) continue;
     const Name name(each.directory.object, each.name);
     const CachedDirectory* cached = directories_.find(each.directory);
-    const OwnChange record{.covered = cached != nullptr && cached->find(each.name) != nullptr,
-                           .disturbed = own_changes_.contains(name)};
+    // Only a cover that is there now counts. One that a fetch brings later may have begun after both this
+    // change and another node's.
+    const bool covered =
+        cached != nullptr && (cached->spans(each.name) || cached->find(each.name) != nullptr);
+    const OwnChange record{.covered = covered, .disturbed = own_changes_.contains(name)};
     leases_.forget(name.first, name.second);
     records.emplace_back(&each, own_changes_.emplace(name, record));
   }
@@ -82,9 +85,8 @@ Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> to
   bool succeeded = false;
   const Finally end([&] {
     for (const auto& [each, record] : records) {
-      const CachedDirectory* cached = directories_.find(each->directory);
-      if (succeeded && each->afterwards && !record->second.disturbed && cached != nullptr &&
-          (cached->spans(each->name) || record->second.covered)) {
+      if (succeeded && each->afterwards && record->second.covered && !record->second.disturbed &&
+          directories_.find(each->directory) != nullptr) {
         directories_.update(each->directory, [&](CachedDirectory& kept) {
           kept.set(record->first.second, *each->afterwards);
         });
