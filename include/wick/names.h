@@ -1,6 +1,7 @@
 // The name space. Each change is atomic and versioned, and once it has returned, every lookup anywhere sees
 // it or something newer. Symlinks are entries like any other: only the mount follows them.
-// An operation on a whole tree is many changes, and gives `incomplete` if it stops partway.
+// An operation on a whole tree is many changes, and gives `incomplete` if it stops partway or has to pass
+// over some names.
 #pragma once
 
 #include <cstdint>
@@ -56,6 +57,8 @@ enum class Removal : uint8_t { any, not_directory, only_directory, sealed_tree }
 struct NameChange {
   struct MakeDirectory {
     bool with_parent = false;  // Keeps it in its parent's group, whatever the load.
+    // The name that it will be renamed to. Its versions start above those of the trees that were there.
+    std::string future_name = {};
   };
   struct Symlink {
     std::string points_to;
@@ -125,7 +128,8 @@ class Names {
   // empty, with the history of its names.
   Result<Entry> restore(const Target& target, std::optional<uint64_t> version = std::nullopt);
   // Restores a removed directory if it is missing, and every name that was removed from it, at any depth, at
-  // or after the time `since`. Returns how many names came back.
+  // or after the time `since` by this machine's clock, which need not be right. Returns how many names came
+  // back.
   Result<uint64_t> restore_tree(const Target& target, int64_t since = 0);
   // Ends the name's history now, so that its files' space comes back; with `below`, also that of every name
   // under it. It needs `d` on the directories.

@@ -4,6 +4,7 @@
 #include "cli/entry_output.h"
 #include "cli/with_target.h"
 #include "client/connect/target_text.h"
+#include "client/names/trees.h"
 
 namespace wick::cli {
 namespace {
@@ -43,6 +44,12 @@ class Listing {
 
 Result<void> report(const Command& command, const Entry& entry) {
   return command.json() ? print_json(entry_json(entry)) : Result<void>();
+}
+
+// Otherwise `mv FILE /missing/` would make a file of that name, and the next one would replace it.
+Result<void> check_fits(const std::string& new_name, Names& names, const Target& source) {
+  if (!must_be_directory(new_name) || WICK_TRY(names.lookup(source)).kind == EntryKind::directory) return {};
+  return fail(Code::not_directory, "only a directory's name can end in a slash; give the whole new name");
 }
 
 Result<void> print_fields(const Json& fields) {
@@ -112,6 +119,7 @@ Result<void> mv_command(Command& command) {
   command.argument("NEW", new_name, "the whole new name, not the directory to move it into");
   command.parse();
   return with_target(command, old_name, [&](Client&, Names& names, const Target& from) -> Result<void> {
+    WICK_TRY(check_fits(new_name, names, from));
     return report(command, WICK_TRY(names.rename(from, WICK_TRY(names.target(new_name)), options)));
   });
 }
@@ -131,6 +139,7 @@ Result<void> ln_command(Command& command) {
       command, new_name, [&](Client& client, Names& names, const Target& target) -> Result<void> {
         if (symbolic) return report(command, WICK_TRY(names.symlink(target, source, options)));
         const Target from = WICK_TRY(names.target(source));
+        WICK_TRY(check_fits(new_name, names, from));
         if (from.names.empty()) WICK_TRY(check_before_linking(client, from.start));
         const Entry old = from.names.empty() ? Entry{.capability = from.start} : WICK_TRY(names.lookup(from));
         if (old.kind == EntryKind::symlink)
@@ -150,8 +159,9 @@ Result<void> rm_command(Command& command) {
   command.parse();
   if (recursive && if_version) command.wrong_usage("--if-version cannot be used with -r");
   if (recursive) command.time_each_step();
-  return with_target(command, text, [&](Client&, Names& names, const Target& target) {
-    Result<void> removed = recursive ? names.remove_tree(target) : names.unlink(target, if_version);
+  return with_target(command, text, [&](Client& client, Names& names, const Target& target) {
+    Result<void> removed =
+        recursive ? trees::remove(client, target, print_error) : names.unlink(target, if_version);
     if (!removed && !recursive && removed.error().code == Code::not_empty)
       removed.error().message += ": use -r";
     return removed;

@@ -3,7 +3,6 @@
 
 #include <unordered_set>
 
-#include "cli/file_transfer.h"
 #include "cli/output.h"
 #include "cli/with_target.h"
 #include "client/connect/text.h"
@@ -25,36 +24,33 @@ class Meter {
 
   Result<std::vector<Usage>> measure_each(const Capability& directory) {
     std::vector<Usage> found;
+    const Branch top(directory);
     WICK_TRY(walk_.each_page(directory, [&](std::span<const Entry> page) -> Result<void> {
-      for (const Entry& entry : page) WICK_TRY(add({&entry, 1}, 0, found.emplace_back(entry.name)));
+      for (const Entry& entry : page) WICK_TRY(add(top, {&entry, 1}, found.emplace_back(entry.name)));
       return {};
     }));
     return found;
   }
 
-  size_t unreadable() const { return unreadable_; }
+  bool is_whole() const { return progress_.conclude(Result<void>(), {}).has_value(); }
 
  private:
-  Result<void> add(std::span<const Entry> entries, size_t depth, Usage& usage) {
+  Result<void> add(const Branch& parent, std::span<const Entry> entries, Usage& usage) {
     for (const Entry& entry : entries) {
       if (entry.kind != EntryKind::file || !seen_.insert(entry.capability.object).second) continue;
       usage.bytes += entry.size;
       ++usage.files;
     }
     const auto is_own = [](const Entry& entry) { return entry.kind == EntryKind::directory && entry.home; };
-    return walk_.descend(entries, depth, is_own, [&](const Entry& directory) -> Result<void> {
-      Result<void> listed = walk_.each_page(
-          directory.capability, [&](std::span<const Entry> page) { return add(page, depth + 1, usage); });
-      if (listed || !spoils_one_name(listed.error())) return listed;
-      print_error(fmt::format("{}, under {}: {}", directory.name, usage.name, listed.error().message));
-      ++unreadable_;
-      return {};
+    return walk_.descend(parent, entries, is_own, progress_, [&](const Branch& child) {
+      return walk_.each_page(child.directory(),
+                             [&](std::span<const Entry> page) { return add(child, page, usage); });
     });
   }
 
   TreeWalk walk_;
   std::unordered_set<uint64_t> seen_;
-  size_t unreadable_ = 0;
+  TreeProgress progress_{print_error};
 };
 
 Result<void> print_usage(const Command& command, std::vector<Usage> parts) {
@@ -88,7 +84,7 @@ Result<void> du_command(Command& command) {
     if (top.kind != EntryKind::directory) return print_usage(command, {{top.name}});
     Meter meter(client);
     WICK_TRY(print_usage(command, WICK_TRY(meter.measure_each(top.capability))));
-    if (meter.unreadable() > 0) command.exit_with(kExitError);
+    if (!meter.is_whole()) command.exit_with(kExitError);
     return {};
   };
   return with_target(command, text.value_or("/"), body);

@@ -2,11 +2,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "cli/file_transfer.h"
 #include "cli/output.h"
 #include "cli/tar.h"
 #include "cli/with_target.h"
-#include "platform/linux/descriptor.h"
+#include "client/files/hash_tree.h"
+#include "client/names/branch.h"
+#include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -19,26 +23,31 @@ class Exporter {
  public:
   Exporter(const Client& client, TarWriter& tar) : client_(client), tar_(tar) {}
 
+  // An error leaves the stream without its end mark.
   Result<void> write_tree(Entry top) {
     if (top.version == 0) top.mode = 0755;
-    WICK_TRY(enter(top, "."));
+    WICK_TRY(walk_.note(enter(WICK_TRY(open(top, Branch(top.capability, "."))))));
     while (!levels_.empty()) {
-      const std::optional<Entry> entry = WICK_TRY(next_in(levels_.back()));
-      if (entry) {
-        WICK_TRY(write_entry(*entry, levels_.back().path + '/' + entry->name));
+      const Result<std::optional<Entry>> entry = next_in(levels_.back());
+      if (!entry && levels_.size() == 1) return fail(entry.error());
+      if (!entry) WICK_TRY(walk_.pass_over(levels_.back().branch.path(), entry.error()));
+      if (entry && *entry) {
+        WICK_TRY(write_entry(**entry, levels_.back().branch));
       } else {
         levels_.pop_back();
       }
     }
-    WICK_TRY(offloaded(loop_, [&] { return tar_.finish(); }));
-    if (left_out_ == 0) return {};
-    return fail(Code::invalid, fmt::format("the rest was exported, but {} names were left out", left_out_));
+    return offloaded(loop_, [&] { return tar_.finish(); });
+  }
+
+  Result<void> conclude(Result<void> written) const {
+    return walk_.conclude(std::move(written), "the archive is not whole");
   }
 
  private:
   struct Level {
     Entry directory;
-    std::string path;
+    Branch branch;
     std::vector<Entry> page = {};
     size_t taken = 0;
   };
@@ -46,10 +55,7 @@ class Exporter {
   Result<std::optional<Entry>> next_in(Level& level) {
     if (level.taken == level.page.size()) {
       const std::string after = level.page.empty() ? "" : level.page.back().name;
-      auto page = names_.list_page(level.directory.capability, after);
-      if (!page && page.error().code == Code::not_found)
-        return std::nullopt;  // The directory was emptied and removed during the export.
-      level.page = WICK_TRY(std::move(page));
+      level.page = WICK_TRY(names_.list_page(level.directory.capability, after));
       level.taken = 0;
     }
     if (level.page.empty()) return std::nullopt;
@@ -69,32 +75,44 @@ class Exporter {
     return offloaded(loop_, [&] { return tar_.begin(entry); });
   }
 
-  Result<void> enter(const Entry& directory, const std::string& path) {
+  Result<Level> open(Entry directory, Result<Branch> branch) {
+    if (!branch) return fail(branch.error());
     WICK_TRY(require_rights(directory.capability, kRead));
-    const int64_t modified = WICK_TRY(names_.directory_time(directory.capability));
+    directory.modified = WICK_TRY(names_.directory_time(directory.capability));
+    return Level{std::move(directory), *std::move(branch)};
+  }
+
+  Result<void> enter(Level level) {
+    const Entry& directory = level.directory;
     const bool seal = directory.sealed && (levels_.empty() || !levels_.back().directory.sealed);
-    levels_.push_back({directory, path});
-    return begin({path, TarEntry::Type::directory, 0, directory.mode, modified, "", seal});
+    WICK_TRY(begin(
+        {level.branch.path(), TarEntry::Type::directory, 0, directory.mode, directory.modified, "", seal}));
+    levels_.push_back(std::move(level));
+    return {};
   }
 
-  Result<void> write_entry(const Entry& entry, const std::string& path) {
-    if (entry.kind == EntryKind::symlink) {
-      return begin({path, TarEntry::Type::symlink, 0, entry.mode, entry.modified, entry.content});
+  Result<void> write_entry(const Entry& entry, const Branch& parent) {
+    const std::string path = parent.path(entry.name);
+    if (entry.kind == EntryKind::directory) {
+      Result<Level> level = open(entry, parent.below(entry));
+      return level ? enter(*std::move(level)) : walk_.pass_over(path, level.error());
     }
+    if (const auto room = parent.require_room_below(); !room) return walk_.pass_over(path, room);
     if (entry.kind == EntryKind::file) return write_file(entry, path);
-    if (entry.kind != EntryKind::directory)
-      return leave_out(path + " is not a file, a directory or a symlink");
-    const auto is_same = [&](const Level& level) {
-      return level.directory.capability.same_object(entry.capability);
-    };
-    if (std::ranges::any_of(levels_, is_same)) return leave_out(path + " links to a directory above it");
-    Result<void> entered = enter(entry, path);
-    if (entered || !spoils_one_name(entered.error())) return entered;
-    return leave_out(path + ": " + entered.error().message);
+    if (entry.kind == EntryKind::symlink)
+      return begin({path, TarEntry::Type::symlink, 0, entry.mode, entry.modified, entry.content});
+    return walk_.pass_over(path, Error{Code::invalid, "it is not a file, a directory or a symlink"});
   }
 
-  // The header waits for the first bytes, since after it the file can no longer be left out.
+  // A file cannot be left out once its header has been written. So the header waits for the first chunk, and
+  // a file of several is read through beforehand.
   Result<void> write_file(const Entry& file, const std::string& path) {
+    Files files(client_);
+    const std::shared_ptr<void> hold = files.hold(file.file());
+    if (file.size > files::kChunkSize) {
+      const auto read = files.stream(file.file(), 0, file.size, [](const Bytes&) { return Result<void>(); });
+      if (!read) return walk_.pass_over(path, read);
+    }
     const TarEntry header{path, TarEntry::Type::file, file.size, file.mode, file.modified};
     bool begun = false;
     auto copied = copy_out(client_, file.file(), 0, file.size, progress_.bytes,
@@ -106,22 +124,17 @@ class Exporter {
       ++progress_.files;
       return begun ? copied : begin(header);
     }
+    if (!begun) return walk_.pass_over(path, copied);
     copied.error().message.insert(0, path + ": ");
-    return !begun && spoils_one_name(copied.error()) ? leave_out(copied.error().message) : copied;
-  }
-
-  Result<void> leave_out(std::string_view why) {
-    print_error(why);
-    ++left_out_;
-    return {};
+    return copied;
   }
 
   const Client& client_;
   TarWriter& tar_;
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
-  std::vector<Level> levels_;
-  size_t left_out_ = 0;
+  std::deque<Level> levels_;
+  TreeProgress walk_{print_error};
   Progress progress_{loop_};
 };
 
@@ -141,15 +154,18 @@ Result<void> export_command(Command& command) {
     const Entry top = WICK_TRY(names.lookup(target));
     if (top.kind != EntryKind::directory) return fail(Code::not_directory, "it is not a directory");
     // An earlier backup is never written over, since this one may yet fail.
-    const Descriptor output(path == "-"
-                                ? ::dup(STDOUT_FILENO)
-                                : ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    Descriptor output(path == "-" ? ::dup(STDOUT_FILENO)
+                                  : ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!output) return system_error("cannot make " + path);
     if (path == "-") command.begin_data();
     TarWriter tar = WICK_TRY(TarWriter::open(output.get()));
-    WICK_TRY(Exporter(client, tar).write_tree(top));
-    if (path != "-" && ::fsync(output.get()) != 0) return system_error("cannot write " + path);
-    return {};
+    Exporter exporter(client, tar);
+    const auto write = [&]() -> Result<void> {
+      WICK_TRY(exporter.write_tree(top));
+      if (path != "-" && ::fsync(output.get()) != 0) return system_error("cannot write " + path);
+      return close_written(std::move(output), path == "-" ? "the output" : path);
+    };
+    return exporter.conclude(write());
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/entry_output.h"
 #include "cli/file_transfer.h"
+#include "cli/temporary_files.h"
 #include "cli/with_target.h"
 #include "client/connect/text.h"
 #include "client/connect/transfers.h"
@@ -31,8 +32,8 @@ bool is_short_file(const Path& path) {
   return path != "-" && std::filesystem::file_size(path, ignored) <= kShortTransfer;
 }
 
-Result<void> print_file(Command& command, const Client& client, const File& file, uint64_t offset,
-                        uint64_t size, uint64_t& copied) {
+Result<void> write_range(Command& command, const Client& client, const File& file, uint64_t offset,
+                         uint64_t size, uint64_t& copied) {
   const auto print = [&](std::string_view bytes) {
     command.begin_data();
     return write_out(bytes);
@@ -53,6 +54,14 @@ Result<void> print_file(Command& command, const Client& client, const File& file
   for (const Bytes& piece : pieces)
     WICK_TRY(offloaded(client.session.loop(), [&] { return print(piece.view()); }));
   return {};
+}
+
+Result<void> print_file(Command& command, const Client& client, const File& file, uint64_t offset,
+                        uint64_t size, uint64_t& copied) {
+  WICK_TRY(write_range(command, client, file, offset, size, copied));
+  // Closing a copy of the descriptor has a file system say whether it takes the bytes.
+  return offloaded(client.session.loop(),
+                   [] { return close_written(Descriptor(dup(STDOUT_FILENO)), "the output"); });
 }
 
 Result<void> report(const Command& command, const Progress& progress, Json fields = Json::object()) {
@@ -119,7 +128,12 @@ Result<void> put_command(Command& command) {
   command.argument("TARGET", text, "its name, or a directory to put it in");
   command.parse();
   if (!is_short_file(local)) command.time_each_step();
-  const auto body = [&](Client& client, Names&, const Target& target) -> Result<void> {
+  const auto body = [&](Client& client, Names& names, Target target) -> Result<void> {
+    if (must_be_directory(text) && (local == "-" || !is_folder(local))) {
+      const Entry directory = WICK_TRY(names.lookup(target));
+      if (directory.kind != EntryKind::directory) return fail(Code::not_directory, "it is not a directory");
+      target = {directory.capability};
+    }
     Result<void> outcome = put(command, client, local, target, recursive);
     // Tells the servers that they need not keep what a failed upload left there.
     client.session.file_cache().errands.join(client.session.loop().now() + kReleaseTime);
@@ -137,6 +151,7 @@ Result<void> get_command(Command& command) {
   command.argument("LOCAL", local, "its local name, or a folder to put it in; - for stdout");
   command.parse();
   if (std::error_code ignored; std::filesystem::is_other(local, ignored)) command.time_each_step();
+  if (local != "-") remove_temporaries_on_signal();
   const auto body = [&](Client& client, Names& names, const Target& target) -> Result<void> {
     const Entry entry = WICK_TRY(lookup_file(names, target, recursive && local != "-"));
     Progress progress(client.session.loop());

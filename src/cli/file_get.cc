@@ -7,7 +7,9 @@
 
 #include "cli/file_transfer.h"
 #include "cli/output.h"
-#include "platform/linux/descriptor.h"
+#include "cli/temporary_files.h"
+#include "client/names/branch.h"
+#include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -49,6 +51,7 @@ class Replacement {
   Replacement& operator=(const Replacement&) = delete;
   ~Replacement() {
     if (exists_) unlink(temporary_.c_str());
+    forget_temporary(temporary_);
   }
 
   Result<void> write(std::string_view bytes) {
@@ -63,6 +66,7 @@ class Replacement {
 
   Result<void> finish() {
     if (!exists_) WICK_TRY(create());
+    if (output_) WICK_TRY(close_written(std::move(output_), path_.string()));
     if (has_attributes()) WICK_TRY(set_attributes(temporary_, entry_));
     if (rename(temporary_.c_str(), path_.c_str()) != 0) return cannot_write(path_);
     exists_ = false;
@@ -74,13 +78,12 @@ class Replacement {
   bool has_attributes() const { return entry_.version != 0; }
 
   Result<void> create() {
-    if (entry_.kind == EntryKind::symlink) {
-      exists_ = symlink(entry_.content.c_str(), temporary_.c_str()) == 0;
-    } else {
+    exists_ = make_temporary(temporary_, [&] {
+      if (entry_.kind == EntryKind::symlink) return symlink(entry_.content.c_str(), temporary_.c_str()) == 0;
       const mode_t mode = has_attributes() ? S_IRUSR | S_IWUSR : DEFFILEMODE;
       output_ = Descriptor(open(temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
-      exists_ = static_cast<bool>(output_);
-    }
+      return static_cast<bool>(output_);
+    });
     return exists_ ? Result<void>() : cannot_write(path_);
   }
 
@@ -112,7 +115,7 @@ Result<void> make_writable_folder(const Path& path, bool is_top) {
   struct stat status = {};
   if (errno != EEXIST || (is_top ? stat : lstat)(path.c_str(), &status) != 0) return cannot_write(path);
   if (!S_ISDIR(status.st_mode))
-    return fail(Code::not_directory, path.string() + " is in the way of a folder");
+    return fail(Code::not_directory, (is_top ? path.string() : "it") + " is in the way of a folder");
   // An earlier copy may have left it read-only. If this fails, writing in it will say why.
   chmod(path.c_str(), status.st_mode | S_IRWXU);
   return {};
@@ -123,51 +126,38 @@ class TreeFetcher {
   TreeFetcher(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
 
   Result<void> fetch(const Entry& top, const Path& path) {
-    std::vector<Level> levels{{std::make_shared<Folder>(top, path, nullptr)}};
-    while (!levels.back().empty()) {
-      Level below;
-      WICK_TRY(parallel_for(loop_, levels.back().size(), kDirectoryWidth, [&](size_t index) {
-        Folder& folder = *levels.back()[index];
-        const Result<void> fetched = fetch_folder(folder, below);
-        folder.whole = fetched.has_value();
-        return folder.parent == nullptr ? fetched : unless_one_name(folder.path, fetched);
-      }));
-      levels.push_back(std::move(below));
-    }
-    // Modes are set from the bottom up, since a folder's mode may make it unreadable.
-    for (; !levels.empty(); levels.pop_back()) {
-      for (const auto& folder : levels.back()) {
-        if (folder->whole && folder->entry.version != 0)
-          WICK_TRY(offloaded(loop_, [&] { return set_attributes(folder->path, folder->entry); }));
-      }
-    }
-    if (skipped_ > 0)
-      return fail(Code::invalid, fmt::format("the rest was fetched, but {} names were not", skipped_));
-    return {};
+    return walk_.conclude(fetch_levels(top, path), "a part of the tree has been fetched");
   }
 
  private:
   struct Folder {
     Entry entry;
     Path path;
-    const Folder* parent;
+    Branch branch;
     bool whole = false;
   };
   using Level = std::vector<std::shared_ptr<Folder>>;
 
-  static std::optional<std::string> objection_to(const Entry& entry, const Folder& folder) {
-    if (!check_name(entry.name)) return "is no name for a local file";
-    if (entry.kind == EntryKind::other) return "is not a file, a directory or a symlink";
-    for (const Folder* above = &folder; above != nullptr; above = above->parent) {
-      if (above->entry.capability.same_object(entry.capability)) return "is a link to a directory above it";
+  Result<void> fetch_levels(const Entry& top, const Path& path) {
+    std::vector<Level> levels{{std::make_shared<Folder>(top, path, Branch(top.capability))}};
+    while (!levels.back().empty()) {
+      Level below;
+      WICK_TRY(parallel_for(loop_, levels.back().size(), kDirectoryWidth, [&](size_t index) {
+        Folder& folder = *levels.back()[index];
+        const Result<void> fetched = fetch_folder(folder, below);
+        folder.whole = fetched.has_value();
+        return folder.branch.depth() == 0 ? fetched : walk_.pass_over(folder.path.string(), fetched);
+      }));
+      levels.push_back(std::move(below));
     }
-    return std::nullopt;
-  }
-
-  Result<void> unless_one_name(const Path& path, const Result<void>& fetched) {
-    if (fetched || !spoils_one_name(fetched.error())) return fetched;
-    print_error(path.string() + ": " + fetched.error().message);
-    ++skipped_;
+    // Modes are set from the bottom up, since a folder's mode may make it unreadable.
+    for (; !levels.empty(); levels.pop_back()) {
+      for (const auto& folder : levels.back()) {
+        if (!folder->whole || folder->entry.version == 0) continue;
+        const auto set = offloaded(loop_, [&] { return set_attributes(folder->path, folder->entry); });
+        WICK_TRY(walk_.pass_over(folder->path.string(), set));
+      }
+    }
     return {};
   }
 
@@ -175,20 +165,25 @@ class TreeFetcher {
     const Capability& directory = folder.entry.capability;
     WICK_TRY(require_rights(directory, kRead));
     folder.entry.modified = WICK_TRY(names_.directory_time(directory));
-    WICK_TRY(offloaded(loop_, [&] { return make_writable_folder(folder.path, folder.parent == nullptr); }));
+    WICK_TRY(walk_.note(
+        offloaded(loop_, [&] { return make_writable_folder(folder.path, folder.branch.depth() == 0); })));
     std::vector<Entry> group;
-    WICK_TRY(names_.list({directory}, [&](const Entry& entry) -> Result<void> {
-      if (const auto objection = objection_to(entry, folder)) {
-        print_error(fmt::format("{}/{} {}", folder.path.string(), entry.name, *objection));
-        ++skipped_;
-      } else if (entry.kind == EntryKind::directory) {
-        below.push_back(std::make_shared<Folder>(entry, folder.path / entry.name, &folder));
-      } else {
-        group.push_back(entry);
+    const Result<void> listed = names_.list({directory}, [&](const Entry& entry) -> Result<void> {
+      const Path path = folder.path / entry.name;
+      if (entry.kind == EntryKind::other)
+        return walk_.pass_over(path.string(),
+                               Error{Code::invalid, "it is not a file, a directory or a symlink"});
+      if (entry.kind == EntryKind::directory) {
+        Result<Branch> branch = folder.branch.below(entry);
+        if (!branch) return walk_.pass_over(path.string(), branch.error());
+        below.push_back(std::make_shared<Folder>(entry, path, *std::move(branch)));
+        return {};
       }
+      group.push_back(entry);
       return group.size() < kGroupSize ? Result<void>() : fetch_group(folder.path, std::exchange(group, {}));
-    }));
-    return fetch_group(folder.path, group);
+    });
+    if (listed || spoils_one_name(listed.error())) WICK_TRY(fetch_group(folder.path, group));
+    return listed;
   }
 
   Result<void> fetch_group(const Path& folder, const std::vector<Entry>& entries) {
@@ -201,7 +196,7 @@ class TreeFetcher {
       const Entry& entry = entries[index];
       const Semaphore::Held slot = entry.size > 16 * kSmallFile ? large_slots_.acquire() : Semaphore::Held();
       const Path path = folder / entry.name;
-      return unless_one_name(path, replace(client_, entry, path, progress_));
+      return walk_.pass_over(path.string(), replace(client_, entry, path, progress_));
     });
   }
 
@@ -210,10 +205,15 @@ class TreeFetcher {
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
-  size_t skipped_ = 0;
+  TreeProgress walk_{print_error};
 };
 
 }  // namespace
+
+Result<void> close_written(Descriptor output, std::string_view name) {
+  if (close(output.release()) != 0) return system_error(fmt::format("cannot write {}", name));
+  return {};
+}
 
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write) {
@@ -230,14 +230,15 @@ Result<void> get_file(const Client& client, const Entry& entry, const Path& loca
   if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
     return replace(client, entry, local, progress);
   // A device, a pipe or a symlink that the user named is written to, as cp would.
-  const Descriptor output = WICK_TRY(offloaded(client.session.loop(), [&]() -> Result<Descriptor> {
+  Descriptor output = WICK_TRY(offloaded(client.session.loop(), [&]() -> Result<Descriptor> {
     Descriptor opened(open(local.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, DEFFILEMODE));
     if (!opened) return cannot_write(local);
     return opened;
   }));
   ++progress.files;
-  return copy_counted(client, entry, progress,
-                      [&](std::string_view bytes) { return write_all(output.get(), bytes); });
+  WICK_TRY(copy_counted(client, entry, progress,
+                        [&](std::string_view bytes) { return write_all(output.get(), bytes); }));
+  return offloaded(client.session.loop(), [&] { return close_written(std::move(output), local.string()); });
 }
 
 Result<void> get_tree(const Client& client, const Entry& entry, const Path& local, Progress& progress) {

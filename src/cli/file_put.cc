@@ -9,7 +9,7 @@
 #include "cli/local_file.h"
 #include "cli/output.h"
 #include "client/files/hash_tree.h"
-#include "platform/linux/descriptor.h"
+#include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -76,35 +76,41 @@ class TreeSaver {
   TreeSaver(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
 
   Result<void> save(const Path& folder, const Target& target) {
-    const Local top = WICK_TRY(offloaded(loop_, [&] { return describe_folder(folder); }));
-    losses_.add(top);
-    std::vector<std::vector<Folder>> levels{{{top, target}}};
-    while (!levels.back().empty()) {
-      std::vector<Folder> below;
-      WICK_TRY(for_each(levels.back(), kDirectoryWidth,
-                        [&](const Folder& one) { return save_folder(one, below); }));
-      levels.push_back(std::move(below));
-    }
-    // Directories' times are set last and from the bottom up, since changing a name changes its directory's
-    // time.
-    for (; !levels.empty(); levels.pop_back()) {
-      WICK_TRY(for_each(levels.back(), kFileWidth, [&](const Folder& one) -> Result<void> {
-        if (!one.target.names.empty()) WICK_TRY(names_.set_attributes(one.target, one.local.attributes()));
-        return {};
-      }));
-    }
-    if (const std::string lost = losses_.text(); !lost.empty()) print_error(lost);
-    if (skipped_ > 0)
-      return fail(Code::invalid,
-                  "the rest was saved, but " + std::to_string(skipped_) + " special files were not");
-    return {};
+    return walk_.conclude_with(save_levels(folder, target), "a part of the tree may have been saved");
   }
 
  private:
   struct Folder {
     Local local;
     Target target;
+    bool whole = false;
   };
+
+  Result<void> save_levels(const Path& folder, const Target& target) {
+    const Local top = WICK_TRY(offloaded(loop_, [&] { return describe_folder(folder); }));
+    losses_.add(top);
+    std::vector<std::vector<Folder>> levels{{{top, target}}};
+    while (!levels.back().empty()) {
+      std::vector<Folder> below;
+      WICK_TRY(for_each(levels.back(), kDirectoryWidth, [&](Folder& one) {
+        const Result<void> saved = save_folder(one, below);
+        one.whole = saved.has_value();
+        return levels.size() == 1 ? saved : walk_.pass_over(one.local.path.string(), saved);
+      }));
+      levels.push_back(std::move(below));
+    }
+    // Directories' times are set last and from the bottom up, since changing a name changes its directory's
+    // time.
+    for (; !levels.empty(); levels.pop_back()) {
+      WICK_TRY(for_each(levels.back(), kFileWidth, [&](const Folder& one) -> Result<void> {
+        if (!one.whole || one.target.names.empty()) return {};
+        const auto set = walk_.note(names_.set_attributes(one.target, one.local.attributes()));
+        return set ? Result<void>() : walk_.pass_over(one.local.path.string(), set.error());
+      }));
+    }
+    if (const std::string lost = losses_.text(); !lost.empty()) print_error(lost);
+    return {};
+  }
 
   template <typename Items, typename Body>
   Result<void> for_each(Items&& items, size_t width, Body body) {
@@ -114,12 +120,15 @@ class TreeSaver {
   // Returns the directory, and whether this call made it.
   Result<std::pair<Capability, bool>> make_directory(const Folder& folder) {
     Result<Entry> entry = fail(Code::exists);
-    if (!folder.target.names.empty()) entry = names_.mkdir(folder.target, folder.local.attributes());
+    if (!folder.target.names.empty())
+      entry = walk_.note(names_.mkdir(folder.target, folder.local.attributes()));
     const bool is_new = entry.has_value();
     if (!entry && entry.error().code == Code::exists) entry = names_.lookup(folder.target);
     if (!entry) return fail(entry.error());
-    if (entry->kind == EntryKind::directory) return std::pair(entry->capability, is_new);
-    return fail(Code::not_directory, "the folder " + folder.local.path.string() + " would replace a file");
+    if (entry->kind != EntryKind::directory)
+      return fail(Code::not_directory, "the folder " + folder.local.path.string() + " would replace a file");
+    WICK_TRY(require_rights(entry->capability, kWrite));
+    return std::pair(entry->capability, is_new);
   }
 
   // Removes from `all` the files that the directory already has. If it cannot be listed, all of them stay.
@@ -132,8 +141,7 @@ class TreeSaver {
     WICK_TRY(for_each(all, kLargeFilesAtOnce, [&](Local& local) -> Result<void> {
       const auto entry = saved.find(local.path.filename());
       const bool saveable = S_ISREG(local.status.st_mode) || S_ISLNK(local.status.st_mode);
-      if (saveable && entry != saved.end() && WICK_TRY(is_unchanged(loop_, local, entry->second)))
-        local.path.clear();
+      if (saveable && entry != saved.end() && is_unchanged(client_, local, entry->second)) local.path.clear();
       return {};
     }));
     progress_.unchanged += std::erase_if(all, [](const Local& local) { return local.path.empty(); });
@@ -142,18 +150,21 @@ class TreeSaver {
 
   Result<void> save_folder(const Folder& folder, std::vector<Folder>& below) {
     std::vector<Local> all = WICK_TRY(offloaded(loop_, [&] { return list_folder(folder.local.path); }));
-    for (const Local& local : all) losses_.add(local);
+    for (const Local& local : all) {
+      if (!local.fault) losses_.add(local);
+    }
     const auto [directory, is_new] = WICK_TRY(make_directory(folder));
     if (!is_new) WICK_TRY(drop_unchanged(directory, all));
     std::vector<std::vector<Local>> batches;
     std::vector<Local> large;
     for (Local& local : all) {
       const mode_t mode = local.status.st_mode;
-      if (S_ISDIR(mode)) {
+      if (!S_ISDIR(mode) && !S_ISREG(mode) && !S_ISLNK(mode) && !local.fault)
+        local.fault = Error{Code::invalid, "it is not a file, a folder or a symlink"};
+      if (local.fault) {
+        WICK_TRY(walk_.pass_over(local.path.string(), *local.fault));
+      } else if (S_ISDIR(mode)) {
         below.push_back({local, {directory, {local.path.filename()}}});
-      } else if (!S_ISREG(mode) && !S_ISLNK(mode)) {
-        print_error(local.path.string() + " is not a file, a folder or a symlink");
-        ++skipped_;
       } else if (local.status.st_size > kLargestBatched) {
         large.push_back(std::move(local));
       } else {
@@ -172,20 +183,33 @@ class TreeSaver {
   }
 
   Result<void> save_batch(const Capability& directory, std::span<Local> batch) {
-    std::vector<NameChange> changes(batch.size(), {"", Upload()});
-    std::vector<std::unique_ptr<Draft>> drafts(batch.size());
-    WICK_TRY(parallel_for(loop_, batch.size(), kFileWidth, [&](size_t index) -> Result<void> {
-      Local& local = batch[index];
+    std::vector<NameChange> changes;
+    std::vector<std::unique_ptr<Draft>> drafts;
+    const auto prepare = [&](Local& local) -> Result<void> {
       NameChange::Action action = NameChange::Symlink{local.points_to};
       if (!S_ISLNK(local.status.st_mode)) {
-        drafts[index] = WICK_TRY(read_into_draft(client_, local, progress_, false));
-        action = WICK_TRY(drafts[index]->upload());
+        std::unique_ptr<Draft> draft = WICK_TRY(read_into_draft(client_, local, progress_, false));
+        action = WICK_TRY(draft->upload());
+        drafts.push_back(std::move(draft));
       }
-      changes[index] = {local.path.filename(), std::move(action), local.attributes()};
+      changes.push_back({local.path.filename(), std::move(action), local.attributes()});
       return {};
-    }));
-    WICK_TRY(names_.change(directory, changes));
-    return {};
+    };
+    WICK_TRY(for_each(batch, kFileWidth,
+                      [&](Local& local) { return walk_.pass_over(local.path.string(), prepare(local)); }));
+    return name_all(directory, changes, batch.front().path.parent_path());
+  }
+
+  // A batch is all or nothing, so one name that is refused has the others go one by one.
+  Result<void> name_all(const Capability& directory, std::span<const NameChange> changes,
+                        const Path& folder) {
+    if (changes.empty()) return {};
+    const auto named = walk_.note(names_.change(directory, changes));
+    if (named) return {};
+    if (changes.size() == 1 || !spoils_one_name(named.error()))
+      return walk_.pass_over((folder / changes.front().name).string(), named.error());
+    return for_each(changes, kFileWidth,
+                    [&](const NameChange& change) { return name_all(directory, {&change, 1}, folder); });
   }
 
   const Client& client_;
@@ -195,7 +219,7 @@ class TreeSaver {
   Semaphore batch_slots_{loop_, kBatchesAtOnce};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
   Losses losses_;
-  size_t skipped_ = 0;
+  TreeProgress walk_{print_error};
 };
 
 // Checks that the directory exists, since a large save would otherwise find that out only at its end.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "platform/linux/descriptor.h"
 #include "wick/names.h"
 #include "wick/threads.h"
 
@@ -30,12 +31,8 @@ class Progress {
   Threads threads_;
 };
 
-// Whether the error is about one name of a tree, such as a link to what has been revoked or removed, so that
-// the other names are still worth copying.
-inline bool spoils_one_name(const Error& error) {
-  return error.code == Code::bad_capability || error.code == Code::denied || error.code == Code::not_found ||
-         error.code == Code::corrupt;
-}
+// Closes a file that has been written. NFS and Wick's own mount may refuse its bytes only now.
+Result<void> close_written(Descriptor output, std::string_view name);
 
 // Hands a range of the file to `write`, which runs off the loop, and adds its bytes to `copied`.
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,

@@ -3,6 +3,7 @@
 
 #include "cli/entry_output.h"
 #include "cli/with_target.h"
+#include "client/names/trees.h"
 
 namespace wick::cli {
 
@@ -52,8 +53,7 @@ Result<void> restore_command(Command& command) {
       const Entry entry = WICK_TRY(names.restore(target, version));
       return command.json() ? print_json(entry_json(entry)) : print_line(entry_line(entry));
     }
-    const int64_t since = within ? client.session.loop().wall_time() - within->count() : 0;
-    const uint64_t restored = WICK_TRY(names.restore_tree(target, since));
+    const uint64_t restored = WICK_TRY(trees::restore(client, target, within, print_error));
     return command.json() ? print_json({{"restored", restored}})
                           : print_line(fmt::format("names restored: {}", restored));
   });
@@ -66,8 +66,8 @@ Result<void> forget_command(Command& command) {
   command.argument("TARGET", text, "a name, which need not exist now");
   command.parse();
   if (recursive) command.time_each_step();
-  return with_target(command, text, [&](Client&, Names& names, const Target& target) {
-    return names.forget(target, recursive);
+  return with_target(command, text, [&](Client& client, Names& names, const Target& target) {
+    return recursive ? trees::forget(client, target, print_error) : names.forget(target);
   });
 }
 

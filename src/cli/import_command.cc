@@ -1,8 +1,13 @@
 // `wick import`: a tar stream into a directory. The stream is read in order while earlier files are still
 // being saved, and a file gets its name only once all of it has been read.
+//
+// It never removes or hides a directory. One that is sealed in the archive is sealed only if the import has
+// made it. Where nothing can be changed, it checks that the names are there already.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <ranges>
 #include <set>
@@ -11,7 +16,8 @@
 #include "cli/output.h"
 #include "cli/tar.h"
 #include "cli/with_target.h"
-#include "platform/linux/descriptor.h"
+#include "client/names/scaffold.h"
+#include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -21,18 +27,21 @@ using Type = TarEntry::Type;
 using Place = std::vector<std::string>;  // The names from the top.
 
 constexpr size_t kSavedAtOnce = 64;
+constexpr size_t kComparedAtOnce = 1 << 20;
 
-Result<Place> place_of(const std::string& path) {
+Place place_of(const std::string& path) {
   Place place;
   for (const auto piece : std::views::split(path, '/')) {
     const std::string name(piece.begin(), piece.end());
-    if (name.empty() || name == ".") continue;
-    if (name == "..") return fail(Code::invalid, "it would lie outside the target");
-    WICK_TRY(check_name(name));
-    place.push_back(name);
+    if (!name.empty() && name != ".") place.push_back(name);
   }
-  if (place.size() > kMaxPathDepth) return fail(Code::name_too_long, "it lies too deep");
   return place;
+}
+
+Result<void> check_place(const Place& place) {
+  if (place.size() > kMaxPathDepth) return fail(Code::name_too_long, "it lies too deep");
+  for (const std::string& name : place) WICK_TRY(check_name(name));
+  return {};
 }
 
 NameOptions attributes_of(const TarEntry& entry) { return {.mode = entry.mode, .modified = entry.modified}; }
@@ -42,124 +51,241 @@ class Importer {
   Importer(const Client& client, Target top, TarReader& tar)
       : client_(client), top_(std::move(top)), tar_(tar) {}
 
-  Result<void> read_all() {
-    directories_[{}] = {WICK_TRY(names_.mkdir_with_parents(top_)).capability};
-    while (outcome_) {
-      auto entry = offloaded(loop_, [&] { return tar_.next(); });
-      if (!entry) outcome_ = fail(entry.error());
-      if (!entry || !*entry) break;
-      note(**entry, take(**entry));
-    }
+  Result<void> import() {
+    read_all();
     savers_.join();
-    WICK_TRY(outcome_);
-    // Directories' times are set last and from the bottom up, since changing a name changes its directory's
+    if (outcome_ && directories_.empty()) outcome_ = open({}, top_, nullptr, false);
+    // Directories are finished last and from the bottom up, since changing a name changes its directory's
     // time.
-    for (const auto& [place, directory] : std::views::reverse(directories_)) {
-      if (directory.entry) WICK_TRY(finish_directory(place, *directory.entry));
+    for (auto& [place, directory] : std::views::reverse(directories_)) {
+      Result<void> finished = outcome_ ? finish(directory) : outcome_;
+      if (!finished && directory.scaffold) finished = fail(directory.scaffold->abandon(finished.error()));
+      if (outcome_) {
+        settle(path_of(place), finished);
+      } else {
+        outcome_ = finished;
+      }
     }
-    if (left_out_ == 0) return {};
-    return fail(Code::invalid,
-                fmt::format("the rest was imported, but {} special files were not", left_out_));
+    return walk_.conclude_with(outcome_, "a part of the archive may have been imported");
   }
 
  private:
   struct Directory {
-    Capability capability;
+    Target target;
+    Result<Capability> capability = Capability();  // Or why all that the archive has in it is passed over.
     std::optional<TarEntry> entry = std::nullopt;
+    bool sealed = false;
+    bool to_be_sealed = false;
+    std::optional<Scaffold> scaffold = std::nullopt;  // At the top of a tree that is to be sealed.
   };
 
-  void note(const TarEntry& entry, const Result<void>& result) {
-    if (outcome_ && !result) outcome_ = fail(result.error().code, entry.path + ": " + result.error().message);
+  static std::string path_of(const Place& place) { return fmt::format("./{}", fmt::join(place, "/")); }
+
+  void read_all() {
+    while (outcome_) {
+      auto entry = offloaded(loop_, [&] { return tar_.next(); });
+      if (!entry) stop({}, entry.error());
+      if (!entry || !*entry) return;
+      const Place place = place_of((*entry)->path);
+      if (std::ranges::count(place, "..") != 0)
+        return stop((*entry)->path, {Code::invalid, "it would lie outside the target"});
+      const Result<void> taken = take(**entry, place);
+      if (!taken) passed_over_.insert(place);
+      settle((*entry)->path, taken);
+    }
   }
 
-  // Makes the directories above it that the stream has not named.
-  Result<Target> target_of(const Place& place) {
-    Target target = top_;
+  void stop(const std::string& path, const Error& error) {
+    if (outcome_) outcome_ = fail(error.code, path.empty() ? error.message : path + ": " + error.message);
+  }
+
+  void settle(const std::string& path, const Result<void>& result) {
+    if (outcome_ && !walk_.pass_over(path, result)) stop(path, result.error());
+  }
+
+  // Also opens the directories above it that the stream has not named. Null for the top.
+  Result<const Directory*> parent_of(const Place& place) {
+    const Directory* parent = nullptr;
+    if (!place.empty()) {
+      if (const auto found = directories_.find({place.begin(), place.end() - 1}); found != directories_.end())
+        return &found->second;
+    }
     for (Place above; const std::string& name : place) {
-      auto found = directories_.find(above);
-      if (found == directories_.end())
-        found = directories_.emplace(above, WICK_TRY(make_directory(target))).first;
-      target = {found->second.capability, {name}};
+      if (!directories_.contains(above)) WICK_TRY(open_below(parent, above, false));
+      parent = &directories_.at(above);
+      if (!parent->capability) break;
       above.push_back(name);
     }
-    return target;
+    return parent;
   }
 
-  Result<Directory> make_directory(const Target& target) {
-    return Directory{WICK_TRY(names_.mkdir_with_parents(target)).capability};
+  Result<void> open_below(const Directory* parent, const Place& place, bool sealed) {
+    if (parent != nullptr) return open(place, {*parent->capability, {place.back()}}, parent, sealed);
+    Result<void> opened = open(place, top_, nullptr, sealed);
+    if (!opened) stop({}, opened.error());
+    return opened;
   }
 
-  Result<void> take(const TarEntry& entry) {
-    const Place place = WICK_TRY(place_of(entry.path));
+  Result<void> open(const Place& place, const Target& target, const Directory* parent, bool sealed) {
+    Directory& directory = directories_.try_emplace(place, target).first->second;
+    directory.to_be_sealed = parent != nullptr && parent->to_be_sealed;
+    const Result<Entry> found = find_or_make(directory, sealed);
+    if (!found) {
+      directory.capability = fail(found.error());
+      return fail(found.error());
+    }
+    directory.capability = found->capability;
+    directory.sealed = found->sealed;
+    return {};
+  }
+
+  Result<Entry> find_or_make(Directory& directory, bool sealed) {
+    Target& target = directory.target;
+    if (directory.to_be_sealed) {
+      const NameChange change{target.names.back(), NameChange::MakeDirectory{.with_parent = true}};
+      WICK_TRY(names_.change(target.start, {&change, 1}));
+      return names_.lookup(target);
+    }
+    if (sealed && !target.names.empty()) {
+      const Result<Entry> found = names_.lookup(target);
+      if (!found && found.error().code != Code::not_found) return found;
+      if (!found) {
+        const Target above{target.start, {target.names.begin(), target.names.end() - 1}};
+        const Capability parent = WICK_TRY(walk_.note(names_.mkdir_with_parents(above))).capability;
+        target = directory.scaffold.emplace(client_, parent, target.names.back()).place();
+        directory.to_be_sealed = true;
+        return directory.scaffold->make(std::nullopt);
+      }
+    }
+    return walk_.note(names_.mkdir_with_parents(target));
+  }
+
+  Result<void> take(const TarEntry& entry, const Place& place) {
+    WICK_TRY(check_place(place));
+    if (entry.type == Type::special) return fail(Code::invalid, "it is not a file, a directory or a link");
     // If the archive has two entries for one name, the later must win, so it waits for the earlier to be
     // saved.
     saved_.wait_for([&] { return !saving_.contains(place) && saving_.size() < kSavedAtOnce; });
-    const Target target = WICK_TRY(target_of(place));
-    switch (entry.type) {
-      case Type::directory:
-        if (!directories_.contains(place)) directories_.emplace(place, WICK_TRY(make_directory(target)));
-        directories_[place].entry = entry;
-        break;
-      case Type::file:
-        in_background(entry, place, [=, this, draft = WICK_TRY(read_draft(entry.size))]() -> Result<Entry> {
-          return names_.save(target, WICK_TRY(draft->upload()), attributes_of(entry));
-        });
-        break;
-      case Type::symlink:
-        in_background(entry, place,
-                      [=, this] { return names_.symlink(target, entry.link, attributes_of(entry)); });
-        break;
-      case Type::hard_link:
-        return link(entry, target);
-      case Type::special:
-        print_error(entry.path + " is not a file, a directory or a link");
-        ++left_out_;
+    passed_over_.erase(place);
+    const Directory* parent = WICK_TRY(parent_of(place));
+    // The directory has been reported already.
+    if (parent != nullptr && !parent->capability) return {};
+    if (entry.type == Type::directory) {
+      if (!directories_.contains(place)) WICK_TRY(open_below(parent, place, entry.sealed));
+      directories_.at(place).entry = entry;
+      return {};
     }
+    if (parent == nullptr) return fail(Code::is_directory, "it would replace the target");
+    const Target target{*parent->capability, {place.back()}};
+    if (entry.type == Type::hard_link) return link(entry, target);
+    if (!target.start.allows(kWrite)) return require_same(entry, target);
+    if (entry.type == Type::symlink) {
+      in_background(entry, place,
+                    [=, this] { return names_.symlink(target, entry.link, attributes_of(entry)); });
+      return {};
+    }
+    in_background(entry, place, [=, this, draft = WICK_TRY(read_draft(entry))]() -> Result<Entry> {
+      return names_.save(target, WICK_TRY(draft->upload()), attributes_of(entry));
+    });
     return {};
   }
 
   Result<void> link(const TarEntry& entry, const Target& target) {
-    const Place original = WICK_TRY(place_of(entry.link));
+    const Place original = place_of(entry.link);
+    WICK_TRY(check_place(original));
     saved_.wait_for([&] { return !saving_.contains(original); });
-    const Entry found = WICK_TRY(names_.lookup(WICK_TRY(target_of(original))));
+    const Directory* parent = WICK_TRY(parent_of(original));
+    if (parent == nullptr || !parent->capability || passed_over_.contains(original))
+      return fail(Code::not_found, "it is a hard link to a name that was passed over");
+    const Entry found = WICK_TRY(names_.lookup({*parent->capability, {original.back()}}));
     if (found.kind == EntryKind::directory)
       return fail(Code::is_directory, "it is a hard link to a directory");
-    WICK_TRY(found.kind == EntryKind::symlink ? names_.symlink(target, found.content, attributes_of(entry))
-                                              : names_.link(target, found.capability, attributes_of(entry)));
+    // Unlike a save, a link would take the place of a link to a directory.
+    if (const auto old = names_.lookup(target); old && old->kind == EntryKind::directory)
+      return fail(Code::is_directory, "it would replace a directory");
+    WICK_TRY(walk_.note(found.kind == EntryKind::symlink
+                            ? names_.symlink(target, found.content, attributes_of(entry))
+                            : names_.link(target, found.capability, attributes_of(entry))));
     return {};
   }
 
-  Result<std::shared_ptr<Draft>> read_draft(uint64_t size) {
+  // A broken stream stops the import, whatever its error.
+  Result<std::optional<TarReader::Block>> read_block(const TarEntry& entry) {
+    auto block = offloaded(loop_, [&] { return tar_.read(); });
+    if (block && *block && (*block)->offset + (*block)->bytes.size() > entry.size)
+      block = fail(Code::corrupt, "it has more bytes than its header says");
+    if (!block) stop(entry.path, block.error());
+    return block;
+  }
+
+  Result<std::shared_ptr<Draft>> read_draft(const TarEntry& entry) {
     std::shared_ptr<Draft> draft = Files(client_).draft();
-    WICK_TRY(draft->truncate(size));
-    while (const auto block = WICK_TRY(offloaded(loop_, [&] { return tar_.read(); }))) {
+    WICK_TRY(draft->truncate(entry.size));
+    while (const auto block = WICK_TRY(read_block(entry))) {
       WICK_TRY(draft->write(block->offset, block->bytes));
       progress_.bytes += block->bytes.size();
     }
-    if (draft->size() != size) return fail(Code::corrupt, "it has more bytes than its header says");
     ++progress_.files;
     return draft;
+  }
+
+  Result<void> require_same(const TarEntry& entry, const Target& target) {
+    const Result<Entry> found = names_.lookup(target);
+    if (!found && found.error().code != Code::not_found) return fail(found.error());
+    if (found && entry.type == Type::symlink && found->kind == EntryKind::symlink &&
+        found->content == entry.link)
+      return {};
+    if (found && entry.type == Type::file && found->kind == EntryKind::file && found->size == entry.size &&
+        WICK_TRY(has_same_bytes(entry, found->file())))
+      return {};
+    return fail(Code::denied, fmt::format("it {} in a directory that is sealed or read-only",
+                                          found ? "is different" : "is missing"));
+  }
+
+  Result<bool> has_same_bytes(const TarEntry& entry, const File& file) {
+    Files files(client_);
+    for (uint64_t offset = 0;;) {
+      const auto block = WICK_TRY(read_block(entry));
+      for (const uint64_t end_of_hole = block ? block->offset : entry.size; offset < end_of_hole;) {
+        const Bytes hole =
+            WICK_TRY(files.read(file, offset, std::min<uint64_t>(end_of_hole - offset, kComparedAtOnce)));
+        if (hole.view().find_first_not_of('\0') != std::string_view::npos) return false;
+        offset += hole.size();
+      }
+      if (!block) return true;
+      if (WICK_TRY(files.read(file, block->offset, block->bytes.size())).view() != block->bytes) return false;
+      offset = block->offset + block->bytes.size();
+    }
   }
 
   void in_background(const TarEntry& entry, const Place& place, std::function<Result<Entry>()> save) {
     saving_.insert(place);
     savers_.spawn([=, this, save = std::move(save)] {
-      if (const auto saved = save(); !saved) note(entry, fail(saved.error()));
+      if (const auto saved = walk_.note(save()); !saved) {
+        passed_over_.insert(place);
+        settle(entry.path, fail(saved.error()));
+      }
       saving_.erase(place);
       saved_.notify_all();
     });
   }
 
-  Result<void> finish_directory(const Place& place, const TarEntry& entry) {
-    const Target target = WICK_TRY(target_of(place));
-    if (target.names.empty()) return {};
-    WICK_TRY(names_.set_attributes(target, attributes_of(entry)));
-    if (!entry.sealed) return {};
-    Target aside = target;
-    aside.names.back() = fmt::format(".wick-{:016x}", loop_.random_below(UINT64_MAX));
-    WICK_TRY(names_.rename(target, aside));
-    WICK_TRY(names_.seal(aside, target));
-    return names_.remove_tree(aside);
+  Result<void> finish(Directory& directory) {
+    if (!directory.capability) return {};
+    const Target& target = directory.target;
+    if (directory.entry && !target.names.empty() && directory.capability->allows(kWrite))
+      WICK_TRY(names_.set_attributes(target, attributes_of(*directory.entry)));
+    if (directory.to_be_sealed) return seal(directory);
+    if (!directory.entry || !directory.entry->sealed || directory.sealed) return {};
+    return fail(Code::exists,
+                "it was there already, so it has been added to, and is not sealed as in the archive");
+  }
+
+  Result<void> seal(Directory& directory) {
+    const NameChange change{directory.target.names.back(), NameChange::Seal{}};
+    WICK_TRY(names_.change(directory.target.start, {&change, 1}));
+    if (directory.scaffold) WICK_TRY(directory.scaffold->finish());
+    return {};
   }
 
   const Client& client_;
@@ -169,9 +295,10 @@ class Importer {
   Names names_{client_};
   std::map<Place, Directory> directories_;
   std::set<Place> saving_;
+  std::set<Place> passed_over_;
   Signal saved_{loop_};
   Result<void> outcome_;
-  size_t left_out_ = 0;
+  TreeProgress walk_{print_error};
   Progress progress_{loop_};
   Threads savers_{loop_};
 };
@@ -188,7 +315,7 @@ Result<void> import_command(Command& command) {
   if (!input) return system_error("cannot read " + path);
   TarReader tar = WICK_TRY(TarReader::open(input.get()));
   return with_target(command, text, [&](Client& client, Names&, const Target& target) {
-    return Importer(client, target, tar).read_all();
+    return Importer(client, target, tar).import();
   });
 }
 

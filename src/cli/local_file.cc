@@ -2,19 +2,17 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "client/files/content.h"
+#include <algorithm>
+
 #include "platform/linux/descriptor.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
 namespace {
-
-Duration since_epoch(const timespec& time) {
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // SELinux labels every file, and its label is the machine's own.
 bool has_extended_attributes(const Path& path) {
@@ -24,24 +22,30 @@ bool has_extended_attributes(const Path& path) {
   return size < 0 ? errno == ERANGE : size > 0 && std::string_view(names.data()) != kLabel;
 }
 
-// Whether the file's time shows that its content is unchanged. A time that Linux set itself, to the
-// nanosecond, does. One that was set by hand, as by `cp -p` or `touch`, or that is rounded to the second,
-// does not.
-bool has_telling_time(const struct stat& status) {
-  return status.st_mtim.tv_nsec != 0 && since_epoch(status.st_ctim) == since_epoch(status.st_mtim);
-}
-
-Result<std::vector<files::Hash>> hash_chunks(const Path& path) {
-  const Descriptor input(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!input) return system_error("cannot open " + path.string());
-  std::vector<char> chunk(files::kChunkSize);
-  std::vector<files::Hash> hashes;
-  while (const size_t size = WICK_TRY(read_up_to(input.get(), chunk, path)))
-    hashes.push_back(files::sha256({chunk.data(), size}));
-  return hashes;
+// Reading the saved file back also shows that it has not been lost or revoked.
+Result<void> compare_bytes(const Client& client, const Path& path, const File& saved) {
+  Loop& loop = client.session.loop();
+  const Descriptor input =
+      offloaded(loop, [&] { return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)); });
+  if (!input) return fail(Code::io);
+  std::string buffer;
+  // With no bytes, it expects the end of the file.
+  const auto expect = [&](std::string_view bytes) -> Result<void> {
+    buffer.resize(std::max<size_t>(bytes.size(), 1));
+    buffer.resize(WICK_TRY(offloaded(loop, [&] { return read_up_to(input.get(), buffer, path); })));
+    return buffer == bytes ? Result<void>() : fail(Code::version_conflict);
+  };
+  WICK_TRY(
+      Files(client).stream(saved, 0, saved.size, [&](const Bytes& bytes) { return expect(bytes.view()); }));
+  return expect({});
 }
 
 }  // namespace
+
+Duration since_epoch(const timespec& time) {
+  constexpr time_t kFurthest = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
+  return std::chrono::seconds(std::clamp(time.tv_sec, -kFurthest, kFurthest)) + Duration(time.tv_nsec);
+}
 
 NameOptions Local::attributes() const {
   return {.mode = status.st_mode & ALLPERMS, .modified = since_epoch(status.st_mtim).count()};
@@ -58,28 +62,37 @@ Result<std::vector<Local>> list_folder(const Path& folder) {
   std::error_code error;
   for (std::filesystem::directory_iterator at(folder, error); at != decltype(at)(); at.increment(error)) {
     Local local{.path = at->path(), .has_extended_attributes = has_extended_attributes(at->path())};
-    if (lstat(local.path.c_str(), &local.status) != 0)
-      return system_error("cannot read " + local.path.string());
-    if (S_ISLNK(local.status.st_mode)) local.points_to = std::filesystem::read_symlink(local.path, error);
-    if (error) break;
+    std::error_code unread;
+    if (lstat(local.path.c_str(), &local.status) != 0) unread.assign(errno, std::generic_category());
+    if (S_ISLNK(local.status.st_mode)) local.points_to = std::filesystem::read_symlink(local.path, unread);
+    if (unread) local.fault = system_error("cannot read " + local.path.string(), unread.value()).error();
     found.push_back(std::move(local));
   }
   if (error) return system_error("cannot list " + folder.string(), error.value());
   return found;
 }
 
+ssize_t read_some(int descriptor, std::span<char> buffer) {
+  for (;;) {
+    const ssize_t got = read(descriptor, buffer.data(), buffer.size());
+    if (got >= 0 || (errno != EINTR && errno != EAGAIN)) return got;
+    pollfd waiting{descriptor, POLLIN, 0};
+    poll(&waiting, 1, -1);
+  }
+}
+
 Result<size_t> read_up_to(int descriptor, std::span<char> buffer, const Path& path) {
   size_t filled = 0;
   while (filled < buffer.size()) {
-    const ssize_t got = read(descriptor, &buffer[filled], buffer.size() - filled);
+    const ssize_t got = read_some(descriptor, buffer.subspan(filled));
     if (got == 0) break;
-    if (got < 0 && errno != EINTR) return system_error("cannot read " + path.string());
-    filled += std::max<ssize_t>(got, 0);
+    if (got < 0) return system_error("cannot read " + path.string());
+    filled += got;
   }
   return filled;
 }
 
-Result<bool> is_unchanged(Loop& loop, const Local& local, const Entry& entry) {
+bool is_unchanged(const Client& client, const Local& local, const Entry& entry) {
   const NameOptions attributes = local.attributes();
   if (entry.modified != attributes.modified) return false;
   if (S_ISLNK(local.status.st_mode))
@@ -87,12 +100,7 @@ Result<bool> is_unchanged(Loop& loop, const Local& local, const Entry& entry) {
   if (entry.kind != EntryKind::file || entry.mode != attributes.mode ||
       std::cmp_not_equal(entry.size, local.status.st_size))
     return false;
-  if (entry.size == 0 || has_telling_time(local.status)) return true;
-  const std::vector<files::Hash> hashes = WICK_TRY(offloaded(loop, [&] { return hash_chunks(local.path); }));
-  const Result<files::Content> content = files::Content::parse(entry.content);
-  if (hashes.empty() || !content) return false;
-  const std::vector<files::Chunk> nodes = files::build_nodes(loop, hashes);
-  return content->root == (nodes.empty() ? hashes.front() : nodes.back().hash);
+  return compare_bytes(client, local.path, entry.file()).has_value();
 }
 
 void Losses::add(const Local& local) {

@@ -1,4 +1,4 @@
-// What `put` knows of a local file, and how much of that Wick can store. A function here that takes no loop
+// What `put` knows of a local file, and how much of that Wick can store. A function here that takes no client
 // waits for the disk, so it must be called off the loop.
 #pragma once
 
@@ -18,18 +18,24 @@ struct Local {
   struct stat status = {};
   std::string points_to = {};
   bool has_extended_attributes = false;
+  std::optional<Error> fault = std::nullopt;  // Why its folder lists it, but no more is known of it.
 
   NameOptions attributes() const;
 };
 
+// The nearest time that Wick can store.
+Duration since_epoch(const timespec& time);
+
 Result<Local> describe_folder(const Path& folder);
 Result<std::vector<Local>> list_folder(const Path& folder);
 
+// As `read`, but it waits even on a descriptor that is not blocking.
+ssize_t read_some(int descriptor, std::span<char> buffer);
 // Fills as much of the buffer as the input has, since a pipe gives only a little at a time.
 Result<size_t> read_up_to(int descriptor, std::span<char> buffer, const Path& path);
 
 // Whether saving it would only repeat the entry.
-Result<bool> is_unchanged(Loop& loop, const Local& local, const Entry& entry);
+bool is_unchanged(const Client& client, const Local& local, const Entry& entry);
 
 // Counts what a tree has and Wick does not store.
 class Losses {

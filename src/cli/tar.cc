@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "cli/local_file.h"
+#include "cli/output.h"
 #include "wick/time.h"
 
 namespace wick::cli {
@@ -54,6 +56,14 @@ bool is_sealed(archive_entry* entry) {
   return false;
 }
 
+la_ssize_t write_block(archive* writer, void* descriptor, const void* bytes, size_t size) {
+  const Result<void> written =
+      write_all(*static_cast<int*>(descriptor), {static_cast<const char*>(bytes), size});
+  if (written) return static_cast<la_ssize_t>(size);
+  archive_set_error(writer, errno, "%s", written.error().message.c_str());
+  return ARCHIVE_FATAL;
+}
+
 std::string text_or_empty(const char* text) { return text != nullptr ? text : ""; }
 
 }  // namespace
@@ -67,8 +77,10 @@ Result<TarWriter> TarWriter::open(int descriptor) {
   archive_write_set_options(archive.get(), "hdrcharset=BINARY,xattrheader=SCHILY");
   archive_write_set_bytes_per_block(archive.get(), kBufferSize);
   archive_write_set_bytes_in_last_block(archive.get(), kTarBlock);
-  if (archive_write_open_fd(archive.get(), descriptor) != ARCHIVE_OK) return cannot_write(archive);
-  return TarWriter(std::move(archive));
+  auto output = std::make_unique<int>(descriptor);
+  if (archive_write_open(archive.get(), output.get(), nullptr, write_block, nullptr) != ARCHIVE_OK)
+    return cannot_write(archive);
+  return TarWriter(std::move(output), std::move(archive));
 }
 
 Result<void> TarWriter::begin(const TarEntry& entry) {
@@ -100,36 +112,50 @@ Result<void> TarWriter::finish() {
   return {};
 }
 
+la_ssize_t TarReader::Input::read(archive* reader, void* self, const void** bytes) {
+  Input& input = *static_cast<Input*>(self);
+  const ssize_t got = read_some(input.descriptor, input.buffer);
+  if (got < 0) {
+    archive_set_error(reader, errno, "%s", std::strerror(errno));
+    return ARCHIVE_FATAL;
+  }
+  const size_t last = std::string_view(input.buffer.data(), got).find_last_not_of('\0');
+  if (last != std::string_view::npos) input.zeros_from = input.size + static_cast<int64_t>(last) + 1;
+  input.size += got;
+  *bytes = input.buffer.data();
+  return got;
+}
+
 Result<TarReader> TarReader::open(int descriptor) {
+  auto input = std::make_unique<Input>(descriptor, std::vector<char>(kBufferSize));
   Archive archive(archive_read_new(), archive_read_free);
   archive_read_support_format_tar(archive.get());
-  if (archive_read_open_fd(archive.get(), descriptor, kBufferSize) != ARCHIVE_OK)
+  if (archive_read_open(archive.get(), input.get(), nullptr, Input::read, nullptr) != ARCHIVE_OK)
     return cannot_read(reason(archive));
-  return TarReader(std::move(archive));
+  return TarReader(std::move(input), std::move(archive));
 }
 
 Result<std::optional<TarEntry>> TarReader::next() {
   archive_entry* header = nullptr;
   const int status = archive_read_next_header(archive_.get(), &header);
   if (status == ARCHIVE_EOF) {
-    // libarchive also says this of a stream that was cut between two entries.
-    const auto end_mark =
-        archive_filter_bytes(archive_.get(), 0) - archive_read_header_position(archive_.get());
-    if (end_mark < kTarBlock) return cannot_read("it has no end mark");
+    // libarchive also says this of a stream that was cut between two entries, or after an extended header.
+    const int64_t end = archive_filter_bytes(archive_.get(), 0);
+    if (end - archive_read_header_position(archive_.get()) < kTarBlock ||
+        (end == input_->size && end - input_->zeros_from < kTarBlock))
+      return cannot_read("it has no end mark");
     return std::nullopt;
   }
   const bool kept_as_bytes = status == ARCHIVE_WARN && reason(archive_).contains("can't be converted");
   if (status != ARCHIVE_OK && !kept_as_bytes) return cannot_read(reason(archive_));
 
-  constexpr time_t kLatest = 9'000'000'000;
-  const std::chrono::seconds seconds(std::clamp(archive_entry_mtime(header), -kLatest, kLatest));
   const Type type = type_of(header);
   return TarEntry{
       text_or_empty(archive_entry_pathname(header)),
       type,
       static_cast<uint64_t>(archive_entry_size(header)),
       archive_entry_perm(header),
-      (seconds + Duration(archive_entry_mtime_nsec(header))).count(),
+      since_epoch({archive_entry_mtime(header), archive_entry_mtime_nsec(header)}).count(),
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
       is_sealed(header)};
 }

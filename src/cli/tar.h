@@ -1,10 +1,13 @@
 // Tar streams, through libarchive. Every call may wait for a pipe, so all are made off the loop.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "wick/error.h"
 
@@ -37,8 +40,10 @@ class TarWriter {
   Result<void> finish();
 
  private:
-  explicit TarWriter(Archive archive) : archive_(std::move(archive)) {}
+  TarWriter(std::unique_ptr<int> descriptor, Archive archive)
+      : descriptor_(std::move(descriptor)), archive_(std::move(archive)) {}
 
+  std::unique_ptr<int> descriptor_;
   Archive archive_;
 };
 
@@ -56,8 +61,19 @@ class TarReader {
   Result<std::optional<Block>> read();
 
  private:
-  explicit TarReader(Archive archive) : archive_(std::move(archive)) {}
+  struct Input {
+    static ssize_t read(archive* reader, void* self, const void** bytes);
 
+    int descriptor;
+    std::vector<char> buffer;
+    int64_t size = 0;        // What has been read so far.
+    int64_t zeros_from = 0;  // Where the zeros at the end of that begin.
+  };
+
+  TarReader(std::unique_ptr<Input> input, Archive archive)
+      : input_(std::move(input)), archive_(std::move(archive)) {}
+
+  std::unique_ptr<Input> input_;
   Archive archive_;
 };
 

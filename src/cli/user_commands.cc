@@ -49,6 +49,11 @@ Result<void> user_add_command(Command& command) {
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
     const Capability root = WICK_TRY(Names(client).mkdir_with_parents(home_of(client, name))).capability;
+    if (auto alive = Names(client).directory_time(root); !alive) {
+      if (is_outage(alive.error())) return fail(alive.error());
+      return fail(Code::exists,
+                  "/users/" + name + " has been revoked or destroyed; rename it with `wick mv` first");
+    }
     const auto passes = WICK_TRY(admin.add_account(name, {ObjectKind::file_pass, ObjectKind::run_pass}));
     const LoginFile login{settings.cluster.port,
                           lasting_seeds(settings.seed_names, *client.session.locator().known()),

@@ -69,7 +69,7 @@ TEST(Rights, ATreeThatHoldsARevokedDirectorySaysWhere) {
     const Result<Entry> sealed = names.seal(names.at("/top"), names.at("/copy"));
     const std::string where = "in " + quoted_name("a") + ": in " + quoted_name("b") + ": ";
     ASSERT_FALSE(removed || sealed);
-    EXPECT_TRUE(removed.error().message.starts_with(where)) << removed.error().message;
+    EXPECT_TRUE(removed.error().message.starts_with("a/b: ")) << removed.error().message;
     EXPECT_TRUE(sealed.error().message.starts_with(where)) << sealed.error().message;
   });
 }

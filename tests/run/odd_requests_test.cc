@@ -31,8 +31,9 @@ class OddUser {
       if (below(8) == 0) request.set_if_version(any_number());
       keep(stub.rename(directory, request, soon()));
     } else if (choice < 38) {
-      proto::HistoryRequest request;
+      proto::ForgetRequest request;
       request.set_name(any_name());
+      request.set_through(INT64_MAX);
       std::ignore = stub.forget(directory, request, soon());
     } else if (choice == 38) {
       if (const auto renewed = Names(client_).revoke({directory, {any_name()}})) held_.push_back(*renewed);

@@ -74,7 +74,7 @@ class Commands(ClusterTest):
         outside.mkdir()
         (self.cluster.scratch / "trap").mkdir()
         (self.cluster.scratch / "trap/inner").symlink_to(outside)
-        self.assertIn("in the way", self.cluster.error("get", "-r", "/trap", "trap"))
+        self.assertIn(b"in the way", self.cluster.run("get", "-r", "/trap", "trap", status=1).stderr)
         self.assertEqual(list(outside.iterdir()), [])
         self.cluster.run("ln", "/trap", "/trap/inner/again")
         self.assertIn(b"above it", self.cluster.run("get", "-r", "/trap", "cycle", status=1).stderr)

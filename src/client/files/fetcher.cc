@@ -190,6 +190,8 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   Bytes carried;
   const Places places = WICK_TRY(ask_catalogue(wanted, carried));
   if (!carried.empty()) return accept(wanted, carried);
+  if (WICK_TRY(holders_at(places, 0, wanted.deadline)).empty())
+    return fail(Code::corrupt, "the servers that held the file have gone");
   // A carried file may have reached its holders since they were asked.
   if (places == tried && wanted.file.size > kMaxCarriedSize)
     return fail(Code::io, "the servers that held the file have gone");

@@ -16,12 +16,23 @@ using proto::AuditReply;
 
 constexpr size_t kReadsAtOnce = 4;
 constexpr int kSuspectsInACall = 64;
+constexpr size_t kShownOfDeepPath = 256;
 
 class Checker {
  public:
   Checker(const Client& client, const NameCheckOptions& options,
           const std::function<void(const NameProblem&)>& report)
       : client_(client), options_(options), report_(report), stub_(client.session.kernel()), walk_(client) {}
+
+  // Each level takes a stack, so what lies too deep is put off, and then checked as a tree of its own.
+  Result<void> check_tree(const Capability& top) {
+    WICK_TRY(check_directory(top, "", 0));
+    while (!put_off_.empty()) {
+      for (const auto& [directory, path] : std::exchange(put_off_, {}))
+        WICK_TRY(check_directory(directory, path, 1));
+    }
+    return {};
+  }
 
   Result<void> check_directory(const Capability& directory, const std::string& path, size_t depth) {
     // A directory that moves during the walk can be met twice.
@@ -36,11 +47,14 @@ class Checker {
       const std::vector<Entry> entries = WICK_TRY(judge_page(*reply, path));
       listed += entries.size();
       WICK_TRY(read_files(entries, path));
-      WICK_TRY(walk_.descend(
-          entries, depth, [](const Entry& entry) { return entry.home; },
-          [&](const Entry& child) {
-            return check_directory(child.capability, path + '/' + child.name, depth + 1);
-          }));
+      const auto is_home = [](const Entry& entry) { return entry.home; };
+      WICK_TRY(walk_.side_by_side(entries, is_home, [&](const Entry& child) -> Result<void> {
+        if (depth < kMaxPathDepth)
+          return check_directory(child.capability, path + '/' + child.name, depth + 1);
+        put_off_.emplace_back(child.capability,
+                              fmt::format("{}.../{}", path.substr(0, kShownOfDeepPath), child.name));
+        return {};
+      }));
       if (reply->page().more() && !entries.empty()) {
         request.set_after(entries.back().name);
         continue;
@@ -152,6 +166,7 @@ class Checker {
   proto::DirectoryStub stub_;
   TreeWalk walk_;
   std::unordered_set<uint64_t> reached_;
+  std::vector<std::pair<Capability, std::string>> put_off_;  // With their paths.
 };
 
 }  // namespace
@@ -160,7 +175,7 @@ Result<NameCensus> check_names(const Client& client, const Target& top, const Na
                                const std::function<void(const NameProblem&)>& report) {
   const Capability directory = WICK_TRY(name_calls::resolve_directory(client, top.start, top.names));
   Checker checker(client, options, report);
-  WICK_TRY(checker.check_directory(directory, "", 0));
+  WICK_TRY(checker.check_tree(directory));
   if (directory.object == kRootDirectory && client.login.admin_pass) {
     WICK_TRY(for_each_name_group(
         client.session, *client.login.admin_pass, [&] { return client.deadline(); },

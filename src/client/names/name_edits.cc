@@ -13,6 +13,7 @@ constexpr size_t kRenewalsAtOnce = 32;
 struct ActionWriter {
   void operator()(const NameChange::MakeDirectory& mkdir) const {
     edit.set_mkdir(mkdir.with_parent ? NameEdit::WITH_PARENT : NameEdit::ANYWHERE);
+    edit.set_future_name(mkdir.future_name);
   }
   void operator()(const Capability& capability) const { edit.set_link(capability.wire()); }
   void operator()(const NameChange::Symlink& symlink) const { edit.set_symlink(symlink.points_to); }

@@ -2,51 +2,69 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "client/names/name_calls.h"
-#include "client/names/tree_progress.h"
+#include "client/names/scaffold.h"
 #include "client/names/tree_walk.h"
+#include "client/names/trees.h"
 
 namespace wick {
 namespace {
 
 bool is(const Error& error, Code code) { return error.code == code; }
 
-bool has_tree_to_empty(const Entry& entry) { return entry.home && !entry.sealed; }
-
 class TreeRemover {
  public:
-  explicit TreeRemover(const Client& client) : names_(client), walk_(client) {}
+  TreeRemover(const Client& client, TreeProgress& progress)
+      : names_(client), walk_(client), progress_(progress) {}
 
-  Result<void> empty(const Capability& directory, size_t depth) {
-    const auto emptied = walk_.each_page(directory, [&](std::span<const Entry> page) -> Result<void> {
-      WICK_TRY(walk_.descend(page, depth, has_tree_to_empty,
-                             [&](const Entry& child) { return empty(child.capability, depth + 1); }));
-      return remove_all(directory, page);
+  // False if a name in it was passed over.
+  Result<bool> empty(const Branch& branch) {
+    bool emptied = true;
+    const auto listed = walk_.each_page(branch.directory(), [&](std::span<const Entry> page) -> Result<void> {
+      WICK_TRY(require_rights(branch.directory(), kWrite));
+      std::set<uint64_t> ready;
+      WICK_TRY(walk_.descend(branch, page, is_own_tree, progress_, [&](const Branch& child) -> Result<void> {
+        if (WICK_TRY(empty(child))) ready.insert(child.directory().object);
+        return {};
+      }));
+      std::vector<NameChange> batch;
+      for (const Entry& entry : page) {
+        if (!is_own_tree(entry) || ready.contains(entry.capability.object))
+          batch.push_back({entry.name, Removal::sealed_tree});
+      }
+      emptied &= WICK_TRY(remove_all(branch, batch)) == page.size();
+      return {};
     });
     // A directory that was destroyed leaves an entry that can simply go.
-    return emptied || is(emptied.error(), Code::not_found) ? Result<void>() : emptied;
+    if (!listed && !is(listed.error(), Code::not_found)) return fail(listed.error());
+    return emptied;
   }
 
-  TreeProgress progress;
-
  private:
-  // Removes the entries in one batch or, if someone else is changing them too, one by one.
-  Result<void> remove_all(const Capability& directory, std::span<const Entry> entries) {
-    std::vector<NameChange> batch;
-    for (const Entry& entry : entries) batch.push_back({entry.name, Removal::sealed_tree});
-    const auto removed = progress.note(names_.change(directory, batch));
-    if (removed) return {};
-    if (!is(removed.error(), Code::not_found)) return fail(removed.error());
+  // Removes the names in one batch or, if someone else is changing them too, one by one. Counts those gone.
+  Result<size_t> remove_all(const Branch& branch, std::span<const NameChange> batch) {
+    if (batch.empty()) return 0;
+    const auto removed = progress_.note(names_.change(branch.directory(), batch));
+    if (removed) return batch.size();
+    if (!is(removed.error(), Code::not_found) && !is(removed.error(), Code::not_empty))
+      return fail(removed.error());
+    size_t gone = 0;
     for (const NameChange& change : batch) {
-      const auto one = progress.note(names_.change(directory, {&change, 1}));
-      if (!one && !is(one.error(), Code::not_found)) return fail(one.error());
+      const auto one = progress_.note(names_.change(branch.directory(), {&change, 1}));
+      if (one || is(one.error(), Code::not_found)) {
+        ++gone;
+      } else {
+        WICK_TRY(progress_.pass_over(branch.path(change.name), one.error()));
+      }
     }
-    return {};
+    return gone;
   }
 
   Names names_;
   TreeWalk walk_;
+  TreeProgress& progress_;
 };
 
 NameChange copy_of(const Entry& entry) {
@@ -56,28 +74,16 @@ NameChange copy_of(const Entry& entry) {
   return change;
 }
 
-// Copies a tree from the bottom up, sealing each directory once it is full.
+// Copies a tree from the bottom up, sealing each directory once it is full. It passes over nothing.
 class Sealer {
  public:
   Sealer(const Client& client, const Capability& copy) : names_(client), walk_(client), copy_(copy) {}
 
-  struct Ancestors {
-    Capability directory;
-    const Ancestors* parent = nullptr;
-    size_t depth = 0;
-  };
-
-  Result<void> fill_and_seal(const Ancestors& source, const Capability& parent, const Entry& copy) {
-    for (const Ancestors* above = source.parent; above != nullptr; above = above->parent) {
-      if (above->directory.same_object(source.directory)) {
-        return fail(Code::invalid,
-                    quoted_name(copy.name) + " is a link to a directory above it, so has no end");
-      }
-    }
-    WICK_TRY(walk_.each_page(source.directory, [&](std::span<const Entry> page) {
+  Result<void> fill_and_seal(const Branch& source, const Capability& parent, const Entry& copy) {
+    WICK_TRY(walk_.each_page(source.directory(), [&](std::span<const Entry> page) {
       return copy_page(source, page, copy.capability);
     }));
-    const int64_t time = WICK_TRY(names_.directory_time(source.directory));
+    const int64_t time = WICK_TRY(names_.directory_time(source.directory()));
     const NameChange keep_time{{}, NameChange::SetAttributes{}, {.modified = time}};
     WICK_TRY(names_.change(copy.capability, {&keep_time, 1}));
     const NameChange seal{copy.name, NameChange::Seal{}, {.if_version = copy.version}};
@@ -86,7 +92,7 @@ class Sealer {
   }
 
  private:
-  Result<void> copy_page(const Ancestors& source, std::span<const Entry> page, const Capability& into) {
+  Result<void> copy_page(const Branch& source, std::span<const Entry> page, const Capability& into) {
     // The copy may be within the tree.
     const auto wanted = [&](const Entry& entry) { return !entry.capability.same_object(copy_); };
     std::vector<NameChange> batch;
@@ -95,11 +101,16 @@ class Sealer {
     }
     const std::vector<Entry> copies = WICK_TRY(names_.change(into, batch));
     const auto is_directory = [](const Entry& entry) { return entry.kind == EntryKind::directory; };
-    return walk_.descend(copies, source.depth, is_directory, [&](const Entry& copy) -> Result<void> {
+    return walk_.side_by_side(copies, is_directory, [&](const Entry& copy) -> Result<void> {
       const auto original = std::ranges::lower_bound(page, copy.name, {}, &Entry::name);
       if (original == page.end() || original->name != copy.name)
         return fail(Code::corrupt, "the reply is malformed");
-      return fill_and_seal({original->capability, &source, source.depth + 1}, into, copy);
+      const Result<Branch> child = source.below(*original);
+      Result<void> sealed = child ? fill_and_seal(*child, into, copy) : fail(child.error());
+      if (sealed || !spoils_one_name(sealed.error())) return sealed;
+      // A server knows a directory only by its capability, so it cannot say which one was refused.
+      return fail(sealed.error().code,
+                  fmt::format("in {}: {}", quoted_name(copy.name), sealed.error().message));
     });
   }
 
@@ -133,33 +144,35 @@ Result<Entry> Names::mkdir_with_parents(const Target& target) {
   return progress.conclude_with(std::move(entry), "some of the directories above it have been made");
 }
 
-Result<void> Names::remove_tree(const Target& target) {
-  const Target near{WICK_TRY(name_calls::resolve_parent(client_, target)), {target.names.back()}};
-  const Entry entry = WICK_TRY(lookup(near));
+Result<void> trees::remove(const Client& client, const Target& target, TreeProgress::Report report) {
+  Names names(client);
+  const Target near{WICK_TRY(name_calls::resolve_parent(client, target)), {target.names.back()}};
+  const Entry entry = WICK_TRY(names.lookup(near));
   WICK_TRY(require_rights(near.start, kWrite));
   constexpr std::string_view kState = "a part of the tree may have been removed, which `restore -r` undoes";
-  TreeRemover remover(client_);
-  if (has_tree_to_empty(entry))
-    WICK_TRY(remover.progress.conclude(remover.empty(entry.capability, 0), kState));
-  return remover.progress.conclude_with(unlink(near, std::nullopt, Removal::sealed_tree), kState);
+  TreeProgress progress(std::move(report));
+  if (is_own_tree(entry))
+    WICK_TRY(progress.conclude(TreeRemover(client, progress).empty(Branch(entry.capability)), kState));
+  return progress.conclude_with(names.unlink(near, std::nullopt, Removal::sealed_tree), kState);
 }
 
-// The copy is built under a name of its own and renamed, so that nobody sees half of it under the real one.
+Result<void> Names::remove_tree(const Target& target) { return trees::remove(client_, target); }
+
 Result<Entry> Names::seal(const Target& tree, const Target& copy) {
-  const Capability source = WICK_TRY(name_calls::resolve_directory(client_, tree.start, tree.names));
+  const Entry source = WICK_TRY(lookup(tree));
+  if (source.kind != EntryKind::directory)
+    return fail(Code::not_directory, quoted_name(source.name) + " is not a directory");
   const Capability parent = WICK_TRY(name_calls::resolve_parent(client_, copy));
-  const Target final_name{parent, {copy.names.back()}};
-  if (lookup(final_name)) return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
-  const Target scaffold{parent,
-                        {fmt::format(".sealing-{:016x}", client_.session.loop().random_below(UINT64_MAX))}};
-  const Result<Entry> top = mkdir(scaffold);
-  if (!top && !is(top.error(), Code::outcome_unknown)) return top;
-  const Result<void> sealed =
-      top ? Sealer(client_, top->capability).fill_and_seal({source}, parent, *top) : fail(top.error());
-  Result<Entry> named = sealed ? rename(scaffold, final_name, {.if_version = 0}) : fail(sealed.error());
-  if (named || remove_tree(scaffold) || (sealed && is(named.error(), Code::outcome_unknown))) return named;
-  return fail(Code::incomplete, fmt::format("{}; remove the unfinished copy {}", named.error().message,
-                                            quoted_name(scaffold.names.back())));
+  if (lookup({parent, {copy.names.back()}}))
+    return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
+  Scaffold scaffold(client_, parent, copy.names.back());
+  const auto build = [&]() -> Result<Entry> {
+    const Entry top = WICK_TRY(scaffold.make(source.mode));
+    WICK_TRY(Sealer(client_, top.capability).fill_and_seal(Branch(source.capability), parent, top));
+    return scaffold.finish();
+  };
+  Result<Entry> named = build();
+  return named ? named : fail(scaffold.abandon(std::move(named).error()));
 }
 
 }  // namespace wick

@@ -1,7 +1,10 @@
-// An operation on a whole tree is many atomic changes, so an error after the first of them must not claim
-// that nothing happened.
+// The rule for every walk of a tree. A fault of one name is passed over and reported, and the walk goes on,
+// but then it does not succeed. Any other error stops it. And since a walk is many atomic changes, an error
+// after the first of them must not claim that nothing happened.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -9,8 +12,17 @@
 
 namespace wick {
 
+// Whether the error is about one name, such as a link to what has been revoked, as opposed to an outage, an
+// unknown outcome or a full disk.
+bool spoils_one_name(const Error& error);
+
 class TreeProgress {
  public:
+  // Is given a line for each name that is passed over. Without one, the final error tells of the first.
+  using Report = std::function<void(std::string_view line)>;
+
+  explicit TreeProgress(Report report = {}) : report_(std::move(report)) {}
+
   // Passes on the result of one change.
   template <typename T>
   Result<T> note(Result<T> changed) {
@@ -18,10 +30,17 @@ class TreeProgress {
     return changed;
   }
 
+  // Succeeds if the walk goes on after this error at the path.
+  Result<void> pass_over(std::string_view path, Error error);
+  Result<void> pass_over(std::string_view path, const Result<void>& result) {
+    return result ? result : pass_over(path, result.error());
+  }
+
   // Passes on the result of the operation. `state` says what a stop partway leaves behind.
   template <typename T>
   Result<T> conclude(Result<T> result, std::string_view state) const {
-    if (result || !begun_) return result;
+    if (result) return passed_over_ == 0 ? std::move(result) : fail(omissions());
+    if (!begun_) return result;
     return fail(Code::incomplete, result.error().message + "; " + std::string(state));
   }
 
@@ -33,7 +52,12 @@ class TreeProgress {
   }
 
  private:
+  Error omissions() const;
+
+  Report report_;
   bool begun_ = false;
+  size_t passed_over_ = 0;
+  Error first_;
 };
 
 }  // namespace wick

@@ -4,26 +4,35 @@
 #include <functional>
 #include <span>
 
+#include "client/names/branch.h"
+#include "client/names/tree_progress.h"
 #include "wick/names.h"
 #include "wick/threads.h"
 
 namespace wick {
 
+// Whether the entry is the home of a directory that can change.
+inline bool is_own_tree(const Entry& entry) { return entry.home && !entry.sealed; }
+
 class TreeWalk {
  public:
+  using Choice = std::function<bool(const Entry&)>;
+  using Visit = std::function<Result<void>(const Branch&)>;
+
   explicit TreeWalk(const Client& client) : client_(client) {}
 
   Result<void> each_page(const Capability& directory,
                          const std::function<Result<void>(std::span<const Entry>)>& visit);
 
-  // Visits the chosen entries of a directory at `depth`, side by side while the whole walk has room. Each
-  // visit runs on a fresh stack, so `visit` may descend in turn. After an error it starts no more.
-  Result<void> descend(std::span<const Entry> entries, size_t depth,
-                       const std::function<bool(const Entry&)>& chosen,
-                       const std::function<Result<void>(const Entry&)>& visit);
-  // The same for the directories whose home is this one, unless they are sealed.
-  Result<void> each_subdirectory(const Capability& directory, size_t depth,
-                                 const std::function<Result<void>(const Entry&)>& visit);
+  // Visits the chosen entries, side by side while the whole walk has room. Each visit runs on a fresh stack,
+  // so `visit` may descend in turn, as deep as it allows itself. After an error it starts no more.
+  Result<void> side_by_side(std::span<const Entry> entries, const Choice& chosen,
+                            const std::function<Result<void>(const Entry&)>& visit);
+  // The same for directories in `parent`. The fault of one of them is passed over.
+  Result<void> descend(const Branch& parent, std::span<const Entry> entries, const Choice& chosen,
+                       TreeProgress& progress, const Visit& visit);
+  // The same for all the directories whose home is this one, unless they are sealed.
+  Result<void> each_subdirectory(const Branch& parent, TreeProgress& progress, const Visit& visit);
 
  private:
   Client client_;

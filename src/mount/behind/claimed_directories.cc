@@ -169,7 +169,7 @@ void ClaimedDirectories::claim(const WantedClaim& wanted) {
   auto reply = proto::DirectoryStub(client_.session.kernel())
                    .claim_directory(capability, request, {client_.deadline()});
   auto entries = reply ? name_calls::entries_from(*reply->mutable_entries()) : fail(reply.error());
-  if (!entries || directory->state != State::asked) {
+  if (!entries || !reply->listed() || directory->state != State::asked) {
     if (wanted.basis == WantedClaim::Basis::need) note_refusal(capability.object);
     return;
   }

@@ -32,6 +32,8 @@ struct Plan {
   std::optional<Move> move;
   std::optional<std::string> reply;  // If set, this is the reply instead of `Changed`.
   std::vector<uint64_t> releases;    // Claims that end with it.
+  // It changes a name that is not in the request, so the caller's cache must be told as any other is.
+  bool surprises_caller = false;
 };
 
 class Coordinator {

@@ -34,6 +34,13 @@ Plan whole_directory_plan(const Call& call) {
   return plan;
 }
 
+// A held name may have a version that is about to enter its history.
+Result<stored::Directory> open_history(View& view, const Call& call, std::string_view name) {
+  stored::Directory directory = WICK_TRY(load_directory(view, call.object(), call.generation));
+  if (name.empty() ? !directory.held().empty() : is_held(directory, name)) return held_up();
+  return directory;
+}
+
 void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, Rights rights,
                 google::protobuf::RepeatedPtrField<std::string>& spares) {
   for (uint64_t object = first; object < first + count; ++object)
@@ -163,10 +170,11 @@ Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::H
   const std::string begin =
       std::max(prefix, key::history(call.object(), request.after_name(), request.after_version()) + '\0');
   stored::Directory directory;
+  Duration log_time{};
   const auto open = [&](View& view) -> Result<void> {
-    directory = WICK_TRY(load_directory(view, call.object(), call.generation));
-    if (name.empty() ? !directory.held().empty() : is_held(directory, name)) return held_up();
+    directory = WICK_TRY(open_history(view, call, name));
     view.observe({call.object(), name});
+    log_time = view.time();
     return {};
   };
   proto::HistoryReply reply;
@@ -177,6 +185,9 @@ Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::H
     export_entry(names_.keys(), directory, call.capability.rights, key::name_in_history(key), past.entry(),
                  *version.mutable_entry());
     version.set_ended(past.wall_time());
+    // Log time stands still while the group is down, and a wall clock may have been set back.
+    version.set_age(
+        std::max(log_time.count() - past.log_time(), names_.loop().wall_time() - past.wall_time()));
     version.set_removed(past.removed());
     version.set_unfinished(past.unfinished());
     reply.set_more(reply.versions_size() == kPageEntries);
@@ -186,9 +197,25 @@ Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::H
   return reply;
 }
 
-Result<proto::Nothing> DirectoryService::forget(Call& call, const proto::HistoryRequest& request) {
-  WICK_TRY(forget_history(names_, call.object(), request.name()));
-  return proto::Nothing();
+Result<proto::ForgetRequest> DirectoryService::mark_history(Call& call,
+                                                            const proto::HistoryRequest& request) {
+  const std::string prefix = key::history_of(call.object(), request.name());
+  return names_.read([&](View& view) -> Result<proto::ForgetRequest> {
+    WICK_TRY(open_history(view, call, request.name()));
+    proto::ForgetRequest mark;
+    mark.set_name(request.name());
+    mark.set_through(view.index());
+    mark.set_done(true);
+    view.scan(prefix, prefix_end(prefix), [&](std::string_view, std::string_view) {
+      mark.set_done(false);
+      return false;
+    });
+    return mark;
+  });
+}
+
+Result<proto::ForgetRequest> DirectoryService::forget(Call& call, const proto::ForgetRequest& request) {
+  return forget_page(names_, call.object(), request, &call);
 }
 
 Result<proto::DirectoryInfo> DirectoryService::describe(Call& call, const proto::Nothing& /*request*/) {
@@ -220,7 +247,11 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
   return names_.persist([&]() -> Result<Reply> {
     WICK_TRY(require_not_removed(names_.context(), request.origin().account()));
     Planner planner(names_, placement_, call, request.origin().claimant());
-    return coordinator_.carry_out<Reply>(WICK_TRY((planner.*make_plan)(request)), call, request.origin());
+    Plan plan = WICK_TRY((planner.*make_plan)(request));
+    if (!plan.surprises_caller) return coordinator_.carry_out<Reply>(std::move(plan), call, request.origin());
+    proto::ChangeOrigin uninformed = request.origin();
+    uninformed.clear_changer();
+    return coordinator_.carry_out<Reply>(std::move(plan), call, uninformed);
   });
 }
 
@@ -286,6 +317,7 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
     if (claim == nullptr || claim->id() != id ||
         !WICK_TRY(scan_entries(view, call.object(), directory, {}, add)))
       return fail(Code::exists, "others are using the directory");
+    reply.set_listed(true);
     reply.set_modified(directory.modified());
     add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
                claim->spares(), call.capability.rights, *reply.mutable_spares());

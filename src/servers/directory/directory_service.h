@@ -30,7 +30,8 @@ class DirectoryService : public proto::DirectoryService {
   Result<proto::Changed> rename(Call& call, const proto::RenameRequest& request) override;
   Result<proto::Granted> revoke_entry(Call& call, const proto::RevokeEntryRequest& request) override;
   Result<proto::Nothing> raise_fences(Call& call, const proto::Fences& request) override;
-  Result<proto::Nothing> forget(Call& call, const proto::HistoryRequest& request) override;
+  Result<proto::ForgetRequest> mark_history(Call& call, const proto::HistoryRequest& request) override;
+  Result<proto::ForgetRequest> forget(Call& call, const proto::ForgetRequest& request) override;
   Result<proto::AuditReply> audit(Call& call, const proto::ListRequest& request) override;
   Result<proto::CensusReply> census(Call& call, const proto::CensusRequest& request) override;
 

@@ -84,12 +84,13 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
       raise_fences(transaction, command.raise_fences());
       break;
     case DirectoryCommand::kExpire:
-      for (const std::string& key : command.expire().keys()) expire(names_, transaction, key);
+      for (const std::string& key : command.expire().keys())
+        expire(names_, transaction, key, command.format());
       break;
     case DirectoryCommand::kForgetVersions:
       for (const std::string& key : command.forget_versions().keys())
         mark_forgotten(names_, transaction, key);
-      break;
+      return command.forget_versions().reply();
     case DirectoryCommand::kReleaseClaims:
       for (const uint64_t id : command.release_claims().ids()) release_claim(names_, transaction, id);
       break;

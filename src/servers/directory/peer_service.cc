@@ -52,9 +52,14 @@ Result<stored::DirectoryCounters> PeerService::read_counters(Call& /*call*/,
   return latest_counters(names_);
 }
 
-Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::InspectRequest& request) {
-  if (!WICK_TRY(names_.inspect(request.object())).exists())
-    WICK_TRY(forget_history(names_, request.object(), {}));
+Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::RemovedDirectory& request) {
+  // The bound is taken first, since the directory may be restored and used right after it has been inspected.
+  proto::ForgetRequest rest;
+  rest.set_through(WICK_TRY(names_.group().latest_index()));
+  const proto::Inspection found = WICK_TRY(names_.inspect(request.object()));
+  if (found.exists() || (found.has_directory() && found.directory().version() != request.version()))
+    return proto::Nothing();
+  for (; !rest.done(); names_.loop().yield()) rest = WICK_TRY(forget_page(names_, request.object(), rest));
   return proto::Nothing();
 }
 

@@ -7,6 +7,7 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 #include "wick/names.h"
 
 namespace wick::directory {
@@ -190,7 +191,8 @@ Result<void> Planner::mkdir(const NameEdit& edit) {
   Step::Put& put = add_put(edit, EntryKind::directory);
   put.mutable_entry()->set_home(true);
   plan_.steps.back().set_if_version(0);
-  if (may_be_vacated(parent.directory(), edit.name())) WICK_TRY(raise_floor(names_, parent.directory(), put));
+  if (may_be_vacated(parent.directory(), edit.future_name().empty() ? edit.name() : edit.future_name()))
+    WICK_TRY(raise_floor(names_, parent.directory(), put));
   // In this group, the put itself takes all later versions above the floor and the parent's.
   if (group == names_.id()) return {};
   const uint64_t above = std::max(put.version_floor(), WICK_TRY(latest_counters(names_)).last_version());
@@ -307,6 +309,7 @@ Result<Planner::Floor> Planner::retire(const stored::Entry& home, bool even_seal
   Step& step = plan_.add(home.object());
   if (!may_be_emptied) step.set_planned(directory.version());
   step.set_retire(even_sealed_tree);
+  step.set_home_version(home.version());
   return Floor{directory.version(), directory.entries() == 0 && directory.vacated() == 0};
 }
 
@@ -330,20 +333,25 @@ Result<void> Planner::unlink(const NameEdit& edit) {
 }
 
 Result<void> Planner::restore(const NameEdit& edit) {
+  const std::string key = key::history(call_.object(), edit.name(), edit.restore());
   const auto past = WICK_TRY(names_.group().query([&](View& view) -> Result<stored::PastEntry> {
-    auto found =
-        get_record<stored::PastEntry>(view, key::history(call_.object(), edit.name(), edit.restore()));
+    auto found = get_record<stored::PastEntry>(view, key);
     if (found && !found->forgotten()) return *std::move(found);
     return fail(Code::not_found, "the history of " + quoted_name(edit.name()) + " has no such version");
   }));
   const stored::Entry& entry = past.entry();
-  if (entry.home() && past.narrowed()) {
-    const proto::Inspection moved = WICK_TRY(names_.inspect(entry.object()));
-    if (moved.exists()) return take_back(edit, entry, moved);
-  }
   if (entry.home()) {
+    const proto::Inspection found = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
+    if (found.exists() && past.narrowed()) return take_back(edit, entry, found);
+    if (!found.has_directory()) return fail(Code::not_found, "the directory does not exist any more");
+    if (!past.narrowed() &&
+        (found.exists() ||
+         WICK_TRY(last_removal(names_, key, entry, found.directory())) == LastRemoval::other_name)) {
+      return fail(Code::exists, "the directory has been restored already, under this name or another");
+    }
     Step& revive = plan_.add(entry.object());
     revive.set_generation(entry.generation());
+    revive.set_planned(found.directory().version());
     revive.set_revive(call_.object());
   }
   Step::Put& put = add_put_of_stored(edit, kind_of(entry));

@@ -51,8 +51,10 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     plan_.reply = unchanged.SerializeAsString();
     return std::move(plan_);
   }
+  // A link that is moved onto its directory's home only goes, and the home stays as it is.
+  const bool onto_own_home = old.entry().home() && old.entry().object() == entry.object();
   const auto make_way = [&]() -> Result<Floor> {
-    if (!old.has_entry() || conflicts) return Floor();
+    if (!old.has_entry() || conflicts || onto_own_home) return Floor();
     WICK_TRY(check_replaceable(entry, old.entry(), request.name()));
     return old.entry().home() ? retire(old.entry(), false) : Floor();
   };
@@ -78,7 +80,8 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   if (request.has_changed()) put.mutable_put()->set_changed(request.changed());
   put.mutable_put()->set_uses_claim(request.reservation());
   put.mutable_put()->set_version_floor(floor->version);
-  *put.mutable_put()->mutable_entry() = entry;
+  *put.mutable_put()->mutable_entry() = onto_own_home ? old.entry() : entry;
+  if (onto_own_home) put.mutable_put()->set_amends(true);
   // The entry that stays in history keeps its reference, so the one that moves needs another.
   if (narrows && kind_of(entry) == EntryKind::file) claim_file();
   WICK_TRY(claim_remote_files());
@@ -126,6 +129,7 @@ Result<void> Planner::take_back(const proto::NameEdit& edit, stored::Entry entry
   link.set_amends(true);
   *link.mutable_entry() = home.entry();
   link.mutable_entry()->set_home(false);
+  plan_.surprises_caller = true;
   plan_.add(entry.object()).set_reparent(call_.object());
   plan_.move = {entry.object(), call_.object()};
   return {};

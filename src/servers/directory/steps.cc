@@ -8,6 +8,7 @@
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 
 namespace wick::directory {
 namespace {
@@ -32,12 +33,13 @@ uint32_t default_mode(EntryKind kind) {
 
 }  // namespace
 
-void record_history(Transaction& transaction, uint64_t directory, std::string_view name, stored::Entry entry,
-                    Ending ending) {
+void record_history(Transaction& transaction, uint32_t format, uint64_t directory, std::string_view name,
+                    stored::Entry entry, Ending ending) {
   const std::string key = key::history(directory, name, entry.version());
   stored::PastEntry past;
   *past.mutable_entry() = std::move(entry);
   past.set_log_time(transaction.time().count());
+  if (format >= kFirstFormatWithRemovals) past.set_log_index(transaction.index());
   past.set_wall_time(transaction.wall_time());
   past.set_removed(ending != Ending::replaced && ending != Ending::unfinished);
   past.set_unfinished(ending == Ending::unfinished);
@@ -46,13 +48,13 @@ void record_history(Transaction& transaction, uint64_t directory, std::string_vi
   transaction.put(key, past.SerializeAsString());
 }
 
-void retire_directory(Transaction& transaction, uint64_t object, stored::Directory& directory,
-                      Ending ending) {
+void retire_directory(Transaction& transaction, uint32_t format, uint64_t object,
+                      stored::Directory& directory, Ending ending) {
   directory.set_removed(true);
   directory.set_version(directory.version() + 1);
   stored::Entry marker;
   marker.set_version(directory.version());
-  record_history(transaction, object, {}, marker, ending);
+  record_history(transaction, format, object, {}, marker, ending);
 }
 
 void Steps::invalidate(const Step& step, const Subject& subject) {
@@ -166,7 +168,8 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       directory.set_modified(transaction_.wall_time());
       break;
     case Step::kRetire:
-      retire_directory(transaction_, step.object(), directory, Ending::removed);
+      retire_directory(transaction_, format_, step.object(), directory, Ending::removed);
+      directory.set_removed_as(step.home_version());
       break;
     case Step::kRevive:
       directory.set_removed(false);
@@ -249,7 +252,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     if (step.conceals()) conceal(*reply_.mutable_entries()->rbegin());
   }
   if (put.unfinished()) {
-    record_history(transaction_, step.object(), step.name(), std::move(entry), Ending::unfinished);
+    record_history(transaction_, format_, step.object(), step.name(), std::move(entry), Ending::unfinished);
     return {};
   }
   if (!put.amends() && !put.set_attributes()) {
@@ -261,7 +264,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     if (subject.entry) {
       if (is_tree_with_ticks(*subject.entry)) note_vacated(directory, step.name());
       const bool outgrown = subject.entry->interim() && subject.entry->version() == put.outgrows();
-      record_history(transaction_, step.object(), step.name(), std::move(*subject.entry),
+      record_history(transaction_, format_, step.object(), step.name(), std::move(*subject.entry),
                      outgrown ? Ending::forgotten : Ending::replaced);
     } else {
       directory.set_entries(directory.entries() + 1);
@@ -304,7 +307,7 @@ bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
   if (!step.remove().moves()) {
-    record_history(transaction_, step.object(), step.name(), *subject.entry,
+    record_history(transaction_, format_, step.object(), step.name(), *subject.entry,
                    step.remove().narrows() ? Ending::narrowed : Ending::removed);
   }
   end_lapsed_claims(names_, transaction_, step);

@@ -82,9 +82,10 @@ class Steps {
 enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished };
 
 // Keeps an entry until the retention time has passed, unless it is forgotten.
-void record_history(Transaction& transaction, uint64_t directory, std::string_view name, stored::Entry entry,
-                    Ending ending);
+void record_history(Transaction& transaction, uint32_t format, uint64_t directory, std::string_view name,
+                    stored::Entry entry, Ending ending);
 // Marks the directory as removed, and records that in its history with no name. The caller stores it.
-void retire_directory(Transaction& transaction, uint64_t object, stored::Directory& directory, Ending ending);
+void retire_directory(Transaction& transaction, uint32_t format, uint64_t object,
+                      stored::Directory& directory, Ending ending);
 
 }  // namespace wick::directory

@@ -5,6 +5,7 @@
 
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
+#include "servers/directory/removals.h"
 #include "servers/directory/steps.h"
 
 namespace wick::directory {
@@ -28,7 +29,8 @@ void expire_reservation(Transaction& transaction, uint64_t object, std::string_v
 }
 
 // Only a sealed directory is removed with entries in it. They become forgotten history.
-void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory& directory) {
+void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory& directory,
+                    uint32_t format) {
   std::vector<std::pair<std::string, stored::Entry>> page;
   std::ignore =
       scan_entries(transaction, object, directory, {}, [&](std::string_view name, const auto& entry) {
@@ -37,10 +39,11 @@ void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory
       });
   for (const auto& [name, entry] : page) {
     transaction.erase(key::entry(object, name));
-    record_history(transaction, object, name, entry, Ending::forgotten);
+    record_history(transaction, format, object, name, entry, Ending::forgotten);
     auto child = entry.home() ? find_directory(transaction, entry.object()) : std::nullopt;
     if (!child) continue;
-    retire_directory(transaction, entry.object(), *child, Ending::forgotten);
+    retire_directory(transaction, format, entry.object(), *child, Ending::forgotten);
+    if (format >= kFirstFormatWithRemovals) child->set_removed_as(entry.version());
     transaction.put(key::directory(entry.object()), child->SerializeAsString());
     transaction.invalidate({entry.object()});
   }
@@ -51,12 +54,13 @@ void dismantle_page(Transaction& transaction, uint64_t object, stored::Directory
 }
 
 // False if there is more to do.
-bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t object, uint64_t version) {
+bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t object, uint64_t version,
+                      uint32_t format) {
   auto directory = find_directory(transaction, object);
   if (!directory || !directory->removed() || directory->version() != version) return true;
   if (!directory->held().empty()) return false;
   if (directory->entries() > 0) {
-    dismantle_page(transaction, object, *directory);
+    dismantle_page(transaction, object, *directory, format);
     names.want_sweep();
   }
   if (directory->entries() > 0) return false;
@@ -93,17 +97,23 @@ Result<void> each_page(NameGroup& names, std::string_view prefix, const Chooser&
 }
 
 // What must happen in other groups before a version is erased.
-Result<void> let_go(NameGroup& names, const stored::PastEntry& past) {
+Result<void> let_go(NameGroup& names, std::string_view key, const stored::PastEntry& past) {
   const stored::Entry& entry = past.entry();
   if (has_remote_file(names, entry)) {
     return names.catalogue().drop_reference(entry.object(), reference_of(entry),
                                             names.loop().now() + kPeerTimeout);
   }
-  if (past.forgotten() && entry.home() && (rights_of(entry) & kDestroy) != 0) {
-    proto::InspectRequest request;
-    request.set_object(entry.object());
-    WICK_TRY(names.ask(group_of(entry.object()), &proto::DirectoryPeersStub::forget_removed, request));
+  if (!past.forgotten() || !entry.home() || (rights_of(entry) & kDestroy) == 0) return {};
+  const proto::Inspection found = WICK_TRY(names.inspect(entry.object()));
+  if (found.exists()) return {};
+  if (found.has_directory()) {
+    const auto last = WICK_TRY(last_removal(names, key, entry, found.directory()));
+    if (last != LastRemoval::this_one) return {};
   }
+  proto::RemovedDirectory request;
+  request.set_object(entry.object());
+  request.set_version(found.directory().version());
+  WICK_TRY(names.ask(group_of(entry.object()), &proto::DirectoryPeersStub::forget_removed, request));
   return {};
 }
 
@@ -114,7 +124,7 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
   stored::DirectoryCommand command;
   WICK_TRY(parallel_for(names.loop(), records.size(), kDropsAtOnce, [&](size_t index) {
     const auto& [key, past] = records[index];
-    if ((collected || !was_linked(records[index])) && let_go(names, past)) {
+    if ((collected || !was_linked(records[index])) && let_go(names, key, past)) {
       command.mutable_expire()->add_keys(key);
     } else {
       left_some = true;
@@ -146,13 +156,14 @@ bool sweep_once(NameGroup& names) {
 
 }  // namespace
 
-void expire(NameGroup& names, Transaction& transaction, std::string_view key) {
+void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format) {
   const uint64_t object = key::directory_in(key, names.id());
   if (key.starts_with(key::kReservations)) return expire_reservation(transaction, object, key);
   const auto past = get_record<stored::PastEntry>(transaction, key);
   if (!past) return;
   const stored::Entry& entry = past->entry();
-  if (key::name_in_history(key).empty() && !expire_directory(names, transaction, object, entry.version()))
+  if (key::name_in_history(key).empty() &&
+      !expire_directory(names, transaction, object, entry.version(), format))
     return;
   if (kind_of(entry) == EntryKind::file && !has_remote_file(names, entry)) {
     names.catalogue().drop_reference(transaction, entry.object(), reference_of(entry));
@@ -168,19 +179,30 @@ void mark_forgotten(NameGroup& names, Transaction& transaction, std::string_view
   names.want_sweep();
 }
 
-Result<void> forget_history(NameGroup& names, uint64_t directory, std::string_view name) {
-  const Chooser remembered = [](std::string_view value, Duration) -> std::optional<stored::PastEntry> {
-    if (parse_record<stored::PastEntry>(value).forgotten()) return std::nullopt;
-    return stored::PastEntry();
-  };
-  return each_page(names, key::history_of(directory, name), remembered,
-                   [&](const Records& records) -> Result<void> {
-                     stored::DirectoryCommand command;
-                     for (const auto& record : records)
-                       command.mutable_forget_versions()->add_keys(record.first);
-                     WICK_TRY(names.commit(command));
-                     return {};
-                   });
+Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
+                                         const proto::ForgetRequest& request, const Call* answers) {
+  const std::string prefix = key::history_of(directory, request.name());
+  proto::ForgetRequest rest = request;
+  rest.set_done(true);
+  stored::DirectoryCommand command;
+  WICK_TRY(names.group().read([&](View& view) -> Result<void> {
+    size_t seen = 0;
+    view.scan(prefix + request.from(), prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+      if (seen++ == kPageSize) {
+        rest.set_from(std::string(key.substr(prefix.size())));
+        rest.set_done(false);
+        return false;
+      }
+      const auto past = parse_record<stored::PastEntry>(value);
+      if (!past.forgotten() && past.log_index() <= request.through())
+        command.mutable_forget_versions()->add_keys(std::string(key));
+      return true;
+    });
+    return {};
+  }));
+  if (!command.has_forget_versions()) return rest;
+  command.mutable_forget_versions()->set_reply(rest.SerializeAsString());
+  return parse_record<proto::ForgetRequest>(WICK_TRY(names.commit(std::move(command), {.answers = answers})));
 }
 
 void sweep(NameGroup& names) {

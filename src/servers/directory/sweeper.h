@@ -12,12 +12,13 @@ namespace wick::directory {
 // Runs for as long as this server leads the group.
 void sweep(NameGroup& names);
 
-// On the leader: has the name's versions, or with no name all the directory's, swept now whatever their age.
-Result<void> forget_history(NameGroup& names, uint64_t directory, std::string_view name);
+// On the leader: has a page of the versions swept now, whatever their age, and gives what is left to do.
+Result<proto::ForgetRequest> forget_page(NameGroup& names, uint64_t directory,
+                                         const proto::ForgetRequest& request, const Call* answers = nullptr);
 
 // Within a command.
 void mark_forgotten(NameGroup& names, Transaction& transaction, std::string_view key);
 // Within a command: erases one record that the leader found to be past its time.
-void expire(NameGroup& names, Transaction& transaction, std::string_view key);
+void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format);
 
 }  // namespace wick::directory

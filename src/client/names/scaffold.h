@@ -1,0 +1,31 @@
+// A sealed tree is built under a name of its own and then renamed, so that nobody sees half of it under the
+// real name, and so that nothing is sealed but what its builder has made.
+#pragma once
+
+#include "wick/names.h"
+
+namespace wick {
+
+class Scaffold {
+ public:
+  Scaffold(const Client& client, const Capability& parent, std::string final_name);
+
+  // Where the tree is until it is finished. Its subdirectories must be made `with_parent`.
+  const Target& place() const { return place_; }
+
+  Result<Entry> make(std::optional<uint32_t> mode);
+  // Gives the tree, which has been sealed, its name. `exists` if that has been taken meanwhile.
+  Result<Entry> finish();
+  // Removes whatever there is of the tree after an error, and gives the error that is true afterwards.
+  Error abandon(Error error);
+
+ private:
+  enum class Stage : uint8_t { absent, may_exist, exists, may_be_named };
+
+  Names names_;
+  Target place_;
+  std::string final_name_;
+  Stage stage_ = Stage::absent;
+};
+
+}  // namespace wick

@@ -1,0 +1,15 @@
+// The operations of `Names` on whole trees, for callers that want to hear of every name that is passed over.
+#pragma once
+
+#include "client/names/tree_progress.h"
+#include "wick/names.h"
+
+namespace wick::trees {
+
+Result<void> remove(const Client& client, const Target& target, TreeProgress::Report report = {});
+// Only what was removed `within` this time, by the servers' clocks.
+Result<uint64_t> restore(const Client& client, const Target& target, std::optional<Duration> within,
+                         TreeProgress::Report report = {});
+Result<void> forget(const Client& client, const Target& target, TreeProgress::Report report = {});
+
+}  // namespace wick::trees

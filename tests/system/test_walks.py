@@ -1,0 +1,266 @@
+"""Copies, backups and imports pass over the fault of one name, say which, and harm nothing that is there."""
+
+import contextlib
+import io
+import mmap
+import os
+import random
+import signal
+import subprocess
+import tarfile
+
+from cluster import ClusterTest, eventually
+from mounts import Mount
+from test_backup import tar_of
+
+import wick
+
+
+def names_in(stream):
+    with tarfile.open(fileobj=io.BytesIO(stream)) as tar:
+        return tar.getnames()
+
+
+class Walks(ClusterTest):
+    def setUp(self):
+        self.w = wick.connect(dir=self.cluster.dir)
+
+    def fill(self, top, **files):
+        for path, data in files.items():
+            self.w.mkdir(os.path.dirname(f"{top}/{path}"), parents=True)
+            self.w.save(f"{top}/{path}", data)
+
+    def listing(self, top):
+        return [entry.name for entry in self.w.list(top)]
+
+    def export_held_up(self, top, meanwhile):
+        """The first file is too large for the pipe, so the export waits in it while `meanwhile` runs."""
+        with self.cluster.start("export", top, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                bufsize=0) as run:
+            start = run.stdout.read(1)
+            meanwhile()
+            rest, errors = run.communicate(timeout=120)
+        return run.returncode, start + rest, errors
+
+    def test_a_sealed_backup_is_added_to_a_live_directory(self):
+        self.fill("/live", **{"ann/monday": b"1"})
+        home = self.w.lookup("/live/ann").capability
+        self.w.seal("/live", "/snapshot")
+        backup = self.cluster.run("export", "/snapshot").stdout
+        self.w.unlink("/live/ann/monday")
+        self.w.save("/live/ann/tuesday", b"2")
+        self.assertIn(b"not sealed", self.cluster.run("import", "-", "/live", input=backup, status=1).stderr)
+        self.w.save(f"{home}/wednesday", b"3")
+        self.assertEqual(self.listing("/live/ann"), ["monday", "tuesday", "wednesday"])
+        errors = self.cluster.run("import", "-", str(home), input=backup, status=1).stderr
+        self.assertIn(b"not sealed", errors)
+
+        for _ in range(2):
+            self.cluster.run("import", "-", "/new/place", input=backup)
+            self.assertEqual(self.listing("/new"), ["place"])
+            self.assertTrue(self.cluster.json("stat", "/new/place/ann")["sealed"])
+
+    def test_an_import_that_stops_leaves_no_part_of_a_sealed_tree(self):
+        self.fill("/kit", a=b"1", b=bytes(range(256)) * 40)
+        self.w.seal("/kit", "/kit-1")
+        backup = self.cluster.run("export", "/kit-1").stdout
+        self.cluster.error("import", "-", "/cut/kit", input=backup[:-5000])
+        self.assertEqual(self.listing("/cut"), [])
+
+    def test_an_import_goes_on_past_what_it_cannot_change(self):
+        self.fill("/show", **{"assets/model": b"old", "shots/frame": b"pixels", "b": b"file"})
+        self.w.seal("/show/assets", "/show/release")
+        self.w.link("/show/library", self.w.restrict(self.w.lookup("/show/assets").capability, "r"))
+        backup = self.cluster.run("export", "/show").stdout
+        self.w.remove_tree("/show/shots")
+        self.cluster.run("import", "-", "/show", input=backup)
+        self.assertEqual(self.w.read("/show/shots/frame"), b"pixels")
+
+        other = tar_of(("release/model", b"new"), ("release/more", b""), ("assets", b""),
+                       ("b/c", b""), ("z", b"1"))
+        errors = self.cluster.run("import", "-", "/show", input=other, status=1).stderr
+        for said in (b"release/model is different", b"release/more is missing", b"4 names"):
+            self.assertIn(said, errors)
+        self.assertEqual(self.w.read("/show/z"), b"1")
+
+    def test_a_stream_that_ends_after_an_extended_header_is_refused(self):
+        stream = io.BytesIO()
+        with tarfile.open(fileobj=stream, mode="w", format=tarfile.PAX_FORMAT,
+                          pax_headers={"comment": "x"}) as tar:
+            tar.addfile(tarfile.TarInfo("n" * 200))
+        for size in (1024, 2048):
+            cut = stream.getvalue()[:size]
+            self.assertIn("not a whole", self.cluster.error("import", "-", "/pax", input=cut))
+        self.cluster.run("import", "-", "/pax", input=stream.getvalue())
+
+    def test_an_export_reports_a_directory_that_goes_meanwhile(self):
+        self.fill("/many", **{"a/0": os.urandom(8 << 20), "z": b"last"})
+        self.w.seal("/many/a", "/rotated")
+        status, _, _ = self.export_held_up("/rotated", lambda: self.w.remove_tree("/rotated"))
+        self.assertEqual(status, 1)
+        folder = self.w.lookup("/many/a").capability
+        status, stream, errors = self.export_held_up("/many", lambda: self.w.revoke(folder))
+        self.assertEqual(status, 1)
+        self.assertIn(b"./a: ", errors)
+        self.assertIn("./z", names_in(stream))
+
+    def test_deep_branches_and_links_that_multiply_do_not_end_a_backup(self):
+        self.fill("/odd", work=b"kept")
+        folder = self.w.lookup("/odd").capability
+        for _ in range(2049):
+            folder = self.w.mkdir(f"{folder}/a")
+        done = self.cluster.run("export", "/odd", status=1)
+        self.assertIn(b"too deep", done.stderr)
+        self.assertIn("./work", names_in(done.stdout))
+        deep = tar_of(("a/" * 2100 + "f", b""), ("work", b"1"))
+        self.cluster.run("import", "-", "/too-deep", input=deep, status=1)
+        self.assertEqual(self.listing("/too-deep"), ["work"])
+
+        last = self.w.mkdir("/v0")
+        for number in range(1, 31):
+            folder = self.w.mkdir(f"/v{number}")
+            self.w.change(folder, {"a": last, "b": last})
+            last = folder
+        self.w.save("/v30/work", b"kept")
+        self.assertIn("./work", names_in(self.cluster.run("export", "/v30", status=1, seconds=60).stdout))
+        self.cluster.run("get", "-r", "/v30", "multiplied", status=1, seconds=60)
+        self.assertEqual((self.cluster.scratch / "multiplied/work").read_bytes(), b"kept")
+
+    def test_copies_go_on_past_a_name_that_is_in_the_way(self):
+        top = self.cluster.scratch / "clash"
+        (top / "b").mkdir(parents=True)
+        for name in ("a", "b/inner", "c"):
+            (top / name).write_text(name)
+        self.fill("/clash", **{"a/kept": b"1", "b": b"2"})
+        self.assertIn(b"2 names", self.cluster.run("put", "-r", top, "/clash", status=1).stderr)
+        self.assertEqual(self.w.read("/clash/c"), b"c")
+        (top / "c").unlink()
+        self.assertIn(b"2 names", self.cluster.run("get", "-r", "/clash", top, status=1).stderr)
+        self.assertEqual((top / "c").read_text(), "c")
+
+    def test_put_goes_on_past_what_it_cannot_read(self):
+        top = self.cluster.scratch / "locked"
+        (top / "a").mkdir(parents=True)
+        (top / "z").mkdir()
+        for name in ("b", "c", "z/f"):
+            (top / name).write_text(name)
+        for name in ("a", "b"):
+            (top / name).chmod(0)
+            self.addCleanup((top / name).chmod, 0o700)
+        wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+        with self.cluster.start("put", "-r", top, "/locked", wrapper=wrapper, stderr=subprocess.PIPE) as run:
+            self.assertIn(b"2 names", run.communicate()[1])
+        self.assertEqual((run.returncode, self.listing("/locked"), self.listing("/locked/z")),
+                         (1, ["c", "z"], ["f"]))
+
+    def test_a_path_that_ends_in_a_slash_never_names_a_file(self):
+        (self.cluster.scratch / "report").write_text("1")
+        self.w.save("/plain", b"kept")
+        for target in ("/missing/", "/missing/.", "/plain/"):
+            self.cluster.error("put", "report", target)
+        for command in ("mv", "ln"):
+            self.cluster.error(command, "/plain", "/missing/")
+        self.assertEqual(self.w.read("/plain"), b"kept")
+        self.w.mkdir("/missing")
+        self.cluster.run("put", "report", "/missing/")
+        self.assertEqual(self.listing("/missing"), ["report"])
+
+    def test_put_skips_only_a_file_that_reads_back_the_same(self):
+        top = self.cluster.scratch / "again"
+        top.mkdir()
+        for name in ("mapped", "revoked", "same"):
+            (top / name).write_bytes(b"AAAA")
+        (top / "empty").touch()
+        with open(top / "mapped", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"BBBB"
+            self.cluster.run("put", "-r", top, "/again")
+            mapping[:] = b"CCCC"  # The page is dirty already, so the file's time stays.
+        for name in ("revoked", "empty"):
+            self.w.revoke(self.w.lookup(f"/again/{name}").capability)
+        self.assertEqual(self.cluster.json("put", "-r", top, "/again")["unchanged"], 1)
+        self.assertEqual([self.w.read(f"/again/{name}") for name in ("mapped", "revoked", "empty")],
+                         [b"CCCC", b"AAAA", b""])
+
+    def test_pipes_need_not_be_blocking(self):
+        data = os.urandom(3 << 20)
+        self.fill("/piped", big=data)
+        ours, theirs = os.pipe()
+        os.set_blocking(theirs, False)
+        with self.cluster.start("export", "/piped", stdout=theirs) as run, open(ours, "rb", 0) as pipe:
+            os.close(theirs)
+            stream = b"".join(iter(lambda: pipe.read(512), b""))
+        self.assertEqual(run.returncode, 0)
+        for command, target in (("import", "/piped/again"), ("put", "/piped/stream")):
+            theirs, ours = os.pipe()
+            os.set_blocking(theirs, False)
+            with self.cluster.start(command, "-", target, stdin=theirs) as run, open(ours, "wb") as pipe:
+                os.close(theirs)
+                pipe.write(stream)
+            self.assertEqual(run.returncode, 0)
+        self.assertTrue((self.w.read("/piped/again/big"), self.w.read("/piped/stream")) == (data, stream))
+
+    def test_a_user_is_not_added_with_a_home_that_is_revoked(self):
+        self.w.revoke(self.w.mkdir("/users/ann", parents=True))
+        self.assertIn("/users/ann", self.cluster.error("user", "add", "ann"))
+        self.cluster.run("mv", "/users/ann", "/users/old-ann")
+        self.cluster.run("ls", "/", env={"WICK_LOGIN": self.cluster.text("user", "add", "ann")})
+
+    def test_a_time_beyond_the_range_does_not_wrap(self):
+        file = self.cluster.scratch / "far"
+        file.touch()
+        os.utime(file, (0, 10_400_000_000))
+        self.cluster.run("put", file, "/far")
+        self.cluster.run("get", "/far", "near")
+        kept = (self.cluster.scratch / "near").stat().st_mtime
+        self.assertGreaterEqual(kept, min(file.stat().st_mtime, 9_000_000_000))
+
+
+class Faults(ClusterTest):
+    shape = None
+
+    def test_lost_files_do_not_end_a_copy_or_a_backup(self):
+        cluster = self.new_cluster().up(servers=5)
+        w = wick.connect(dir=cluster.dir)
+        w.mkdir("/shot")
+        held = {}
+        for number in range(40):
+            w.save(f"/shot/{number:02}", os.urandom(300_000 if number % 2 else 40_000))
+            held[f"{number:02}"] = set(cluster.json("stat", f"/shot/{number:02}")["servers"])
+        doomed = held["00"]
+        cluster.run("fault", "kill", *doomed)
+        for name in doomed:
+            cluster.run("node", "expel", name)
+        sound = sorted(name for name, servers in held.items() if servers != doomed)
+
+        self.assertIn(b"shot/00: ", cluster.run("get", "-r", "/shot", "shot", status=1).stderr)
+        self.assertEqual(sorted(os.listdir(cluster.scratch / "shot")), sound)
+        self.assertEqual(names_in(cluster.run("export", "/shot", status=1).stdout)[1:],
+                         [f"./{n}" for n in sound])
+
+    def test_a_file_that_is_refused_at_its_close_fails_the_command(self):
+        source = self.new_cluster().up()
+        source.run("mkdir", "/tree")
+        source.run("put", "-", "/tree/file", input=b"precious")
+        # A cluster of one server takes no files, and its mount learns that only when one is closed.
+        lone = self.new_cluster()
+        lone.run("found", "--name", "lone", "--address", f"127.0.77.1:{random.randrange(10000, 30000)}")
+        mount = Mount(lone, "lone", "--timeout", "2s")
+        self.addCleanup(mount.close)
+        source.error("get", "/tree/file", mount.path / "fetched")
+        for words in (("cat", "/tree/file"), ("export", "/tree")):
+            output = os.open(mount.path / words[0], os.O_WRONLY | os.O_CREAT)
+            with source.start(*words, stdout=output, stderr=subprocess.DEVNULL) as run:
+                run.wait()
+            with contextlib.suppress(OSError):
+                os.close(output)
+            self.assertEqual(run.returncode, 1)
+
+    def test_an_interrupted_get_leaves_nothing(self):
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/large", input=os.urandom(20 << 20))
+        cluster.run("fault", "net", "--delay", "100ms")
+        with cluster.start("get", "/large", "copy") as run:
+            eventually(lambda: os.listdir(cluster.scratch), what="a partial file")
+            run.send_signal(signal.SIGTERM)
+        cluster.run("fault", "heal")
+        self.assertEqual([name for name in os.listdir(cluster.scratch) if name != "copy"], [])
