@@ -219,6 +219,20 @@ TEST(Hellos, ManyAddressesOfOneMachineLeaveRoomForOthersAndAllHaveALimit) {
   EXPECT_NEAR(granted_in_a_second(5000), 2500, 10);
 }
 
+TEST(Hellos, MachinesThatFloodFromTheirOwnAddressesKeepNoOtherOut) {
+  for (const uint32_t flooders : {3, 100}) {
+    kernel::HelloBudget budget;
+    Instant now(1h);
+    int refused = 0;
+    for (uint32_t i = 0; i < 1'000'000; ++i, now += 20us) {
+      budget.spend({1 + i % flooders, static_cast<uint16_t>(i)}, now);
+      // From the tenth second on, 500 other machines each open two channels a second.
+      if (i >= 500'000 && i % 50 == 0) refused += budget.spend({1000 + i / 50 % 500, 1}, now) ? 0 : 1;
+    }
+    EXPECT_EQ(refused, 0) << flooders;
+  }
+}
+
 TEST(Keys, AreReplacedUnderLoadWithNoCallNoticing) {
   Rig rig;
   rig.world->network().loss = 0.02;

@@ -2,7 +2,8 @@
 //
 // A hello needs credit with its address, with its machine and with the server as a whole. So one sender
 // cannot use up what the others need, and all together get only a share of the core. The bursts allow for
-// every client coming back at once after a restart.
+// every client coming back at once after a restart. A machine that has asked for little may overdraw the
+// server's account, so a few machines that keep that empty delay only themselves.
 #pragma once
 
 #include <algorithm>
@@ -17,17 +18,21 @@ namespace wick::kernel {
 class HelloBudget {
  public:
   bool spend(Address from, Instant now) {
-    if (!total_.has_credit(0, now) || !by_address_.has_credit(from.packed(), now) ||
-        !by_machine_.has_credit(from.ip, now)) {
+    const bool modest = modest_.has_credit(from.ip, now);
+    if (!total_.has_credit(0, modest ? now + kOverdraft : now) ||
+        !by_address_.has_credit(from.packed(), now) || !by_machine_.has_credit(from.ip, now)) {
       return false;
     }
     total_.charge(0, now);
     by_address_.charge(from.packed(), now);
     by_machine_.charge(from.ip, now);
+    if (modest) modest_.charge(from.ip, now);
     return true;
   }
 
  private:
+  static constexpr Duration kOverdraft = 400ms;
+
   // A sender has an account only while it has spent some of its budget, so the overall budget also bounds the
   // number of accounts.
   class Accounts {
@@ -58,6 +63,7 @@ class HelloBudget {
   Accounts total_{400us, 8192};
   Accounts by_address_{20ms, 64};
   Accounts by_machine_{1ms, 4096};
+  Accounts modest_{100ms, 32};
 };
 
 }  // namespace wick::kernel
