@@ -65,6 +65,20 @@ Result<std::vector<proto::Account>> Admin::accounts() {
   }
 }
 
+Result<proto::Roster> Admin::roster() {
+  auto roster = WICK_TRY(proto::LocateStub(session_.kernel()).get_roster(pass_, {}, {deadline()}));
+  session_.locator().learn(roster.map());
+  return roster;
+}
+
+Result<ServerSettings> Admin::server_settings() {
+  const auto shared = WICK_TRY(proto::LocateStub(session_.kernel()).get_settings(pass_, {}, {deadline()}));
+  return ServerSettings{.retention = Duration(shared.retention_ns()),
+                        .repair_after = Duration(shared.repair_after_ns()),
+                        .job_memory = Duration(shared.job_memory_ns()),
+                        .jobs_may_use_network = shared.jobs_may_use_network()};
+}
+
 Result<proto::ServerRecord> Admin::add_server(const proto::ServerRecord& server) {
   return proto::LocateStub(session_.kernel()).add_server(pass_, server, {deadline()});
 }

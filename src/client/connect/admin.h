@@ -7,6 +7,7 @@
 
 #include "protocol/cluster.h"
 #include "protocol/locate.pb.h"
+#include "protocol/server_settings.h"
 #include "wick/session.h"
 
 namespace wick {
@@ -30,6 +31,11 @@ class Admin {
   // anyway.
   Result<void> finish_removals();
   Result<std::vector<proto::Account>> accounts();
+
+  // As it is committed now. A map may be older.
+  Result<proto::Roster> roster();
+  // Those with which the roster's leader runs.
+  Result<ServerSettings> server_settings();
 
   // Takes name, port, address and machine; returns the record with its id.
   Result<proto::ServerRecord> add_server(const proto::ServerRecord& server);

@@ -1,5 +1,7 @@
 #include "client/files/holders.h"
 
+#include <deque>
+
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
 #include "protocol/file.wick.h"
@@ -55,10 +57,16 @@ void Patience::learn(Duration took, size_t bytes) {
 class Holders::Running {
  public:
   Running(Holders& holders, const Race& race, const Ask& attempt)
-      : holders_(holders), race_(race), attempt_(attempt), runners_(race.candidates.size()) {}
+      : holders_(holders), race_(race), attempt_(attempt) {
+    for (const Candidate& candidate : race.candidates) runners_.push_back({candidate});
+  }
 
   Result<void> finish() {
     while (count(State::won) < race_.needed) {
+      const Instant next_due = mark_late();
+      const bool is_short = count(State::won) + count(State::running) + count(State::waiting) < race_.needed;
+      const bool looks = is_short && race_.look_again;
+      if (looks) admit_newcomers();
       const bool hopeless = runners_.size() - count(State::failed) < race_.needed;
       if (hopeless || (error_ && ends_race(error_->code))) {
         // `io` is replaced, because the caller would take it to mean its own machine's disk.
@@ -66,16 +74,15 @@ class Holders::Running {
           return fail(Code::unavailable, "too few servers have a working disk: " + error_->message);
         return fail(error_.value_or(Error{Code::unavailable, "too few servers are left to hold files"}));
       }
-      const Instant next_due = mark_late();
       if (count(State::won) + count(State::running) < race_.needed && count(State::waiting) > 0) {
         start(best_waiting());
-      } else if (!changed_.wait(next_due)) {
+      } else if (!changed_.wait(looks ? std::min(next_due, loop_.now() + kRetryPause) : next_due)) {
         // If this node was the one that stalled, the answers are waiting in its socket.
         loop_.yield();
       }
     }
     for (size_t index = 0; index < runners_.size(); ++index) {
-      if (runners_[index].state == State::late) holders_.suspect(race_.candidates[index].port);
+      if (runners_[index].state == State::late) holders_.suspect(runners_[index].candidate.port);
     }
     return {};
   }
@@ -83,11 +90,19 @@ class Holders::Running {
  private:
   enum class State { waiting, running, late, won, failed };
   struct Runner {
+    Candidate candidate;
     State state = State::waiting;
     Instant started{};
   };
 
   size_t count(State state) const { return std::ranges::count(runners_, state, &Runner::state); }
+
+  void admit_newcomers() {
+    for (const Candidate& candidate : race_.look_again()) {
+      const auto is_same = [&](const Runner& runner) { return runner.candidate.port == candidate.port; };
+      if (std::ranges::none_of(runners_, is_same)) runners_.push_back({candidate});
+    }
+  }
 
   // Marks the candidates that are late, and returns when the next one will be.
   Instant mark_late() {
@@ -95,7 +110,7 @@ class Holders::Running {
     for (size_t index = 0; index < runners_.size(); ++index) {
       Runner& runner = runners_[index];
       if (runner.state != State::running) continue;
-      const Candidate& candidate = race_.candidates[index];
+      const Candidate& candidate = runners_[index].candidate;
       const Instant heard = std::max(runner.started, holders_.last_heard(candidate.port));
       Instant due = std::min(heard + race_.patience, runner.started + race_.limit);
       if (race_.silence == Race::Silence::probed && candidate.kind != Candidate::Kind::last_resort)
@@ -115,7 +130,7 @@ class Holders::Running {
     for (size_t index = 0; index < runners_.size(); ++index) {
       const State state = runners_[index].state;
       const bool counts = state == State::running || state == State::won;
-      if (counts && race_.candidates[index].machine == machine) return true;
+      if (counts && runners_[index].candidate.machine == machine) return true;
     }
     return false;
   }
@@ -124,7 +139,7 @@ class Holders::Running {
     std::optional<std::pair<int, size_t>> best;
     for (size_t index = 0; index < runners_.size(); ++index) {
       if (runners_[index].state != State::waiting) continue;
-      const Candidate& candidate = race_.candidates[index];
+      const Candidate& candidate = runners_[index].candidate;
       const int drawback =
           (holders_.suspected(candidate) ? 2 : 0) + (machine_taken(candidate.machine) ? 1 : 0);
       if (drawback == 0) return index;
@@ -134,7 +149,8 @@ class Holders::Running {
   }
 
   void start(size_t index) {
-    runners_[index] = {State::running, loop_.now()};
+    runners_[index].state = State::running;
+    runners_[index].started = loop_.now();
     threads_.spawn([this, index] {
       runners_[index].state = run(index) ? State::won : State::failed;
       changed_.notify_one();
@@ -142,7 +158,7 @@ class Holders::Running {
   }
 
   bool run(size_t index) {
-    const Candidate& candidate = race_.candidates[index];
+    const Candidate& candidate = runners_[index].candidate;
     // While this candidate is tried again, the race may start the next one.
     const auto stays_in_race = [&](const Error& error) {
       if (error.code != Code::unavailable || loop_.now() + kRetryPause >= race_.retry_until) return false;
@@ -164,7 +180,7 @@ class Holders::Running {
   Loop& loop_ = holders_.session_.loop();
   const Race& race_;
   const Ask& attempt_;
-  std::vector<Runner> runners_;
+  std::deque<Runner> runners_;  // Attempts refer to their candidates while more are added.
   std::optional<Error> error_;
   Signal changed_{loop_};
   Threads threads_{loop_};
@@ -175,8 +191,7 @@ Result<void> Holders::race(const Race& race, const Ask& attempt) {
 }
 
 Result<std::optional<Candidate>> Holders::find(ServerId server, Instant deadline) {
-  auto map = WICK_TRY(session_.locator().map(deadline));
-  if (find_server(*map, server) == nullptr) map = WICK_TRY(session_.locator().refresh(deadline));
+  const auto map = WICK_TRY(session_.locator().map_listing(server, deadline));
   const proto::ServerRecord* record = find_server(*map, server);
   if (record == nullptr || record->state() == proto::ServerRecord::GONE) return std::nullopt;
   return WICK_TRY(candidate_for(*record));

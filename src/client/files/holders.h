@@ -49,6 +49,8 @@ struct Race {
   // Until then, a candidate that is `unavailable` is tried again. Each attempt keeps its own deadline.
   Instant retry_until;
   Silence silence = Silence::waited_out;
+  // While the race is short of candidates, this is asked now and then for a new list. It must not block.
+  std::function<std::vector<Candidate>()> look_again = {};
 };
 
 class Holders {

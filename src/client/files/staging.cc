@@ -21,6 +21,12 @@ std::unexpected<Error> part_lost() {
   return fail(Code::corrupt, "the servers have lost part of the unsaved file; write it again");
 }
 
+// It changes each time that the server starts.
+uint64_t life_of(const proto::ClusterMap& map, ServerId server) {
+  const proto::ServerRecord* record = find_server(map, server);
+  return record == nullptr ? 0 : record->address_version();
+}
+
 }  // namespace
 
 std::string Staging::new_secret(Loop& loop) {
@@ -69,17 +75,20 @@ Result<void> Staging::follow_roster() {
     if (const proto::ServerRecord* server = find_server(*map, copy.holder.server))
       copy.state = server->state();
   }
-  for (const Candidate& server : servers) copies_.push_back({server, copies_.size()});
+  for (const Candidate& server : servers) {
+    copies_.push_back({server, copies_.size()});
+    copies_.back().checked_life = life_of(*map, server.server);
+  }
   roster_version_ = map->version();
   return {};
 }
 
 // Lists the servers to try, starting with those that already have the most of this upload.
-Result<Race> Staging::plan_race(size_t more_bytes) {
+Result<std::vector<Candidate>> Staging::candidates() {
   WICK_TRY(follow_roster());
   std::vector<size_t> order;
   for (size_t index = 0; index < copies_.size(); ++index) {
-    if (copies_[index].state == proto::ServerRecord::ACTIVE) order.push_back(index);
+    if (copies_[index].takes_chunks()) order.push_back(index);
   }
   std::ranges::sort(order, std::greater(), [&](size_t index) {
     const Copy& copy = copies_[index];
@@ -87,14 +96,24 @@ Result<Race> Staging::plan_race(size_t more_bytes) {
     return std::tuple(!copy.refused, copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0),
                       copies_.size() - index);
   });
-  Race race{.needed = kCopies,
+  std::vector<Candidate> best_first;
+  best_first.reserve(order.size());
+  for (const size_t index : order) best_first.push_back(copies_[index].holder);
+  return best_first;
+}
+
+Result<Race> Staging::plan_race(size_t more_bytes) {
+  Race race{.candidates = WICK_TRY(candidates()),
+            .needed = kCopies,
             .patience = holders_.save_patience().for_bytes(puts_ * kChunkSize + more_bytes),
-            .retry_until = client_.deadline()};
+            .retry_until = client_.deadline(),
+            .look_again = [this] { return candidates().value_or(std::vector<Candidate>()); }};
+  // The map may be from before the second server joined.
+  if (race.candidates.size() < kCopies) WICK_TRY(client_.session.locator().refresh(client_.deadline()));
   if (is_stream()) {
     race.patience = kStreamPatience;
     race.limit = kStreamLimit;
   }
-  for (const size_t index : order) race.candidates.push_back(copies_[index].holder);
   return race;
 }
 
@@ -161,7 +180,7 @@ Result<void> Staging::put(const Chunk& chunk) {
   Loop& loop = client_.session.loop();
   if (keeper_.size() == 0) {
     keeper_.spawn([this] { keep_chunks(); });
-    keeper_.spawn([this] { keep_off_departing_servers(); });
+    keeper_.spawn([this] { keep_two_copies(); });
   }
   ++puts_;
   const Race race = WICK_TRY(plan_race(0));
@@ -336,20 +355,54 @@ Result<Upload> Staging::seal_renewably(uint64_t size, std::vector<Hash> stored, 
   return upload;
 }
 
-// Moves this copy's chunks to two servers that are not leaving, and then gives the copy up.
-Result<void> Staging::leave(Copy& copy) {
+// Puts these chunks on two servers again, since this copy of them no longer counts.
+Result<void> Staging::replace(Copy& copy, std::span<const Hash> hashes) {
+  return parallel_for(client_.session.loop(), hashes.size(), kCompleteWidth,
+                      [&](size_t index) -> Result<void> {
+                        Result<Bytes> bytes = get(hashes[index]);
+                        // No server has it. The draft may have replaced it, and it must not hold up the
+                        // others.
+                        if (!bytes && bytes.error().code == Code::corrupt) {
+                          copy.chunks.erase(hashes[index]);
+                          return {};
+                        }
+                        const Chunk chunk{hashes[index], WICK_TRY(std::move(bytes))};
+                        // A copy that stays in the race must be sent the chunk again. Any other may be needed
+                        // as a source until then.
+                        if (copy.takes_chunks()) copy.chunks.erase(chunk.hash);
+                        if (const Result<void> stored = put(chunk); !stored) {
+                          copy.chunks.insert(chunk.hash);
+                          return stored;
+                        }
+                        if (!copy.takes_chunks()) copy.chunks.erase(chunk.hash);
+                        return {};
+                      });
+}
+
+// The server may have come back on a blank or an old disk.
+Result<void> Staging::check_after_restart(Copy& copy) {
+  const uint64_t life = life_of(*client_.session.locator().known(), copy.holder.server);
+  if (life == copy.checked_life) return {};
   const std::vector<Hash> hashes(copy.chunks.begin(), copy.chunks.end());
-  WICK_TRY(
-      parallel_for(client_.session.loop(), hashes.size(), kCompleteWidth, [&](size_t index) -> Result<void> {
-        WICK_TRY(put({hashes[index], WICK_TRY(get(hashes[index]))}));
-        copy.chunks.erase(hashes[index]);
-        return {};
-      }));
-  if (copy.chunks.empty()) release(copy);
+  for (size_t first = 0; first < hashes.size(); first += kFanOut) {
+    const auto page = std::span(hashes).subspan(first, std::min(kFanOut, hashes.size() - first));
+    proto::CheckRequest request;
+    request.set_secret(secret_);
+    for (const Hash& hash : page) request.add_hashes(std::string(view_of(hash)));
+    const Via via{client_.session.loop().now() + kStreamLimit, copy.holder.port};
+    const auto reply = WICK_TRY(storage_.check(client_.login.file_pass, request, via));
+    std::vector<Hash> lost;
+    for (int index = 0; index < std::min<int>(std::ssize(page), reply.held_size()); ++index) {
+      if (!reply.held(index)) lost.push_back(page[index]);
+    }
+    WICK_TRY(replace(copy, lost));
+  }
+  copy.checked_life = life;
   return {};
 }
 
-void Staging::keep_off_departing_servers() {
+// No catalogue lists an unfinished upload, so only its writer can make its copies again.
+void Staging::keep_two_copies() {
   while (true) {
     client_.session.loop().sleep_for(kRosterCheckPeriod);
     if (!follow_roster()) continue;
@@ -357,7 +410,11 @@ void Staging::keep_off_departing_servers() {
     // again.
     for (size_t index = 0; index < copies_.size(); ++index) {
       Copy& copy = copies_[index];
-      if (copy.state != proto::ServerRecord::ACTIVE && !copy.chunks.empty()) std::ignore = leave(copy);
+      if (copy.takes_chunks()) {
+        std::ignore = check_after_restart(copy);
+      } else if (const std::vector<Hash> all(copy.chunks.begin(), copy.chunks.end()); !all.empty()) {
+        if (replace(copy, all) && copy.chunks.empty()) release(copy);
+      }
     }
   }
 }

@@ -5,7 +5,8 @@
 // unless sending it twice proves faster.
 // Sealing then completes two whole copies, reading back from the others whatever those two lack.
 // A seal may leave before the last chunks have been confirmed, and the holder then waits for them.
-// Chunks on a server that is leaving the cluster are moved off it, and it waits for that.
+// Chunks on a server that is leaving the cluster are moved off it, and it waits for that. Those that a
+// server has lost in a restart are sent again.
 #pragma once
 
 #include <deque>
@@ -76,11 +77,15 @@ class Staging : public std::enable_shared_from_this<Staging> {
     std::unordered_multiset<Hash, FirstWord> arriving = {};  // The chunks in calls that have not ended.
     bool refused = false;
     proto::ServerRecord::State state = proto::ServerRecord::ACTIVE;
+    uint64_t checked_life = 0;  // The server is known to have had `chunks` in this run of its own.
+
+    bool takes_chunks() const { return state == proto::ServerRecord::ACTIVE; }
   };
 
   // Whether so much has been sent that it is worth waiting longer for the servers that have it.
   bool is_stream() const { return puts_ + shared_.size() > 8; }
   Result<void> follow_roster();
+  Result<std::vector<Candidate>> candidates();
   Result<Race> plan_race(size_t more_bytes);
   Copy& copy_at(const Candidate& holder);
   Result<proto::Receipt> store(Copy& copy, std::span<const Chunk> chunks, const Bytes& bulk,
@@ -93,8 +98,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
   proto::UploadChunk request_for(const Hash& hash = {}) const;
   void release(const Copy& copy);
   void keep_chunks();
-  Result<void> leave(Copy& copy);
-  void keep_off_departing_servers();
+  Result<void> replace(Copy& copy, std::span<const Hash> hashes);
+  Result<void> check_after_restart(Copy& copy);
+  void keep_two_copies();
 
   Client client_;
   Holders& holders_;

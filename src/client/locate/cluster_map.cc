@@ -74,4 +74,9 @@ const proto::ServerRecord* find_server(const proto::ClusterMap& map, ServerId id
   return nullptr;
 }
 
+bool has_gone(const proto::ClusterMap& map, ServerId id) {
+  const proto::ServerRecord* server = find_server(map, id);
+  return server != nullptr && server->state() == proto::ServerRecord::GONE;
+}
+
 }  // namespace wick

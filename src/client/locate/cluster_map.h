@@ -22,5 +22,7 @@ bool has_news(const proto::ClusterMap& map, const proto::MapQuery& summary);
 
 // Null if there is none.
 const proto::ServerRecord* find_server(const proto::ClusterMap& map, ServerId id);
+// Only a committed record says so. A map that lacks the server is merely old.
+bool has_gone(const proto::ClusterMap& map, ServerId id);
 
 }  // namespace wick

@@ -18,6 +18,8 @@ namespace {
 using MapPointer = std::shared_ptr<const proto::ClusterMap>;
 
 constexpr Duration kRefreshGap = 200ms;
+// This is longer than an election takes. After it any server's map will do, since there may be no majority.
+constexpr Duration kPatienceForFirstMap = 500ms;
 constexpr size_t kMostVacated = 64;
 
 class MapLocator final : public Locator {
@@ -47,14 +49,22 @@ class MapLocator final : public Locator {
     const Semaphore::Held turn = one_query_.acquire(1, deadline);
     if (!turn) return no_server();
     if (map_->group_ports_size() == kMostGroups && (first || last_query_sent_ >= asked)) return map_;
-    const Instant sent = loop_.now();
-    ++queries_;
-    const auto news = proto::FinderStub(kernel_).get_map({cluster_.port}, {}, {deadline});
-    if (!news) return no_server(news.error().message);
-    if (news->group_ports_size() != kMostGroups) return fail(Code::invalid, "the cluster's map is malformed");
-    last_query_sent_ = sent;
-    learn(*news);
-    return map_;
+    proto::MapQuery wish;
+    wish.set_from_one_in_touch(true);
+    return first ? ask_first_for(wish, kPatienceForFirstMap, deadline) : ask({}, deadline);
+  }
+
+  Result<MapPointer> map_listing(ServerId server, Instant deadline) override {
+    if (find_server(*WICK_TRY(map(deadline)), server) != nullptr) return map_;
+    const Instant asked = loop_.now();
+    const Semaphore::Held turn = one_query_.acquire(1, deadline);
+    if (!turn) return no_server();
+    const bool just_sought = last_sought_ == server && last_query_sent_ >= asked;
+    if (just_sought || find_server(*map_, server) != nullptr) return map_;
+    last_sought_ = server;
+    proto::MapQuery wish;
+    wish.set_listing(server);
+    return ask_first_for(wish, kQueryPatience, deadline);
   }
 
   Result<Port> group_port(GroupId group, Instant deadline) override {
@@ -147,6 +157,24 @@ class MapLocator final : public Locator {
                                        (why.empty() ? "" : " (" + why + ")") + "; see `wick status`");
   }
 
+  Result<MapPointer> ask(const proto::MapQuery& query, Instant deadline) {
+    const Instant sent = loop_.now();
+    ++queries_;
+    const auto news = proto::FinderStub(kernel_).get_map({cluster_.port}, query, {deadline});
+    if (!news) return no_server(news.error().message);
+    if (news->group_ports_size() != kMostGroups) return fail(Code::invalid, "the cluster's map is malformed");
+    last_query_sent_ = sent;
+    learn(*news);
+    return map_;
+  }
+
+  // Takes any server's map only if no server meets the wish in time.
+  Result<MapPointer> ask_first_for(const proto::MapQuery& wish, Duration patience, Instant deadline) {
+    const Instant now = loop_.now();
+    if (auto map = ask(wish, now + std::min(patience, (deadline - now) / 2))) return map;
+    return ask({}, deadline);
+  }
+
   const proto::ServerRecord* server_at(const Port& port) const {
     for (const proto::ServerRecord& server : map_->servers()) {
       if (server.port() == view_of(port.bytes)) return &server;
@@ -210,6 +238,7 @@ class MapLocator final : public Locator {
   std::vector<Port> group_ports_;
   std::function<void(const proto::ClusterMap&)> watcher_;
   Instant last_query_sent_ = Instant::min();
+  ServerId last_sought_ = 0;
   // The addresses that servers have moved away from, latest first.
   std::deque<Address> vacated_;
   Semaphore one_query_;

@@ -23,8 +23,11 @@ class Locator : public Resolver {
   virtual Result<std::shared_ptr<const proto::ClusterMap>> map(Instant deadline) = 0;
   // What is known now, which may be nothing.
   virtual std::shared_ptr<const proto::ClusterMap> known() const = 0;
-  // Asks a server now: for when a server id is missing from the map.
+  // Asks a server now. Its map may be no newer.
   virtual Result<std::shared_ptr<const proto::ClusterMap>> refresh(Instant deadline) = 0;
+  // If the map lacks that server, asks one server after another for a map that lists it. It still lacks the
+  // server if none of them has heard of it.
+  virtual Result<std::shared_ptr<const proto::ClusterMap>> map_listing(ServerId server, Instant deadline) = 0;
   virtual Result<Port> group_port(GroupId group, Instant deadline) = 0;
   // The group whose port this is; nothing for any other port, or before the first map.
   virtual std::optional<GroupId> group_at(const Port& port) const = 0;

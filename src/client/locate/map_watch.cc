@@ -113,24 +113,27 @@ void MapWatch::choose_server(Post& post) {
   }
 }
 
-// Watches the server until it has been silent for long, or has restarted. True if it is known to be back.
+// Watches the server until it has been silent for long, has restarted or has left the cluster. False in the
+// first case.
 bool MapWatch::follow(Post& post) {
   const auto address_version = [&] {
     const proto::ServerRecord* server = find_server(*locator_.known(), post.server);
     return server == nullptr ? 0 : server->address_version();
   };
   const uint64_t first_version = address_version();
-  const auto restarted = [&] { return address_version() != first_version; };
+  const auto changed = [&] {
+    return address_version() != first_version || has_gone(*locator_.known(), post.server);
+  };
   bool failed = false;
   Threads asking(loop_);
   asking.spawn([&] {
-    while (ask(post) && !restarted()) continue;
+    while (ask(post) && !changed()) continue;
     failed = true;
     changed_.notify_all();
   });
   changed_.wait_for(
-      [&] { return failed || restarted() || post.silent_to - post.silent_from >= kQueryPatience; });
-  return restarted();
+      [&] { return failed || changed() || post.silent_to - post.silent_from >= kQueryPatience; });
+  return changed();
 }
 
 bool MapWatch::ask(Post& post) {

@@ -20,8 +20,33 @@ constexpr Duration kFailedAfter = 100ms;
 // The groups of one failed leader elect at about the same time, and one answer should tell of them all.
 constexpr Duration kWaitForOtherGroups = 100ms;
 constexpr Duration kLookGap = 1ms;
+// Servers compare their maps several times within this.
+constexpr Duration kComparisonWorth = 5s;
 
 }  // namespace
+
+Result<void> Finder::require_place_in_roster() const {
+  const auto map = context_.session.locator().known();
+  if (map->version() == 0) return fail(Code::not_here, "this server has not had the roster yet");
+  if (has_gone(*map, context_.self)) return fail(Code::not_here, "this server has left the cluster");
+  return {};
+}
+
+// A server that is not in touch may have been away for long, and may have been expelled without hearing of
+// it.
+bool Finder::is_in_touch() const {
+  if (context_.replicas.group(kLocateGroup).leading()) return true;
+  if (context_.loop().now() > last_compared_ + kComparisonWorth) return false;
+  for (GroupId group = 0; group < context_.replicas.groups(); ++group) {
+    if (context_.replicas.status(group).leader != 0) return true;
+  }
+  return false;
+}
+
+void Finder::compare(const proto::ClusterMap& news) {
+  context_.session.locator().learn(news);
+  if (news.version() > 0) last_compared_ = context_.loop().now();
+}
 
 proto::ClusterMap Finder::map_with_leaders() const {
   return with_leaders(*context_.session.locator().known());
@@ -74,6 +99,12 @@ Result<proto::ClusterMap> Finder::get_map(Call& /*call*/, const proto::MapQuery&
     map_changed_.wait_for(
         [&] { return has_news(*context_.session.locator().known(), query) || has_new_leader(query); },
         context_.loop().now() + wait);
+  } else {
+    // A watcher has a map already, and takes only what is newer, such as the news that this server has gone.
+    WICK_TRY(require_place_in_roster());
+    const bool lists =
+        query.listing() == 0 || find_server(*context_.session.locator().known(), query.listing());
+    if (!lists || (query.from_one_in_touch() && !is_in_touch())) return fail(Code::not_here);
   }
   // Every session is told of a failover at once, so that answer is kept small.
   const auto map = context_.session.locator().known();
@@ -84,6 +115,7 @@ Result<proto::ClusterMap> Finder::get_map(Call& /*call*/, const proto::MapQuery&
 Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& query) {
   ++requests_;
   WICK_TRY(Port::from_wire(query.port()));
+  WICK_TRY(require_place_in_roster());
   const auto map = context_.session.locator().known();
   for (const proto::ServerRecord& server : map->servers()) {
     if (server.port() != query.port()) continue;
@@ -105,6 +137,7 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
 
 Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::LeaderQuery& query) {
   if (query.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+  if (has_gone(*context_.session.locator().known(), context_.self)) return fail(Code::not_here);
   ++requests_;
   const uint64_t& leader = leaders_[query.group()];
   const bool doubted_here = query.doubted() == context_.kernel().address().packed();
@@ -154,7 +187,7 @@ void Finder::look_at_leaders() {
 
 Result<proto::ClusterMap> Finder::announce(Call& call, const proto::ClusterMap& news) {
   WICK_TRY(context_.keys.require_server(call.capability));
-  context_.session.locator().learn(news);
+  compare(news);
   return *context_.session.locator().known();
 }
 

@@ -1,4 +1,5 @@
-// Answers locate queries on any server, member of the locate group or not, with or without a majority.
+// Answers locate queries on any server, member of the locate group or not, with or without a majority. A
+// server that has not had the roster yet, or has gone, sends callers on to another.
 #pragma once
 
 #include "protocol/locate.wick.h"
@@ -22,6 +23,8 @@ class Finder final : public proto::FinderService {
   }
 
   void on_map_changed(const proto::ClusterMap& map);
+  // Takes another server's map.
+  void compare(const proto::ClusterMap& news);
 
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
@@ -31,6 +34,8 @@ class Finder final : public proto::FinderService {
   Result<proto::ClusterMap> announce(Call& call, const proto::ClusterMap& news) override;
   Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
 
+  Result<void> require_place_in_roster() const;
+  bool is_in_touch() const;
   proto::ClusterMap map_with_leaders() const;
   proto::ClusterMap with_leaders(proto::ClusterMap map) const;
   void note_leader(GroupId group, ServerId leader);
@@ -42,6 +47,7 @@ class Finder final : public proto::FinderService {
   Signal& map_changed_;
   int64_t& requests_;
   uint64_t address_versions_ = 0;
+  Instant last_compared_ = Instant::min();
   Instant last_return_;  // When a server, perhaps this one, was last heard to have started.
   // Each group's last known leader, even if it has fallen silent.
   std::array<ServerId, kMostGroups> last_leaders_{};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/locate/locator.h"
+#include "client/locate/map_watch.h"
 #include "servers/locate/finder.h"
 #include "servers/locate/group_founder.h"
 #include "servers/locate/table_service.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kAnnouncePatience = 1s;
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kComparePeriod = 1s;
 
 class LocateServer final : public Hosted {
  public:
@@ -40,6 +42,7 @@ class LocateServer final : public Hosted {
     claim_address();
     locator_.on_change([this](const proto::ClusterMap& map) { on_change(map); });
     on_change(*locator_.known());
+    threads_.spawn([this] { keep_comparing(); });
   }
 
   ~LocateServer() override { locator_.on_change(nullptr); }
@@ -81,6 +84,33 @@ class LocateServer final : public Hosted {
     finder_.on_map_changed(map);
   }
 
+  Result<proto::ClusterMap> compare_with(const proto::ServerRecord& peer, const proto::ClusterMap& map) {
+    const Via via{context_.loop().now() + kAnnouncePatience, port_of(peer)};
+    auto news =
+        WICK_TRY(proto::FinderStub(context_.kernel()).announce(context_.keys.server_pass(), map, via));
+    finder_.compare(news);
+    return news;
+  }
+
+  // Nobody tells a server that has been expelled, or one that has forgotten what it was told. So each also
+  // asks.
+  void keep_comparing() {
+    Loop& loop = context_.loop();
+    for (;; loop.sleep_for(locator_.known()->version() == 0 ? kRetryPause : kComparePeriod)) {
+      const auto map = locator_.known();
+      const auto servers = present_servers(loop, *map);
+      const auto peer = std::ranges::find_if(servers, [&](const proto::ServerRecord* server) {
+        return server->id() != context_.self && context_.replicas.silence(server->id()) < kComparePeriod;
+      });
+      // The servers of the day that this one joined may all have gone, and then only its seeds can tell it.
+      if (map->version() == 0) {
+        std::ignore = locator_.refresh(loop.now() + kAnnouncePatience);
+      } else if (peer != servers.end()) {
+        std::ignore = compare_with(**peer, *map);
+      }
+    }
+  }
+
   void keep_informed(ServerId id) {
     proto::MapQuery peer_has;
     while (true) {
@@ -88,13 +118,7 @@ class LocateServer final : public Hosted {
       const auto map = locator_.known();
       const proto::ServerRecord* peer = find_server(*map, id);
       if (peer == nullptr || peer->state() == proto::ServerRecord::GONE) break;
-      const Via via{context_.loop().now() + kAnnouncePatience,
-                    Port::from_wire(peer->port()).value_or(Port())};
-      const auto news = proto::FinderStub(context_.kernel()).announce(context_.keys.server_pass(), *map, via);
-      if (news) {
-        peer_has = summary_of(*news);
-        locator_.learn(*news);
-      }
+      if (const auto news = compare_with(*peer, *map)) peer_has = summary_of(*news);
       if (is_ahead(*map, peer_has)) context_.loop().sleep_for(kRetryPause);
     }
     peers_.erase(id);
@@ -136,6 +160,14 @@ class LocateServer final : public Hosted {
 
 std::unique_ptr<Hosted> host_locate(ServerContext& context) {
   return std::make_unique<LocateServer>(context);
+}
+
+bool has_left(const ServerContext& context) {
+  if (!has_gone(*context.session.locator().known(), context.self)) return false;
+  for (GroupId group = 0; group < context.replicas.groups(); ++group) {
+    if (context.replicas.status(group).member) return false;
+  }
+  return true;
 }
 
 }  // namespace wick

@@ -5,6 +5,7 @@
 #include "protocol/group_counts.h"
 #include "protocol/port_proof.h"
 #include "protocol/retry.h"
+#include "protocol/run.wick.h"
 #include "servers/common/callers.h"
 #include "servers/common/silence.h"
 #include "servers/locate/group_founder.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr uint32_t kGenerationsPerPage = 4096;
 constexpr size_t kMaxNodeName = 255;
 constexpr Duration kRemovalRetryPause = 200ms;
+constexpr Duration kPoolPatience = 5s;
 
 Result<void> require_admin(const Call& call) {
   if (kind_of(call.object()) == ObjectKind::admin_pass) return {};
@@ -174,6 +176,45 @@ Result<proto::AccountList> TableService::list_accounts(Call& call, const proto::
   if (!context_.keys.require_server(call.capability)) WICK_TRY(require_admin(call));
   return group_.query(
       [&](View& view) -> Result<proto::AccountList> { return accounts_after(view, request.name()); });
+}
+
+Result<proto::Roster> TableService::get_roster(Call& call, const proto::Nothing& /*request*/) {
+  WICK_TRY(require_admin(call));
+  WICK_TRY(require_roster());
+  proto::Roster reply;
+  *reply.mutable_map() = WICK_TRY(read_roster());
+  for (GroupId group = 0; group < open_groups(reply.map()); ++group) {
+    const GroupStatus status = context_.replicas.status(group);
+    proto::Roster::Group& heard = *reply.add_groups();
+    heard.set_leader(status.leader);
+    heard.mutable_voters()->Add(status.members.begin(), status.members.end());
+  }
+  return reply;
+}
+
+Result<proto::SharedSettings> TableService::get_settings(Call& call, const proto::Nothing& /*request*/) {
+  WICK_TRY(require_admin(call));
+  proto::SharedSettings settings;
+  settings.set_retention_ns(context_.settings.retention.count());
+  settings.set_repair_after_ns(context_.settings.repair_after.count());
+  settings.set_job_memory_ns(context_.settings.job_memory.count());
+  settings.set_jobs_may_use_network(context_.settings.jobs_may_use_network);
+  return settings;
+}
+
+Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption& request) {
+  if (kind_of(call.object()) != ObjectKind::pool_pass || call.capability.rights != kAllRights)
+    return fail(Code::denied, "this needs a processor's ticket");
+  // A processor that joined under 0.1.0 runs with its ticket's own pass, which must not be taken from it.
+  const uint64_t run_pass = object_number(kLocateGroup, ObjectKind::run_pass, kFounderAccount);
+  if (const Result<uint64_t> now = generation(run_pass)) {
+    proto::ProcessorName name;
+    name.set_name(request.node_name());
+    const Via via = context_.to_group(kRunGroup, context_.loop().now() + kPoolPatience);
+    if (proto::RunStub(context_.kernel()).find_processor(context_.keys.make(run_pass, *now), name, via))
+      return fail(Code::bad_capability, "the ticket has been used");
+  }
+  return revoke(call);
 }
 
 Result<proto::ServerRecord> TableService::add_server(Call& call, const proto::ServerRecord& server) {

@@ -185,6 +185,16 @@ Result<proto::Nothing> Storage::keep(Call& /*call*/, const proto::UploadChunk& r
   return proto::Nothing();
 }
 
+Result<proto::CheckReply> Storage::check(Call& /*call*/, const proto::CheckRequest& request) {
+  if (std::cmp_greater(request.hashes_size(), kFanOut))
+    return fail(Code::too_large, "one call checks at most 1024 chunks");
+  const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  proto::CheckReply reply;
+  for (const Hash& hash : WICK_TRY(hashes_in(request.hashes())))
+    reply.add_held(WICK_TRY(for_writer(holdings_.await_chunks(blob, {&hash, 1}, context_.loop().now()))));
+  return reply;
+}
+
 Result<proto::Nothing> Storage::release(Call& /*call*/, const proto::UploadChunk& request) {
   WICK_TRY(holdings_.release(WICK_TRY(blob_named(request.secret()))));
   return proto::Nothing();

@@ -25,6 +25,7 @@ class Storage : public proto::StorageService {
   Result<proto::BorrowReply> borrow(Call& call, const proto::BorrowRequest& request) override;
   Result<proto::Nothing> read_back(Call& call, const proto::UploadChunk& request) override;
   Result<proto::Nothing> keep(Call& call, const proto::UploadChunk& request) override;
+  Result<proto::CheckReply> check(Call& call, const proto::CheckRequest& request) override;
   Result<proto::Nothing> release(Call& call, const proto::UploadChunk& request) override;
   Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
   Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
