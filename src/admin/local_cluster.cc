@@ -3,10 +3,11 @@
 #include "admin/local_cluster.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <map>
-#include <sstream>
 
+#include "admin/departure.h"
 #include "admin/membership.h"
 #include "client/connect/faults.h"
 #include "client/connect/seeds.h"
@@ -40,18 +41,17 @@ std::map<Role, std::optional<uint32_t>> counts_of(const LocalShape& shape) {
           {Role::workstation, shape.workstations}};
 }
 
-// Changes that one line, and keeps the rest of the file as its owner wrote it.
-Result<void> set_slots(const Folder& folder, uint32_t slots) {
-  if (WICK_TRY(read_settings(folder)).slots == slots) return {};
-  std::istringstream before(WICK_TRY(read_small_file(folder.settings())));
-  std::string after = fmt::format("slots = {}\n", slots);
-  for (std::string line; std::getline(before, line);) {
-    if (line.find("slots") != line.find_first_not_of(" \t") || line.empty()) after += line + '\n';
-  }
-  return replace_file(folder.settings(), after, Access::everyone);
+// The first `up` keeps its shape here until it has made every node.
+Path unfinished_shape(const Folder& folder) { return folder.path / "shape.toml"; }
+
+Fields fields_of(LocalShape& shape) {
+  Fields fields;
+  fields.optional("processors", shape.processors);
+  fields.optional("workstations", shape.workstations);
+  return fields;
 }
 
-Result<void> found_locally(LinuxLoop& loop, const Folder& folder, const LocalShape& shape) {
+Result<void> found_locally(LinuxLoop& loop, const Folder& folder, LocalShape shape) {
   Address address{
       static_cast<uint32_t>(127 << 24 | (1 + loop.random_below(250)) << 16 | loop.random_below(200) << 8),
       static_cast<uint16_t>(kLowestUdpPort + loop.random_below(kUdpPorts))};
@@ -66,6 +66,7 @@ Result<void> found_locally(LinuxLoop& loop, const Folder& folder, const LocalSha
   // `wick up`.
   WICK_TRY(require_unused(folder, founders));
   WICK_TRY(reset_faults(folder.faults()));
+  WICK_TRY(replace_file(unfinished_shape(folder), fields_of(shape).text(), Access::everyone));
   return found_cluster(loop, folder, founders, {.slots = shape.slots});
 }
 
@@ -95,7 +96,7 @@ Result<void> enrol_locally(const Client& admin, const Folder& folder, const List
     auto issued = issue();
     // An earlier `up` was interrupted after it had issued this node's ticket and before it had made its
     // folder.
-    if (!issued && issued.error().code == Code::exists && expel_node(admin, folder, node.name))
+    if (!issued && issued.error().code == Code::exists && expel_node(admin, folder, node.name, node.role))
       issued = issue();
     ticket = WICK_TRY(issued);
   }
@@ -110,7 +111,33 @@ Result<void> remember_local_servers(const Folder& folder) {
   return remember_servers(folder, servers);
 }
 
+Result<void> enrol_all(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> missing) {
+  const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
+  const ClusterAddress cluster{keys.cluster_key().port, WICK_TRY(find_servers(folder, {}))};
+  const auto session = WICK_TRY(Session::open(loop, cluster, {.address = {kObserverIp}}));
+  const Client admin{*session, founder_login(keys), kEnrolTime};
+  // Servers are added first and one at a time, so that their ids are in the order of their names.
+  const size_t servers = std::ranges::count(missing, Role::server, &ListedNode::role);
+  for (size_t index = 0; index < servers; ++index) WICK_TRY(enrol_locally(admin, folder, missing[index]));
+  WICK_TRY(parallel_for(loop, missing.size() - servers, kEnrolledAtOnce, [&](size_t index) {
+    return enrol_locally(admin, folder, missing[servers + index]);
+  }));
+  return servers > 0 ? remember_local_servers(folder) : Result<void>();
+}
+
 }  // namespace
+
+LocalShape with_defaults(const Folder& folder, LocalShape shape) {
+  if (!is_present(folder.settings())) {
+    return {shape.servers.value_or(3), shape.processors.value_or(4), shape.workstations.value_or(1),
+            shape.slots.value_or(4)};
+  }
+  LocalShape first;
+  if (!fields_of(first).read(unfinished_shape(folder))) return shape;
+  if (!shape.processors) shape.processors = first.processors;
+  if (!shape.workstations) shape.workstations = first.workstations;
+  return shape;
+}
 
 Result<void> prepare_local_cluster(LinuxLoop& loop, const Folder& folder, const LocalShape& shape) {
   if (!route_to({kObserverIp, kLowestUdpPort})) {
@@ -125,23 +152,14 @@ Result<void> prepare_local_cluster(LinuxLoop& loop, const Folder& folder, const 
                 fmt::format("the cluster in {} has {} servers; `wick server retire` takes one away",
                             folder.path.string(), servers));
   }
-  return shape.slots ? set_slots(folder, *shape.slots) : Result<void>();
+  if (!shape.slots || WICK_TRY(read_settings(folder)).slots == shape.slots) return {};
+  return change_setting(folder, "slots", to_toml(*shape.slots));
 }
 
 Result<size_t> add_local_nodes(LinuxLoop& loop, const Folder& folder, const LocalShape& shape) {
   const auto missing = missing_nodes(folder, WICK_TRY(list_nodes(folder)), shape);
-  if (missing.empty()) return 0;
-  const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
-  const ClusterAddress cluster{keys.cluster_key().port, WICK_TRY(find_servers(folder, {}))};
-  const auto session = WICK_TRY(Session::open(loop, cluster, {.address = {kObserverIp}}));
-  const Client admin{*session, founder_login(keys), kEnrolTime};
-  // Servers are added first and one at a time, so that their ids are in the order of their names.
-  const size_t servers = std::ranges::count(missing, Role::server, &ListedNode::role);
-  for (size_t index = 0; index < servers; ++index) WICK_TRY(enrol_locally(admin, folder, missing[index]));
-  WICK_TRY(parallel_for(loop, missing.size() - servers, kEnrolledAtOnce, [&](size_t index) {
-    return enrol_locally(admin, folder, missing[servers + index]);
-  }));
-  if (servers > 0) WICK_TRY(remember_local_servers(folder));
+  if (!missing.empty()) WICK_TRY(enrol_all(loop, folder, missing));
+  ::unlink(unfinished_shape(folder).c_str());
   return missing.size();
 }
 

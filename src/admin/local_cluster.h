@@ -18,6 +18,9 @@ struct LocalShape {
   std::optional<uint32_t> slots;
 };
 
+// Fills in the usual numbers for a new cluster, and those of a first `up` that was interrupted.
+LocalShape with_defaults(const Folder& folder, LocalShape shape);
+
 inline constexpr uint32_t kFewestLocalServers = 3;
 inline constexpr uint32_t kMostLocalServers = 64;
 inline constexpr uint32_t kMostLocalNodes = 4096;  // The limit for processors, and for workstations.

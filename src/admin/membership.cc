@@ -3,32 +3,15 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-
-#include "admin/supervise.h"
-#include "admin/survey.h"
-#include "client/connect/admin.h"
-#include "client/connect/seeds.h"
 #include "client/locate/locator.h"
 #include "node/founding.h"
+#include "node/local/admin_login.h"
+#include "protocol/locate.wick.h"
 
 namespace wick {
 namespace {
 
 using proto::ServerRecord;
-
-constexpr Duration kSurveyInterval = 250ms;
-
-std::string processor_account(const std::string& name) { return "processor:" + name; }
-
-Result<std::optional<ServerRecord>> server_named(Session& session, const std::string& name,
-                                                 Instant deadline) {
-  const auto map = WICK_TRY(session.locator().refresh(deadline));
-  for (const ServerRecord& server : map->servers()) {
-    if (server.name() == name && server.state() != ServerRecord::GONE) return server;
-  }
-  return std::nullopt;
-}
 
 std::unexpected<Error> name_taken(const std::string& name) {
   return fail(
@@ -36,37 +19,51 @@ std::unexpected<Error> name_taken(const std::string& name) {
       fmt::format("the cluster has a node {0}; choose another name, or `wick node expel {0}` first", name));
 }
 
+Result<Admin> admin_by_secret(Session& session, const Secret& secret, Duration timeout) {
+  const Instant deadline = session.loop().now() + timeout;
+  const Capability pass =
+      WICK_TRY(present_founder_pass(session, ClusterKeys(secret), ObjectKind::admin_pass, deadline));
+  return Admin(session, pass, timeout);
+}
+
 // The key is stored before the roster hears of it, so that a join which was cut short finds its own record.
 Result<void> enter_roster(Session& session, const Folder& folder, NodeConfig& config, Duration timeout) {
-  if (const auto earlier = read_toml<Identity>(folder.identity(config.name))) config.secret = earlier->secret;
-  WICK_TRY(write_identity(folder, config));
-  const Instant deadline = session.loop().now() + timeout;
-  auto record = WICK_TRY(server_named(session, config.name, deadline));
-  if (record && record->port() != config.server_record().port()) return name_taken(config.name);
-  if (!record) {
-    Admin admin(session, founder_pass(ClusterKeys(config.cluster_secret), ObjectKind::admin_pass), timeout);
-    record = WICK_TRY(admin.add_server(config.server_record()));
+  Admin admin = WICK_TRY(admin_by_secret(session, config.cluster_secret, timeout));
+  const proto::ClusterMap roster = WICK_TRY(admin.roster()).map();
+  const ServerRecord* listed = present_server(roster, config.name);
+  const auto earlier = read_toml<Identity>(folder.identity(config.name));
+  if (listed != nullptr) {
+    if (!earlier || listed->port() != PortKey::from_secret(earlier->secret).port.wire())
+      return name_taken(config.name);
+    config.secret = earlier->secret;
+    config.id = listed->id();
+  } else {
+    if (WICK_TRY(has_processor(admin, config.name))) return name_taken(config.name);
+    // The earlier join's call may yet arrive, but the key of a server that has gone is never used again.
+    if (earlier && !is_present(folder.expelled_mark(config.name))) config.secret = earlier->secret;
+    WICK_TRY(write_identity(folder, config));
+    config.id = WICK_TRY(admin.add_server(config.server_record())).id();
   }
-  config.id = record->id();
-  for (const ServerRecord& peer : session.locator().known()->servers()) {
+  for (const ServerRecord& peer : roster.servers()) {
     if (peer.state() != ServerRecord::GONE) config.peers.push_back(peer);
   }
   return {};
 }
 
-// What keeps a retiring server from going; empty if nothing does.
-std::string duties_of(const Survey& survey, const std::string& name) {
-  for (const Survey::Group& group : survey.groups) {
-    if (!group.leader) return group.name + " has no leader";
-    if (std::ranges::count(group.members, name) != 0) return "it is still a member of " + group.name;
-  }
-  const auto server = std::ranges::find(survey.nodes, name, &Survey::Node::name);
-  if (server == survey.nodes.end() || !server->files_to_move) return "it does not say what it holds";
-  const uint64_t files = *server->files_to_move;
-  return files == 0 ? "" : fmt::format("{} files are still to be copied", files);
+}  // namespace
+
+std::string processor_account(const std::string& name) { return "processor:" + name; }
+
+Result<bool> has_processor(Admin& admin, const std::string& name) {
+  return std::ranges::count(WICK_TRY(admin.accounts()), processor_account(name), &proto::Account::name) > 0;
 }
 
-}  // namespace
+const ServerRecord* present_server(const proto::ClusterMap& roster, const std::string& name) {
+  const auto found = std::ranges::find_if(roster.servers(), [&](const ServerRecord& server) {
+    return server.name() == name && server.state() != ServerRecord::GONE;
+  });
+  return found == roster.servers().end() ? nullptr : &*found;
+}
 
 void describe(Fields& fields, Ticket& ticket) {
   fields.required("role", ticket.role);
@@ -75,6 +72,7 @@ void describe(Fields& fields, Ticket& ticket) {
   fields.required("seeds", ticket.seeds);
   fields.optional("pool_pass", ticket.pool_pass);
   fields.optional("cluster_secret", ticket.cluster_secret);
+  fields.optional("settings", ticket.settings);
 }
 
 Result<Secret> read_cluster_secret(const Folder& folder) {
@@ -88,15 +86,64 @@ Result<Secret> read_cluster_secret(const Folder& folder) {
 
 Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name) {
   Ticket ticket{role, name};
-  if (WICK_TRY(server_named(admin.session, name, admin.deadline()))) return name_taken(name);
+  // Whoever has a login may make a workstation's ticket.
+  if (role == Role::workstation) {
+    const auto map = WICK_TRY(admin.session.locator().refresh(admin.deadline()));
+    return present_server(*map, name) != nullptr ? name_taken(name) : Result<Ticket>(ticket);
+  }
   if (role == Role::server) ticket.cluster_secret = WICK_TRY(read_cluster_secret(folder));
+  Admin calls =
+      WICK_TRY(ticket.cluster_secret ? admin_by_secret(admin.session, *ticket.cluster_secret, admin.timeout)
+                                     : Admin::of(admin));
+  if (present_server(WICK_TRY(calls.roster()).map(), name) != nullptr) return name_taken(name);
+  if (role == Role::server) {
+    if (WICK_TRY(has_processor(calls, name))) return name_taken(name);
+    const ServerSettings own = WICK_TRY(read_settings(folder)).servers;
+    if (own != WICK_TRY(calls.server_settings())) ticket.settings = toml_text(own);
+  }
   if (role == Role::processor) {
-    const auto passes =
-        WICK_TRY(Admin::of(admin)).add_account(processor_account(name), {ObjectKind::pool_pass});
+    const auto passes = calls.add_account(processor_account(name), {ObjectKind::pool_pass});
     if (!passes && passes.error().code == Code::exists) return name_taken(name);
     ticket.pool_pass = WICK_TRY(passes).at(0);
   }
   return ticket;
+}
+
+Result<void> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket, Duration timeout) {
+  std::string wanted = ticket.settings.value_or("");
+  if (!ticket.settings) {
+    Admin admin = WICK_TRY(admin_by_secret(session, ticket.cluster_secret.value_or(Secret()), timeout));
+    wanted = toml_text(WICK_TRY(admin.server_settings()));
+  }
+  ServerSettings settings;
+  Fields fields;
+  describe(fields, settings);
+  WICK_TRY(fields.parse(wanted, "the ticket's settings"));
+  const ServerSettings own = WICK_TRY(read_settings(folder)).servers;
+  const auto adopt = [&](std::string_view key, auto ServerSettings::* field) -> Result<void> {
+    if (own.*field != ServerSettings().*field || own.*field == settings.*field) return {};
+    return change_setting(folder, key, to_toml(settings.*field));
+  };
+  WICK_TRY(adopt("retention", &ServerSettings::retention));
+  WICK_TRY(adopt("repair_after", &ServerSettings::repair_after));
+  WICK_TRY(adopt("job_memory", &ServerSettings::job_memory));
+  return adopt("jobs_may_use_network", &ServerSettings::jobs_may_use_network);
+}
+
+Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline) {
+  proto::Redemption request;
+  request.set_node_name(ticket.name);
+  const auto granted = proto::LocateStub(session.kernel())
+                           .redeem(ticket.pool_pass.value_or(Capability()), request, {deadline});
+  if (!granted && granted.error().code == Code::bad_capability) {
+    return fail(
+        Code::bad_capability,
+        fmt::format("this ticket has been used or altered, or its node has been expelled; ask for a new "
+                    "one, after `wick node expel {}` if that node is to be replaced",
+                    ticket.name));
+  }
+  ticket.pool_pass = WICK_TRY(Capability::from_wire(WICK_TRY(Result<proto::Granted>(granted)).capability()));
+  return {};
 }
 
 Result<void> enrol_node(Session& session, const Folder& folder, const Ticket& ticket, Address address,
@@ -112,50 +159,6 @@ Result<void> enrol_node(Session& session, const Folder& folder, const Ticket& ti
   Result<void> written;
   session.loop().offload([&] { written = write_node(folder, config); });
   return written;
-}
-
-Result<void> expel_node(const Client& admin, const Folder& folder, const std::string& name) {
-  Admin calls = WICK_TRY(Admin::of(admin));
-  const auto here = find_nodes(folder, {&name, 1});
-  if (WICK_TRY(server_named(admin.session, name, admin.deadline()))) {
-    WICK_TRY(calls.set_server_state(name, ServerRecord::GONE));
-    if (const Result<void> finished = calls.finish_removals(); !finished) {
-      return fail(
-          Code::outcome_unknown,
-          fmt::format("{} is expelled, but not every group knows that yet ({}); give the command again "
-                      "to wait for that",
-                      name, finished.error().message));
-    }
-  } else if (const auto removed = calls.remove_account(processor_account(name)); !removed) {
-    if (removed.error().code != Code::not_found) return removed;
-    // The node may be missing because an earlier expulsion was interrupted.
-    WICK_TRY(calls.finish_removals());
-    const auto map = admin.session.locator().known();
-    if (!here && std::ranges::count(map->servers(), name, &ServerRecord::name) == 0) {
-      return fail(Code::not_found,
-                  fmt::format("the cluster has no server or processor '{}'; a workstation holds "
-                              "no authority, so remove its users instead",
-                              name));
-    }
-  }
-  if (!here) return {};
-  Result<size_t> stopped;
-  admin.session.loop().offload([&] { stopped = stop_nodes(folder, *here, SIGTERM); });
-  WICK_TRY(stopped);
-  return forget_node(folder, name);
-}
-
-Result<void> retire_server(LinuxLoop& loop, const Client& admin, const Folder& folder,
-                           const std::string& name, Instant deadline) {
-  WICK_TRY(WICK_TRY(Admin::of(admin)).set_server_state(name, ServerRecord::RETIRING));
-  while (true) {
-    loop.sleep_for(kSurveyInterval);
-    const std::string duties = duties_of(WICK_TRY(survey_cluster(loop, folder)), name);
-    if (duties.empty()) return expel_node(admin, folder, name);
-    if (loop.now() < deadline) continue;
-    return fail(Code::timeout,
-                fmt::format("{} goes on retiring, but {}; give the command again to finish", name, duties));
-  }
 }
 
 }  // namespace wick

@@ -1,4 +1,4 @@
-// How nodes enter and leave a cluster. A ticket admits one named node, and carries only its role's authority:
+// How nodes enter a cluster. A ticket admits one named node, and carries only its role's authority:
 // for a workstation none, for a processor a pool pass of its own, and for a server the cluster's secret.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/connect/admin.h"
 #include "node/local/node_folders.h"
 #include "wick/session.h"
 
@@ -18,9 +19,17 @@ struct Ticket {
   std::vector<std::string> seeds;
   std::optional<Capability> pool_pass;
   std::optional<Secret> cluster_secret;
+  // A server takes the running cluster's settings, unless its issuer's had been changed and not yet put to
+  // use.
+  std::optional<std::string> settings;  // As lines of wick.toml.
 };
 
 void describe(Fields& fields, Ticket& ticket);
+
+std::string processor_account(const std::string& name);
+Result<bool> has_processor(Admin& admin, const std::string& name);
+// Null if no server of that name is in the cluster now.
+const proto::ServerRecord* present_server(const proto::ClusterMap& roster, const std::string& name);
 
 // `denied` unless the folder holds a server.
 Result<Secret> read_cluster_secret(const Folder& folder);
@@ -28,15 +37,13 @@ Result<Secret> read_cluster_secret(const Folder& folder);
 // Leaves `seeds` to the caller. A server's ticket can be made only where `read_cluster_secret` works.
 Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name);
 
+// Gives this folder the settings that all servers should share, except where it has set its own.
+Result<void> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket, Duration timeout);
+// Exchanges the pool pass in a processor's ticket for one that only this machine has.
+Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline);
+
 // Makes the node's folder, and enters a server in the roster. After a failure it can be tried again.
 Result<void> enrol_node(Session& session, const Folder& folder, const Ticket& ticket, Address address,
                         const std::string& machine, Duration timeout);
-
-// For a processor, or for a server that is lost for good. If the node is in this folder, it is also stopped.
-Result<void> expel_node(const Client& admin, const Folder& folder, const std::string& name);
-
-// Blocks until the server's groups and file copies have moved to the others, and then expels it.
-Result<void> retire_server(LinuxLoop& loop, const Client& admin, const Folder& folder,
-                           const std::string& name, Instant deadline);
 
 }  // namespace wick

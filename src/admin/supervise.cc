@@ -79,6 +79,7 @@ class Starter {
 
 Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> nodes,
                                 Goal goal, Instant deadline, std::span<const std::string> lost) {
+  WICK_TRY(require_owner(folder));
   raise_descriptor_limit();
   std::error_code ignored;
   std::filesystem::remove(folder.stopped_mark(), ignored);

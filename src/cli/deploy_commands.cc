@@ -1,6 +1,7 @@
 // A cluster on separate machines: found, ticket, join, node expel and server retire.
 #include <fmt/format.h>
 
+#include "admin/departure.h"
 #include "admin/membership.h"
 #include "admin/supervise.h"
 #include "cli/command.h"
@@ -8,9 +9,9 @@
 #include "client/connect/admin.h"
 #include "client/connect/connect.h"
 #include "client/connect/seeds.h"
-#include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "node/founding.h"
+#include "node/local/admin_login.h"
 #include "node/local/deployed.h"
 #include "servers/process/sandbox/launcher.h"
 
@@ -64,35 +65,51 @@ Result<Ticket> read_ticket(const std::string& path) {
 }
 
 // A machine may be several nodes of one cluster.
-Result<void> check_room(const Folder& folder, const Ticket& ticket) {
-  if (!is_present(folder.settings())) return {};
-  if (WICK_TRY(read_settings(folder)).cluster != ticket.cluster) {
-    return fail(Code::exists,
-                folder.path.string() + " belongs to another cluster; name an empty folder with --dir");
-  }
-  if (!is_present(folder.node_file(ticket.name))) return {};
+Result<void> check_cluster(const Folder& folder, const Ticket& ticket) {
+  if (!is_present(folder.settings()) || WICK_TRY(read_settings(folder)).cluster == ticket.cluster) return {};
   return fail(Code::exists,
-              fmt::format("{0} has joined already; `wick node start {0}` starts it", ticket.name));
+              folder.path.string() + " belongs to another cluster; name an empty folder with --dir");
 }
 
-Result<void> join(Command& command, const Ticket& ticket, const ClusterAddress& cluster, Address address) {
-  const Folder& folder = command.folder();
-  const auto session = WICK_TRY(Session::open(command.loop(), cluster, {}));
-  const Instant deadline = command.loop().now() + command.timeout();
-  WICK_TRY(session->locator().map(deadline));
-  if (ticket.pool_pass) {
-    const auto valid = session->permits().check(*ticket.pool_pass, ObjectKind::pool_pass, 0, deadline);
-    if (!valid && valid.error().code == Code::bad_capability) {
-      return fail(Code::bad_capability,
-                  "this ticket was altered, or its node has been expelled; ask for a new one");
-    }
-    WICK_TRY(valid);
-  }
+Result<void> prepare_settings(const Folder& folder, const Ticket& ticket) {
   if (!is_present(folder.settings())) {
     const Settings settings{ticket.cluster, ticket.seeds, ticket.name};
-    WICK_TRY(replace_file(folder.settings(), commented_settings(settings), Access::everyone));
+    return replace_file(folder.settings(), commented_settings(settings), Access::everyone);
   }
-  return enrol_node(*session, folder, ticket, address, host_name(), command.timeout());
+  // The node that it names may have been expelled, or may never have joined.
+  const std::optional<std::string> node = WICK_TRY(read_settings(folder)).node;
+  if (!node || node == ticket.name || is_present(folder.node_file(*node))) return {};
+  return change_setting(folder, "node", ticket.name);
+}
+
+Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster, const Arrival& arrival) {
+  const Folder& folder = command.folder();
+  SessionOptions options;
+  if (ticket.role == Role::server) options.pass = ClusterKeys(*ticket.cluster_secret).server_pass();
+  const auto session = WICK_TRY(Session::open(command.loop(), cluster, options));
+  const Instant deadline = command.loop().now() + command.timeout();
+  WICK_TRY(session->locator().map(deadline));
+  WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
+  if (is_present(folder.node_file(ticket.name))) {
+    return fail(Code::exists,
+                fmt::format("{0} has joined already; `wick node start {0}` starts it", ticket.name));
+  }
+  Result<Address> address;
+  command.loop().offload([&] { address = choose_address(arrival.address, cluster.seeds); });
+  WICK_TRY(address);
+  // A processor's ticket works only once, so the folder must first be known to be writable.
+  WICK_TRY(make_folders(folder.nodes()));
+  if (ticket.role == Role::processor) WICK_TRY(redeem_ticket(*session, ticket, deadline));
+  WICK_TRY(prepare_settings(folder, ticket));
+  if (ticket.role == Role::server) WICK_TRY(adopt_settings(*session, folder, ticket, command.timeout()));
+  WICK_TRY(enrol_node(*session, folder, ticket, *address, host_name(), command.timeout()));
+  // If this fails, the server writes the login once it can.
+  constexpr Duration kTimeForLogin = 5s;
+  if (ticket.role == Role::server) {
+    std::ignore = supply_admin_login(*session, ClusterKeys(*ticket.cluster_secret), folder,
+                                     command.loop().now() + kTimeForLogin);
+  }
+  return {};
 }
 
 }  // namespace
@@ -104,6 +121,7 @@ Result<void> found_command(Command& command) {
   command.parse();
   check_name_word(command, name);
   const Folder& folder = command.folder();
+  WICK_TRY(require_owner(folder));
   const Descriptor turn = WICK_TRY(lock_folder(folder));
   if (is_present(folder.settings()))
     return fail(Code::exists, folder.path.string() + " holds a cluster already");
@@ -152,13 +170,13 @@ Result<void> join_command(Command& command) {
   command.parse();
   const Ticket ticket = WICK_TRY(read_ticket(path));
   if (ticket.role == Role::processor) WICK_TRY(process::check_sandbox());
+  WICK_TRY(require_owner(command.folder()));
   const Descriptor turn = WICK_TRY(lock_folder(command.folder()));
-  WICK_TRY(check_room(command.folder(), ticket));
+  WICK_TRY(check_cluster(command.folder(), ticket));
   const ClusterAddress cluster{ticket.cluster, WICK_TRY(resolve_seeds(ticket.seeds))};
-  const Address address = WICK_TRY(choose_address(arrival.address, cluster.seeds));
 
   return command.on_loop([&]() -> Result<void> {
-    WICK_TRY(join(command, ticket, cluster, address));
+    WICK_TRY(join(command, ticket, cluster, arrival));
     return start_and_report(command, arrival, ticket.name);
   });
 }
@@ -166,8 +184,13 @@ Result<void> join_command(Command& command) {
 Result<void> node_expel_command(Command& command) {
   std::string name;
   command.argument("NAME", name, "a processor, or a server that is lost for good");
+  std::optional<std::string> role_word;
+  command.option("--role", role_word, "server, processor or workstation, if two nodes have the name");
   command.parse();
-  return command.with_client([&](Client& client) { return expel_node(client, command.folder(), name); });
+  const std::optional<Role> role = role_word.and_then(parse_role);
+  if (role_word && !role) command.wrong_usage("--role must be server, processor or workstation");
+  return command.with_client(
+      [&](Client& client) { return expel_node(client, command.folder(), name, role); });
 }
 
 Result<void> server_groups_command(Command& command) {
@@ -181,10 +204,13 @@ Result<void> server_groups_command(Command& command) {
 Result<void> server_retire_command(Command& command) {
   std::string name;
   command.argument("NAME", name, "the server");
+  bool undo = false;
+  command.flag("--undo", undo, "keep a server that is still retiring");
   command.parse();
-  return command.with_client([&](Client& client) {
+  return command.with_client([&](Client& client) -> Result<void> {
+    if (undo) return WICK_TRY(Admin::of(client)).set_server_state(name, proto::ServerRecord::ACTIVE);
     const Instant deadline = command.given_timeout() ? client.deadline() : kNever;
-    return retire_server(command.loop(), client, command.folder(), name, deadline);
+    return retire_server(command.loop(), client, command.folder(), name, deadline, print_error);
   });
 }
 

@@ -86,10 +86,8 @@ Result<void> up_command(Command& command) {
   check_range(command, "--workstations", shape.workstations, 0, kMostLocalNodes);
   check_range(command, "--slots", shape.slots, 1, kMaxSlots);
 
-  if (!is_present(command.folder().settings())) {
-    shape = {shape.servers.value_or(3), shape.processors.value_or(4), shape.workstations.value_or(1),
-             shape.slots.value_or(4)};
-  }
+  if (is_present(command.folder().nodes())) WICK_TRY(require_owner(command.folder()));
+  shape = with_defaults(command.folder(), shape);
   if (shape.processors.value_or(is_present(command.folder().node("p0")) ? 1 : 0) > 0) {
     WICK_TRY(process::check_sandbox());
   }
@@ -123,6 +121,7 @@ Result<void> node_start_command(Command& command) {
   const Folder& folder = command.folder();
   WICK_TRY(read_settings(folder));
   auto nodes = WICK_TRY(find_nodes(folder, names));
+  WICK_TRY(require_owner(folder));
 
   if (new_address) {
     const Descriptor turn = WICK_TRY(lock_folder(folder));
@@ -159,6 +158,7 @@ Result<void> node_restart_command(Command& command) {
   command.parse();
   const Folder& folder = command.folder();
   const auto nodes = WICK_TRY(find_nodes(folder, names));
+  WICK_TRY(require_owner(folder));
   return command.on_loop([&]() -> Result<void> {
     LinuxLoop& loop = command.loop();
     for (const ListedNode& node : nodes) {

@@ -9,6 +9,7 @@
 #include "client/files/file_cache.h"
 #include "node/disk/lineage_file.h"
 #include "node/job_mounts.h"
+#include "node/local/admin_login.h"
 #include "node/local/deployed.h"
 #include "node/local/node_folders.h"
 #include "node/local/node_log.h"
@@ -19,6 +20,8 @@
 #include "node/server_node.h"
 #include "platform/linux/loop_set.h"
 #include "platform/linux/spare_cores.h"
+#include "protocol/retry.h"
+#include "servers/locate/locate_server.h"
 #include "servers/process/sandbox/linux_sandboxes.h"
 #include "wick/version.h"
 
@@ -49,6 +52,26 @@ Result<Descriptor> catch_stop_signals() {
   ::_exit(0);
 }
 
+void stop_once_it_has_left(ServerNode& server, const Folder& folder, const std::string& name) {
+  constexpr Duration kLookInterval = 250ms;
+  while (!has_left(server.context())) server.session().loop().sleep_for(kLookInterval);
+  server.session().leave();
+  if (const Result<void> marked = mark_expelled(folder, name); !marked)
+    spdlog::warn("{}", marked.error().message);
+  spdlog::info("stopped, since it has been expelled");
+  ::_exit(0);
+}
+
+// The cluster must not depend on one machine for its administration.
+void see_to_login(ServerNode& server, const Folder& folder) {
+  constexpr Duration kPatience = 10s;
+  Loop& loop = server.session().loop();
+  const Result<void> supplied = retry({loop, 1s}, [&] {
+    return supply_admin_login(server.session(), server.context().keys, folder, loop.now() + kPatience);
+  });
+  if (!supplied) spdlog::warn("{}", supplied.error().message);
+}
+
 Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& config,
                   process::Launcher* launcher, const Descriptor& signals) {
   const auto prepare = [faults = faults_file(folder, config.address)](LinuxLoop& each) {
@@ -75,6 +98,10 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
   if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
+  if (auto* server = dynamic_cast<ServerNode*>(node.get())) {
+    background.spawn([&, server] { stop_once_it_has_left(*server, folder, config.name); });
+    if (!is_made_by_up(folder)) background.spawn([&, server] { see_to_login(*server, folder); });
+  }
   background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });
   if (config.role == Role::processor) {
     background.spawn([&] {
@@ -91,6 +118,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
 Result<void> run_node(const Folder& folder, const std::string& name, std::span<const std::string> lost) {
   const Descriptor signals = WICK_TRY(catch_stop_signals());
   NodeConfig config = WICK_TRY(read_node_config(folder, name));
+  WICK_TRY(require_owner(folder));
   const Descriptor lock = WICK_TRY(lock_node(folder, name));
   std::unique_ptr<process::Launcher> launcher;
   if (config.role == Role::processor)

@@ -10,6 +10,8 @@ struct ServerSettings {
   Duration repair_after = 1min;  // How long a server may be silent before its copies are made again.
   Duration job_memory = 168h;    // How long finished jobs are remembered.
   bool jobs_may_use_network = false;
+
+  bool operator==(const ServerSettings&) const = default;
 };
 
 }  // namespace wick

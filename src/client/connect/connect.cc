@@ -21,9 +21,16 @@ Result<LoginFile> read_login(const Path& path) {
 }
 
 std::string usual_node(const Folder& folder, const Settings& settings) {
-  if (settings.node) return *settings.node;
+  if (const auto node = own_node(folder, settings)) return *node;
   if (!is_made_by_up(folder)) return {};
-  return is_present(folder.node_file("w0")) ? "w0" : "s0";
+  for (const char role : {'w', 's'}) {
+    for (size_t index = 0;; ++index) {
+      std::string name = fmt::format("{}{}", role, index);
+      if (is_present(folder.node_file(name))) return name;
+      if (!is_present(folder.expelled_mark(name))) break;
+    }
+  }
+  return "s0";
 }
 
 }  // namespace

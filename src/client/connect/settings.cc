@@ -58,6 +58,13 @@ Result<void> check_file_cache(ByteSize size) {
 
 }  // namespace
 
+void describe(Fields& fields, ServerSettings& settings) {
+  fields.optional("retention", settings.retention, at_least(1s));
+  fields.optional("repair_after", settings.repair_after, at_least(1s));
+  fields.optional("job_memory", settings.job_memory, at_least(1min));
+  fields.optional("jobs_may_use_network", settings.jobs_may_use_network);
+}
+
 void describe(Fields& fields, Settings& settings) {
   fields.required("cluster", settings.cluster);
   fields.optional("seeds", settings.seeds, check_seeds);
@@ -65,10 +72,7 @@ void describe(Fields& fields, Settings& settings) {
   fields.optional("slots", settings.slots, check_slots);
   fields.optional("server_cores", settings.server_cores, check_server_cores);
   fields.optional("file_cache", settings.file_cache, check_file_cache);
-  fields.optional("retention", settings.servers.retention, at_least(1s));
-  fields.optional("repair_after", settings.servers.repair_after, at_least(1s));
-  fields.optional("job_memory", settings.servers.job_memory, at_least(1min));
-  fields.optional("jobs_may_use_network", settings.servers.jobs_may_use_network);
+  describe(fields, settings.servers);
   fields.optional("jobs_see", settings.jobs_see, check_jobs_see);
 }
 
@@ -120,9 +124,19 @@ std::string commented_settings(const Settings& settings) {
   return fields.text() += kOtherKeys;
 }
 
-std::string login_text(const ClusterAddress& cluster, const Login& login) {
-  return "# A Wick login. Whoever holds this file has all that it allows.\n" +
-         toml_text(LoginFile{cluster.port, seed_texts(cluster.seeds), login});
+Result<void> change_setting(const Folder& folder, std::string_view key, const TomlValue& value) {
+  const std::string before = WICK_TRY(read_small_file(folder.settings()));
+  return replace_file(folder.settings(), WICK_TRY(with_value(before, key, value, folder.settings())),
+                      Access::everyone);
+}
+
+std::string login_text(const LoginFile& login) {
+  return "# A Wick login. Whoever holds this file has all that it allows.\n" + toml_text(login);
+}
+
+std::optional<std::string> own_node(const Folder& folder, const Settings& settings) {
+  if (!settings.node || is_present(folder.node_file(*settings.node))) return settings.node;
+  return is_present(folder.expelled_mark(*settings.node)) ? std::nullopt : settings.node;
 }
 
 Result<void> check_node_name(std::string_view name) {

@@ -53,6 +53,7 @@ struct Identity {
   std::optional<Capability> pool_pass;
 };
 
+void describe(Fields& fields, ServerSettings& settings);
 void describe(Fields& fields, Settings& settings);
 void describe(Fields& fields, KnownServers& known);
 void describe(Fields& fields, LoginFile& file);
@@ -63,8 +64,12 @@ void describe(Fields& fields, Identity& identity);
 Result<Settings> read_settings(const Folder& folder);
 // A first wick.toml, with the other keys in comments.
 std::string commented_settings(const Settings& settings);
+// Sets one key, and keeps the rest of the file as its owner wrote it.
+Result<void> change_setting(const Folder& folder, std::string_view key, const TomlValue& value);
+// The settings' `node`, unless that has been expelled.
+std::optional<std::string> own_node(const Folder& folder, const Settings& settings);
 
-std::string login_text(const ClusterAddress& cluster, const Login& login);
+std::string login_text(const LoginFile& login);
 
 // 1 to 63 letters, digits, `-`, `_` and `.`, starting with a letter or digit.
 Result<void> check_node_name(std::string_view name);

@@ -80,25 +80,49 @@ struct ValueWriter {
   }
 };
 
-}  // namespace
+std::unexpected<Error> wrong_at(const std::string& origin, size_t line, std::string_view problem) {
+  return fail(Code::invalid, fmt::format("{}, line {}: {}", origin, line, problem));
+}
 
-Result<void> Fields::parse(std::string text, const std::string& origin) const {
-  const auto wrong = [&](const toml::source_region& where, std::string_view problem) {
-    return fail(Code::invalid, fmt::format("{}, line {}: {}", origin, where.begin.line, problem));
-  };
+// It leaves `text` with the line ends that Linux uses.
+Result<toml::table> parse_table(std::string& text, const std::string& origin) {
   if (text.contains('\n')) std::erase(text, '\r');
   std::ranges::replace(text, '\r', '\n');
   if (const auto line = too_deep_at(text))
-    return fail(Code::invalid,
-                fmt::format("{}, line {}: keys or values are nested too deeply", origin, *line));
-  toml::table table;
+    return wrong_at(origin, *line, "keys or values are nested too deeply");
   try {
-    table = toml::parse(text);
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     // The parser's message quotes the file after "saw". That part is cut off, since the file may hold
     // secrets.
-    return wrong(error.source(), error.description().substr(0, error.description().find(", saw")));
+    return wrong_at(origin, error.source().begin.line,
+                    error.description().substr(0, error.description().find(", saw")));
   }
+}
+
+}  // namespace
+
+Result<std::string> with_value(std::string text, std::string_view key, const TomlValue& value,
+                               const std::string& origin) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  const toml::table table = WICK_TRY(parse_table(text, origin));
+  const toml::node* old = table.get(key);
+  std::string changed = fmt::format("{} = {}\n", key, std::visit(ValueWriter(), value));
+  std::istringstream lines(text);
+  size_t number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (old == nullptr || number < old->source().begin.line || number > old->source().end.line)
+      changed += line + '\n';
+  }
+  return changed;
+}
+
+Result<void> Fields::parse(std::string text, const std::string& origin) const {
+  const auto wrong = [&](const toml::source_region& where, std::string_view problem) {
+    return wrong_at(origin, where.begin.line, problem);
+  };
+  toml::table table = WICK_TRY(parse_table(text, origin));
 
   // Format 1 leaves the key out, so that the first release can read it.
   if (const toml::node* format = table.get("format"); format != nullptr && format->value<int64_t>() != 1)

@@ -83,6 +83,10 @@ class Fields {
   std::vector<Field> fields_;
 };
 
+// The text with one key set, and all else as it was. `origin` names the text in messages.
+Result<std::string> with_value(std::string text, std::string_view key, const TomlValue& value,
+                               const std::string& origin);
+
 // For any `T` with a `describe`.
 template <typename T>
 Result<T> read_toml(const Path& path) {

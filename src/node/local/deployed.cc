@@ -6,6 +6,8 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <climits>
 
@@ -18,7 +20,8 @@
 namespace wick {
 namespace {
 
-constexpr Duration kHouseInterval = 2s;
+constexpr Duration kHouseInterval = 250ms;
+constexpr uint64_t kRoundsForEachReport = 8;
 
 // Runs `bind` or `connect` on a new UDP socket.
 Descriptor socket_after(int (*call)(int, const sockaddr*, socklen_t), Address address) {
@@ -46,6 +49,21 @@ std::optional<uint32_t> ip_towards(std::span<const Address> seeds) {
     if (const auto route = route_to(seed); route && !is_loopback(seed.ip)) return route->own_ip;
   }
   return std::nullopt;
+}
+
+// A copy of the login must lead to the cluster even after its first server has gone.
+Result<void> renew_login_seeds(const Folder& folder, const proto::ClusterMap& map) {
+  struct stat file{};
+  if (::lstat(folder.login().c_str(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_uid != ::geteuid())
+    return {};
+  const LoginFile login = WICK_TRY(read_toml<LoginFile>(folder.login()));
+  const std::vector<std::string> seeds = lasting_seeds(login.seeds, map);
+  if (!login.login.admin_pass || login.cluster != WICK_TRY(read_settings(folder)).cluster ||
+      seeds == login.seeds)
+    return {};
+  const std::string text = WICK_TRY(read_small_file(folder.login()));
+  return replace_file(folder.login(), WICK_TRY(with_value(text, "seeds", seeds, folder.login())),
+                      static_cast<Access>(file.st_mode & ACCESSPERMS));
 }
 
 }  // namespace
@@ -110,9 +128,10 @@ void keep_house(Node& node, const Folder& folder) {
   Loop& loop = node.session().loop();
   std::string said;
   std::vector<Address> remembered;
-  while (true) {
+  for (uint64_t round = 1;; ++round) {
     loop.sleep_for(kHouseInterval);
-    if (const std::string now = node.waiting_for(); std::exchange(said, now) != now) {
+    if (const std::string now = round % kRoundsForEachReport == 0 ? node.waiting_for() : said;
+        std::exchange(said, now) != now) {
       spdlog::info("{}", now.empty() ? "serving" : "waiting for " + now);
     }
     const auto map = node.session().locator().known();
@@ -120,7 +139,10 @@ void keep_house(Node& node, const Folder& folder) {
     if (map->version() == 0 || servers == remembered) continue;
     remembered = servers;
     Result<void> written;
-    loop.offload([&] { written = remember_servers(folder, servers); });
+    loop.offload([&] {
+      written = remember_servers(folder, servers);
+      if (written) written = renew_login_seeds(folder, *map);
+    });
     if (!written) spdlog::warn("{}", written.error().message);
   }
 }

@@ -30,8 +30,9 @@ Result<Address> choose_address(const std::optional<std::string>& given, std::spa
 // If the machine no longer has the node's address, takes the one that it has now.
 Result<void> follow_machine(const Folder& folder, NodeConfig& config);
 
-// Never returns. Logs what the node waits for, and keeps servers.toml up to date, so that the next start and
-// this machine's clients find the cluster even after every seed has been replaced.
+// Never returns. Logs what the node waits for, and keeps the servers' addresses in servers.toml and in an
+// administrator's login, so that the next start and this machine's clients find the cluster even after every
+// seed has been replaced.
 [[noreturn]] void keep_house(Node& node, const Folder& folder);
 
 }  // namespace wick

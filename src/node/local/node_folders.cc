@@ -52,6 +52,27 @@ Result<void> require_no_data(const Folder& folder, const std::string& name) {
   return {};
 }
 
+// The settings wait under this name until the founding is complete. No node can start before then.
+Path unfinished_settings(const Folder& folder) { return folder.path / "wick.toml.founding"; }
+
+// It removes only what belongs to the cluster that was being founded.
+void discard_unfinished_founding(const Folder& folder) {
+  const auto settings = read_toml<Settings>(unfinished_settings(folder));
+  if (!settings) return;
+  std::error_code ignored;
+  std::vector<Path> made;
+  for (const auto& entry : std::filesystem::directory_iterator(folder.nodes(), ignored)) {
+    const auto identity = read_toml<Identity>(folder.identity(entry.path().filename().string()));
+    if (identity && identity->cluster_secret &&
+        ClusterKeys(*identity->cluster_secret).cluster_key().port == settings->cluster)
+      made.insert(made.end(), {folder.data(entry.path().filename().string()), entry.path()});
+  }
+  if (const auto login = read_toml<LoginFile>(folder.login()); login && login->cluster == settings->cluster)
+    made.push_back(folder.login());
+  made.push_back(unfinished_settings(folder));
+  for (const Path& path : made) std::filesystem::remove_all(path, ignored);
+}
+
 }  // namespace
 
 bool listed_before(const ListedNode& one, const ListedNode& other) {
@@ -62,13 +83,14 @@ bool listed_before(const ListedNode& one, const ListedNode& other) {
 }
 
 Result<std::vector<ListedNode>> list_nodes(const Folder& folder) {
-  std::vector<std::string> names;
+  std::vector<ListedNode> nodes;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(folder.nodes(), error)) {
     const std::string name = entry.path().filename();
-    if (check_node_name(name) && is_present(folder.node_file(name))) names.push_back(name);
+    const Result<NodeFile> file = read_node_file(folder, name);
+    if (file || file.error().code != Code::not_found)
+      nodes.push_back({WICK_TRY(Result<NodeFile>(file)), name});
   }
-  auto nodes = WICK_TRY(find_nodes(folder, names));
   std::ranges::sort(nodes, listed_before);
   return nodes;
 }
@@ -141,15 +163,31 @@ Result<void> write_node(const Folder& folder, const NodeConfig& config) {
   return replace_file(folder.node_file(config.name), toml_text(file), Access::everyone);
 }
 
+Result<void> mark_expelled(const Folder& folder, const std::string& name) {
+  if (::rename(folder.node_file(name).c_str(), folder.expelled_mark(name).c_str()) == 0 || errno == ENOENT)
+    return {};
+  return system_error("cannot rename " + folder.node_file(name).string());
+}
+
 Result<void> forget_node(const Folder& folder, const std::string& name) {
-  if (::rename(folder.node_file(name).c_str(), folder.expelled_mark(name).c_str()) != 0) {
-    return system_error("cannot rename " + folder.node_file(name).string());
-  }
+  WICK_TRY(mark_expelled(folder, name));
   ::unlink(folder.identity(name).c_str());
   return {};
 }
 
+Result<void> require_owner(const Folder& folder) {
+  struct stat held{};
+  if (::stat(folder.nodes().c_str(), &held) != 0 && ::stat(folder.path.c_str(), &held) != 0) return {};
+  if (::geteuid() != 0 || held.st_uid == 0) return {};
+  return fail(
+      Code::denied,
+      fmt::format("{0} belongs to user {1}, who could not use what root wrote there; give the command "
+                  "as that user, with `sudo -u '#{1}'`, or use systemctl",
+                  folder.path.string(), held.st_uid));
+}
+
 Result<void> require_unused(const Folder& folder, std::span<const NodeConfig> founders) {
+  discard_unfinished_founding(folder);
   for (const NodeConfig& founder : founders) WICK_TRY(require_no_data(folder, founder.name));
   if (!is_present(folder.login())) return {};
   return fail(Code::exists,
@@ -169,16 +207,21 @@ Result<void> found_cluster(LinuxLoop& loop, const Folder& folder, std::span<Node
     records.push_back(founder.server_record());
     cluster.seeds.push_back(founder.address);
   }
+  settings.cluster = cluster.port;
+  WICK_TRY(replace_file(unfinished_settings(folder), commented_settings(settings), Access::everyone));
   WICK_TRY(parallel_for(loop, founders.size(), founders.size(), [&](size_t index) -> Result<void> {
     founders[index].peers = records;
+    WICK_TRY(write_identity(folder, founders[index]));
     const auto disk = WICK_TRY(open_data(loop, folder, founders[index].name));
     WICK_TRY(Replicas::found(loop, *disk, founders[index].id, records));
     return write_node(folder, founders[index]);
   }));
-  WICK_TRY(replace_file(folder.login(), login_text(cluster, founder_login(keys)), Access::owner));
+  const LoginFile login{cluster.port, seed_texts(cluster.seeds), founder_login(keys)};
+  WICK_TRY(replace_file(folder.login(), login_text(login), Access::owner));
   WICK_TRY(remember_servers(folder, cluster.seeds));
-  settings.cluster = cluster.port;
-  return replace_file(folder.settings(), commented_settings(settings), Access::everyone);
+  if (::rename(unfinished_settings(folder).c_str(), folder.settings().c_str()) != 0)
+    return system_error("cannot write " + folder.settings().string());
+  return sync_folder_of(folder.settings());
 }
 
 Result<std::unique_ptr<Disk>> open_data(LinuxLoop& loop, const Folder& folder, const std::string& name) {

@@ -26,10 +26,16 @@ Result<NodeConfig> read_node_config(const Folder& folder, const std::string& nam
 // A node exists once this has returned. It stores only what `read_node_config` cannot take from the settings.
 Result<void> write_node(const Folder& folder, const NodeConfig& config);
 Result<void> write_identity(const Folder& folder, const NodeConfig& config);
-// The node can be started no more. Its folder stays.
+// The node can be started no more. Nothing is erased.
+Result<void> mark_expelled(const Folder& folder, const std::string& name);
+// The same, but its keys are erased too.
 Result<void> forget_node(const Folder& folder, const std::string& name);
 
-// `exists` if founding a cluster would write over data or a login.
+// `denied` for root in another user's folder, since that user's nodes could not open root's files.
+Result<void> require_owner(const Folder& folder);
+
+// `exists` if founding a cluster would write over data or a login. What an interrupted founding left is
+// removed.
 Result<void> require_unused(const Folder& folder, std::span<const NodeConfig> founders);
 // Writes the founders' first state and their folders, the founder's login and, last, the settings: until
 // then the folder holds no cluster. Call it on the loop.

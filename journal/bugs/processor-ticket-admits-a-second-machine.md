@@ -1,0 +1,14 @@
+# A processor's ticket admits a second machine
+
+**Found by** the independent check of the operator's tools.
+
+**Symptom.** A second `join` with one ticket succeeded, and the first machine's jobs were lost.
+
+**Cause.** The ticket's pass was the processor's pass for life, so a second machine looked like a restart.
+
+**Fix.** `join` exchanges the ticket's pass for a new one, which revokes it. A processor that joined under 0.1.0 still
+has its ticket's pass, so the exchange is refused while a processor of that name runs.
+
+**Cost.** A machine that is installed afresh needs `wick node expel` and a new ticket.
+
+**Test.** `test_a_processors_ticket_admits_one_machine` in `test_joining.py`.
