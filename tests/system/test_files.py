@@ -4,6 +4,7 @@ import hashlib
 import os
 import pty
 import random
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -145,10 +146,17 @@ class Faults(ClusterTest):
         wait_until_whole(cluster)
 
         cluster.run("fault", "kill", second)
+        # A random place may be padding, or a spare copy of a chunk. So every copy of one piece is hit too.
+        piece = data[random.randrange(0, len(data), 32):][:32]
+        hits = 0
         for volume in volumes(cluster, second):
+            places = [found.start() for found in re.finditer(re.escape(piece), volume.read_bytes())]
+            hits += len(places)
             with open(volume, "r+b") as file:
-                file.seek(random.randrange(volume.stat().st_size))
-                file.write(b"damage")
+                for place in (*places, random.randrange(volume.stat().st_size)):
+                    file.seek(place)
+                    file.write(b"damage")
+        self.assertGreater(hits, 0)
         cluster.run("node", "start", second)
         self.assertEqual(cluster.run("cat", "/file").stdout, data)
         log = cluster.dir / "nodes" / second / "log"

@@ -120,6 +120,19 @@ class LostLocks(MountTest):
     def take_lock_elsewhere(self):
         fcntl.flock(self.enterContext(open(self.b / "lock")), fcntl.LOCK_EX)
 
+    def test_a_removed_user_keeps_no_lock(self):
+        (self.a / "lock").touch()
+        ann = f"WICK_LOGIN={self.cluster.text('user', 'add', 'ann')}"
+        self.cluster.run("ln", self.name, f"/users/ann{self.name}")
+        mount, directory = self.new_mount("w0", wrapper=["env", ann])
+        self.addCleanup(mount.process.kill)
+        holder = Holder(self, directory)
+        self.assertEqual(holder("lock = open('lock'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+        with open(self.b / "lock") as file:
+            self.assertFalse(is_free(file))
+            self.cluster.run("user", "remove", "ann")
+            self.assertTrue(is_free(file))
+
     def test_a_bystanders_change_is_made_although_the_lock_was_lost(self):
         holder, bystander = self.hold_lock()
         self.assertEqual(bystander("log = open('log', 'ab', 0); os.fsync(log.fileno())"), "ok")

@@ -82,7 +82,6 @@ class RacesTest(MountTest):
         self.cluster.run("fault", "net", "--loss", 2)
         with ThreadPoolExecutor(8) as pool:
             self.assertTrue(all(list(pool.map(self.churn, range(8)))))
-        time.sleep(0.5)  # A file that two threads closed together is published only when Linux releases it.
         _, fresh = self.new_mount("w0")
         self.assertEqual({shell(LISTING, self.a), shell(LISTING, self.b)}, {shell(LISTING, fresh)})
 

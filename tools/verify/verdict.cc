@@ -41,8 +41,7 @@ void judge_files(const Events& events, Verdict& verdict) {
     if (read.ok() && (save == nullptr || read.seen != save->value)) {
       verdict.violate(kFiles, "a read gave other bytes than were saved", {save, &read});
     }
-    // One copy may be damaged while the other is out of reach.
-    if (!read.ok() && (read.last || !(is_excusable(read) || read.error == Code::corrupt))) {
+    if (!read.ok() && (read.last || !is_excusable(read))) {
       verdict.violate(kFiles, "a saved file is lost", {save, &read});
     }
   }
@@ -64,7 +63,7 @@ void judge_capabilities(const Events& events, Verdict& verdict) {
       verdict.violate(kCapabilities, "a capability did more than its rights allow", {&use});
     if (use.ok() && revoked)
       verdict.violate(kCapabilities, "a revoked capability was accepted", {revocation, &use});
-    if (!use.ok() && allowed && valid && !is_excusable(use) && use.error != Code::corrupt) {
+    if (!use.ok() && allowed && valid && !is_excusable(use)) {
       verdict.violate(kCapabilities, "a valid capability was rejected", {revocation, &use});
     }
   }

@@ -24,6 +24,7 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
   claim.set_port(WICK_TRY(Port::from_wire(terms.port())).wire());
   claim.set_address(call.from.packed());
+  claim.set_account(sequence_of(call.pass.value_or(call.capability).object));
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());
   claim.set_lapsed(claim.staged());

@@ -5,6 +5,7 @@
 
 #include "protocol/claim.wick.h"
 #include "protocol/safety_times.h"
+#include "servers/common/callers.h"
 #include "servers/directory/name_group.h"
 #include "servers/directory/reading.h"
 
@@ -123,7 +124,9 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
   const Port port = WICK_TRY(Port::from_wire(claim.port()));
   for (Duration silence = 0s; silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
-    if (names_.claims().find(claim.id()) == nullptr) break;
+    if (names_.claims().find(claim.id()) == nullptr ||
+        !require_not_removed(names_.context(), claim.account()))
+      break;
     const Instant began = loop.now();
     kernel.hint(port, Address::unpack(claim.address()));
     if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit}))
