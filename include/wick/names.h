@@ -32,6 +32,15 @@ class Reservation {
   virtual void mark_used() const = 0;
 };
 
+// For a save that writes the file at a name, as `open` does, and so changes nothing but its bytes and time.
+// The file keeps its serial, unless it has other names. Another's reservation of the name is not in the way.
+struct Rewrite {
+  uint64_t base = 0;        // `if_version` also passes if the name has this file's object, and no other name.
+  uint64_t new_serial = 0;  // For when there is no file to take the serial from.
+  bool keeps_mode = false;  // The mode is kept too, if the file has the serial that the options give.
+  bool yields = false;      // It loses the race to another's pending version that depends on the present one.
+};
+
 struct NameOptions {
   std::optional<uint64_t> if_version = std::nullopt;  // 0: the name must not exist.
   std::optional<uint32_t> mode = std::nullopt;
@@ -48,6 +57,7 @@ struct NameOptions {
   bool interim = false;     // It is a log that is still being written.
   // The version of a growing log that this one extends. The history need not keep that version.
   uint64_t outgrows = 0;
+  std::optional<Rewrite> rewrite = std::nullopt;
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.

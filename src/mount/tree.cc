@@ -28,6 +28,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                       behind.queue().flush_through(name.last_batch);
                       drafts.uncover_closes(name.directory, name.name);
                     }),
+      committer(client, claimed, claimed_names,
+                options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       publisher(client, committer, kernel_cache, options.for_job),
       drafts(client, processes, connection, inodes, publisher, kernel_cache, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),

@@ -34,7 +34,7 @@ struct Tree {
   Client client;
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;
-  Committer committer{client, claimed, claimed_names};
+  Committer committer;
   Publisher publisher;
   DeclaredOutputs outputs{committer};
   Drafts drafts;

@@ -10,11 +10,20 @@
 #include <optional>
 
 #include "preload/job_view.h"
+#include "preload/next_symbol.h"
 
 namespace wick::preload {
 
 template <typename Value>
 using Answer = std::optional<Value>;
+
+// A program may bring a `clock_gettime` that fakes the time, and leases must not be judged by that.
+inline bool read_boot_time(timespec& now) {
+  using Function = int(clockid_t, timespec*);
+  static constinit std::atomic<Function*> own = nullptr;
+  if (own == nullptr) own = reinterpret_cast<Function*>(c_library_symbol("clock_gettime"));
+  return own != nullptr && (*own)(CLOCK_BOOTTIME, &now) == 0;
+}
 
 // What the index says of one path. It leaves `errno` as it was.
 class Question {
@@ -32,8 +41,7 @@ class Question {
 
   bool holds() const {
     timespec now;
-    clock_gettime(CLOCK_BOOTTIME, &now);
-    return reader_->holds_at(now.tv_sec * kSecond + now.tv_nsec);
+    return read_boot_time(now) && reader_->holds_at(now.tv_sec * kSecond + now.tv_nsec);
   }
 
   // Fills in the fields that differ between files, as `Inodes::attributes` does.

@@ -86,4 +86,13 @@ inline void* next_symbol(std::string_view name) {
   return nullptr;
 }
 
+// The C library's own function, whatever other libraries put in its place.
+inline void* c_library_symbol(std::string_view name) {
+  for (const link_map* object = _r_debug.r_map; object != nullptr; object = object->l_next) {
+    const SymbolTable symbols(*object);
+    if (symbols.find("gnu_get_libc_version") != nullptr) return symbols.find(name);
+  }
+  return nullptr;
+}
+
 }  // namespace wick::preload

@@ -146,7 +146,9 @@ class BehindTest(MountTest):
             os.write(1, b"closed\\n")
             os.mkdir("done")'""", "--retries", "0")
         self.assertEqual(job.stdout.readline(), b"opened\n")
-        self.cluster.run("put", "-", f"{self.name}/f", input=b"theirs")
+        # A file cannot take a directory's place.
+        self.cluster.run("mkdir", f"{self.name}/theirs")
+        self.cluster.run("mv", f"{self.name}/theirs", f"{self.name}/f")
         os.write(job.stdin.fileno(), b"\n")
         self.assertEqual(job.stdout.read(), b"")
         self.assertNotEqual(job.wait(), 0)

@@ -72,6 +72,12 @@ class OneDraftTest(MountTest):
     def test_they_do_in_a_job(self):
         self.check_concurrent_writes(self.job)
 
+    def test_they_do_while_another_machine_touches_the_files(self):
+        self.check_concurrent_writes(lambda script: shell(script, self.a), self.touch_all)
+
+    def test_they_do_in_a_job_while_another_machine_touches_the_files(self):
+        self.check_concurrent_writes(self.job, self.touch_all)
+
     def test_a_touch_elsewhere_between_two_opens_loses_no_write(self):
         (self.a / "f").write_text("....")
         with open(self.a / "f", "r+b", buffering=0) as first:

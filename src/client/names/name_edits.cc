@@ -46,6 +46,13 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
   edit.set_unfinished(options.unfinished);
   edit.set_interim(options.interim);
   edit.set_outgrows(options.outgrows);
+  if (options.rewrite) {
+    proto::Rewrite& rewrite = *edit.mutable_rewrite();
+    rewrite.set_base(options.rewrite->base);
+    rewrite.set_new_serial(options.rewrite->new_serial);
+    rewrite.set_keeps_mode(options.rewrite->keeps_mode);
+    rewrite.set_yields(options.rewrite->yields);
+  }
   std::visit(ActionWriter{edit, bulk}, change.action);
 }
 

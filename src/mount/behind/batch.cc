@@ -82,7 +82,10 @@ BatchCall write_batch(const Client& client, Batch& batch,
         NameChange edit = save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what);
         if (change.own_version != 0) edit.options.changed = change.changed;
         // Under a claim the condition has been checked already, perhaps against a version of the job's own.
-        if (part.claimed) edit.options.if_version.reset();
+        if (part.claimed) {
+          edit.options.if_version.reset();
+          edit.options.rewrite.reset();
+        }
         proto::NameEdit& written = *wire.mutable_changes()->add_edits();
         name_calls::write_edit(client.session.loop(), edit, written, call.bulk);
         if (Upload* upload = std::get_if<Upload>(&edit.action))

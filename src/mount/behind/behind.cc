@@ -57,7 +57,7 @@ InodeRef Behind::make_symlink(const Place& place, const std::string& points_to) 
       points_to.size() > kMaxSymlinkSize)
     return nullptr;
   if (queue_.open_change(place) != nullptr) queue_.seal();
-  parent->modified = tree_.loop.wall_time();
+  parent->modified = tree_.committer.wall_time();
   const Entry& entry = parent->entries[place.name] = {.name = place.name,
                                                       .version = ++last_version_,
                                                       .kind = EntryKind::symlink,
@@ -109,7 +109,7 @@ bool Behind::cancel_making(const Place& place, const ClaimedRef& directory) {
   Batch::Part& part = parts.at(directory_of(place).object);
   part.changes.erase(place.name);
   part.claimed->entries.erase(place.name);
-  part.modified = part.claimed->modified = tree_.loop.wall_time();
+  part.modified = part.claimed->modified = tree_.committer.wall_time();
   ++place.parent->directory->changes;
   return true;
 }
@@ -132,7 +132,7 @@ bool Behind::remove(const Place& place, Removal removal) {
       (child && queue_.open() != nullptr && !queue_.open()->only_empties(child->object())))
     queue_.seal();
   parent->entries.erase(place.name);
-  parent->modified = tree_.loop.wall_time();
+  parent->modified = tree_.committer.wall_time();
   if (child) {
     queue_.part_for(place.parent, parent).removed.push_back(child);
     queue_.open()->removed.push_back(child->object());
@@ -180,7 +180,7 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
   }
   Entry entry = std::move(source->entries.extract(from.name).mapped());
   const uint64_t version = ++last_version_;
-  source->modified = target->modified = entry.changed = tree_.loop.wall_time();
+  source->modified = target->modified = entry.changed = tree_.committer.wall_time();
   for (const InodeRef& inode : tree_.inodes.at_name(*from.parent, from.name)) {
     if (inode->entry.version != entry.version) continue;
     inode->entry.version = version;
@@ -243,7 +243,7 @@ bool Behind::amend_entry(Inode& inode, const NameOptions& options) {
   }
   entry.mode = options.mode.value_or(entry.mode);
   entry.modified = options.modified.value_or(entry.modified);
-  entry.changed = inode.entry.changed = tree_.loop.wall_time();
+  entry.changed = inode.entry.changed = tree_.committer.wall_time();
   entry.version = inode.entry.version = change.own_version = ++last_version_;
   if (auto* mkdir = std::get_if<Batch::MakeDirectory>(&change.what)) {
     mkdir->mode = entry.mode;

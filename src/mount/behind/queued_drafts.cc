@@ -76,7 +76,7 @@ bool QueuedDrafts::clear_for_save(const Place& place, const ClaimedRef& claimed,
 
 void QueuedDrafts::add_save(const Place& place, const ClaimedRef& claimed, Inode& inode, Duration delay) {
   const bool replaces = clear_for_save(place, claimed, inode);
-  if (claimed) claimed->modified = tree_.loop.wall_time();
+  if (claimed) claimed->modified = tree_.committer.wall_time();
   inode.writing->closed_as = ++closes_;
   const ClaimedNameRef name = tree_.claimed_names.find(directory_of(place), place.name);
   const bool has_name = !claimed && name && name->state == ClaimedName::State::held;
@@ -103,7 +103,7 @@ bool QueuedDrafts::can_save(const Inode& inode) const {
     return !tree_.claimed.includes(directory.object) && (!name || name->state == ClaimedName::State::held);
   }
   const Entry* there = claimed->find(inode.entry.name);
-  const bool conditional = !writing.replaces() || writing.reservation;
+  const bool conditional = !writing.hides_entry || writing.reservation;
   if (conditional && (there != nullptr ? there->version : 0) != inode.entry.version) return false;
   return there == nullptr || there->kind != EntryKind::directory;
 }
@@ -167,7 +167,7 @@ void QueuedDrafts::take_out(const Place& place, Inode& draft) {
     part.changes.erase(place.name);
   }
   ++place.parent->directory->changes;
-  if (part.claimed) part.modified = part.claimed->modified = tree_.loop.wall_time();
+  if (part.claimed) part.modified = part.claimed->modified = tree_.committer.wall_time();
   queue_.release_later(place.name, std::move(draft.writing->reservation));
 }
 
@@ -255,6 +255,7 @@ bool QueuedDrafts::set_aside(Inode& inode, bool emptied) {
   queue_.uploads().cancel(inode);
   const InodeRef older = tree_.inodes.add(place.parent, inode.entry);
   older->superseded = true;
+  older->mode_set = inode.mode_set;
   older->writing = std::move(inode.writing);
   older->writing->continued_by = inode.weak_from_this();
   save_at(place).inode = older;
@@ -285,7 +286,7 @@ InodeRef QueuedDrafts::link(Inode& inode, const Place& place, const ClaimedRef& 
     return nullptr;
   }
   inode.entry.links = 2;
-  inode.entry.changed = tree_.loop.wall_time();
+  inode.entry.changed = tree_.committer.wall_time();
   tree_.inodes.linked_names().note(source, inode.entry);
   tree_.kernel_cache.drop_attributes(inode);
   save_at(source).other_name = place.name;
@@ -320,7 +321,7 @@ void QueuedDrafts::undo_link(const Place& place) {
     return;
   }
   twin.entry.links = 1;
-  twin.entry.changed = tree_.loop.wall_time();
+  twin.entry.changed = tree_.committer.wall_time();
   tree_.kernel_cache.drop_attributes(twin);
 }
 

@@ -13,11 +13,21 @@ constexpr size_t kPageEntries = 1024;
 
 }  // namespace
 
-Committer::Committer(const Client& client, ClaimedDirectories& claimed, ClaimedNames& claimed_names)
+Committer::Committer(const Client& client, ClaimedDirectories& claimed, ClaimedNames& claimed_names,
+                     std::shared_ptr<ServersClock> clock)
     : client_(client),
       claimed_(claimed),
       claimed_names_(claimed_names),
-      changing_(client.session.loop(), kAllChanges) {}
+      changing_(client.session.loop(), kAllChanges),
+      clock_(std::move(clock)) {}
+
+void Committer::check_clock() {
+  if (!clock_->is_due(client_.session.loop())) return;
+  if (!clock_->has_been_read()) return clock_->read(client_);
+  client_.session.background().spawn([clock = clock_, client = Client{client_.session, client_.login}] {
+    if (clock->is_due(client.session.loop())) clock->read(client);
+  });
+}
 
 template <typename Send>
 auto Committer::send(std::initializer_list<Capability> directories, Send send) -> decltype(send()) {
@@ -44,7 +54,7 @@ Result<std::vector<Entry>> Committer::change(const Capability& directory,
                         *change.options.modified);
     if (change.name.empty() || change.options.unfinished) continue;
     claimed_.changed(directory, change.name, entry == entries.end() ? nullptr : &*entry);
-    if (!amends) claimed_.set_time(directory.object, client_.session.loop().wall_time());
+    if (!amends) claimed_.set_time(directory.object, wall_time());
   }
   return entries;
 }
@@ -74,7 +84,7 @@ Result<Entry> Committer::publish(PendingVersion& pending, const Target& target, 
   claimed_names_.give_back_soon(target.start, target.names.front());
   Entry entry = WICK_TRY(send({target.start}, [&] { return pending.publish(options); }));
   claimed_.changed(target.start, target.names.front(), &entry);
-  claimed_.set_time(target.start.object, client_.session.loop().wall_time());
+  claimed_.set_time(target.start.object, wall_time());
   return entry;
 }
 

@@ -10,13 +10,15 @@
 #include "client/names/name_cache.h"
 #include "mount/behind/claimed_directories.h"
 #include "mount/behind/claimed_names.h"
+#include "mount/drafts/servers_clock.h"
 #include "wick/names.h"
 
 namespace wick::mount {
 
 class Committer {
  public:
-  Committer(const Client& client, ClaimedDirectories& claimed, ClaimedNames& claimed_names);
+  Committer(const Client& client, ClaimedDirectories& claimed, ClaimedNames& claimed_names,
+            std::shared_ptr<ServersClock> clock);
 
   // These block, and are as in `Names`. A target is a directory and one name, or no name for its own time.
   Result<std::vector<Entry>> change(const Capability& directory, std::span<const NameChange> changes);
@@ -39,6 +41,11 @@ class Committer {
   // No directory is claimed while the result lives, since its entries might miss a change that is on its way.
   Semaphore::Held begin_change() { return changing_.acquire(); }
 
+  // The time to give a file that changes now.
+  int64_t wall_time() const { return clock_->now(client_.session.loop()); }
+  // Call it before a change that is given that time. Blocks only if the servers' clock has never been read.
+  void check_clock();
+
   // As in `NameCache`, but after this mount's changes. The reader sets the timeout.
   Result<Leased<std::optional<Entry>>> lookup(const Client& reader, const Capability& directory,
                                               std::string_view name);
@@ -59,6 +66,7 @@ class Committer {
   // that is sent from here ends the use of its name's claim.
   ClaimedNames& claimed_names_;
   Semaphore changing_;
+  std::shared_ptr<ServersClock> clock_;
 };
 
 }  // namespace wick::mount

@@ -24,7 +24,8 @@ class DeclaredOutputs {
     return names_.contains(place.name) && paths_.contains(place.path());
   }
 
-  void hide(const Place& place);
+  // `directory` is the object that the entry stands for, if it is one.
+  void hide(const Place& place, std::optional<uint64_t> directory);
   bool hides(const Inode& directory, const std::string& name) const;
   bool hides_any_in(const Inode& directory) const;
   // Stops hiding the entry, because it is wanted after all or has been replaced.
@@ -37,10 +38,13 @@ class DeclaredOutputs {
  private:
   using Key = std::pair<uint64_t, std::string>;  // A directory's object number, and a name.
 
+  std::string path_of(Place place) const;
+
   Committer& committer_;
   std::set<std::string> paths_;
   std::set<std::string> names_;  // The last name of each path.
   std::map<Key, Place> hidden_;
+  std::map<uint64_t, Place> removed_;  // Where each hidden directory was, by its object number.
 };
 
 }  // namespace wick::mount

@@ -118,7 +118,8 @@ Result<Draft*> Drafts::begin_change(Inode& inode) {
 Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
   if (!outcome) return fail(failures_.spoil(inode, DraftState::failed, std::move(outcome).error()));
   inode.entry.size = inode.writing->draft->size();
-  inode.entry.changed = loop_.wall_time();
+  inode.time_set = false;
+  inode.entry.changed = publisher_.wall_time();
   inode.entry.modified = inode.entry.changed;
   return {};
 }
@@ -140,7 +141,14 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (!appends) writing->changed_in_place(write.handle);
   // Linux may not have heard that a lock has brought a longer version.
   const uint64_t offset = appends ? inode.entry.size : write.offset;
-  writing->mapped |= write.kind == WriteKind::mapped;
+  if (write.kind == WriteKind::mapped) {
+    // Linux sends whole pages, so it is not known which bytes are this machine's.
+    writing->mapped = true;
+    writing->edits.reset();
+    if (inode.has_stale_pages)
+      WICK_TRY(end_change(
+          inode, fail(Code::version_conflict, "another machine changed it while it was mapped here")));
+  }
   if (offset < inode.entry.size) writing->interim_version = 0;
   Result<void> written = draft->write(offset, write.data);
   // A program repeats a write that was interrupted, and only an append would then be there twice.
@@ -240,6 +248,7 @@ void Drafts::fail_all(const Error& cause, const Choice& chosen) {
     const bool is_at_risk =
         writing.is(DraftState::changed) || (writing.is(DraftState::pending) && writing.edits);
     if (is_at_risk && chosen(*inode)) writing.lost_lock = cause;
+    if (writing.is(DraftState::pending) && chosen(*inode)) writing.lost_while_pending = cause;
   }
 }
 
@@ -267,6 +276,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
     if (behind_ != nullptr && !may_publish(inode)) return {};
     if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode)) {
       writing->close_covered = true;
+      publisher_.stamp(inode, publisher_.wall_time());
       return {};
     }
     wait_for_releases();
@@ -291,14 +301,17 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
 // Makes other machines see the draft, or ask for it, by the time of its release.
 Result<void> Drafts::save_closed(Inode& inode) {
   Writing& writing = *inode.writing;
+  writing.heed_lost_lock();
   if (writing.writers.is_log() || !writing.draft || writing.lost_lock) return finish(inode);
-  // Only a close can tell the writer that the name has changed since an earlier one.
-  if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending) && !writing.replaces())
+  // Only a close can tell the writer that the name has changed, or a lock been lost, since an earlier one.
+  if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending))
     writing.become(DraftState::changed);
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
   Result<void> saved =
       publisher_.save_as_pending(inode, [this, file = inode.weak_from_this()] { recalled(file); });
   writing.close_covered = saved.has_value();
+  // The save may have taken long. The version is named with the time that the file has then.
+  if (saved && writing.is(DraftState::pending)) publisher_.stamp(inode, publisher_.wall_time());
   return saved ? saved : fail(failures_.spoil(inode, DraftState::failed, std::move(saved).error()));
 }
 
@@ -370,6 +383,7 @@ Result<void> Drafts::release(Inode& inode) {
   writing->writers.clear();
   writing->handles = 0;
   writing->closing = writing->close_covered = false;
+  inode.superseded |= inode.is_renumbered();
   // Those who still have it open read the draft, unless a saved file holds the same bytes.
   if (writing->is(DraftState::saved) && writing->origin != Origin::merged) inode.writing = nullptr;
   open_.erase(inode.id);
@@ -408,6 +422,7 @@ void Drafts::judge(Inode& inode, bool in_time) {
 
 Result<void> Drafts::finish(Inode& inode) {
   if (inode.writing->spoiled()) return fail(*inode.writing->failure);
+  inode.writing->heed_lost_lock();
   if (inode.writing->lost_lock && inode.unpublished())
     return fail(failures_.spoil(inode, DraftState::unfinished, *inode.writing->lost_lock));
   if (!may_publish(inode) || inode.writing->is(DraftState::held) || inode.writing->is(DraftState::queued))
@@ -468,6 +483,9 @@ void Drafts::finish_open_files() {
     if (!finish(*inode)) failures_.keep(*inode);
   }
   std::erase_if(held_, [](const auto& item) { return !item.second->parent; });
+  // They get one time, so that none looks older than another that it was built from.
+  const int64_t now = publisher_.wall_time();
+  for (const InodeRef& inode : held_ | std::views::values) publisher_.stamp(*inode, now);
 }
 
 std::vector<InodeRef> Drafts::held_files() const { return values_of(held_); }

@@ -42,9 +42,7 @@ Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
   }
   Result<void> published = publisher_.publish(*inode);
   if (published) return {};
-  // Whether merged lines were added cannot be found out later, and they must not be added twice.
-  const bool unknown = published.error().code == Code::outcome_unknown && writing->origin == Origin::merged;
-  if (!unknown && may_pass(published.error())) return published;
+  if (may_pass(published.error())) return published;
   drafts_.failures().spoil(*inode, DraftState::failed, std::move(published).error());
   return {};
 }

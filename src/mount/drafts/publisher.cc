@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kCopyStep = 1 << 20;
 constexpr size_t kUploadsAtOnce = 16;
+constexpr size_t kMostPagesSearched = 16;
 // The servers refuse receipts that are much older than this.
 constexpr Duration kUploadStaysGood = 10s;
 constexpr Duration kPatienceAfterClose = 1h;
@@ -23,11 +24,24 @@ bool same_file(const std::optional<Entry>& current, const Entry& ours) {
          current->capability.same_object(ours.capability);
 }
 
+// Whether the entry is of the file or directory that programs take this one for.
+bool is_version_of(const std::optional<Entry>& entry, const Entry& ours) {
+  if (!entry || entry->kind != ours.kind || entry->serial != ours.serial) return false;
+  return (ours.kind == EntryKind::file && ours.serial != 0) || entry->capability.same_object(ours.capability);
+}
+
+uint64_t version_of(const std::optional<Entry>& entry) { return entry ? entry->version : 0; }
+
+// Whether the name has the bytes that the draft began from. Only its mode or time may have been changed.
+bool is_unchanged(const std::optional<Entry>& current, const Inode& inode) {
+  return current ? same_file(current, inode.entry) && current->links <= 1 : inode.entry.version == 0;
+}
+
 std::unexpected<Error> changed_elsewhere() {
   return fail(Code::version_conflict, "another machine changed it while it was being edited here");
 }
 
-NameOptions options_for(const Inode& inode) {
+NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   const Writing& writing = *inode.writing;
   NameOptions options = {.mode = inode.entry.mode,
                          .modified = inode.entry.modified,
@@ -36,7 +50,18 @@ NameOptions options_for(const Inode& inode) {
                          .links = inode.entry.links,
                          .changed = inode.entry.changed,
                          .outgrows = writing.interim_version};
-  if (!writing.replaces() || writing.reservation) options.if_version = inode.entry.version;
+  // A reservation that the servers have is condition enough. Its holder has made the file, as `>` does.
+  const bool is_reserved = writing.reservation && writing.reservation->token() != 0;
+  if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())
+    options.if_version = inode.entry.version;
+  // A file that has been moved here takes the name's place with its own number and mode.
+  if (writing.hides_entry || !inode.is(EntryKind::file) || inode.entry.links > 1) return options;
+  const bool is_saved = inode.entry.version != 0;
+  if (is_saved && inode.entry.serial != 0) options.serial = inode.entry.serial;
+  options.rewrite = {.base = is_saved ? inode.entry.capability.object : 0,
+                     .new_serial = is_saved ? Inodes::new_serial(loop) : inode.serial,
+                     .keeps_mode = is_saved && !inode.mode_set,
+                     .yields = yields && options.if_version && !writing.reservation};
   return options;
 }
 
@@ -66,9 +91,7 @@ Result<void> Publisher::publish_queued(Inode& inode) {
   WICK_TRY(resolve_doubt(inode));
   // An older pending version must not be named after this one.
   if (!inode.writing->is(DraftState::pending)) WICK_TRY(withdraw_pending(inode));
-  NameOptions options = options_for(inode);
-  options.interim = inode.writing->writers.is_log();
-  if (Result<void> saved = save(inode, options); !saved) {
+  if (Result<void> saved = save(inode); !saved) {
     if (saved.error().code == Code::outcome_unknown) inode.writing->in_doubt = inode.entry;
     return saved;
   }
@@ -77,8 +100,9 @@ Result<void> Publisher::publish_queued(Inode& inode) {
 }
 
 Result<void> Publisher::publish_as_new(Inode& inode) {
-  NameOptions options = options_for(inode);
+  NameOptions options = options_for(client_.session.loop(), inode);
   options.if_version = 0;
+  options.rewrite.reset();
   take_entry(inode, WICK_TRY(name(inode, options)));
   published(inode);
   return {};
@@ -95,8 +119,26 @@ Result<void> Publisher::resolve_doubt(Inode& inode) {
       current->modified == sent.modified) {
     build_on(inode, *current);
     writing.interim_version = current->version;
+    writing.unheard.reset();
   }
   return {};
+}
+
+Result<void> Publisher::resolve_unheard(Inode& inode, const std::optional<Entry>& current) {
+  Writing& writing = *inode.writing;
+  if (!writing.only_appended()) writing.unheard.reset();
+  if (!writing.unheard || writing.unheard->may_arrive(current)) return {};
+  writing.appended_from = WICK_TRY(writing.unheard->added_through(client_, current, *writing.draft));
+  if (writing.appended_from != writing.unheard->from) writing.reservation = nullptr;
+  writing.unheard.reset();
+  return {};
+}
+
+void Publisher::stamp(Inode& inode, int64_t now) {
+  const Writing& writing = *inode.writing;
+  if (inode.time_set || !writing.draft || (inode.entry.version == 0 && !writing.hides_entry)) return;
+  inode.entry.modified = inode.entry.changed = now;
+  kernel_cache_.drop_attributes(inode);
 }
 
 // The servers name a pending version when this mount is silent, although its file may still be open.
@@ -123,23 +165,24 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   if (!writing.pending_version)
     writing.pending_version = committer_.pending_version(inode.target(), std::move(on_recall));
   WICK_TRY(notice_naming(inode));
-  NameOptions options = options_for(inode);
-  const Upload upload = WICK_TRY(writing.draft->upload());
-  Result<File> saved = writing.pending_version->save(upload, options);
-  for (const Instant deadline = client_.deadline();
-       !saved && lost_race(saved.error()) && !writing.reservation;) {
-    const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
+  for (Race race(client_);;) {
+    const Upload upload = WICK_TRY(writing.draft->upload());
+    stamp(inode, committer_.wall_time());
+    Result<File> saved =
+        writing.pending_version->save(upload, options_for(client_.session.loop(), inode, true));
+    if (saved) {
+      writing.draft->saved_as(*saved);
+      writing.become(DraftState::pending);
+      return {};
+    }
+    if (!lost_race(saved.error()) || writing.replaces()) return fail(std::move(saved).error());
     // Appends can only be merged by naming the result, and they do no harm to a reader who sees them early.
     if (writing.only_appended() || writing.edits) return publish(inode);
-    if (!same_file(current, inode.entry)) return changed_elsewhere();
-    if (client_.session.loop().now() > deadline)
-      return fail(Code::timeout, "other machines kept changing it");
-    options.if_version = current->version;  // Only its mode or time was changed.
-    saved = writing.pending_version->save(WICK_TRY(writing.draft->upload()), options);
+    const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
+    if (writing.reservation || !is_unchanged(current, inode) || !race.yields()) return changed_elsewhere();
+    inode.entry.version = version_of(current);
+    WICK_TRY(race.pause(inode.entry.version));
   }
-  writing.draft->saved_as(WICK_TRY(std::move(saved)));
-  writing.become(DraftState::pending);
-  return {};
 }
 
 void Publisher::upload_ahead(Inode& inode) {
@@ -203,7 +246,8 @@ Result<std::vector<Entry>> Publisher::name_in_several_directories(std::span<cons
 
 Result<NameChange> Publisher::change_for(Inode& inode) {
   NameChange::Action action = WICK_TRY(action_for(inode));
-  NameChange change{inode.entry.name, std::move(action), options_for(inode)};
+  NameChange change{inode.entry.name, std::move(action),
+                    options_for(client_.session.loop(), inode, inode.writing->closed_as != 0)};
   change.options.interim = inode.writing->was_log;
   return change;
 }
@@ -223,8 +267,15 @@ Result<NameChange::Action> Publisher::action_for(Inode& inode) {
   return WICK_TRY(writing.draft->upload());
 }
 
-Result<Entry> Publisher::name(Inode& inode, const NameOptions& options) {
+Result<Entry> Publisher::name(Inode& inode, NameOptions options) {
   Writing& writing = *inode.writing;
+  // What `stat` shows of a closed file must not change any more.
+  const auto stamp_if_open = [&] {
+    if (writing.handles == 0 || (writing.closing && writing.close_covered)) return;
+    stamp(inode, committer_.wall_time());
+    options.modified = inode.entry.modified;
+    options.changed = inode.entry.changed;
+  };
   if (writing.is(DraftState::pending)) {
     Loop& loop = client_.session.loop();
     // The program's close has succeeded already, so an outage must not undo it. A job fails instead, and says
@@ -237,58 +288,72 @@ Result<Entry> Publisher::name(Inode& inode, const NameOptions& options) {
     const auto publish = [&] {
       return committer_.publish(*writing.pending_version, inode.target(), options);
     };
-    Result<Entry> named = retry({loop, kRetryPause}, publish, is_worth_waiting);
-    return named;
+    stamp_if_open();
+    return retry({loop, kRetryPause}, publish, is_worth_waiting);
   }
-  return committer_.change(inode.target(), WICK_TRY(action_for(inode)), options);
+  NameChange::Action action = WICK_TRY(action_for(inode));
+  stamp_if_open();
+  return committer_.change(inode.target(), std::move(action), options);
 }
 
-Result<void> Publisher::save(Inode& inode, NameOptions options) {
+Result<void> Publisher::save(Inode& inode) {
   Writing& writing = *inode.writing;
-  Loop& loop = client_.session.loop();
-  const Instant deadline = client_.deadline();
-  for (Backoff backoff(loop, 1ms, 200ms);;) {
-    const bool merges = writing.origin == Origin::merged && !writing.replaces();
-    if (!merges) {
-      Result<Entry> saved = name(inode, options);
-      if (saved) {
-        writing.interim_version = options.interim ? saved->version : 0;
-        take_entry(inode, *std::move(saved));
-        return {};
-      }
-      if (!lost_race(saved.error()) || writing.replaces() || writing.reservation)
-        return fail(std::move(saved).error());
-    }
-
+  Race race(client_);
+  if (!writing.merges() && !writing.unheard) {
+    Result<void> saved = save_whole(inode, race);
+    // A version that another machine has appended to is soon reclaimed, and a merge does not need it.
+    const bool lacks_base = !saved && saved.error().code == Code::not_found && writing.only_appended();
+    if (saved || !(lost_race(saved.error()) || lacks_base) || writing.replaces()) return saved;
+  }
+  for (;;) {
     // The pending version is withdrawn first. Others who ask about it wait for this call, and the lookup
     // below may have to wait for them.
     writing.withdraw_pending();
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-    if (current && current->links > 1) return changed_elsewhere();
-    if (!merges && same_file(current, inode.entry)) {
-      options.if_version = current->version;  // Only its mode or time was changed.
-    } else if (writing.only_appended() && writing.draft && (!current || current->kind == EntryKind::file)) {
-      Result<void> merged = save_appends(inode, current, options);
-      if (merged || !lost_race(merged.error())) return merged;
-    } else if (writing.edits && writing.draft && current && current->serial == inode.serial) {
+    WICK_TRY(resolve_unheard(inode, current));
+    const bool may_merge =
+        writing.draft && (!current || (current->links <= 1 && current->kind == EntryKind::file));
+    Result<void> saved;
+    if (writing.replaces() || (!writing.merges() && is_unchanged(current, inode))) {
+      if (!writing.replaces()) inode.entry.version = version_of(current);
+      saved = save_whole(inode, race);
+    } else if (may_merge && writing.only_appended()) {
+      saved = save_appends(inode, current, race);
+    } else if (may_merge && writing.edits && current && current->serial == inode.serial) {
       WICK_TRY(move_edits_onto(inode, *current));
-      options.if_version = current->version;
+      saved = save_whole(inode, race);
     } else {
       return changed_elsewhere();
     }
-    if (loop.now() > deadline) return fail(Code::timeout, "other machines kept changing it");
-    // The pause is random over its whole range, so that racing writers do not collide again.
-    loop.sleep_for(Duration(loop.random_below(backoff.next().count())));
+    // With a reservation, `exists` says that another machine has taken the name from this one.
+    if (saved || !lost_race(saved.error()) || (writing.reservation && saved.error().code == Code::exists))
+      return saved;
+    WICK_TRY(race.pause(version_of(current)));
   }
 }
 
-Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& current,
-                                     const NameOptions& wanted) {
+Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
   Writing& writing = *inode.writing;
-  writing.let_go_of_name();
+  NameOptions options = options_for(client_.session.loop(), inode, race.yields());
+  options.interim = writing.writers.is_log();
+  Result<Entry> saved = name(inode, options);
+  if (!saved && saved.error().code == Code::outcome_unknown) {
+    std::optional<File> base;
+    if (inode.entry.version != 0) base = {inode.entry.capability, writing.appended_from, inode.entry.content};
+    writing.note_unheard(std::move(base), inode.entry.serial, inode.entry.size);
+  }
+  if (saved) writing.interim_version = options.interim ? saved->version : 0;
+  take_entry(inode, WICK_TRY(std::move(saved)));
+  return {};
+}
+
+Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race) {
+  Writing& writing = *inode.writing;
   writing.origin = Origin::merged;
   inode.superseded = true;
-  if (current && writing.appended_from == inode.entry.size) return {};
+  if (current) inode.entry.serial = current->serial;
+  if (current && writing.appended_from == inode.entry.size && !inode.mode_set && !writing.reservation)
+    return {};
 
   const std::optional<File> base = current ? std::optional(current->file()) : std::nullopt;
   const std::unique_ptr<Draft> merged = Files(client_).draft(base ? &*base : nullptr);
@@ -296,12 +361,23 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
     const Bytes bytes = WICK_TRY(writing.draft->read(offset, kCopyStep));
     WICK_TRY(merged->write(merged->size(), bytes.view()));
   }
-  NameOptions options = {.if_version = current ? current->version : 0,
-                         .mode = current ? current->mode : inode.entry.mode,
-                         .interim = wanted.interim,
-                         .outgrows = current ? current->version : 0};
-  if (current) options.serial = current->serial;
-  merged->saved_as(WICK_TRY(committer_.change(inode.target(), WICK_TRY(merged->upload()), options)).file());
+  const Upload upload = WICK_TRY(merged->upload());
+  const uint64_t serial = current ? current->serial : Inodes::new_serial(client_.session.loop());
+  const NameOptions options = {.if_version = version_of(current),
+                               .mode = current && !inode.mode_set ? current->mode : inode.entry.mode,
+                               .reservation = writing.reservation.get(),
+                               .serial = serial,
+                               .interim = writing.writers.is_log(),
+                               .outgrows = version_of(current),
+                               .rewrite = Rewrite{.base = current ? current->capability.object : 0,
+                                                  .new_serial = serial,
+                                                  .keeps_mode = !inode.mode_set,
+                                                  .yields = race.yields() && !writing.reservation}};
+  const Result<Entry> saved = committer_.change(inode.target(), upload, options);
+  if (!saved && saved.error().code == Code::outcome_unknown)
+    writing.note_unheard(base, *options.serial, inode.entry.size);
+  merged->saved_as(WICK_TRY(saved).file());
+  inode.entry.serial = saved->serial;
   ++client_.session.loop().counter("mount_appends_merged_total");
   return {};
 }
@@ -323,12 +399,14 @@ Result<void> Publisher::move_edits_onto(Inode& inode, const Entry& current) {
   writing.draft = std::move(merged);
   inode.entry.size = writing.draft->size();
   inode.has_stale_pages = true;
+  writing.go_on_from(current, inode.entry);
   return {};
 }
 
 void Publisher::take_entry(Inode& inode, Entry saved) {
   Writing& writing = *inode.writing;
   saved.name = inode.entry.name;
+  if (saved.mode != inode.entry.mode) kernel_cache_.drop_attributes(inode);
   inode.entry = std::move(saved);
   if (inode.handles > 0) inode.hold = Files(client_).hold(inode.entry.file());
   if (writing.draft) writing.draft->saved_as(inode.entry.file());
@@ -342,6 +420,11 @@ void Publisher::mark_saved(Inode& inode) {
   ++loop.counter("mount_files_published_total");
   if (const InodeRef next = writing.continued_by.lock(); next && next->unpublished())
     next->writing->go_on_from(inode.entry, next->entry);
+  inode.mode_set = false;
+  // Lookups must not give the old number, which may now be another file's.
+  if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;
+  writing.unheard.reset();
+  writing.lost_while_pending.reset();
   writing.hides_entry = false;
   if (writing.origin != Origin::merged) writing.origin = Origin::appended;
   writing.reservation = nullptr;
@@ -360,24 +443,52 @@ void Publisher::published(Inode& inode) {
 }
 
 Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) {
-  options.if_version = inode.entry.version;
-  for (const Instant deadline = client_.deadline(); client_.session.loop().now() < deadline;) {
-    if (!inode.parent) return {};
+  bool is_current = !inode.writing || inode.writing->origin != Origin::merged;
+  options.if_version = is_current ? inode.entry.version : 0;
+  for (Race race(client_); inode.parent;) {
+    const InodeRef parent = inode.parent;
     const Target target = inode.target();
     Result<Entry> changed = committer_.change(target, NameChange::SetAttributes{}, options);
-    if (changed) {
+    if (changed && is_current) {
       changed->name = inode.entry.name;
-      inode.entry = *std::move(changed);
+      inode.entry = *changed;
+    }
+    if (changed) return {};
+    if (!lost_race(changed.error()) && changed.error().code != Code::not_found) return fail(changed.error());
+    const std::optional<Entry> current = WICK_TRY(committer_.current(target));
+    if (!is_version_of(current, inode.entry)) return set_attributes_if_renamed(inode, parent, options);
+    if (current->links > 1) return changed_elsewhere();
+    is_current = is_current && same_file(current, inode.entry);
+    options.if_version = current->version;
+    WICK_TRY(race.pause(current->version));
+  }
+  return {};
+}
+
+// For a file or directory that is no longer at its name. Nothing says where it has gone, so it is found only
+// if it has stayed in its directory.
+Result<void> Publisher::set_attributes_if_renamed(const Inode& inode, const InodeRef& parent,
+                                                  NameOptions options) {
+  const Entry ours = inode.entry;
+  // If it has been replaced or removed, this change is treated as having come just before that.
+  for (const PastEntry& past : WICK_TRY(Names(client_).history(parent->child(ours.name)))) {
+    if (is_version_of(past.entry, ours) && past.entry.version >= ours.version && !past.unfinished) return {};
+  }
+  std::string after;
+  for (size_t pages = 0; pages < kMostPagesSearched; ++pages) {
+    const std::vector<Entry> page =
+        WICK_TRY(committer_.list_page(client_, parent->entry.capability, after)).value;
+    if (page.empty()) break;
+    for (const Entry& entry : page) {
+      if (!is_version_of(entry, ours) || entry.links > 1) continue;
+      options.if_version = entry.version;
+      WICK_TRY(committer_.change(parent->child(entry.name), NameChange::SetAttributes{}, options));
+      kernel_cache_.drop(*parent, entry.name);
       return {};
     }
-    if (!lost_race(changed.error()) && changed.error().code != Code::not_found) return fail(changed.error());
-    // If the file has been replaced or removed, this change is treated as having come just before that.
-    const std::optional<Entry> current = WICK_TRY(committer_.current(target));
-    if (!same_file(current, inode.entry)) return {};
-    if (current->links > 1) return changed_elsewhere();
-    options.if_version = current->version;
+    after = page.back().name;
   }
-  return fail(Code::timeout, "other machines kept changing it");
+  return fail(Code::version_conflict, "another machine has moved it");
 }
 
 }  // namespace wick::mount

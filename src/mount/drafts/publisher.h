@@ -4,6 +4,7 @@
 #pragma once
 
 #include "mount/drafts/committer.h"
+#include "mount/drafts/race.h"
 #include "mount/drafts/writing.h"
 #include "mount/freshness/kernel_cache.h"
 
@@ -36,18 +37,26 @@ class Publisher {
   // Uploads them all, and then names them in one step. There may be `kMaxBatchSize`.
   Result<void> publish_together(std::span<const InodeRef> inodes);
 
-  // Gives the inode's saved version a new mode or time, unless that version has been replaced.
+  // Gives a draft that is about to take an older version's place this time, unless its program chose one.
+  // Otherwise what was built from the older version since the last write would look up to date.
+  void stamp(Inode& inode, int64_t now);
+  int64_t wall_time() const { return committer_.wall_time(); }
+
+  // Gives the inode's saved file a new mode or time, unless that has been replaced or removed.
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
 
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
   Result<void> resolve_doubt(Inode& inode);
+  Result<void> resolve_unheard(Inode& inode, const std::optional<Entry>& current);
   Result<void> notice_naming(Inode& inode);
   Result<NameChange::Action> action_for(Inode& inode);
-  Result<Entry> name(Inode& inode, const NameOptions& options);
-  Result<void> save(Inode& inode, NameOptions options);
-  Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const NameOptions& wanted);
+  Result<Entry> name(Inode& inode, NameOptions options);
+  Result<void> save(Inode& inode);
+  Result<void> save_whole(Inode& inode, const Race& race);
+  Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
+  Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
   Result<void> move_edits_onto(Inode& inode, const Entry& current);
   void take_entry(Inode& inode, Entry saved);
   void mark_saved(Inode& inode);

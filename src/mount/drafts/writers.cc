@@ -11,6 +11,8 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostThreads = 1024;
+constexpr uint64_t kFirstWritesChecked = 4;
+constexpr Duration kCheckPeriod = 10ms;
 
 // The signals whose default is a core dump, and those with which people and Linux end a program outright.
 bool is_violent(int signal) {
@@ -34,7 +36,12 @@ void Writers::written_by(pid_t thread) {
   written_ = true;
   all_known_ = all_known_ && thread != 0;
   last_ = Event::other;
-  if (thread == 0 || std::exchange(note(thread).has_written, true) || is_log_) return;
+  if (thread == 0) return;
+  // A program may make the file its standard error after it has written a header.
+  Thread& writer = note(thread);
+  const Instant now = processes_.loop().now();
+  if (is_log_ || (++writer.writes > kFirstWritesChecked && now < writer.checked + kCheckPeriod)) return;
+  writer.checked = now;
   is_log_ = processes_.writes_to(thread, STDERR_FILENO, number_);
 }
 

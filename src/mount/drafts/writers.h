@@ -51,7 +51,8 @@ class Writers {
   enum class Event : uint8_t { other, mapped, heir_killed };
   struct Thread {
     pid_t process = 0;
-    bool has_written = false;
+    uint64_t writes = 0;
+    Instant checked = {};  // When its standard error was last looked at.
   };
 
   Thread& note(pid_t thread);

@@ -13,6 +13,8 @@ void Writing::become(DraftState next) {
 
 void Writing::changed_in_place(uint64_t handle) {
   if (origin == Origin::truncated) return;
+  // Under range locks, other machines' writes are to be kept.
+  if (edits) emptied_by = 0;
   origin =
       handle != 0 && handle == emptied_by && origin != Origin::merged ? Origin::truncated : Origin::edited;
 }
@@ -22,11 +24,19 @@ void Writing::withdraw_pending() {
   if (const auto version = std::move(pending_version)) std::ignore = version->withdraw();
 }
 
+void Writing::note_unheard(std::optional<File> base, uint64_t serial, uint64_t end) {
+  if (!only_appended() || replaces() || !draft) return;
+  if (!unheard) unheard = {std::move(base), serial, appended_from};
+  unheard->ends.insert(end);
+}
+
 void Writing::start_from(uint64_t size) {
   WICK_CHECK(!reservation && !pending_version);
   state = DraftState::saved;
   failure.reset();
   lost_lock.reset();
+  lost_while_pending.reset();
+  unheard.reset();
   draft = nullptr;
   upload.reset();
   edits.reset();

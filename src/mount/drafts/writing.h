@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/claims/pending_version.h"
+#include "mount/drafts/unheard_appends.h"
 #include "mount/drafts/writers.h"
 #include "mount/fuse/inodes.h"
 #include "protocol/lock_ranges.h"
@@ -43,6 +44,7 @@ struct Writing {
   bool unpublished() const { return !is(DraftState::saved) && !spoiled(); }
   bool spoiled() const { return is(DraftState::unfinished) || is(DraftState::failed); }
   bool only_appended() const { return origin == Origin::appended || origin == Origin::merged; }
+  bool merges() const { return origin == Origin::merged && !hides_entry; }
   bool replaces() const { return origin == Origin::truncated || hides_entry; }
 
   // Whether nothing is left of the version that it began from, or that had no bytes.
@@ -59,6 +61,11 @@ struct Writing {
   void withdraw_pending();
   // A living process has been given this error. Only `EIO` leaves open whether the save may yet happen.
   void was_refused(const Error& error) { may_be_named_late = may_be_named_late && is_outage(error); }
+  // For a save of the draft up to `end` on top of `base`, whose outcome is unknown.
+  void note_unheard(std::optional<File> base, uint64_t serial, uint64_t end);
+  void heed_lost_lock() {
+    if (passed_over && !lost_lock) lost_lock = lost_while_pending;
+  }
   // Drops the draft, for an inode that has come to stand for another saved version of this size.
   void start_from(uint64_t size);
   // For a draft that went on from a closed one, when that is saved as this entry or else is dropped.
@@ -90,12 +97,17 @@ struct Writing {
   uint64_t appended_from;         // The size when it was last published, while `only_appended`.
   uint64_t interim_version = 0;   // The version that was last published of a growing log.
   std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
+  std::optional<UnheardAppends> unheard;
 
   // While it is under `fcntl` locks: the bytes that have been written since it was last published.
   std::optional<LockRanges> edits;
   bool mapped = false;  // It has been written through a mapping.
   std::optional<Error>
       lost_lock;  // It was written under a lock that has been lost, so it is never published.
+
+  // The lock was lost while it was `pending`. That counts only once somebody has been shown the older
+  // version.
+  std::optional<Error> lost_while_pending;
 
   std::unique_ptr<Reservation> reservation;
   std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.

@@ -126,6 +126,7 @@ void KernelCache::drop_from_all(const std::vector<InodeRef>& parents, std::strin
     for (const auto& [unused, child] : std::ranges::subrange(first, last)) {
       if (!child->directory) continue;
       child->directory->mode_fresh_until = {};
+      drop_attributes(*child);
       subdirectories.push_back(child->shared_from_this());
     }
   }

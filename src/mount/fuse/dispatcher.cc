@@ -183,7 +183,8 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
-      owner.listings[handle] = std::make_shared<Listing>(inode, /*gives_inodes=*/!tree.inputs.listed(*inode));
+      owner.listings[handle] = std::make_shared<Listing>(inode, /*gives_inodes=*/!tree.inputs.listed(*inode),
+                                                         owner.listing_memory);
     }
     return Result<void>();
   };

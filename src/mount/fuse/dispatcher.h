@@ -17,6 +17,7 @@ struct Dispatcher {
   static const fuse_lowlevel_ops& operations();
 
   Tree tree;
+  ListingMemory listing_memory;
   std::unordered_map<uint64_t, std::shared_ptr<OpenDirectory>> listings;
   uint64_t next_listing = 0;
   Threads threads;

@@ -45,7 +45,7 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
       name_fresh_until = {};
     // A directory that has only just been made may be a lock, which will soon be removed again.
     if (inode->directory && !found.claimed &&
-        std::abs(loop_.wall_time() - inode->entry.changed) < kNewDirectory.count() &&
+        std::abs(committer_.wall_time() - inode->entry.changed) < kNewDirectory.count() &&
         !committer_.has_claimed(inode->entry.capability)) {
       name_fresh_until = {};
     }

@@ -61,6 +61,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // It has contents that the servers lack, and stands in for its name on this mount.
   bool unpublished() const;
   bool being_written() const;
+  // A save has gone to another file than the one that it began as, or to a new one.
+  bool is_renumbered() const { return entry.serial != 0 && (entry.serial & INT64_MAX) != serial; }
   Target target() const { return {parent->entry.capability, {entry.name}}; }
   Target child(std::string_view name) const { return {entry.capability, {std::string(name)}}; }
 
@@ -81,6 +83,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
   // Its size before an append, which Linux is told until it has dropped the page that ended there.
   std::optional<uint64_t> shown_size;
+  bool mode_set = false;  // A program has set its draft's mode.
+  bool time_set = false;  // A program has set its draft's time, and not written since.
+  bool emptied = false;   // Its draft equals no saved file, and has been let go with the last handle.
   std::shared_ptr<void> hold;
   std::shared_ptr<Reading> reading;
   std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.
@@ -156,6 +161,7 @@ class Inodes {
   static void unlink(Inode& inode);
 
   fuse_attr attributes(const Inode& inode) const;
+  static uint64_t new_serial(Loop& loop) { return 2 + loop.random_below(INT64_MAX - 2); }
   static uint64_t serial_of(const Inode& parent, const Entry& entry);
   uint64_t number_of(const Inode& parent, const Entry& entry) const;
   // The file keeps its st_ino on this mount, since its program may have noted that.

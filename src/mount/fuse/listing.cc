@@ -7,12 +7,57 @@
 #include "preload/index_layout.h"
 
 namespace wick::mount {
+namespace {
 
-void Listing::rewind() {
+constexpr size_t kMostBytes = 32 << 20;
+// The names that one listing remembers for seeks.
+constexpr size_t kMostGivenBytes = kMostBytes / 2;
+
+size_t bytes_of(const std::string& name) { return sizeof(std::string) + name.size(); }
+
+}  // namespace
+
+Listing::~Listing() {
+  if (place_) memory_.holders.erase(*place_);
+  memory_.bytes -= bytes_;
+}
+
+void Listing::give(const std::string& name) {
+  given_bytes_ += bytes_of(given_.emplace_back(name));
+  for (; given_bytes_ > kMostGivenBytes; ++forgotten_) {
+    given_bytes_ -= bytes_of(given_.front());
+    given_.pop_front();
+  }
+}
+
+// Keeps only the names of the last reply, from which the program is most likely to go on.
+void Listing::shed() {
+  entries_ = {};
+  is_shed_ = true;
+  for (; forgotten_ + 1 < asked_ && !given_.empty(); ++forgotten_) given_.pop_front();
+  given_.shrink_to_fit();
+  given_bytes_ = 0;
+  for (const std::string& name : given_) given_bytes_ += bytes_of(name);
+  memory_.bytes -= std::exchange(bytes_, 0);
+  memory_.holders.erase(*std::exchange(place_, {}));
+}
+
+void Listing::count_memory() {
+  memory_.bytes -= std::exchange(bytes_, given_bytes_);
+  for (const Entry& entry : entries_) bytes_ += sizeof entry + entry.name.size() + entry.content.size();
+  memory_.bytes += bytes_;
+  while (memory_.bytes > kMostBytes && !memory_.holders.empty()) memory_.holders.front()->shed();
+  place_ = memory_.holders.insert(memory_.holders.end(), this);
+}
+
+// The entries that follow get new offsets, since the old ones stand for the names that were there before.
+void Listing::start_after(std::string name) {
+  if (last_offset() > 0) give(name);
+  offset_ = last_offset();
   entries_.clear();
-  offset_ = 0;
-  after_.clear();
-  complete_ = false;
+  dots_ = name.empty() ? 2 : name == "." ? 1 : 0;
+  after_ = name == "." || name == ".." ? "" : std::move(name);
+  complete_ = is_shed_ = false;
 }
 
 Result<void> Listing::fetch_page(Tree& tree) {
@@ -44,9 +89,8 @@ Result<void> Listing::fetch_page(Tree& tree) {
   fresh_until_ = merged.empty() && !others_write() ? page.fresh_until : Instant();
   complete_ = page.value.empty();
 
-  if (after_.empty()) {
-    for (const char* name : {".", ".."}) entries_.push_back({.name = name, .kind = EntryKind::directory});
-  }
+  for (; dots_ > 0; --dots_)
+    entries_.push_back({.name = dots_ == 2 ? "." : "..", .kind = EntryKind::directory});
   if (!complete_) {
     after_ = page.value.back().name;
     merged.erase(merged.upper_bound(after_), merged.end());
@@ -59,9 +103,19 @@ Result<void> Listing::fetch_page(Tree& tree) {
 }
 
 Result<void> Listing::seek(Tree& tree, uint64_t offset) {
-  if (offset == 0 || offset < offset_) rewind();
+  if (offset != 0 && offset <= forgotten_)
+    return fail(Code::invalid, "that place in the listing has been forgotten");
+  if (offset == 0 || offset < offset_ || is_shed_) {
+    // An offset that was never given here is taken as a count of entries.
+    const uint64_t known = std::min(offset, last_offset());
+    start_after(known == 0 ? "" : given_[known - forgotten_ - 1]);
+    offset = offset_ + (offset - known);
+  }
   for (;;) {
-    for (; offset_ < offset && !entries_.empty(); ++offset_) entries_.pop_front();
+    for (; offset_ < offset && !entries_.empty(); ++offset_) {
+      if (offset_ == last_offset()) give(entries_.front().name);
+      entries_.pop_front();
+    }
     if (!entries_.empty() || complete_) return {};
     WICK_TRY(fetch_page(tree));
   }
@@ -105,17 +159,21 @@ Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t
   const auto yielding = tree.lock_holders.add(request);
   // An interrupted read of this listing may still be running.
   const auto turn = take_turn(tree.loop, *directory_);
+  if (offset == preload::kEndOfListing) return {};
+  if (place_) memory_.holders.erase(*std::exchange(place_, {}));
+  const Finally count([this] { count_memory(); });
   if (plus && tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
   WICK_TRY(seek(tree, offset));
+  offset = asked_ = offset_;
   if (tree.processes.for_job()) look_for_end(tree, size, plus);
 
   ListingReply reply(tree, request, directory_, size, plus);
   for (const Entry& entry : entries_) {
     if (!reply.has_room_for(entry.name)) break;
-    offset = tree.processes.for_job() && complete_ && &entry == &entries_.back() ? preload::kEndOfListing
-                                                                                 : offset + 1;
+    if (offset++ == last_offset()) give(entry.name);
+    const bool is_last = tree.processes.for_job() && complete_ && &entry == &entries_.back();
     reply.add(entry, number_of(tree, entry), plus && gives_inodes_ ? inode_for(tree, entry) : Found(),
-              offset);
+              is_last ? preload::kEndOfListing : offset);
   }
   reply.send();
   return {};

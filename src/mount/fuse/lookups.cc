@@ -73,6 +73,10 @@ int64_t nanoseconds_of(const timespec& time) {
 }
 
 bool apply_attributes(Inode& inode, const NameOptions& options) {
+  if (inode.unpublished()) {
+    inode.mode_set |= options.mode.has_value();
+    inode.time_set |= options.modified.has_value();
+  }
   inode.entry.mode = options.mode.value_or(inode.entry.mode);
   inode.entry.modified = options.modified.value_or(inode.entry.modified);
   return true;
@@ -103,7 +107,7 @@ Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
     if (options.modified)
       WICK_TRY(tree.committer.change(root, NameChange::SetAttributes{}, {.modified = options.modified}));
   } else {
-    inode.entry.changed = tree.loop.wall_time();
+    inode.entry.changed = tree.committer.wall_time();
   }
   return apply_attributes(inode, options);
 }
@@ -211,7 +215,10 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
   const uint32_t mode = values.st_mode & ALLPERMS;
   if ((which & FUSE_SET_ATTR_MODE) != 0) options.mode = mode;
   if ((which & FUSE_SET_ATTR_MTIME) != 0) options.modified = nanoseconds_of(values.st_mtim);
-  if ((which & FUSE_SET_ATTR_MTIME_NOW) != 0) options.modified = tree.loop.wall_time();
+  if ((which & FUSE_SET_ATTR_MTIME_NOW) != 0) {
+    tree.committer.check_clock();
+    options.modified = tree.committer.wall_time();
+  }
   if (options.mode || options.modified) {
     const int refusal = refusal_by_rights(inode->parent ? *inode->parent : *inode);
     if (refusal != 0 && (inode->parent || inode->directory)) return request.refuse(refusal);

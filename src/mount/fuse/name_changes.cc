@@ -122,7 +122,9 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
   }
   if (removal == Removal::only_directory ? WICK_TRY(has_only_hidden_entries(tree, there))
                                          : tree.outputs.covers(place)) {
-    tree.outputs.hide(place);
+    const bool is_directory = removal == Removal::only_directory;
+    tree.outputs.hide(
+        place, is_directory ? std::optional(there.inodes.back()->entry.capability.object) : std::nullopt);
     return {};
   }
   Result<Entry> removed = tree.committer.change(place.target(), removal);

@@ -7,6 +7,7 @@
 
 #include "client/files/hash_tree.h"
 #include "client/leases/permits.h"
+#include "mount/fuse/followers.h"
 #include "mount/fuse/permissions.h"
 
 namespace wick::mount {
@@ -82,6 +83,7 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
 bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   if (const int refusal = inode.parent ? refusal_by_rights(*inode.parent) : 0)
     return !request.refuse(refusal);
+  tree.committer.check_clock();
   if (inode.writing && inode.writing->is(DraftState::queued) && !tree.behind.queued().reopen(inode) &&
       (flags & (O_TRUNC | O_APPEND)) != 0 && tree.behind.queued().set_aside(inode, (flags & O_TRUNC) != 0)) {
     add_handle(tree, inode);
@@ -93,6 +95,7 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   const bool retry = tree.retries.is_retry(request);
   if (!retry && inode.parent && needs_other_inode(tree, inode, flags))
     return !tree.retries.ask_for(request, &inode);
+  if (inode.emptied) return !request.refuse(ESTALE);
   // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
   if (inode.passthrough) return !request.refuse(ETXTBSY);
   if (!inode.writing) inode.superseded = false;
@@ -110,14 +113,15 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
 Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
   const auto lock = tree.kernel_cache.lock_held(place.parent);
   const auto yielding = tree.lock_holders.add(request);
+  tree.committer.check_clock();
   tree.drafts.wait_to_open(nullptr);
   const bool hides_entry = tree.outputs.hides(*place.parent, place.name);
   std::unique_ptr<Reservation> reservation;
   if ((flags & O_EXCL) != 0 && !hides_entry) reservation = WICK_TRY(tree.behind.reserve(place));
 
   Entry entry = {.name = place.name, .kind = EntryKind::file, .mode = mode & ALLPERMS};
-  entry.modified = entry.changed = tree.loop.wall_time();
-  entry.serial = 2 + tree.loop.random_below(INT64_MAX - 2);
+  entry.modified = entry.changed = tree.committer.wall_time();
+  entry.serial = Inodes::new_serial(tree.loop);
   InodeRef inode = tree.inodes.add(place.parent, entry);
   add_handle(tree, *inode);
   Writing& writing = tree.drafts.open(*inode, request.thread(), flags);
@@ -164,7 +168,17 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & kOpenToExecute) == 0;
   const int needs = (reads ? R_OK : 0) | (access != Access::read ? W_OK : 0);
   if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
-  if (!truncates && (flags & O_ACCMODE) != O_WRONLY) WICK_TRY(check_readable(tree, *inode));
+  const bool needs_bytes = !truncates && (flags & O_ACCMODE) != O_WRONLY;
+  const Result<void> readable =
+      needs_bytes && !inode->emptied ? check_readable(tree, *inode) : Result<void>();
+  // The name may have been given the file's new capability since Linux looked it up.
+  const bool revoked = !readable && readable.error().code == Code::bad_capability;
+  if (revoked || inode->emptied || access == Access::read) {
+    const bool retry = tree.retries.is_retry(request);
+    if ((revoked || inode->emptied) && !retry) return tree.retries.ask_for(request, inode.get());
+    if (inode->emptied) return request.refuse(ESTALE);
+  }
+  WICK_TRY(readable);
   if (access == Access::read) {
     if (!tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
     if (inode->passthrough)
@@ -177,6 +191,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) tree.behind.expect_close(inode);
+  if (access == Access::read) extend_older_versions(tree, *inode);
   return request.answer_with(handle) ? Result<void>() : undo_open(tree, inode, access);
 }
 
@@ -262,6 +277,14 @@ Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
   if (--inode->handles == 0) {
     inode->hold = nullptr;
     inode->passthrough = nullptr;
+    // Linux may keep the inode for good, and the servers would keep the draft's bytes as long.
+    if (Writing* writing = inode->writing.get();
+        writing != nullptr && inode->superseded &&
+        (writing->is(DraftState::saved) || (writing->spoiled() && !tree.processes.for_job()))) {
+      inode->emptied = true;
+      writing->draft = nullptr;
+      writing->hold = nullptr;
+    }
   }
   return outcome;
 }

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "mount/drafts/servers_clock.h"
 #include "mount/pages/shared_pages.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/shared_indexes.h"
@@ -15,6 +16,7 @@ struct JobCaches {
 
   SharedIndexes indexes;
   ProfileStore profiles;
+  std::shared_ptr<ServersClock> clock = std::make_shared<ServersClock>();
   SharedPages* pages;  // Null where the node lacks the privilege.
 };
 

@@ -147,6 +147,7 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
   if (edit.has_save() || edit.has_link() || edit.has_publish()) {
     put.set_unfinished(edit.unfinished());
     put.set_outgrows(edit.outgrows());
+    if (edit.has_rewrite()) *put.mutable_rewrite() = edit.rewrite();
     put.mutable_entry()->set_interim(edit.interim());
   }
   if (edit.has_links()) put.set_links(edit.links());
@@ -357,6 +358,11 @@ Result<void> Planner::restore(const NameEdit& edit) {
   Step::Put& put = add_put_of_stored(edit, kind_of(entry));
   *put.mutable_entry() = entry;
   if (entry.home()) plan_.steps.back().set_if_version(0);
+  // A later version may have taken the old serial to another name, and two files must not share one.
+  if (kind_of(entry) == EntryKind::file || kind_of(entry) == EntryKind::symlink) {
+    put.mutable_rewrite()->set_new_serial(edit.serial());
+    put.mutable_entry()->clear_links();
+  }
   if (kind_of(entry) == EntryKind::file) claim_file();
   return {};
 }

@@ -16,8 +16,11 @@ std::unexpected<Error> already_exists(std::string_view name) {
   return fail(Code::exists, quoted_name(name) + " exists already");
 }
 
-Result<void> check_condition(const Step& step, uint64_t version) {
+Result<void> check_condition(const Step& step, const std::optional<stored::Entry>& entry) {
+  const uint64_t version = entry ? entry->version() : 0;
   if (!step.has_if_version() || step.if_version() == version) return {};
+  const uint64_t base = step.put().rewrite().base();
+  if (base != 0 && entry && entry->object() == base && entry->links() <= 1) return {};
   if (step.if_version() == 0) return already_exists(step.name());
   return fail(Code::version_conflict,
               version == 0 ? fmt::format("{} does not exist any more", quoted_name(step.name()))
@@ -86,7 +89,16 @@ Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   const bool lapsed =
       (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||
       (put.uses_claim() != 0 && !has_claim(step, put.uses_claim(), stored::Claim::RESERVATION));
-  const bool exclusive = lapsed || (step.has_if_version() && step.if_version() == 0);
+  const bool exclusive = lapsed || (step.has_if_version() && step.if_version() == 0 && !put.has_rewrite());
+  // That version's writer has been told that its close succeeded, and could not be told otherwise.
+  const auto would_fail = [&](const stored::Claim* claim) {
+    return claim->kind() == stored::Claim::PENDING_VERSION && claim->id() != step.claim().id() &&
+           !claim->lapsed() && !claim->staged() && claim->pending().has_if_version();
+  };
+  if (put.rewrite().yields() && !put.has_pending() &&
+      std::ranges::any_of(names_.claims().in_directory(step.object(), step.name()), would_fail)) {
+    return fail(Code::version_conflict, "another machine is closing " + quoted_name(step.name()));
+  }
   if (lapsed && !put.has_pending() && is_pending_for_another(step)) return already_exists(step.name());
   if (exclusive) WICK_TRY(check_name_is_free(step, subject, token));
   if (!subject.entry || step.has_planned() || put.set_attributes()) return {};
@@ -106,7 +118,7 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   if (!subject.entry && (step.has_remove() || step.put().set_attributes())) return no_such_name(step.name());
   if (step.put().has_pending() && !has_claim(step, step.put().pending(), stored::Claim::PENDING_VERSION))
     return fail(Code::not_found, "the version is not pending any more");
-  WICK_TRY(check_condition(step, version));
+  WICK_TRY(check_condition(step, subject.entry));
 
   if (step.has_put()) return check_put(step, subject);
   if (claims_name(step)) {

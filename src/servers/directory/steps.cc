@@ -230,6 +230,14 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
     entry.set_modified(entry.changed());
   }
   if (put.has_mode()) entry.set_mode(put.mode());
+  if (put.has_rewrite()) {
+    const bool is_file =
+        subject.entry && kind_of(*subject.entry) == EntryKind::file && kind_of(entry) == EntryKind::file;
+    if (is_file && put.rewrite().keeps_mode() && subject.entry->serial() == entry.serial())
+      entry.set_mode(subject.entry->mode());
+    entry.set_serial(is_file && subject.entry->links() <= 1 ? subject.entry->serial()
+                                                            : put.rewrite().new_serial());
+  }
   if (put.has_modified()) entry.set_modified(put.modified());
   if (put.has_links()) entry.set_links(put.links());
   const int64_t now = transaction_.wall_time();
@@ -293,6 +301,7 @@ Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
   later.clear_claim();
   later.clear_shown_rights();
   later.mutable_put()->clear_source();
+  if (later.put().has_rewrite()) later.mutable_put()->mutable_rewrite()->clear_yields();
   *later.mutable_put()->mutable_entry() = std::move(entry);
   Step taking = step;
   *taking.mutable_claim()->mutable_pending() = std::move(later);

@@ -1,0 +1,133 @@
+"""Programs that keep a file or a directory open while it changes, and what the mount keeps for them."""
+
+import ctypes
+import os
+import re
+import stat
+import subprocess
+import time
+from pathlib import Path
+
+from cluster import SANITIZED, eventually
+from mounts import MountTest, shell
+
+LIBC = ctypes.CDLL(None)
+LIBC.opendir.restype = LIBC.readdir.restype = LIBC.telldir.restype = ctypes.c_void_p
+NAME_OFFSET = 19
+STOPPED_CLOCK = """#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec* now) { *now = (struct timespec){1, 0}; return 0; }"""
+WAITER = """#include <stdio.h>
+#include <unistd.h>
+int main() {
+  for (int round = 0; round < 20; ++round, usleep(100000)) access("ready", F_OK);
+  puts("waiting"); fflush(stdout); getchar();
+  return access("ready", F_OK) != 0;
+}"""
+
+
+def names_in(stream):
+    while entry := LIBC.readdir(stream):
+        yield ctypes.string_at(entry + NAME_OFFSET).decode()
+
+
+def memory_of(mount):
+    return int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{mount.process.pid}/status").read_text())[1]) << 10
+
+
+class ReadingTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def open_directory(self, path):
+        stream = ctypes.c_void_p(LIBC.opendir(os.fsencode(path)))
+        self.addCleanup(LIBC.closedir, stream)
+        return stream
+
+    def make_symlinks(self, count, target):
+        self.python("import sys, wick\nfrom concurrent.futures import ThreadPoolExecutor as Pool\n"
+                    "w, (folder, target, count) = wick.connect(), sys.argv[1:]\n"
+                    "list(Pool(32).map(lambda n: w.symlink(f'{folder}/{n:04}', target), range(int(count))))",
+                    self.name, target, str(count))
+
+    def test_a_follower_that_opens_a_log_again_reads_on_through_its_old_descriptor(self):
+        for start in (b"", b"start\n", b"." * 1_000_001):
+            (self.b / "log").write_bytes(start)
+            with open(self.a / "log", "rb", buffering=0) as follower:
+                self.assertTrue(follower.read() == start)
+                for folder in (self.b, self.a, self.b):
+                    shell("echo more >> log", folder)
+                    open(self.a / "log").close()
+                    self.assertEqual(follower.read(), b"more\n")
+                (self.b / "log").write_bytes(b"x" * (len(start) + 99))
+                open(self.a / "log").close()
+                self.assertTrue(os.pread(follower.fileno(), 2_000_000, 0) == start + b"more\n" * 3)
+
+    def test_seekdir_goes_on_after_the_same_name_whatever_has_been_removed(self):
+        self.make_symlinks(1500, "x")
+        stream = self.open_directory(self.a)
+        places = []
+        for name in names_in(stream):
+            places.append((name, ctypes.c_void_p(LIBC.telldir(stream))))
+        left = [name for name, _ in places]
+        for index in (10, 1300, 700, 0, 1100):
+            for removed in left[2:4]:
+                (self.b / removed).unlink()
+            del left[2:4]
+            LIBC.seekdir(stream, places[index][1])
+            self.assertEqual(list(names_in(stream)), [name for name in left if name > places[index][0]])
+
+    def test_open_directories_share_a_bounded_memory(self):
+        self.make_symlinks(300, "x" * 4000)
+        mount, folder = self.new_mount("w0")
+        os.listdir(folder)
+        before = memory_of(mount)
+        listings = [names_in(self.open_directory(folder)) for _ in range(300)]
+        self.assertEqual({next(names) for names in listings}, {"."})
+        if not SANITIZED:
+            self.assertLess(memory_of(mount) - before, 100 << 20)
+        self.assertEqual(list(listings[0]), ["..", *(f"{number:04}" for number in range(300))])
+
+    def test_listing_directories_leaks_nothing(self):
+        mount, folder = self.new_mount("w0", "--cache", "3M")
+
+        def churn(count):
+            for _ in range(count):
+                os.mkdir(folder / "d")
+                os.listdir(folder / "d")
+                os.rmdir(folder / "d")
+
+        churn(300)
+        before = memory_of(mount)
+        churn(2500)
+        if not SANITIZED:
+            self.assertLess(memory_of(mount) - before, 3 << 20)
+
+    def test_an_open_directory_shows_another_machines_chmod_at_once(self):
+        (self.a / "shot").mkdir()
+        shot = os.open(self.a / "shot", os.O_RDONLY)
+        self.addCleanup(os.close, shot)
+        for mode in range(0o700, 0o740):
+            for _ in range(20):
+                os.fstat(shot)
+            os.chmod(self.b / "shot", mode)
+            self.assertEqual(stat.S_IMODE(os.fstat(shot).st_mode), mode)
+
+    def test_a_job_with_a_faked_clock_sees_new_names(self):
+        for source, *flags in ((STOPPED_CLOCK, "-shared", "-o", "clock.so"), (WAITER, "-o", "waiter")):
+            subprocess.run(["gcc", "-fPIC", "-xc", "-", *flags], input=source.encode(), cwd=self.a,
+                           check=True)
+        with self.cluster.start("run", "--cwd", self.name, "--", "env", "LD_PRELOAD=./clock.so", "./waiter",
+                                stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+            job.stdout.readline()
+            # The processor gives its leases up once the job has been idle for a while.
+            time.sleep(5)
+            (self.a / "ready").touch()
+            job.communicate(b"\n")
+        self.assertEqual(job.returncode, 0)
+
+    def test_a_dropped_drafts_bytes_are_let_go_although_linux_keeps_its_inode(self):
+        (self.a / "frame").write_text("old")
+        inode = os.open(self.a / "frame", os.O_PATH)
+        self.addCleanup(os.close, inode)
+        shell("bash -c 'exec > frame; echo half; kill -9 $$' || true", self.a)
+        eventually(lambda: not shell("cat $1 || true", self.a, f"/proc/{os.getpid()}/fd/{inode}"))
+        self.assertEqual((self.a / "frame").read_text(), "old")

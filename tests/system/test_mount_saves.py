@@ -1,0 +1,211 @@
+"""A save changes only what its writer changed, and whatever `close` confirmed is saved once."""
+
+import errno
+import fcntl
+import mmap
+import os
+import stat
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import eventually
+from mounts import MountTest, failing_with, shell
+
+WAYS = {"append": os.O_WRONLY | os.O_APPEND, "edit": os.O_RDWR, "truncate": os.O_WRONLY | os.O_TRUNC}
+SLOW_CLOCK = """#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec -= 3600;
+  return result;
+}"""
+
+
+def mode_of(path):
+    return stat.S_IMODE(path.stat().st_mode)
+
+
+def append(path, text):
+    with open(path, "a") as file:
+        file.write(text)
+
+
+class SavesTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def test_a_close_keeps_another_machines_chmod_unless_its_writer_set_a_mode(self):
+        for name, flags in WAYS.items():
+            for own in (None, 0o640):
+                (self.a / name).write_text("text")
+                os.chmod(self.a / name, 0o644)
+                file = os.open(self.a / name, flags)
+                os.write(file, b"x")
+                os.chmod(self.b / name, 0o600)
+                if own:
+                    os.fchmod(file, own)
+                os.close(file)
+                self.assertEqual([mode_of(self.a / name), mode_of(self.b / name)], [own or 0o600] * 2, name)
+
+    def test_a_shared_logs_writer_can_set_its_mode(self):
+        with open(self.a / "log", "ab", buffering=0) as log:
+            append(self.b / "log", "b")
+            log.write(b"a")
+            os.fsync(log.fileno())
+            os.fchmod(log.fileno(), 0o600)
+        self.assertEqual(mode_of(self.b / "log"), 0o600)
+
+    def test_a_chmod_follows_a_rename_elsewhere_or_fails(self):
+        shell("mkdir shot other; touch take moved removed", self.a)
+        files = {name: os.open(self.a / name, os.O_RDONLY) for name in ("shot", "take", "moved", "removed")}
+        for file in files.values():
+            self.addCleanup(os.close, file)
+        shell("mv shot shot2; mv take take2; touch take; mv moved other; rm removed", self.b)
+        for name in ("shot", "take", "removed"):
+            os.fchmod(files[name], 0o700)
+        with failing_with(self, errno.ESTALE):
+            os.fchmod(files["moved"], 0o700)
+        self.assertEqual([mode_of(self.b / name) == 0o700 for name in ("shot2", "take2", "take")],
+                         [True, True, False])
+
+    def test_two_files_never_share_an_inode_number(self):
+        def check(*names):
+            for folder in (self.a, self.b):
+                self.assertEqual(len({(folder / name).stat().st_ino for name in names}), len(names), names)
+
+        shell("echo 1 > restored; echo 9 > restored; mv restored later", self.a)
+        self.cluster.run("restore", f"{self.name}/restored")
+        check("restored", "later")
+        for name, change in (("moved", os.rename), ("linked", os.link)):
+            (self.a / name).write_text("old")
+            with open(self.a / name, "w") as file:
+                file.write("new")
+                change(self.b / name, self.b / f"{name}.bak")
+            check(name, f"{name}.bak")
+
+    def test_a_rival_creator_writes_the_file_that_is_there_and_leaves_it_locked(self):
+        with open(self.a / "lock", "w") as rival, open(self.b / "lock", "w") as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            rival.close()
+            with open(self.a / "lock") as third, self.assertRaises(BlockingIOError):
+                fcntl.flock(third, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_others_may_write_a_name_beside_its_exclusive_creator(self):
+        for name, flags, way, text in (("1", 0, "w", "a"), ("2", 0, "a", "a"), ("3", os.O_APPEND, "a", "ab")):
+            creator = os.open(self.a / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL | flags)
+            os.write(creator, b"a")
+            with open(self.b / name, way) as other:
+                other.write("b")
+            os.close(creator)
+            self.assertEqual(sorted((self.b / name).read_text()), list(text))
+
+    def test_every_edit_whose_close_succeeded_is_saved(self):
+        together = threading.Barrier(2, timeout=120)
+
+        def edit(folder):
+            confirmed = []
+            for turn in range(60):
+                file = os.open(folder / "f", os.O_RDWR)
+                offset = 2 * turn + (folder == self.a)
+                os.pwrite(file, b"x", offset)
+                together.wait()
+                try:
+                    os.close(file)
+                    confirmed.append(offset)
+                except OSError as error:
+                    self.assertEqual(error.errno, errno.ESTALE)
+            return confirmed
+
+        (self.a / "f").write_text("." * 120)
+        with ThreadPoolExecutor(2) as pool:
+            confirmed = sorted(sum(pool.map(edit, (self.a, self.b)), []))
+        self.assertGreater(len(confirmed), 0)
+        self.assertEqual([at for at, byte in enumerate((self.a / "f").read_text()) if byte == "x"], confirmed)
+
+    def test_an_edit_gives_way_to_one_that_has_been_closed_once(self):
+        (self.a / "f").write_text("..")
+        first, second = (os.open(folder / "f", os.O_RDWR) for folder in (self.a, self.b))
+        os.pwrite(first, b"a", 0)
+        os.close(os.dup(first))
+        os.pwrite(second, b"b", 1)
+        with failing_with(self, errno.ESTALE):
+            os.close(second)
+        os.close(first)
+        self.assertEqual((self.b / "f").read_text(), "a.")
+
+    def test_a_mapped_page_is_never_copied_over_another_machines_range(self):
+        (self.a / "f").write_text("........")
+        with open(self.a / "f", "r+b") as first, mmap.mmap(first.fileno(), 8) as pages:
+            fcntl.lockf(first, fcntl.LOCK_EX, 4, 0)
+            with open(self.b / "f", "r+b", buffering=0) as second:
+                fcntl.lockf(second, fcntl.LOCK_EX, 4, 4)
+                os.pwrite(second.fileno(), b"BBBB", 4)
+            pages[:4] = b"AAAA"
+            for call in (pages.flush, first.close):
+                with failing_with(self, errno.ESTALE):
+                    call()
+        self.assertEqual((self.b / "f").read_text(), "....BBBB")
+
+    def test_a_machine_that_once_truncated_a_file_keeps_anothers_locked_range(self):
+        with open(self.a / "f", "w+b", buffering=0) as first:
+            first.write(b"........")
+            os.fsync(first.fileno())
+            fcntl.lockf(first, fcntl.LOCK_EX, 4, 0)
+            with open(self.b / "f", "r+b", buffering=0) as second:
+                fcntl.lockf(second, fcntl.LOCK_EX, 4, 4)
+                os.pwrite(second.fileno(), b"BBBB", 4)
+            os.pwrite(first.fileno(), b"AAAA", 0)
+        self.assertEqual((self.b / "f").read_text(), "AAAABBBB")
+
+    def test_a_file_that_becomes_standard_error_after_its_first_write_is_a_log(self):
+        shell("bash -c 'exec > log; echo header; exec 2>&1; echo trouble >&2; kill -9 $$' || true", self.a)
+        self.assertEqual((self.b / "log").read_text(), "header\ntrouble\n")
+
+    def test_a_new_version_is_newer_than_what_was_built_from_the_old_one(self):
+        (self.a / "header").write_text("old")
+        with open(self.a / "header", "wb", buffering=0) as header:
+            header.write(b"new")
+            shell("cp header result", self.b)
+        self.assertGreater((self.b / "header").stat().st_mtime_ns, (self.b / "result").stat().st_mtime_ns)
+        script = "echo newer > header; touch written; until [ -e built ]; do sleep .05; done"
+        job = self.cluster.text("submit", "--cwd", self.name, "--output", "header", "--", "sh", "-c", script)
+        eventually((self.b / "written").exists)
+        shell("cp header built", self.b)
+        self.cluster.run("wait", job)
+        self.assertGreater((self.b / "header").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+
+    def test_a_machine_with_a_wrong_clock_gives_files_the_servers_time(self):
+        library = self.cluster.scratch / "slow_clock.so"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=SLOW_CLOCK.encode(),
+                       check=True)
+        _, folder = self.new_mount(
+            "w0", wrapper=["env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"])
+        shell("echo x > written; touch touched; touch touched", folder)
+        for name in ("written", "touched"):
+            self.assertGreater((self.b / name).stat().st_mtime, time.time() - 1800)
+
+    def test_a_job_replaces_the_directory_of_its_output(self):
+        shell("mkdir -p out/deep; echo old > out/deep/frame", self.a)
+        self.job("mkdir -p tmp/deep; echo new > tmp/deep/frame; rm -rf out; mv tmp out", "--output",
+                 "out/deep/frame")
+        self.assertEqual((self.b / "out/deep/frame").read_text(), "new\n")
+
+
+class UnheardSavesTest(MountTest):
+    def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        with open(folder / "log", "ab", buffering=0) as log:
+            log.write(b"a1 ")
+            os.fsync(log.fileno())
+            log.write(b"a2 ")
+            self.cluster.run("fault", "partition", "s0,s1,s2,w1", "--one-way")
+            try:
+                time.sleep(5)  # The log's next save is sent within 1 s, and is given up 3 s later.
+                append(self.b / "log", "b1 ")
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("cat log || true", folder))
+            log.write(b"a3 ")
+        self.assertEqual(sorted((self.b / "log").read_text().split()), ["a1", "a2", "a3", "b1"])
