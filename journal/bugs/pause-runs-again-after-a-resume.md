@@ -12,8 +12,8 @@ error.
 has seen. Making them run at most once was tried first, but a pause of unknown outcome could then still undo a later
 resume. `Terminate` runs at most once. The other operations that may be repeated were checked. `Prepare`, `Start` and
 `Stop` are ordered by their epochs, and `WriteInput` and log pieces by their offsets. `Report` keeps the first ending,
-`EndRemoved` touches only users who never come back, and a late `Pulse` can only make a processor look alive, which each
-attempt's `Prepare` tests. `ReadOutput` drops only what its caller already had.
+and `EndRemoved` touches only users who never come back. A late `Pulse` was first judged harmless,
+[wrongly](late-pulse-shuts-a-processor-out.md). `ReadOutput` drops only what its caller already had.
 
 **Cost.** A second round trip, and these calls can end in "outcome unknown".
 

@@ -68,6 +68,21 @@ TEST(Control, AnOrderThatFailedForCertainNeverTakesEffect) {
   });
 }
 
+TEST(Control, ALatePulseOfADeadBootDisturbsNobody) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const Capability job = studio.submit(lasting(10s));
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 1; }));
+    proto::Heartbeat late;
+    late.mutable_boot()->set_name("p0");
+    late.mutable_boot()->set_port(PortKey::from_secret(Secret{1}).port.wire());
+    late.mutable_boot()->set_secret(std::string(sizeof(Secret), '\0'));
+    late.mutable_boot()->set_slots(2);
+    const Via via{studio.now() + 5s, studio.cluster.keys().group_key(kRunGroup).port};
+    EXPECT_FALSE(proto::PoolStub(kernel(studio)).pulse(studio.cluster.config("p0").pool_pass, late, via));
+    EXPECT_EQ(studio.status_of(job), 0);
+  });
+}
+
 TEST(Control, WithOnlyWAJobCanBeSignalledAndAKillWaitsForItsEnd) {
   Studio::test({.processors = 1}, [](Studio& studio) {
     const Capability signalled = studio.submit(lasting(1h));

@@ -52,8 +52,10 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   }
 
   SettledFiles settle(const Verdict& verdict) override {
-    if (saved_ && ending_->cause() == Ending::EXITED && ending_->status() == 0) verdict({});
-    return {saved_};
+    if (!saved_ || ending_->cause() != Ending::EXITED || ending_->status() != 0) return {saved_};
+    HeldOutputs held;
+    if (publish_) held["/output"] = Entry{.kind = EntryKind::file, .size = 1};
+    return {verdict(held) && publish_ ? publish_() : Result<void>()};
   }
 
   size_t write_input(std::string_view data) override {
@@ -84,6 +86,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     sink_(stream, text);
   }
   void lose_a_file(Error error) override { saved_ = fail(std::move(error)); }
+  void write_output(std::function<Result<void>()> publish) override { publish_ = std::move(publish); }
 
   std::string read_input() override {
     reading_ = true;
@@ -135,6 +138,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
   bool paused_ = false;
   bool held_ = false;
   Result<void> saved_;
+  std::function<Result<void>()> publish_;
   std::optional<Ending> ending_;
   Signal changed_{loop_};
 };

@@ -26,6 +26,8 @@ class FakeProcess {
   virtual void work_for(Duration time) = 0;
   // As if a file had not been saved, and the command had ignored the error.
   virtual void lose_a_file(Error error) = 0;
+  // As if it had written a declared output. `publish` runs if that is to change.
+  virtual void write_output(std::function<Result<void>()> publish) = 0;
 
   // Empty if it is not set.
   std::string variable(std::string_view name) const;

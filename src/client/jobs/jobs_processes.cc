@@ -83,6 +83,7 @@ Result<JobResult> Processes::wait(const Capability& process, Instant deadline) {
     }
     if (state->has_ending()) {
       JobResult result = JobResult::of(state->ending(), state->node());
+      if (result.cause == proto::Ending::LOST) return fail(Code::outcome_unknown, result.reason);
       WICK_TRY(read_output(client_, process, false, [&](Stream stream, uint64_t, std::string_view bytes) {
         (stream == Stream::out ? result.out : result.err) += bytes;
         return Result<void>();

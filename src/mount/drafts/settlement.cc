@@ -43,6 +43,9 @@ HeldOutputs Settlement::held_outputs() const {
 
 Result<void> Settlement::publish_held() {
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
+  // This commit decides whether the task has succeeded, so its answer is worth a long wait.
+  constexpr Duration kPatienceWithOutputs = 10min;
+  if (!inodes.empty()) tree_.client.timeout = kPatienceWithOutputs;
   for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
   // What is still hidden has been moved from its declared path along with its directory.
   WICK_TRY(tree_.outputs.remove_hidden(""));

@@ -102,6 +102,9 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
 
 void PoolMember::follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units) {
   Assignment& attempt = attempts_[fence.epoch()] = {fence, std::move(process)};
+  // A log that cannot be saved fails the attempt, so that must be known while its outputs are still the old
+  // ones.
+  attempt.process->before_publishing([this, &attempt] { return save_long_logs(attempt); });
   reporters_.spawn([this, &attempt, holds_units] {
     shipper_.add(attempt.fence.epoch(), attempt.process);
     if (holds_units) wait_within_lease(*attempt.process);
@@ -138,8 +141,9 @@ void PoolMember::report(Assignment& attempt) {
   *finished.mutable_boot() = boot_;
   *finished.mutable_fence() = attempt.fence;
   Ending& ending = *finished.mutable_ending() = *attempt.process->ending();
-  const std::array holds = {save_long_log(attempt, Stream::out, *ending.mutable_out()),
-                            save_long_log(attempt, Stream::err, *ending.mutable_err())};
+  std::ignore = save_long_logs(attempt);
+  for (const auto& [stream, saved] : attempt.saved_logs)
+    *(stream == Stream::out ? ending.mutable_out() : ending.mutable_err()) = saved.summary;
   const auto send = [&]() -> Result<proto::Nothing> {
     if (attempt.given_up) return {};
     const Via via = WICK_TRY(to_run_service(loop_.now() + kCallTimeout));
@@ -153,18 +157,25 @@ void PoolMember::report(Assignment& attempt) {
 
 // If the log cannot be saved, the summary keeps its end. The save is retried while the run service is also
 // out of reach, since the report must wait anyway.
-std::shared_ptr<void> PoolMember::save_long_log(const Assignment& attempt, Stream stream,
-                                                proto::Log& summary) {
-  if (summary.size() <= kInlineLog) return nullptr;
-  const Instant began = loop_.now();
-  const auto save = [&] {
-    return save_log_as_file(attempt.process->client(), attempt.process->log(stream).text(), summary);
-  };
-  const auto is_worth_waiting = [&](const Error& error) {
-    return is_outage(error) && !attempt.given_up &&
-           loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs;
-  };
-  return retry({loop_, kRetryPause}, save, is_worth_waiting).value_or(nullptr);
+Result<void> PoolMember::save_long_logs(Assignment& attempt) {
+  Result<void> outcome;
+  for (const Stream stream : {Stream::out, Stream::err}) {
+    const OutputLog& log = attempt.process->log(stream);
+    if (log.text().size() <= kInlineLog || attempt.saved_logs.contains(stream)) continue;
+    proto::Log summary = log.summary();
+    const Instant began = loop_.now();
+    const auto save = [&] { return save_log_as_file(attempt.process->client(), log.text(), summary); };
+    const auto is_worth_waiting = [&](const Error& error) {
+      return is_outage(error) && !attempt.given_up &&
+             loop_.now() < std::max(began, last_failed_pulse_) + kPatienceWithLogs;
+    };
+    if (Result<std::shared_ptr<void>> hold = retry({loop_, kRetryPause}, save, is_worth_waiting)) {
+      attempt.saved_logs[stream] = {std::move(summary), std::move(*hold)};
+    } else {
+      outcome = fail(hold.error().code, "what it printed could not be saved: " + hold.error().message);
+    }
+  }
+  return outcome;
 }
 
 Result<void> PoolMember::send_pieces(proto::LogPieces pieces) {

@@ -30,10 +30,16 @@ class PoolMember {
   bool network_allowed() const { return network_allowed_; }
 
  private:
+  struct SavedLog {
+    proto::Log summary;
+    std::shared_ptr<void> hold;  // On its file.
+  };
+
   struct Assignment {
     proto::Fence fence;
     std::shared_ptr<Process> process;
     bool given_up = false;
+    std::map<Stream, SavedLog> saved_logs = {};
   };
 
   struct Prepared {
@@ -50,8 +56,7 @@ class PoolMember {
   void wait_within_lease(Process& process);
   void give_up(uint64_t epoch);
   void report(Assignment& attempt);
-  // The file is held for as long as the result lives.
-  std::shared_ptr<void> save_long_log(const Assignment& attempt, Stream stream, proto::Log& summary);
+  Result<void> save_long_logs(Assignment& attempt);
 
   Result<void> send_pieces(proto::LogPieces pieces);
 

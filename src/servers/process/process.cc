@@ -308,15 +308,26 @@ Ending Process::run() {
 // Programs ignore errors from `close`, so an exit status of 0 is not enough.
 std::string Process::judge_files(Ending& ending) {
   Result<void> found;
+  Result<void> ready;
   const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
     if (killed_ || terminated_) return false;
     found = check_outputs(held);
-    publishes_outputs_ = found && !killed_ && !held.empty();
-    return found && !killed_;
+    if (found && !held.empty() && before_publishing_) ready = before_publishing_();
+    const bool succeeded = found && ready && !killed_;
+    publishes_outputs_ = succeeded && !held.empty();
+    return succeeded;
   });
   *ending.mutable_waits() = files.waits;
   in_doubt_ = files.in_doubt;
-  if (ending.cause() == Ending::EXITED && !files.saved) {
+  if (publishes_outputs_ && !files.saved && files.saved.error().code == Code::outcome_unknown) {
+    // A failure would say that the old versions have stayed.
+    ending.MergeFrom(make_ending(Ending::LOST,
+                                 "it exited with 0, and its declared outputs may or may not have "
+                                 "changed: " +
+                                     files.saved.error().message));
+  } else if (!ready) {
+    ending.MergeFrom(make_ending(Ending::NOT_SAVED, ready.error().message));
+  } else if (ending.cause() == Ending::EXITED && !files.saved) {
     const std::string& cause = files.saved.error().message;
     ending.MergeFrom(make_ending(Ending::NOT_SAVED, files.unfinished.starts_with(cause) ? "" : cause));
   } else if (!found) {

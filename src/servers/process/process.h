@@ -22,6 +22,9 @@ class Process {
   Process(Session& session, proto::Ending ending);
 
   void start();
+  // Its declared outputs change only if `step` has succeeded. That runs once the logs are complete, and may
+  // block.
+  void before_publishing(std::function<Result<void>()> step) { before_publishing_ = std::move(step); }
 
   const std::optional<proto::Ending>& ending() const { return ending_; }
   // Blocks until it has ended (true) or until the deadline (false).
@@ -76,6 +79,7 @@ class Process {
   Order order_;
   Client client_;
   std::shared_ptr<OutputGate> gate_ = OutputGate::create(client_);
+  std::function<Result<void>()> before_publishing_;
   Instant born_ = loop_.now();
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};

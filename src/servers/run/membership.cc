@@ -176,6 +176,24 @@ Result<void> Membership::require_name(const std::string& name, const Capability&
   return fail(Code::denied, fmt::format("the name {} is another processor's; expel that one first", name));
 }
 
+// Boots have no order, and the pulse of a dead one may have been held up. So a boot replaces another only if
+// it answers a call that is made now.
+Result<void> Membership::require_life(const proto::Boot& boot, const Port& port, Address from) {
+  const Processor* holder = pool_.find(boot.name());
+  if (holder == nullptr || holder->port == port ||
+      std::ranges::count(holder->record.earlier_ports(), boot.port()) > 0)
+    return {};
+  const Port replaced = holder->port;
+  Processor newcomer{.port = port};
+  *newcomer.record.mutable_boot() = boot;
+  context_.kernel().hint(port, from);
+  const auto answer = proto::ProcessStub(context_.kernel())
+                          .prepare(newcomer.capability(kPoolObject), {}, {context_.loop().now() + 1s});
+  if (journal_.closed()) return not_leading();
+  if (holder->port == port || (answer && holder->port == replaced)) return {};
+  return fail(Code::unavailable, "the run service cannot call this processor");
+}
+
 Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& pool_pass, Address from) {
   const Port port = WICK_TRY(Port::from_wire(boot.port()));
   if (boot.name().empty() || boot.name().size() > 255 || boot.secret().size() != sizeof(Secret) ||
@@ -184,6 +202,7 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
                 fmt::format("a processor needs a name, a secret and 1 to {} slots", kMaxSlots));
   }
   WICK_TRY(require_name(boot.name(), pool_pass));
+  WICK_TRY(require_life(boot, port, from));
   Processor* processor = pool_.find(boot.name());
   if (processor == nullptr) {
     if (pool_.all().size() >= kMaxProcessors) {

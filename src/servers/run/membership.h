@@ -25,6 +25,7 @@ class Membership {
   void drain(Processor& processor, bool draining);
 
  private:
+  Result<void> require_life(const proto::Boot& boot, const Port& port, Address from);
   void replace_boot(Processor& processor, const proto::Boot& boot, const Port& port);
   void give_up(Processor& processor, std::string_view what_happened);
   void take_back(Processor& processor);
