@@ -24,9 +24,9 @@ Result<void> check_user_name(const std::string& name) {
               "a user's name is 1 to 63 letters, digits, '-', '_' and '.', starting with a letter or digit");
 }
 
-bool is_user(const proto::Account& account) {
-  return std::ranges::count(account.kinds(), std::to_underlying(ObjectKind::run_pass)) != 0;
-}
+// The passes do not tell, since their holder can destroy them. A processor's account has a name that no user
+// can.
+bool is_user(const proto::Account& account) { return check_user_name(account.name()).has_value(); }
 
 }  // namespace
 

@@ -1,9 +1,12 @@
 """Logins, sharing and removal."""
 
 import stat
+import tomllib
 from pathlib import Path
 
 from cluster import ClusterTest
+
+import wick
 
 
 class Users(ClusterTest):
@@ -60,6 +63,18 @@ class Users(ClusterTest):
         for command in (["ls"], ["cat", f"{noted}/plan"], ["rm", f"{noted}/plan"]):
             self.assertIn("has been removed", cluster.error(*command, env=mover))
         self.assertEqual(cluster.text("cat", f"{noted}/plan"), "kept")
+
+    def test_a_user_who_destroyed_their_passes_is_still_listed_and_removed(self):
+        for name, kinds in (("hider", ["run_pass"]), ("vanisher", ["run_pass", "file_pass"])):
+            user = self.add(name)
+            login = tomllib.loads(Path(user["WICK_LOGIN"]).read_text())
+            with wick.connect(self.cluster.dir) as connection:
+                for kind in kinds:
+                    connection.destroy(login[kind])
+            self.assertIn(name, self.cluster.text("user", "list").split())
+            self.cluster.run("user", "remove", name)
+            self.cluster.error("put", "-", "/late", env=user)
+        self.assertNotIn("processor", self.cluster.text("user", "list"))
 
     def test_no_login_is_lost_to_a_new_cluster_or_user(self):
         cluster, desk = self.cluster, self.new_cluster()
