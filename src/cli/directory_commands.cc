@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/entry_output.h"
+#include "cli/signals.h"
 #include "cli/with_target.h"
 #include "client/connect/target_text.h"
 #include "client/names/trees.h"
@@ -174,8 +175,10 @@ Result<void> seal_command(Command& command) {
   command.argument("TARGET", text, "the directory to copy");
   command.argument("NEW", new_name, "the name of the copy, which must not exist");
   command.parse();
-  return with_target(command, text, [&](Client&, Names& names, const Target& tree) -> Result<void> {
-    return report(command, WICK_TRY(names.seal(tree, WICK_TRY(names.target(new_name)))));
+  return with_target(command, text, [&](Client& client, Names& names, const Target& tree) -> Result<void> {
+    const Target copy = WICK_TRY(names.target(new_name));
+    return report(command,
+                  WICK_TRY(trees::seal(client, tree, copy, [&] { wait_for_ending_signal(command.loop()); })));
   });
 }
 

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "platform/linux/descriptor.h"
+#include "wick/linux_loop.h"
+#include "wick/threads.h"
 
 namespace wick::cli {
 
@@ -18,6 +20,26 @@ inline Descriptor catch_signals(const std::vector<int>& numbers) {
   for (const int number : numbers) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+}
+
+// Ctrl-C and its like, as far as they would end the process.
+inline std::vector<int> ending_signals() {
+  std::vector<int> numbers;
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action = {};
+    if (sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// Blocks this Wick thread until one of those comes. Afterwards, and if it is cancelled, they act as usual.
+inline void wait_for_ending_signal(LinuxLoop& loop) {
+  sigset_t before;
+  pthread_sigmask(SIG_BLOCK, nullptr, &before);
+  const Descriptor signals = catch_signals(ending_signals());
+  const Finally restore([&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
+  for (signalfd_siginfo info = {}; read(signals.get(), &info, sizeof info) < 0;)
+    loop.wait_readable(signals.get());
 }
 
 }  // namespace wick::cli

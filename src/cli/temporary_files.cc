@@ -8,6 +8,8 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "cli/signals.h"
+
 namespace wick::cli {
 namespace {
 
@@ -28,10 +30,7 @@ Temporaries& temporaries() {
 void remove_temporaries_on_signal() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction action = {};
-    if (sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) sigaddset(&signals, number);
-  }
+  for (const int number : ending_signals()) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   // A thread of its own answers even while the loop waits for a pipe.
   std::thread([signals] {

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import tarfile
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 from mounts import Mount
 from test_backup import tar_of
 
@@ -254,6 +254,27 @@ class Faults(ClusterTest):
             with contextlib.suppress(OSError):
                 os.close(output)
             self.assertEqual(run.returncode, 1)
+
+    def names_after_stopping_a_seal(self, number):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
+        cluster.run("fault", "net", "--delay", "20ms")
+        w = wick.connect(dir=cluster.dir)
+
+        def is_filling():
+            copies = [each for each in w.list("/") if each.name.startswith(".sealing-")]
+            return any(list(w.list(each.capability)) for each in copies)
+        with cluster.start("seal", "/kit", "/copy", stderr=subprocess.DEVNULL) as run:
+            eventually(is_filling, what="a part of the copy")
+            run.send_signal(number)
+        return [each.name for each in w.list("/") if each.name != "copy"]
+
+    def test_an_interrupted_seal_leaves_nothing(self):
+        self.assertEqual(self.names_after_stopping_a_seal(signal.SIGTERM), ["kit"])
+
+    @known_bug("a seal that gets SIGKILL leaves its unfinished copy")
+    def test_a_killed_seal_leaves_nothing(self):
+        self.assertEqual(self.names_after_stopping_a_seal(signal.SIGKILL), ["kit"])
 
     def test_an_interrupted_get_leaves_nothing(self):
         cluster = self.new_cluster().up()

@@ -6,6 +6,7 @@
 #include "client/files/chunk_cache.h"
 #include "client/files/draft_memory.h"
 #include "client/files/fetcher.h"
+#include "client/files/group_choice.h"
 #include "client/files/holders.h"
 #include "client/files/holds.h"
 #include "client/files/prefetcher.h"
@@ -29,6 +30,7 @@ class FileCache {
   files::Holds holds;
   files::SmallStores small_stores;
   files::DraftMemory draft_memory;
+  files::GroupChoice groups;
   // Each draft holds a copy from its upload until it has been saved.
   std::shared_ptr<void> saves_in_progress = std::make_shared<int>();
   Semaphore spill_slots;  // One for each chunk on its way to the servers.

@@ -72,13 +72,12 @@ Result<File> Files::commit(const Upload& upload) {
   proto::UploadProof proof;
   if (!proof.ParseFromString(upload.proof)) return fail(Code::invalid, "the upload's proof is malformed");
   const Instant deadline = client_.deadline();
-  const GroupId groups = open_groups(*WICK_TRY(session.locator().map(deadline)));
-  const auto group =
-      static_cast<GroupId>(kFirstNameGroup + session.loop().random_below(groups - kFirstNameGroup));
+  const GroupId group = WICK_TRY(session.file_cache().groups.choose(session, deadline));
   const Via via{deadline, WICK_TRY(session.locator().group_port(group, deadline)), upload.bulk};
   while (true) {
     const auto created =
         proto::FileCatalogueStub(session.kernel()).create(client_.login.file_pass, proof, via);
+    if (created) session.file_cache().groups.answered(group, session.loop().now());
     if (created) return files::file_from(*created);
     if (!upload.renew || !files::was_upload_lost(created.error(), session.loop().now(), deadline))
       return fail(created.error());

@@ -67,6 +67,24 @@ class TreeRemover {
   TreeProgress& progress_;
 };
 
+Result<void> unless_stopped(Loop& loop, const std::function<Result<void>()>& work,
+                            const std::function<void()>& wait_for_stop) {
+  std::optional<Result<void>> outcome;
+  Signal ended(loop);
+  Threads threads(loop);
+  const auto end = [&](Result<void> result) {
+    if (!outcome) outcome = std::move(result);
+    ended.notify_all();
+  };
+  threads.spawn([&] { end(work()); });
+  threads.spawn([&] {
+    wait_for_stop();
+    end(fail(Code::io, "it was interrupted"));
+  });
+  ended.wait_for([&] { return outcome.has_value(); });
+  return *outcome;
+}
+
 NameChange copy_of(const Entry& entry) {
   NameChange change{entry.name, entry.capability, {.mode = entry.mode, .modified = entry.modified}};
   if (entry.kind == EntryKind::symlink) change.action = NameChange::Symlink{entry.content};
@@ -158,21 +176,28 @@ Result<void> trees::remove(const Client& client, const Target& target, TreeProgr
 
 Result<void> Names::remove_tree(const Target& target) { return trees::remove(client_, target); }
 
-Result<Entry> Names::seal(const Target& tree, const Target& copy) {
-  const Entry source = WICK_TRY(lookup(tree));
+Result<Entry> trees::seal(const Client& client, const Target& tree, const Target& copy,
+                          const std::function<void()>& wait_for_stop) {
+  Names names(client);
+  const Entry source = WICK_TRY(names.lookup(tree));
   if (source.kind != EntryKind::directory)
     return fail(Code::not_directory, quoted_name(source.name) + " is not a directory");
-  const Capability parent = WICK_TRY(name_calls::resolve_parent(client_, copy));
-  if (lookup({parent, {copy.names.back()}}))
+  const Capability parent = WICK_TRY(name_calls::resolve_parent(client, copy));
+  if (names.lookup({parent, {copy.names.back()}}))
     return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
-  Scaffold scaffold(client_, parent, copy.names.back());
+  Scaffold scaffold(client, parent, copy.names.back());
   const auto build = [&]() -> Result<Entry> {
     const Entry top = WICK_TRY(scaffold.make(source.mode));
-    WICK_TRY(Sealer(client_, top.capability).fill_and_seal(Branch(source.capability), parent, top));
+    const auto fill = [&] {
+      return Sealer(client, top.capability).fill_and_seal(Branch(source.capability), parent, top);
+    };
+    WICK_TRY(wait_for_stop ? unless_stopped(client.session.loop(), fill, wait_for_stop) : fill());
     return scaffold.finish();
   };
   Result<Entry> named = build();
   return named ? named : fail(scaffold.abandon(std::move(named).error()));
 }
+
+Result<Entry> Names::seal(const Target& tree, const Target& copy) { return trees::seal(client_, tree, copy); }
 
 }  // namespace wick

@@ -2,7 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "client/names/tree_progress.h"
+
 namespace wick {
+namespace {
+
+constexpr int kRemovals = 3;
+
+}  // namespace
 
 Scaffold::Scaffold(const Client& client, const Capability& parent, std::string final_name)
     : names_(client),
@@ -31,7 +38,12 @@ Result<Entry> Scaffold::finish() {
 
 Error Scaffold::abandon(Error error) {
   if (stage_ == Stage::absent) return error;
-  const Result<void> removed = names_.remove_tree(place_);
+  Result<void> removed = names_.remove_tree(place_);
+  // Changes that were on their way when the builder stopped may have got in the way.
+  for (int tries = 1; tries < kRemovals && !removed &&
+                      (removed.error().code == Code::incomplete || spoils_one_name(removed.error()));
+       ++tries)
+    removed = names_.remove_tree(place_);
   const bool gone = removed || (stage_ == Stage::exists && removed.error().code == Code::not_found);
   if (gone || stage_ == Stage::may_be_named) return error;
   return {Code::incomplete,

@@ -13,7 +13,6 @@ using stored::DirectoryCommand;
 
 constexpr size_t kMaxTransactions = 256;
 constexpr size_t kPartsAtOnce = 32;
-constexpr size_t kAncestorsInATurn = 256;
 constexpr Duration kRecoveryInterval = 1s;
 
 stored::PartId part_id(uint64_t transaction, size_t part) {
@@ -33,14 +32,20 @@ std::shared_ptr<void> forewarn(LeaseTable& leases, const stored::Step& step,
   return invalidates ? leases.forewarn(step.object(), step.name(), origin.changer()) : nullptr;
 }
 
+// The records from the key `from`, which it moves on. After the last record it begins again.
 template <typename Record>
-std::vector<Record> first_records(Group& group, std::string_view table) {
+std::vector<Record> next_records(Group& group, std::string_view table, std::string& from) {
   std::vector<Record> records;
   std::ignore = group.read([&](View& view) -> Result<void> {
-    view.scan(table, prefix_end(table), [&](std::string_view, std::string_view value) {
-      records.push_back(parse_record<Record>(value));
-      return records.size() < 4 * kMaxTransactions;
-    });
+    view.scan(std::exchange(from, std::string(table)), prefix_end(table),
+              [&](std::string_view key, std::string_view value) {
+                if (records.size() == 4 * kMaxTransactions) {
+                  from = key;
+                  return false;
+                }
+                records.push_back(parse_record<Record>(value));
+                return true;
+              });
     return {};
   });
   return records;
@@ -49,7 +54,20 @@ std::vector<Record> first_records(Group& group, std::string_view table) {
 }  // namespace
 
 Coordinator::Coordinator(NameGroup& names)
-    : names_(names), one_ended_(names.loop()), room_(names.loop(), kMaxTransactions) {}
+    : names_(names),
+      one_ended_(names.loop()),
+      room_(names.loop(), kMaxTransactions),
+      moving_(names.loop(), 1),
+      ancestry_(names) {}
+
+template <typename Operation, typename Request>
+auto Coordinator::ask_unless_silent(GroupId group, Operation operation, const Request& request) {
+  using Reply = decltype(names_.ask(group, operation, request));
+  if (!names_.seems_silent(group)) return names_.ask(group, operation, request);
+  if (!probed_.insert(group).second) return Reply(held_up());
+  const Finally answered([&] { probed_.erase(group); });
+  return names_.ask(group, operation, request);
+}
 
 Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto::ChangeOrigin& origin) {
   if (plan.move) plan.add(kRootDirectory).mutable_serialise();
@@ -87,6 +105,12 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   };
   if (parts.empty()) return decide();
 
+  Semaphore::Held turn_to_move;
+  if (plan.move) {
+    ancestry_.learn(plan.move->into);
+    turn_to_move = moving_.acquire(1, names_.loop().now() + kPeerTimeout);
+    if (!turn_to_move) return held_up();
+  }
   const Semaphore::Held room = room_.acquire(1, names_.loop().now() + kPeerTimeout);
   if (!room) return held_up();
   const uint64_t id = names_.loop().random_below(UINT64_MAX) + 1;
@@ -130,22 +154,9 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
   size_t left = parts.size();
   if (plan.move) {
     WICK_TRY(prepare(--left));
-    WICK_TRY(check_no_cycle(*plan.move));
+    WICK_TRY(ancestry_.check_move(plan.move->directory, plan.move->into));
   }
   return parallel_for(names_.loop(), left, kPartsAtOnce, prepare);
-}
-
-// The check is safe because this holds the lock on moves. No other directory can move now, and one that has
-// just moved is held until its record names its new parent.
-Result<void> Coordinator::check_no_cycle(const Plan::Move& move) {
-  for (uint64_t ancestor = move.into, steps = 1; ancestor != kRootDirectory; ++steps) {
-    if (steps % kAncestorsInATurn == 0) names_.loop().yield();
-    if (ancestor == move.directory) return fail(Code::invalid, "a directory cannot be moved into itself");
-    const auto found = WICK_TRY(names_.inspect(ancestor));
-    if (!found.exists()) return held_up();
-    ancestor = found.directory().parent();
-  }
-  return {};
 }
 
 Result<void> Coordinator::settle(uint64_t id) {
@@ -168,7 +179,7 @@ Result<void> Coordinator::settle(uint64_t id) {
     stored::PartOutcome outcome;
     *outcome.mutable_id() = part_id(id, part);
     if (transaction.state() == stored::Transaction::COMMITTED) outcome.set_ticket(transaction.tickets(index));
-    if (!names_.ask(transaction.groups(index), &DirectoryPeersStub::finish, outcome)) told_all = false;
+    if (!ask_unless_silent(transaction.groups(index), &DirectoryPeersStub::finish, outcome)) told_all = false;
     return Result<void>();
   }));
   if (!told_all) return held_up();
@@ -181,15 +192,16 @@ void Coordinator::settle_transactions() {
   std::set<uint64_t> settling;
   Threads threads(names_.loop());
   const auto start = [&](uint64_t id) {
-    if (running_.contains(id) || settling.size() >= 4 * kMaxTransactions || !settling.insert(id).second)
+    if (running_.contains(id) || settling.size() >= 8 * kMaxTransactions || !settling.insert(id).second)
       return;
     threads.spawn([this, &settling, id] {
       std::ignore = settle(id);  // The next round tries again.
       settling.erase(id);
     });
   };
-  for (;;) {
-    for (const auto& transaction : first_records<stored::Transaction>(names_.group(), key::kTransactions)) {
+  for (std::string from(key::kTransactions);;) {
+    for (const auto& transaction :
+         next_records<stored::Transaction>(names_.group(), key::kTransactions, from)) {
       start(transaction.id());
     }
     const Instant next_round = names_.loop().now() + kRecoveryInterval;
@@ -201,12 +213,12 @@ void Coordinator::settle_transactions() {
 }
 
 void Coordinator::release_strays() {
-  for (;;) {
+  for (std::string from(key::kParts);;) {
     names_.loop().sleep_for(kRecoveryInterval);
-    const auto parts = first_records<stored::PreparedPart>(names_.group(), key::kParts);
+    const auto parts = next_records<stored::PreparedPart>(names_.group(), key::kParts, from);
     std::ignore = parallel_for(names_.loop(), parts.size(), kPartsAtOnce, [&](size_t index) {
       const stored::PreparedPart& part = parts[index];
-      const auto transaction = names_.ask(part.coordinator(), &DirectoryPeersStub::inquire, part.id());
+      const auto transaction = ask_unless_silent(part.coordinator(), &DirectoryPeersStub::inquire, part.id());
       if (transaction && transaction->state() == stored::Transaction::ABORTED) {
         DirectoryCommand command;
         *command.mutable_finish()->mutable_id() = part.id();

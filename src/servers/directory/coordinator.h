@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/record.h"
+#include "servers/directory/ancestry.h"
 #include "servers/directory/name_group.h"
 
 namespace wick::directory {
@@ -55,7 +56,10 @@ class Coordinator {
   Result<std::string> commit(Plan plan, const Call& call, const proto::ChangeOrigin& origin);
   Result<void> prepare_all(Plan& plan, const std::vector<size_t>& parts, stored::Transaction& transaction,
                            const proto::ChangeOrigin& origin);
-  Result<void> check_no_cycle(const Plan::Move& move);
+  // As `NameGroup::ask`, for the duties. Only one call at a time waits for a silent group, so that its
+  // transactions do not crowd out the others.
+  template <typename Operation, typename Request>
+  auto ask_unless_silent(GroupId group, Operation operation, const Request& request);
   Result<void> settle(uint64_t id);
 
   NameGroup& names_;
@@ -63,6 +67,10 @@ class Coordinator {
   std::deque<uint64_t> ended_;
   Signal one_ended_;
   Semaphore room_;
+  // A group's moves queue here, so that at most one of them contends for the cluster's lock.
+  Semaphore moving_;
+  Ancestry ancestry_;
+  std::set<GroupId> probed_;
 };
 
 }  // namespace wick::directory

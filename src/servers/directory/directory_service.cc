@@ -245,10 +245,11 @@ template <typename Reply, typename Request>
 Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& request,
                                                 Result<Plan> (Planner::*make_plan)(const Request&)) {
   ++changes_;
+  bool again = false;
   return names_.persist([&]() -> Result<Reply> {
     WICK_TRY(require_not_removed(names_.context(), request.origin().account()));
     Planner planner(names_, placement_, call, request.origin().claimant());
-    Plan plan = WICK_TRY((planner.*make_plan)(request));
+    Plan plan = WICK_TRY((planner.again(std::exchange(again, true)).*make_plan)(request));
     if (!plan.surprises_caller) return coordinator_.carry_out<Reply>(std::move(plan), call, request.origin());
     proto::ChangeOrigin uninformed = request.origin();
     uninformed.clear_changer();

@@ -1,6 +1,7 @@
 // One name group on one server: what the directory's machine, services and duties share.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "servers/common/silence.h"
 #include "servers/directory/claims/claim_watch.h"
 #include "servers/directory/claims/recalls.h"
+#include "servers/directory/courtesies.h"
 #include "servers/directory/listings.h"
 #include "servers/directory/peers.wick.h"
 #include "servers/directory/records.pb.h"
@@ -38,6 +40,7 @@ class NameGroup {
   Loop& loop() const { return context_.loop(); }
   ClaimTable& claims() { return claims_; }
   Recalls& recalls() { return recalls_; }
+  Courtesies& courtesies() { return courtesies_; }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -110,8 +113,15 @@ class NameGroup {
                     const Request& request) {
     if (group >= kMostGroups) return fail(Code::invalid, "the object is in no group of this cluster");
     const Via via = context_.to_group(group, loop().now() + kPeerTimeout);
-    return busy_if_silent(
-        (proto::DirectoryPeersStub(context_.kernel()).*operation)(keys().server_pass(), request, via));
+    auto reply =
+        (proto::DirectoryPeersStub(context_.kernel()).*operation)(keys().server_pass(), request, via);
+    silent_until_[group] = !reply && is_outage(reply.error()) ? loop().now() + 3 * kPeerTimeout : Instant();
+    return busy_if_silent(std::move(reply));
+  }
+
+  // Whether the last call to the group, not long ago, went unanswered.
+  bool seems_silent(GroupId group) const {
+    return group < kMostGroups && loop().now() < silent_until_[group];
   }
 
   // Silence comes back as `busy`.
@@ -138,6 +148,8 @@ class NameGroup {
   bool sweep_wanted_ = false;
   Signal sweep_signal_{loop()};
   ClaimTable claims_;
+  Courtesies courtesies_{loop()};
+  std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};
 };
 

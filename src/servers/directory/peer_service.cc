@@ -1,5 +1,6 @@
 #include "servers/directory/peer_service.h"
 
+#include "servers/directory/ancestry.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -8,6 +9,7 @@
 namespace wick::directory {
 
 Result<proto::Inspection> PeerService::inspect(Call& /*call*/, const proto::InspectRequest& request) {
+  if (request.for_rename()) names_.courtesies().begin(request.object(), request.name());
   return names_.inspect(request);
 }
 
@@ -50,6 +52,10 @@ Result<proto::Nothing> PeerService::fence_locks(Call& /*call*/, const proto::Cla
 Result<stored::DirectoryCounters> PeerService::read_counters(Call& /*call*/,
                                                              const proto::Nothing& /*request*/) {
   return latest_counters(names_);
+}
+
+Result<proto::Directories> PeerService::read_parents(Call& /*call*/, const proto::Directories& request) {
+  return directory::read_parents(names_, request);
 }
 
 Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::RemovedDirectory& request) {

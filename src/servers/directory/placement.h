@@ -32,7 +32,9 @@ class Placement {
     const bool spreads = spreads_children_of(parent) || edits_ >= kBusyEdits;
     if (!spreads) return names_.id();
     const GroupId groups = open_groups(*names_.context().session.locator().known());
-    return kFirstNameGroup + turn_++ % (groups - kFirstNameGroup);
+    const GroupId group = kFirstNameGroup + turn_++ % (groups - kFirstNameGroup);
+    // Each try at a silent group would leave a transaction that cannot be settled.
+    return names_.seems_silent(group) ? names_.id() : group;
   }
 
  private:

@@ -45,6 +45,8 @@ bool adds_state(const NameEdit& edit) {
 Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   WICK_TRY(check_batch(request));
   placement_.count_edits(request.edits_size());
+  for (const NameEdit& one : request.edits()) names_.courtesies().wait_for(call_.object(), one.name());
+  if (request.edits_size() > 1) WICK_TRY(inspect_removed_directories(request));
   size_t bulk_used = 0;
   for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, bulk_used));
   WICK_TRY(admit_saves(request));
@@ -298,7 +300,9 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
 }
 
 Result<Planner::Floor> Planner::retire(const stored::Entry& home, bool even_sealed_tree) {
-  const proto::Inspection child = WICK_TRY(names_.inspect(home.object(), {}, claimant_));
+  const proto::Inspection child = inspected_.contains(home.object())
+                                      ? inspected_.at(home.object())
+                                      : WICK_TRY(names_.inspect(home.object(), {}, claimant_));
   if (!child.exists()) return Floor();
   const stored::Directory& directory = child.directory();
   const bool may_be_emptied = changed_earlier_ != nullptr && changed_earlier_->contains(home.object());
@@ -314,6 +318,24 @@ Result<Planner::Floor> Planner::retire(const stored::Entry& home, bool even_seal
   return Floor{directory.version(), directory.entries() == 0 && directory.vacated() == 0};
 }
 
+// They may all be in other groups, and asking one after another could outlast the call.
+Result<void> Planner::inspect_removed_directories(const proto::ChangeRequest& request) {
+  std::vector<uint64_t> remote;
+  WICK_TRY(names_.group().read([&](View& view) -> Result<void> {
+    for (const NameEdit& edit : request.edits()) {
+      if (!edit.has_unlink()) continue;
+      const auto entry = get_record<stored::Entry>(view, key::entry(call_.object(), edit.name()));
+      if (entry && entry->home() && group_of(entry->object()) != names_.id())
+        remote.push_back(entry->object());
+    }
+    return {};
+  }));
+  return parallel_for(names_.loop(), remote.size(), kClaimsAtOnce, [&](size_t index) -> Result<void> {
+    inspected_.emplace(remote[index], WICK_TRY(names_.inspect(remote[index], {}, claimant_)));
+    return {};
+  });
+}
+
 Result<void> Planner::unlink(const NameEdit& edit) {
   const stored::Entry entry = WICK_TRY(existing(edit.name()));
   const bool is_directory = kind_of(entry) == EntryKind::directory;
@@ -327,7 +349,10 @@ Result<void> Planner::unlink(const NameEdit& edit) {
   const Floor floor =
       entry.home() && !conflicts ? WICK_TRY(retire(entry, edit.unlink() == NameEdit::SEALED_TREE)) : Floor();
   Step& step = add_step(edit);
-  step.set_planned(entry.version());
+  // Otherwise whatever is there may go, so that a name that is saved all the time can be removed too.
+  const bool kind_matters =
+      edit.unlink() == NameEdit::NOT_DIRECTORY || edit.unlink() == NameEdit::ONLY_DIRECTORY;
+  if (entry.home() || kind_matters) step.set_planned(entry.version());
   step.mutable_remove()->set_version_floor(floor.version);
   step.mutable_remove()->set_floor_is_whole(floor.is_whole);
   return {};

@@ -24,6 +24,16 @@ Step& add_name_step(Plan& plan, uint64_t directory, uint64_t generation, const s
   return step;
 }
 
+Result<void> keep_still(NameGroup& names, uint64_t directory, const std::string& name, uint64_t claimant) {
+  proto::InspectRequest request;
+  request.set_object(directory);
+  request.set_name(name);
+  request.set_claimant(claimant);
+  request.set_for_rename(true);
+  WICK_TRY(names.ask(group_of(directory), &proto::DirectoryPeersStub::inspect, request));
+  return {};
+}
+
 }  // namespace
 
 Result<Plan> Planner::rename(const proto::RenameRequest& request) {
@@ -32,7 +42,11 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   WICK_TRY(names_.group().require_room());
   placement_.count_edits(1);
   const Capability from = WICK_TRY(Capability::from_wire(request.from_directory()));
-  const proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name(), claimant_));
+  proto::Inspection source = WICK_TRY(names_.inspect(from, kWrite, request.from_name(), claimant_));
+  if (again_ && source.has_entry() && !source.entry().home()) {
+    WICK_TRY(keep_still(names_, from.object, request.from_name(), claimant_));
+    source = WICK_TRY(names_.inspect(from, kWrite, request.from_name(), claimant_));
+  }
   if (!source.has_entry()) return no_such_name(request.from_name());
   // A symlink has no capability to restrict, so in the caller's own directory it could be read.
   if (kind_of(source.entry()) == EntryKind::symlink && from.object != call_.object() && !from.allows(kRead)) {
@@ -74,6 +88,11 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   }
 
   Step& put = add_name_step(plan_, call_.object(), call_.generation, request.name(), old.entry().version());
+  // A file replaces any other file, so the plan holds however often the new name is saved meanwhile.
+  if (kind_of(entry) != EntryKind::directory && !conflicts) {
+    put.clear_planned();
+    put.mutable_put()->set_spares_directory_links(true);
+  }
   if (request.has_if_version()) put.set_if_version(request.if_version());
   put.set_shown_rights(call_.capability.rights);
   put.set_conceals(!call_.capability.allows(kRead));

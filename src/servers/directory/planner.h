@@ -2,6 +2,7 @@
 // steps, so that it fails with `busy` if that has changed by the time it is carried out.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -20,6 +21,12 @@ class Planner {
   // For a batch: earlier steps may empty these directories, so only the machine can tell if they may go.
   Planner& after_changes_to(const std::set<uint64_t>& directories) {
     changed_earlier_ = &directories;
+    return *this;
+  }
+
+  // For a call whose earlier plan went stale.
+  Planner& again(bool again) {
+    again_ = again;
     return *this;
   }
 
@@ -52,6 +59,7 @@ class Planner {
   Result<void> claim_remote_files();
   Result<void> admit_saves(const proto::ChangeRequest& request);
   Result<void> set_attributes(const proto::NameEdit& edit);
+  Result<void> inspect_removed_directories(const proto::ChangeRequest& request);
   Result<void> unlink(const proto::NameEdit& edit);
   Result<void> restore(const proto::NameEdit& edit);
   // Restores the home entry of a directory that a restricted holder has moved away.
@@ -68,6 +76,8 @@ class Planner {
   const Call& call_;
   uint64_t claimant_;
   const std::set<uint64_t>* changed_earlier_ = nullptr;
+  bool again_ = false;
+  std::map<uint64_t, proto::Inspection> inspected_;  // Directories that the batch removes.
   Plan plan_;
   std::vector<std::pair<size_t, Upload>> saves_;  // By step.
   std::vector<size_t> steps_with_remote_files_;

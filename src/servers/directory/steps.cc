@@ -58,6 +58,7 @@ void retire_directory(Transaction& transaction, uint32_t format, uint64_t object
 }
 
 void Steps::invalidate(const Step& step, const Subject& subject) {
+  if (step.has_remove()) names_.courtesies().end(step.object(), step.name());
   // A changer keeps the result in its cache, but nobody may cache a name that another's claim hides. So the
   // whole directory is invalidated, since only that notice reaches the changer too.
   const auto is_anothers = [&](const stored::Claim* claim) {
