@@ -11,29 +11,26 @@
 namespace wick::test {
 namespace {
 
-TEST(Following, OutputGoesOnAfterTheFollowerWasCutOff) {
+TEST(Following, OutputGoesOnAfterTheProcessorWasOutOfReach) {
   Studio::test({.processors = 1}, [](Studio& studio) {
     const Capability job = studio.submit([](Execution& run) {
-      run.process.print("before");
-      run.process.work_for(40s);
-      run.process.print("after");
+      run.process.print("live");
       return run.exit_after(1min);
     });
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 1; }));
+    studio.sleep(100ms);
+    studio.cluster.machine("p0").pause();
     std::string seen;
     Threads follower(studio.cluster.loop());
     follower.spawn([&] {
-      studio.cluster.on("w0", [&](Client& client) {
-        EXPECT_OK(Jobs(client).follow(job, [&](const proto::Attempt&, Stream, std::string_view bytes) {
-          seen += bytes;
-          return Result<void>();
-        }));
-      });
+      EXPECT_OK(studio.jobs().follow(job, [&](const proto::Attempt&, Stream, std::string_view bytes) {
+        seen += bytes;
+        return Result<void>();
+      }));
     });
-    ASSERT_TRUE(studio.cluster.eventually([&] { return seen == "before"; }));
-    studio.cluster.partition({"w0"});
-    studio.sleep(20s);
-    studio.cluster.world().heal();
-    EXPECT_TRUE(studio.cluster.eventually([&] { return seen == "beforeafter"; }, 30s));
+    studio.sleep(5s);
+    studio.cluster.machine("p0").resume();
+    EXPECT_TRUE(studio.cluster.eventually([&] { return seen == "live"; }, 30s));
     follower.join();
   });
 }
