@@ -8,10 +8,12 @@ a time.
 **Cause.** A draft chose its servers once. No catalogue lists its chunks, so nothing copied them.
 
 **Fix.** The writer follows the roster. It moves its chunks off a server that is leaving, which waits for that. When a
-server has restarted, the writer asks which chunks it still has, and sends the others again.
+server has restarted, the writer asks which chunks it still has, and sends the others again. It also copies them off a
+server that has been silent for a minute.
 
 **Cost.** One call for each 256 MiB of an open file after a restart. The count of short files does not include drafts,
 so after a blank disk the writer needs a second, and the time to copy, before the next.
 
-**Test.** `ChangingRoster.ADraftOutlivesTheDisksOfAllItsServers`, `ChangingRoster.NoSaveFailsOrIsLost`,
+**Test.** `ChangingRoster.ADraftOutlivesTheDisksOfAllItsServers`,
+`ChangingRoster.ADraftIsCopiedOffAServerThatStaysDown`, `ChangingRoster.NoSaveFailsOrIsLost`,
 `Departures.ALargeDraftMovesOffItsServersBeforeTheyRetire`.

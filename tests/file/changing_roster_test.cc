@@ -202,6 +202,25 @@ TEST(ChangingRoster, ADraftOutlivesTheDisksOfAllItsServers) {
   });
 }
 
+TEST(ChangingRoster, ADraftIsCopiedOffAServerThatStaysDown) {
+  SimCluster cluster(1, {.servers = 5});
+  cluster.run([&] {
+    OpenDraft draft(cluster, 1);
+    cluster.loop().sleep_for(2s);
+    std::vector<std::string> holders = cluster.names(Role::server);
+    std::erase_if(holders,
+                  [&](const std::string& name) { return volume_bytes(cluster, name) < 10 * kChunk; });
+    ASSERT_EQ(holders.size(), 2);
+    for (const std::string& name : holders) {
+      cluster.kill(name);
+      cluster.loop().sleep_for(90s);
+    }
+    const Result<Saved> saved = draft.finish();
+    ASSERT_OK(saved);
+    EXPECT_TRUE(has_two_good_copies(cluster, *saved));
+  });
+}
+
 TEST(ChangingRoster, AServerThatHasLeftHandsOutNoMap) {
   SimCluster cluster(1, {.servers = 5});
   cluster.run([&] {

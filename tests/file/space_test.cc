@@ -62,6 +62,38 @@ TEST(Space, UncommittedBytesGoAndTheirProofWithThem) {
   });
 }
 
+TEST(Space, ALargeDraftOutlivesALongPauseUnlessItsSpaceIsNeeded) {
+  for (const bool needed : {false, true}) {
+    SCOPED_TRACE(needed);
+    SimCluster cluster(2);
+    cluster.run([&] {
+      const std::string data = random_bytes(1, 80 * kChunk);
+      std::optional<Result<File>> saved;
+      cluster.machine("w0").start([&] {
+        Fresh writer(cluster, cluster.machine("w0").loop(), {.file_cache_bytes = 1 << 20});
+        const auto draft = writer.files().draft();
+        must(draft->write(0, data));
+        cluster.machine("w0").loop().sleep_for(1min);
+        const Result<Upload> upload = draft->upload();
+        saved = upload ? writer.files().commit(*upload) : fail(upload.error());
+      });
+      cluster.loop().sleep_for(10s);
+      cluster.machine("w0").pause();
+      for (const std::string& name : cluster.names(Role::server)) {
+        if (needed) cluster.machine(name).set_disk_capacity(24 << 20);
+      }
+      cluster.loop().sleep_for(8min);
+      EXPECT_EQ(volume_bytes(cluster) == 0, needed);
+      cluster.machine("w0").resume();
+      ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+      ASSERT_EQ(saved->has_value(), !needed);
+      if (!needed) {
+        EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
+      }
+    });
+  }
+}
+
 TEST(Space, AuditsSpareAnUploadThatMayStillBeCommitted) {
   SimCluster cluster(6);
   cluster.run([&] {

@@ -16,6 +16,8 @@ constexpr uint64_t kChunksBeforeCouriers = 16;
 constexpr size_t kCompleteWidth = 32;
 constexpr size_t kBorrowWidth = 4;
 constexpr Duration kRosterCheckPeriod = 1s;
+// A server that misses more has been silent for about as long as the servers wait before they copy its files.
+constexpr int kMostUnansweredKeeps = 3;
 
 std::unexpected<Error> part_lost() {
   return fail(Code::corrupt, "the servers have lost part of the unsaved file; write it again");
@@ -410,21 +412,26 @@ void Staging::keep_two_copies() {
     // again.
     for (size_t index = 0; index < copies_.size(); ++index) {
       Copy& copy = copies_[index];
-      if (copy.takes_chunks()) {
+      if (copy.takes_chunks() && copy.unanswered_keeps <= kMostUnansweredKeeps) {
         std::ignore = check_after_restart(copy);
-      } else if (const std::vector<Hash> all(copy.chunks.begin(), copy.chunks.end()); !all.empty()) {
-        if (replace(copy, all) && copy.chunks.empty()) release(copy);
+        continue;
       }
+      const std::vector<Hash> all(copy.chunks.begin(), copy.chunks.end());
+      if (!replace(copy, all)) continue;
+      copy.unanswered_keeps = 0;
+      if (!all.empty() && copy.chunks.empty() && !copy.takes_chunks()) release(copy);
     }
   }
 }
 
 void Staging::keep_chunks() {
   keep_alive(client_.session.loop(), kKeepPeriod, [this](Threads& calls) {
-    for (const Copy& copy : copies_) {
+    for (Copy& copy : copies_) {
       if (copy.chunks.empty()) continue;
+      ++copy.unanswered_keeps;
       calls.spawn([&] {
-        std::ignore = storage_.keep(client_.login.file_pass, request_for(), {kNever, copy.holder.port});
+        if (storage_.keep(client_.login.file_pass, request_for(), {kNever, copy.holder.port}))
+          copy.unanswered_keeps = 0;
       });
     }
     return true;

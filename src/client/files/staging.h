@@ -6,7 +6,7 @@
 // Sealing then completes two whole copies, reading back from the others whatever those two lack.
 // A seal may leave before the last chunks have been confirmed, and the holder then waits for them.
 // Chunks on a server that is leaving the cluster are moved off it, and it waits for that. Those that a
-// server has lost in a restart are sent again.
+// server has lost in a restart, or that are on one that has long been silent, are sent again.
 #pragma once
 
 #include <deque>
@@ -77,6 +77,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
     std::unordered_multiset<Hash, FirstWord> arriving = {};  // The chunks in calls that have not ended.
     bool refused = false;
     proto::ServerRecord::State state = proto::ServerRecord::ACTIVE;
+    int unanswered_keeps = 0;
     uint64_t checked_life = 0;  // The server is known to have had `chunks` in this run of its own.
 
     bool takes_chunks() const { return state == proto::ServerRecord::ACTIVE; }

@@ -8,6 +8,9 @@ namespace {
 
 // A writer that has been silent for this long has gone.
 constexpr Duration kUploadIdleTime = 5min;
+// A writer may only be asleep, though. It cannot send an upload again that is larger than the smallest cache.
+constexpr Duration kLargeUploadIdleTime = 72h;
+constexpr size_t kChunksInALargeUpload = 64;
 constexpr size_t kMaxUploads = 1 << 20;
 constexpr size_t kQuickLaneBytes = 64 << 10;
 constexpr Duration kAwaitCheckPeriod = 5ms;
@@ -82,6 +85,7 @@ Result<void> Holdings::release(const BlobId& blob) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   const Locked locked = lock(blob);
   writers_.erase(blob);
+  awaited_until_.erase(blob);
   const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
   if (!seal) return erase_chunks(access.index(), blob, {}, std::nullopt);
   return seal->released ? Result<void>() : access.index().set_released(*seal);
@@ -265,6 +269,25 @@ Result<void> Holdings::erase(const Seal& seal) {
   return erase_chunks(access.index(), seal.blob.id, {}, now);
 }
 
+// For an unsealed blob. A silent writer is waited for only with space that nobody else needs yet.
+Result<bool> Holdings::awaits_writer(ChunkIndex& index, const BlobId& blob) {
+  if (idle_time(blob) < kUploadIdleTime) {
+    awaited_until_.erase(blob);
+    return true;
+  }
+  if (!awaited_until_.contains(blob)) {
+    size_t chunks = 0;
+    WICK_TRY(index.visit_chunks(loop_, blob, [&](const Indexed& /*entry*/) { ++chunks; }));
+    if (chunks >= kChunksInALargeUpload) awaited_until_[blob] = loop_.now() + kLargeUploadIdleTime;
+  }
+  const DiskSpace space = WICK_TRY(chunk_store_.space());
+  const auto awaited = awaited_until_.find(blob);
+  if (awaited != awaited_until_.end() && loop_.now() < awaited->second && space.free > space.total / 10)
+    return true;
+  awaited_until_.erase(blob);
+  return idle_time(blob) < kUploadIdleTime;
+}
+
 Result<void> Holdings::tidy_one(const BlobId& blob) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   if (!shared_chunks_.recovered()) return fail(Code::unavailable, "the index has been opened again");
@@ -274,7 +297,7 @@ Result<void> Holdings::tidy_one(const BlobId& blob) {
     const Bytes root = WICK_TRY(read_verified(blob, seal->blob.root));
     WICK_TRY(check_tree(access.index(), seal->blob, root, {}, &needed));
     loop_.offload([&] { std::ranges::sort(needed); });
-  } else if (idle_time(blob) < kUploadIdleTime || chunk_store_.in_doubt()) {
+  } else if (WICK_TRY(awaits_writer(access.index(), blob)) || chunk_store_.in_doubt()) {
     return {};
   }
   WICK_TRY(erase_chunks(access.index(), blob, needed, std::nullopt));

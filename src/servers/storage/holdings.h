@@ -89,6 +89,7 @@ class Holdings {
   Result<void> erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
                             const std::optional<Seal>& seal);
   Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash);
+  Result<bool> awaits_writer(ChunkIndex& index, const BlobId& blob);
   Result<void> tidy_one(const BlobId& blob);
 
   Loop& loop_;
@@ -102,6 +103,7 @@ class Holdings {
   uint64_t newest_stamp_;
   uint64_t erased_bytes_ = 0;
   std::map<BlobId, Writer> writers_;
+  std::map<BlobId, Instant> awaited_until_;  // Large uploads whose writers are silent.
   std::unordered_set<BlobId, FirstWord> locked_;
   Signal unlocked_;
   Signal chunks_put_{loop_};
