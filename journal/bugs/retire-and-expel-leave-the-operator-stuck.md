@@ -9,10 +9,9 @@ waited for the expelled server. `--give-up-on` was refused by a server that star
 drop a voter. `--give-up-on` looked the name up in the map of the server's joining.
 
 **Fix.** `retire` says every 10 s what it waits for, ends once nothing moves, and has `--undo`. `expel` changes nothing
-while a group has no leader, and returns only when no group has that voter. Counting an expelled voter as given up
-would be unsafe, since it may hold acknowledged changes. A server that is told to give up on a name waits for the
-roster.
+while a group has no leader, and returns only when no group has that voter. Counting an expelled voter as given up would
+be unsafe, since it may hold acknowledged changes. A server that is told to give up on a name waits for the roster.
 
 **Cost.** A server cannot be expelled while any group has no leader.
 
-**Test.** `Stuck` in `test_leaving.py`.
+**Test.** `Stuck` and `test_a_server_can_give_up_on_one_that_joined_after_it` in `test_leaving.py`.

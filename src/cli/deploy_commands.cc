@@ -89,7 +89,8 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   const auto session = WICK_TRY(Session::open(command.loop(), cluster, options));
   const Instant deadline = command.loop().now() + command.timeout();
   WICK_TRY(session->locator().map(deadline));
-  WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
+  // Without the settings, nothing says that the folder's nodes are of this cluster.
+  if (is_present(folder.settings())) WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
   if (is_present(folder.node_file(ticket.name))) {
     return fail(Code::exists,
                 fmt::format("{0} has joined already; `wick node start {0}` starts it", ticket.name));

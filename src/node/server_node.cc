@@ -2,11 +2,13 @@
 #include "node/server_node.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "client/locate/call_classes.h"
 #include "client/locate/locator.h"
 #include "node/disk/disk_owner.h"
 #include "node/disk/sound_copies.h"
+#include "protocol/safety_times.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/common/callers.h"
 #include "servers/common/growth.h"
@@ -23,6 +25,7 @@ namespace wick {
 namespace {
 
 constexpr Duration kCountPatience = 500ms;
+constexpr Duration kTimeToHearRoster = 5s;
 // This is longer than the time between two checks of a bad sector.
 constexpr Duration kBadSectorMemory = 3s;
 
@@ -103,19 +106,34 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   run_ = host_run_service(*context_);
   set_starting(false);
   replicas_->start();
-  for (const std::string& name : config.lost_servers) WICK_TRY(give_up_on(name));
+  std::ranges::copy_if(config.lost_servers, std::back_inserter(unknown_lost_),
+                       [this](const std::string& name) { return !give_up_on(name); });
+  looking_.spawn([this] { look_for_lost_servers(); });
   serving_ = true;
   return {};
 }
 
-Result<void> ServerNode::give_up_on(const std::string& name) {
+// False if the map lacks the name.
+bool ServerNode::give_up_on(const std::string& name) {
   const auto map = session().locator().known();
   const auto lost = std::find_if(map->servers().rbegin(), map->servers().rend(),
                                  [&](const proto::ServerRecord& server) { return server.name() == name; });
-  if (lost == map->servers().rend())
-    return fail(Code::not_found, "this server knows no server named " + name);
+  if (lost == map->servers().rend()) return false;
   replicas_->give_up_on(lost->id());
-  return {};
+  return true;
+}
+
+// The map with which a server starts may be from before the lost one joined. The search ends soon after the
+// roster has a leader, since a server that takes the name later is not the one that was meant.
+void ServerNode::look_for_lost_servers() {
+  Loop& loop = session().loop();
+  for (Instant until = kNever; !unknown_lost_.empty() && loop.now() < until; loop.sleep_for(kHeartbeat)) {
+    std::erase_if(unknown_lost_, [this](const std::string& name) { return give_up_on(name); });
+    if (until == kNever && replicas_->status(kLocateGroup).leader != 0)
+      until = loop.now() + kTimeToHearRoster;
+  }
+  for (const std::string& name : std::exchange(unknown_lost_, {}))
+    spdlog::warn("the cluster has no server named {} to give up on", name);
 }
 
 bool ServerNode::may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost) {
@@ -140,7 +158,8 @@ proto::ServerRecord::State ServerNode::state() {
 std::string ServerNode::waiting_for() {
   if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
-  if (state() == proto::ServerRecord::GONE) return "nothing: it has been expelled, and should be stopped";
+  if (!unknown_lost_.empty()) return "a roster that lists " + unknown_lost_.front() + ", to give up on it";
+  if (state() == proto::ServerRecord::GONE) return "its groups to let it go, since it has been expelled";
   for (GroupId group = 0; group < replicas_->groups(); ++group) {
     const GroupStatus status = replicas_->status(group);
     if (status.member && !status.voting) return fmt::format("{}: {}", group_name(group), status.waiting_for);

@@ -27,7 +27,8 @@ class ServerNode final : public Node {
 
  private:
   Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, LineageWitness witness);
-  Result<void> give_up_on(const std::string& name);
+  bool give_up_on(const std::string& name);
+  void look_for_lost_servers();
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
   std::string disk_trouble();
   proto::ServerRecord::State state();
@@ -49,6 +50,8 @@ class ServerNode final : public Node {
   bool serving_ = false;
   std::string bad_sector_;
   Instant bad_sector_until_ = Instant::min();
+  std::vector<std::string> unknown_lost_;
+  Threads looking_{session().loop()};
 };
 
 }  // namespace wick

@@ -93,6 +93,23 @@ TEST(Growth, OnlyAnAdministratorAddsGroupsAndNoneIsTakenAway) {
   });
 }
 
+TEST(Growth, AGroupStartsOnceAFounderThatDiedIsExpelled) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    const std::string lost = cluster.leader(kLocateGroup) == "s2" ? "s1" : "s2";
+    Admin admin = must(Admin::of(cluster.client()));
+    must(admin.roster());
+    cluster.kill(lost);
+    EXPECT_CODE(grow_to({cluster.client().session, cluster.login(), 5s}, 13), Code::outcome_unknown);
+    const std::string added = cluster.add(Role::server);
+    must(admin.add_server(cluster.config(added).server_record()));
+    cluster.start(added);
+    must(admin.set_server_state(lost, proto::ServerRecord::GONE));
+    EXPECT_OK(grow_to(cluster.client(), 13));
+    cluster.wait_until_serving();
+  });
+}
+
 TEST(Growth, EachServerBeyondTwelveGetsAGroupToLead) {
   with_names(
       [](SimCluster& cluster, NameSpace&) {

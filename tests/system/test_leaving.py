@@ -56,6 +56,19 @@ class Leaving(MachinesTest):
         self.assertIn("no processor", self.first.error("node", "expel", "d", "--role", "processor"))
         self.assertEqual(self.servers(), {"a", "b", "c", "d"})
 
+    def test_a_server_can_give_up_on_one_that_joined_after_it(self) -> None:
+        self.join("server", "b", "c", "d")
+        self.first.run("status", "--wait")
+        # Outside the locate group, b starts with a list of servers from before d joined.
+        eventually(lambda: sorted(self.first.json("status")["groups"][0]["members"]) == ["a", "c", "d"])
+        self.first.run("status", "--wait")
+        for machine in self.machines.values():
+            machine.run("down")
+        self.machines["b"].run("node", "start", "b", "--give-up-on", "d", "--timeout", 1)
+        for name in "ac":
+            self.machines[name].run("node", "start", name, "--give-up-on", "d", "--timeout", 1)
+        eventually(lambda: all(group["leader"] for group in self.first.json("status", status=None)["groups"]))
+
     @known_bug("an expelled server keeps the cluster's secret")
     def test_an_expelled_servers_ticket_admits_nobody(self) -> None:
         self.join("server", "b", "c", "d")

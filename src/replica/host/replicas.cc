@@ -161,6 +161,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (founding.group() < kFoundedGroups || !among(founding.founders(), host_.self) ||
         !note_group(founding.group()))
       return fail(Code::invalid, "this server cannot found that group");
+    for (const ServerId server : founding.expelled()) {
+      if (server != host_.self) members_[founding.group()]->raft().give_up_on(server);
+    }
     unless_damaged([&] {
       members_[founding.group()]->found(
           {founding.founders().data(), static_cast<size_t>(founding.founders_size())});

@@ -86,9 +86,12 @@ Result<void> GroupFounder::found(GroupId group) {
   *founding.mutable_founders() = founders.servers();
   const Capability& pass = context_.keys.server_pass();
   const auto map = context_.session.locator().known();
+  for (const ServerId founder : founders.servers()) {
+    if (has_gone(*map, founder)) founding.add_expelled(founder);
+  }
   Threads calls(context_.loop());
   for (const proto::ServerRecord& server : map->servers()) {
-    if (std::ranges::count(founders.servers(), server.id()) == 0) continue;
+    if (std::ranges::count(founders.servers(), server.id()) == 0 || has_gone(*map, server.id())) continue;
     calls.spawn([&] {
       const Via to{context_.loop().now() + kCallTime, Port::from_wire(server.port()).value_or(Port())};
       // The group may do without one, which then gets its copy from the others.
