@@ -13,6 +13,10 @@ one to two billion. The group keeps the total, and each of those counters starts
 second loss that takes the first skip with it repeats nothing either. A skip is a new field of the entry, so old logs
 replay as before.
 
+The first version jammed `wick user remove`, as the independent check of the operator's tools found. Removed accounts are
+found by walking their numbers, and that walk went through the whole skip. It now shuts out the first thousand numbers,
+which lost accounts may have had, and passes over the rest.
+
 **Cost.** Job numbers have ten digits afterwards. The 40 bits of a number allow about 700 skips in a group.
 
-**Test.** `test_lost_capabilities_open_nothing_that_is_made_later` in `tests/system/test_giving_up.py`.
+**Test.** `tests/system/test_giving_up.py`.

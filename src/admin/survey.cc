@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include <map>
+#include <set>
 
 #include "admin/observer.h"
 #include "client/connect/connect.h"
@@ -124,17 +124,23 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
   std::vector<ListedNode> servers;
   for (const Witness& witness : witnesses) servers.push_back(*witness.node);
   const auto storages = observer.storages(servers, patience);
-  bool complete = std::all_of(survey.groups.begin() + kFirstNameGroup, survey.groups.end(),
-                              [](const Survey::Group& group) { return group.leader.has_value(); });
+  std::set<size_t> counted;
+  std::set<ServerId> relied_on;
+  std::set<ServerId> answered;
   uint64_t short_files = 0;
   for (size_t index = 0; index < servers.size(); ++index) {
     Survey::Node& node = *witnesses[index].node;
-    complete &= storages[index] || node.leads.empty();
     if (!storages[index]) continue;
     node.disk = {storages[index]->disk_total(), storages[index]->disk_free()};
     if (storages[index]->has_files_to_move()) node.files_to_move = storages[index]->files_to_move();
     short_files += storages[index]->files_short_of_copies();
+    counted.insert(storages[index]->groups_counted().begin(), storages[index]->groups_counted().end());
+    relied_on.insert(storages[index]->relied_on().begin(), storages[index]->relied_on().end());
+    answered.insert(node.id.value_or(0));
   }
+  bool complete = std::ranges::includes(answered, relied_on);
+  for (size_t group = kFirstNameGroup; group < survey.groups.size(); ++group)
+    complete &= counted.contains(group);
   if (complete) survey.files_short_of_copies = short_files;
 }
 

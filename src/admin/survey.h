@@ -35,7 +35,8 @@ struct Survey {
 
   std::vector<Node> nodes;
   std::vector<Group> groups;
-  std::optional<uint64_t> files_short_of_copies;  // Unknown while a name group has no leader.
+  // Unknown while a name group has no leader, or a server whose copies are counted on has not answered.
+  std::optional<uint64_t> files_short_of_copies;
 };
 
 inline constexpr Duration kUsualPatience = 1s;

@@ -186,7 +186,10 @@ Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Noth
   if (!serving_) return fail(Code::busy);
   const DiskSpace space = WICK_TRY(context_->disk.space());
   proto::NodeStorage storage;
-  storage.set_files_short_of_copies(WICK_TRY(files_->files_short_of_copies()));
+  const ShortFiles found = files_->files_short_of_copies();
+  storage.set_files_short_of_copies(found.count);
+  storage.mutable_groups_counted()->Add(found.groups.begin(), found.groups.end());
+  storage.mutable_relied_on()->Add(found.relied_on.begin(), found.relied_on.end());
   storage.set_disk_total(space.total);
   storage.set_disk_free(space.free);
   if (state() == proto::ServerRecord::RETIRING) {

@@ -152,7 +152,8 @@ class SimTestbed final : public Testbed {
     uint64_t total = 0;
     for (const std::string& name : nodes(Role::server)) {
       Result<uint64_t> count = fail(Code::unavailable, name + " is down");
-      cluster_.on(name, [&](Client&) { count = cluster_.server(name)->files().files_short_of_copies(); });
+      cluster_.on(name,
+                  [&](Client&) { count = cluster_.server(name)->files().files_short_of_copies().count; });
       total += WICK_TRY(count);
     }
     return total;

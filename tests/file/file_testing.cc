@@ -86,7 +86,7 @@ void expect_two_good_copies(SimCluster& cluster, const std::vector<Saved>& files
 uint64_t short_of_copies(SimCluster& cluster) {
   uint64_t count = 0;
   for (const std::string& name : cluster.names(Role::server)) {
-    cluster.on(name, [&](Client&) { count += must(cluster.server(name)->files().files_short_of_copies()); });
+    cluster.on(name, [&](Client&) { count += cluster.server(name)->files().files_short_of_copies().count; });
   }
   return count;
 }

@@ -56,7 +56,7 @@ Reading read_part(Duration delay, Duration silence) {
     record.set_port(server.port().wire());
     record.set_address(source_kernel->address().packed());
     peers.learn(record);
-    peers.tick(silence);
+    peers.tick(silence, false);
     const Instant began = loop.now();
     reading.arrived = peers.read_snapshot(1, {}).has_value();
     reading.waited = loop.now() - began;

@@ -10,6 +10,8 @@ namespace {
 
 using replica::WriteAheadLog;
 
+constexpr uint64_t kSector = 4096;
+
 class LogOnDisk : public testing::Test {
  protected:
   void run(const std::function<void()>& body) {
@@ -41,7 +43,7 @@ class LogOnDisk : public testing::Test {
     return must(machine_.disk().open_file("replica/log/" + std::to_string(number)));
   }
   void spoil(int number, uint64_t frame) {
-    must(file(number)->write(frame * 512 + 40, std::array{Bytes("?")}, true));
+    must(file(number)->write(frame * kSector + 40, std::array{Bytes("?")}, true));
   }
   bool set_aside() { return !must(machine_.disk().list("replica/log.damaged")).empty(); }
 
@@ -72,6 +74,29 @@ TEST_F(LogOnDisk, ATornLastFrameIsDropped) {
   });
 }
 
+TEST_F(LogOnDisk, ATornSectorTakesNoEarlierFrame) {
+  run([&] {
+    write("abc");
+    const size_t last = must(file(0)->read(0, file(0)->size())).view().find(std::string(100, 'c'));
+    must(file(0)->write(last - last % kSector, std::array{Bytes(std::string(kSector, '?'))}, true));
+    EXPECT_EQ(read(), "ab");
+    EXPECT_FALSE(set_aside());
+  });
+}
+
+TEST_F(LogOnDisk, GoesOnInANewSectorAfterTheCloserFramesOfTheFirstRelease) {
+  run([&] {
+    write("abc");
+    std::string packed;
+    for (int frame = 0; frame < 3; ++frame) packed += must(file(0)->read(frame * kSector, 512)).view();
+    must(file(0)->truncate(0));
+    must(file(0)->write(0, std::array{Bytes(packed + std::string(512, '\0'))}, true));
+    write("de");
+    EXPECT_EQ(read(), "abcde");
+    EXPECT_EQ(must(file(0)->read(0, kSector)).view(), packed + std::string(kSector - packed.size(), '\0'));
+  });
+}
+
 TEST_F(LogOnDisk, ABadFrameBeforeAGoodOneIsDamage) {
   run([&] {
     for (const auto& [number, frame] : {std::pair(1, 0), std::pair(1, 1)}) {
@@ -86,10 +111,10 @@ TEST_F(LogOnDisk, ABadFrameBeforeAGoodOneIsDamage) {
 TEST_F(LogOnDisk, DataThatLooksLikeAFrameIsNotOne) {
   run([&] {
     write("abcdef");
-    const Bytes foreign = must(file(0)->read(5 * 512, 512));
+    const Bytes foreign = must(file(0)->read(5 * kSector, kSector));
     must(machine_.disk().remove("replica"));
     write("ab");
-    must(file(0)->write(3 * 512, std::array{foreign}, true));
+    must(file(0)->write(3 * kSector, std::array{foreign}, true));
     EXPECT_EQ(read(), "ab");
   });
 }

@@ -26,12 +26,18 @@ class GoingBack(ClusterTest):
         cluster.run("node", "stop", "s2")
         with wick.connect(cluster.dir) as system:
             lost = [system.create(b"") for _ in range(24)]
+            for number in range(24):
+                system.mkdir(f"/lost{number}")
+                lost.append(system.lookup(f"/lost{number}").capability)
         make_things("ann")
         job = cluster.json("submit", "--", "true")["id"]
         self.give_up(cluster, "s2")
 
         with wick.connect(cluster.dir) as system:
             later = [system.create(b"") for _ in range(100)]
+            for number in range(100):
+                system.mkdir(f"/later{number}")
+                later.append(system.lookup(f"/later{number}").capability)
         self.assertEqual({str(each) for each in lost} & {str(each) for each in later}, set())
         make_things("bob")
         ann, bob = ({*(cluster.scratch / f"{user}.toml").read_text().splitlines()} for user in ("ann", "bob"))
@@ -39,6 +45,18 @@ class GoingBack(ClusterTest):
         next_job = cluster.json("submit", "--", "true")["id"]
         self.assertGreater(next_job, job)
         cluster.run("kill", next_job)
+
+    def test_users_can_be_removed_and_lost_ones_are_shut_out(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("node", "stop", "s2")
+        cluster.run("user", "add", "ann", "--login", "ann.toml")
+        self.give_up(cluster, "s2")
+        for user in ("bob", "cyd"):
+            cluster.run("user", "add", user, "--login", f"{user}.toml")
+        cluster.run("user", "remove", "bob")
+        root = cluster.json("stat", "/")["capability"]
+        for user, status in (("ann", 1), ("bob", 1), ("cyd", 0)):
+            cluster.run("ls", root, env={"WICK_LOGIN": str(cluster.scratch / f"{user}.toml")}, status=status)
 
     def test_later_links_between_groups_are_counted(self) -> None:
         cluster = self.new_cluster().up(servers=4)

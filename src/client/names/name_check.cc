@@ -122,6 +122,8 @@ class Checker {
       case AuditReply::SHORT_OF_COPIES:
         ++census.files_short_of_copies;
         return;
+      case AuditReply::NO_COPY:
+        return fault("no server that can be reached has a good copy of it");
       case AuditReply::UNREFERENCED:
         return fault("its file does not count this name, so it could be reclaimed: save it again");
       case AuditReply::WRONG_SIZE:

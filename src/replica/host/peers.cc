@@ -72,9 +72,11 @@ void Peers::announce_soon() {
   for (auto& [server, peer] : peers_) peer.ticks_unannounced = kTicksBetweenAnnouncements;
 }
 
-void Peers::tick(Duration running) {
+void Peers::tick(Duration running, bool disk_failing) {
+  own_absence_ = disk_failing ? own_absence_ + running : Duration();
   for (auto& [server, peer] : peers_) {
     peer.silence += running;
+    peer.absence += running;
     peer.ticks_unannounced = std::min(peer.ticks_unannounced + 1, kTicksBetweenAnnouncements);
   }
 }
@@ -97,6 +99,7 @@ Envelope Peers::take(Peer& peer) {
   Envelope envelope = std::exchange(peer.queued, {});
   peer.queued_bytes = 0;
   envelope.set_from(self_);
+  envelope.set_disk_failing(own_absence_ > Duration());
   // An announcement goes early if a call is being made anyway, so that two idle servers need only one call
   // between them.
   if (peer.ticks_unannounced >= kTicksBetweenAnnouncements / 2) {
@@ -122,9 +125,8 @@ void Peers::send(Peer& peer) {
     }
     // The peer has not started its replicas yet.
     if (reply->from() == 0) break;
-    peer.silence = {};
     kernel_.rely_on_clock(peer.port, sent, sent + kCacheLease);
-    handlers_.deliver(*reply);
+    hear(peer, *reply);
   }
   --peer.calls;
 }
@@ -138,9 +140,17 @@ Result<void> Peers::receive(const Envelope& envelope, Address from) {
   // It has moved or come back: calls that are waiting for it can go at once.
   if (from != peer.address || peer.silence > kPromise) kernel_.hint(port, from);
   move(peer, from);
-  peer.silence = {};
-  handlers_.deliver(envelope);
+  hear(peer, envelope);
   return {};
+}
+
+void Peers::hear(Peer& peer, const Envelope& envelope) {
+  peer.silence = {};
+  if (!envelope.disk_failing()) {
+    peer.heard = true;
+    peer.absence = {};
+  }
+  handlers_.deliver(envelope);
 }
 
 // The caller's deadline does not allow for a long reply, so much goes by a call of this server's own.
@@ -149,6 +159,7 @@ Envelope Peers::reply_to(ServerId server) {
   if (peer.queued_bytes <= kMostBytesInReply) return take(peer);
   Envelope empty;
   empty.set_from(self_);
+  empty.set_disk_failing(own_absence_ > Duration());
   return empty;
 }
 
@@ -178,6 +189,17 @@ Duration Peers::silence(ServerId server) const {
   if (server == self_) return {};
   const auto found = peers_.find(server);
   return found == peers_.end() ? Duration() : found->second.silence;
+}
+
+Duration Peers::absence(ServerId server) const {
+  if (server == self_) return own_absence_;
+  const auto found = peers_.find(server);
+  return found == peers_.end() ? Duration() : found->second.absence;
+}
+
+bool Peers::has_heard(ServerId server) const {
+  const auto found = peers_.find(server);
+  return server == self_ || (found != peers_.end() && found->second.heard);
 }
 
 }  // namespace wick::replica

@@ -33,7 +33,7 @@ class Peers {
   void announce_soon();
   void flush();
   // Every `kHeartbeat`, with the time for which this server has run since the last.
-  void tick(Duration running);
+  void tick(Duration running, bool disk_failing);
   void stop() { senders_.cancel(); }
 
   // The two halves of answering `Exchange`.
@@ -45,6 +45,8 @@ class Peers {
   std::optional<Address> address(ServerId server) const;
   std::string name(ServerId server) const;
   Duration silence(ServerId server) const;
+  Duration absence(ServerId server) const;
+  bool has_heard(ServerId server) const;
 
  private:
   struct Peer {
@@ -53,7 +55,9 @@ class Peers {
     uint64_t listed_address = 0;
     std::string name;
     bool gone = false;
+    bool heard = false;
     Duration silence{};
+    Duration absence{};
     int ticks_unannounced = 0;
     Envelope queued;
     size_t queued_bytes = 0;
@@ -62,6 +66,7 @@ class Peers {
   };
 
   static bool has_work(const Peer& peer);
+  void hear(Peer& peer, const Envelope& envelope);
   void move(Peer& peer, Address address);
   Envelope take(Peer& peer);
   void send(Peer& peer);
@@ -71,6 +76,7 @@ class Peers {
   ServerId self_;
   std::string own_port_;
   Handlers handlers_;
+  Duration own_absence_{};
   std::map<ServerId, Peer> peers_;
   int64_t& envelopes_;
   Threads senders_;

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kCopiesAtOnce = 2;
 // A tick that comes later than this means that the server was not running.
 constexpr Duration kLateness = 20ms;
+// A disk that takes this long over one write is as good as failed.
+constexpr Duration kLongestSync = 10s;
 
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
@@ -133,6 +135,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
   Duration silence(ServerId server) const override { return peers_.silence(server); }
+  Duration absence(ServerId server) const override { return peers_.absence(server); }
+  bool has_heard(ServerId server) const override { return peers_.has_heard(server); }
 
  private:
   std::span<const std::unique_ptr<Member>> in_use() const { return std::span(members_).first(host_.groups); }
@@ -220,7 +224,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (now >= last_tick_ + kHeartbeat) {
       const Duration running = std::min(now - std::exchange(last_tick_, now), kHeartbeat + kLateness);
       const Duration syncing = writer_->tick(running);
-      peers_.tick(running);
+      peers_.tick(running, reserve_.trouble().empty() ? syncing > kLongestSync : !reserve_.is_only_full());
       snapshots_.close_idle();
       host_.laggards =
           std::ranges::count_if(in_use(), [&](const auto& member) { return member->awaits_laggard(now); });

@@ -89,6 +89,10 @@ class Replicas {
   virtual std::string disk_trouble() const = 0;
   // How long this server has run, unpaused, without hearing from that one.
   virtual Duration silence(ServerId server) const = 0;
+  // The same, but the time for which that server's disk has been failing counts too. It may be this server.
+  virtual Duration absence(ServerId server) const = 0;
+  // Whether that server has been heard, with a working disk, since this one started.
+  virtual bool has_heard(ServerId server) const = 0;
 };
 
 }  // namespace wick

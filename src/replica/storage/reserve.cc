@@ -52,7 +52,7 @@ Result<bool> Reserve::release() {
 void Reserve::wait_out(const Error& error) {
   running_out_ |= error.code == Code::no_space;
   if (error.code == Code::no_space && release().value_or(false)) return;
-  last_error_ = error.message;
+  last_error_ = error;
   failing_until_ = loop_.now() + 1s;
   if (loop_.now() >= next_complaint_) {
     spdlog::error("the replicas are waiting for the disk: {}", error.message);

@@ -23,7 +23,9 @@ class Reserve {
   // Whether what is left should go only to removals.
   bool running_out() const { return running_out_; }
   // The error that is being waited out, or nothing.
-  std::string trouble() const { return loop_.now() < failing_until_ ? last_error_ : ""; }
+  std::string trouble() const { return loop_.now() < failing_until_ ? last_error_.message : ""; }
+  // Whether that error is only a lack of space, so that what the disk holds can still be read.
+  bool is_only_full() const { return last_error_.code == Code::no_space; }
 
  private:
   Result<void> top_up();
@@ -36,7 +38,7 @@ class Reserve {
   std::unique_ptr<DiskFile> file_;
   bool running_out_ = false;
   Instant next_complaint_{};
-  std::string last_error_;
+  Error last_error_{Code::io};
   Instant failing_until_ = Instant::min();
 };
 

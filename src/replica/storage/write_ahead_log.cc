@@ -16,7 +16,8 @@ namespace {
 constexpr std::string_view kMagic = "WLG1";
 constexpr size_t kChecksumAt = 24;
 constexpr size_t kHeaderSize = 32;
-constexpr uint64_t kSector = 512;
+constexpr uint64_t kSector = 4096;
+constexpr uint64_t kOldAlignment = 512;
 constexpr uint64_t kLeastGrowth = 64 << 10;
 constexpr uint64_t kMostGrowth = 1 << 20;
 
@@ -35,9 +36,7 @@ struct Chain {
   uint64_t last() const { return frames.empty() ? 0 : frames.back().sequence; }
 };
 
-uint64_t space_for(std::string_view payload) {
-  return (kHeaderSize + payload.size() + kSector - 1) / kSector * kSector;
-}
+uint64_t round_up(uint64_t offset, uint64_t unit) { return (offset + unit - 1) / unit * unit; }
 
 uint64_t checksum(std::string_view header, std::string_view payload) {
   return XXH3_64bits_withSeed(payload.data(), payload.size(), XXH3_64bits(header.data(), kChecksumAt));
@@ -59,17 +58,20 @@ Result<Chain> read_chain(DiskFile& file) {
   WICK_TRY(file.sync());
   Chain chain{WICK_TRY(file.read(0, file.size()))};
   std::optional<uint64_t> salt;
-  while (const auto frame = frame_at(chain.file, chain.end, salt)) {
-    if (salt && frame->sequence != chain.last() + 1) break;
+  const auto take_frame_at = [&](uint64_t offset) {
+    const auto frame = frame_at(chain.file, offset, salt);
+    if (!frame || (salt && frame->sequence != chain.last() + 1)) return false;
     salt = frame->salt;
     chain.frames.push_back(*frame);
-    chain.end += space_for(frame->payload);
-  }
+    chain.end = round_up(offset + kHeaderSize + frame->payload.size(), kOldAlignment);
+    return true;
+  };
+  while (take_frame_at(chain.end) || take_frame_at(round_up(chain.end, kSector))) continue;
   return chain;
 }
 
 bool has_frame_after(const Chain& chain, const ParsedFrame& last) {
-  for (uint64_t offset = chain.end; offset < chain.file.size(); offset += kSector) {
+  for (uint64_t offset = chain.end; offset < chain.file.size(); offset += kOldAlignment) {
     const auto frame = frame_at(chain.file, offset, last.salt);
     if (frame && frame->sequence > last.sequence) return true;
   }
@@ -119,7 +121,7 @@ Result<WriteAheadLog> WriteAheadLog::open(Loop& loop, Disk& disk, const Visitor&
     for (const ParsedFrame& frame : older.frames) visit(frame.payload);
   }
   for (const ParsedFrame& frame : newer.frames) visit(frame.payload);
-  log.offset_ = newer.end;
+  log.offset_ = round_up(newer.end, kSector);
   log.salt_ = newer.frames.back().salt;
   log.sequence_ = newer.last();
   return log;
@@ -144,7 +146,7 @@ Result<void> WriteAheadLog::append(const Bytes& payload, bool turn) {
   const size_t which = turn ? 1 - current_ : current_;
   DiskFile& file = *files_[which];
   const uint64_t offset = turn ? 0 : offset_;
-  const uint64_t end = offset + space_for(payload.view());
+  const uint64_t end = round_up(offset + kHeaderSize + payload.size(), kSector);
   // Growing a file makes a sync write its metadata too, so it grows in large steps.
   const uint64_t growth = end > file.size() ? std::clamp(file.size(), kLeastGrowth, kMostGrowth) : 0;
   const uint64_t padding = end - offset - kHeaderSize - payload.size();

@@ -1,7 +1,8 @@
 // The write-ahead log that all of a server's groups share: two files, written in turn and not shortened, so
 // that a sync seldom has more to do than flush the data.
 //
-// A file holds frames, each at a multiple of 512 bytes. Numbers are big-endian.
+// A file holds frames, each at a multiple of 4 KiB, or of 512 bytes if 0.1.0 wrote it. A power cut may spoil
+// all of a sector that is being written, so no frame shares one with the next. Numbers are big-endian.
 //
 //   "WLG1" | size of payload (4) | salt (8) | sequence (8) | XXH3-64 of all the rest (8) | payload
 //

@@ -1,16 +1,17 @@
 #include "servers/catalogue/file_server.h"
 
 #include "client/leases/permits.h"
-#include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
 #include "protocol/record.h"
 #include "servers/catalogue/audit.h"
 #include "servers/catalogue/catalogue_services.h"
+#include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/permit_primer.h"
 #include "servers/catalogue/placer.h"
 #include "servers/common/growth.h"
 #include "servers/storage/compactor.h"
+#include "servers/storage/scrubber_service.h"
 #include "servers/storage/storage_services.h"
 
 namespace wick {
@@ -63,28 +64,32 @@ class HostedFiles : public FileServer, private Catalogue {
     }
     context.own_port.add(storage_);
     context.own_port.add(copies_);
+    context.own_port.add(scrubber_);
     threads_.spawn(
         [this] { files::compact_volumes(loop_, holdings_, [this] { return checked() && lacking() == 0; }); });
   }
 
   Catalogue& catalogue() override { return *this; }
 
-  Result<uint64_t> files_short_of_copies() override {
+  ShortFiles files_short_of_copies() override {
     const Instant deadline = loop_.now() + kFirstCheckWait;
     while (!checked() && loop_.now() < deadline) loop_.sleep_for(10ms);
-    uint64_t count = std::max<uint64_t>(lacking(), checked() ? 0 : 1);
-
+    ShortFiles found{.count = std::max<uint64_t>(lacking(), checked() ? 0 : 1)};
     for (const auto& catalogue : groups_) {
+      const auto totals = catalogue->group.query(
+          [](View& view) -> Result<proto::PairTotals> { return files::pair_totals(view); });
       // Reading fails in the groups that this server does not lead, which others count.
-      std::ignore = catalogue->group.read([&](View& view) -> Result<void> {
-        const proto::PairTotals totals = files::pair_totals(view);
-        for (const proto::PairTotal& pair : totals.pairs()) {
-          if (is_short({pair.first(), pair.second()})) count += pair.files();
+      if (!totals) continue;
+      found.groups.push_back(catalogue->group.id());
+      for (const proto::PairTotal& pair : totals->pairs()) {
+        if (files::is_unreliable(context_, pair.first()) || files::is_unreliable(context_, pair.second())) {
+          found.count += pair.files();
+        } else if (pair.files() > 0) {
+          found.relied_on.insert({pair.first(), pair.second()});
         }
-        return {};
-      });
+      }
     }
-    return count;
+    return found;
   }
 
   Result<uint64_t> files_placed_on(ServerId server, Instant deadline) override {
@@ -107,15 +112,6 @@ class HostedFiles : public FileServer, private Catalogue {
   bool checked() const { return audit_.has_checked() && repairer_.has_checked(); }
   uint64_t lacking() const { return audit_.missing() + repairer_.unmended(); }
   const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }
-
-  bool is_short(const files::Places& places) {
-    const auto map = context_.session.locator().known();
-    return std::ranges::any_of(places, [&](ServerId server) {
-      const proto::ServerRecord* record = find_server(*map, server);
-      return files::is_absent(context_, *map, server) ||
-             (record != nullptr && record->state() != proto::ServerRecord::ACTIVE);
-    });
-  }
 
   static Result<GroupId> home_of(uint64_t file) {
     if (kind_of(file) != ObjectKind::file || group_of(file) < kFirstNameGroup ||
@@ -160,9 +156,10 @@ class HostedFiles : public FileServer, private Catalogue {
   Result<FileAudit> audit(View& view, uint64_t file, Reference reference) override {
     const proto::FileRecord record = WICK_TRY(files::read_record(view, file));
     return FileAudit{record.generation(), record.size(),
-                     record.bare() || files::has_reference(view, file, record, reference),
-                     record.size() > 0 && is_short(WICK_TRY(files::Content::parse(record.content())).places)};
+                     record.bare() || files::has_reference(view, file, record, reference)};
   }
+
+  Result<CopiesLeft> check_copies(uint64_t file) override { return files::check_copies(context_, file); }
 
   void revoke(Transaction& transaction, uint64_t file) override {
     std::ignore = files::FileTable::raise_generation(transaction, file);
@@ -200,6 +197,7 @@ class HostedFiles : public FileServer, private Catalogue {
   files::Audit audit_{context_, holdings_, repairer_};
   files::Storage storage_{context_, holdings_, repairer_};
   files::Copies copies_{context_, holdings_, repairer_, survey_};
+  files::Scrubber scrubber_{context_, holdings_, repairer_};
   files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};
   Threads threads_{loop_};
 };

@@ -3,11 +3,19 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "servers/common/catalogue.h"
 #include "servers/common/context.h"
 
 namespace wick {
+
+struct ShortFiles {
+  uint64_t count = 0;
+  std::vector<GroupId> groups;   // Those whose files it has counted.
+  std::set<ServerId> relied_on;  // The holders whose copies it has taken to be sound. Only they can tell.
+};
 
 class FileServer : public Hosted {
  public:
@@ -15,7 +23,7 @@ class FileServer : public Hosted {
   // Files with a copy on an absent or retiring server, in the groups that this one leads, and files whose
   // copy here is missing or damaged. Summed over the servers, it covers the cluster. It is at least 1 from
   // the server's start until it has checked its holdings.
-  virtual Result<uint64_t> files_short_of_copies() = 0;
+  virtual ShortFiles files_short_of_copies() = 0;
   // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
   virtual Result<uint64_t> files_placed_on(ServerId server, Instant deadline) = 0;
   // Files that are still being written, and have chunks here that their writers rely on.

@@ -40,7 +40,7 @@ bool Placer::must_leave(ServerId server) const {
   const proto::ServerRecord* record = find_server(*map_, server);
   if (record == nullptr) return false;
   return record->state() != proto::ServerRecord::ACTIVE ||
-         context_.replicas.silence(server) > context_.settings.repair_after;
+         context_.replicas.absence(server) > context_.settings.repair_after;
 }
 
 bool Placer::share_machine(ServerId one, ServerId other) const {

@@ -20,9 +20,10 @@ struct Reference {
 struct FileAudit {
   uint64_t generation = 0;
   uint64_t size = 0;
-  bool kept = false;             // It has the reference that was asked about, or is bare.
-  bool short_of_copies = false;  // As far as this server can tell without a call.
+  bool kept = false;  // It has the reference that was asked about, or is bare.
 };
+
+enum class CopiesLeft : uint8_t { all, some, none };
 
 class Catalogue {
  public:
@@ -45,6 +46,8 @@ class Catalogue {
   // `not_found` if the file has gone.
   virtual Result<uint64_t> generation(View& view, uint64_t file) = 0;
   virtual Result<FileAudit> audit(View& view, uint64_t file, Reference reference) = 0;
+  // By transaction, for a file of any group.
+  virtual Result<CopiesLeft> check_copies(uint64_t file) = 0;
   // Raises the generation, and invalidates what is cached about the file.
   virtual void revoke(Transaction& transaction, uint64_t file) = 0;
 

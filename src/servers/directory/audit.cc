@@ -28,7 +28,10 @@ Result<AuditReply::Verdict> judge(NameGroup& names, uint64_t directory, const st
   if (found.unreferenced()) return AuditReply::UNREFERENCED;
   if (found.size() != entry.size()) return AuditReply::WRONG_SIZE;
   if (found.generation() != entry.generation()) return AuditReply::REVOKED;
-  return found.short_of_copies() ? AuditReply::SHORT_OF_COPIES : AuditReply::SOUND;
+  if (kind_of(entry) != EntryKind::file || entry.size() == 0) return AuditReply::SOUND;
+  const CopiesLeft copies = WICK_TRY(names.catalogue().check_copies(entry.object()));
+  if (copies == CopiesLeft::none) return AuditReply::NO_COPY;
+  return copies == CopiesLeft::some ? AuditReply::SHORT_OF_COPIES : AuditReply::SOUND;
 }
 
 // Whether home entries lead to it from the root, or from a sealed tree that has been removed.

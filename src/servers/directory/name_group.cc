@@ -73,7 +73,6 @@ Result<proto::Inspection> NameGroup::inspect_here(View& view, const proto::Inspe
     found.set_generation(file->generation);
     found.set_size(file->size);
     found.set_unreferenced(!file->kept);
-    found.set_short_of_copies(file->short_of_copies);
     return found;
   }
   auto directory = load_directory(view, object);

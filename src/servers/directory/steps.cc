@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "client/claims/claimant.h"
+#include "replica/skipped_numbers.h"
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
@@ -368,7 +369,7 @@ uint64_t Steps::take_sequences(uint64_t count) {
   counters.set_format(format_);
   counters.set_last_sequence(first + count - 1);
   transaction_.put(key::kCounters, counters.SerializeAsString());
-  return first;
+  return first + skipped_numbers(transaction_);
 }
 
 Result<void> Steps::use_spare(const Step& step) {

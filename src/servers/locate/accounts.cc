@@ -12,11 +12,22 @@ namespace {
 constexpr std::string_view kFounderName = "admin";
 constexpr size_t kMaxAccountName = 255;
 constexpr size_t kAccountsPerPage = 500;
+// After a skip, this many of the next numbers may be those of accounts that the group has lost.
+constexpr uint64_t kMostLostAccounts = 1000;
 constexpr std::array kPassKinds = {ObjectKind::file_pass, ObjectKind::run_pass, ObjectKind::pool_pass,
                                    ObjectKind::admin_pass};
 
 std::string account_key(uint64_t account) { return "a" + big_endian(account); }
 std::string name_key(std::string_view name) { return "n" + std::string(name); }
+
+// Its value is the last of the numbers that were skipped after this one.
+std::string gap_key(uint64_t number) { return "c" + big_endian(number); }
+
+// The last number that may have been given out.
+uint64_t last_number(View& view) {
+  const uint64_t last = std::max(number_at(view, "c"), kFounderAccount);
+  return last < skipped_numbers(view) ? last + kMostLostAccounts : last;
+}
 
 std::optional<int> slot_of(uint32_t kind) {
   const auto* found = std::ranges::find(kPassKinds, kind,
@@ -70,13 +81,15 @@ proto::AccountList accounts_after(View& view, std::string_view name) {
   return list;
 }
 
-// Numbers are given out in turn, so this also finds those that earlier releases removed.
+// Numbers are given out in turn, so this also finds those that earlier releases removed, and those that were
+// lost with servers that have been given up.
 std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last) {
-  const uint64_t end = std::min(number_at(view, "c"), last + kAccountsPerPage);
+  const uint64_t end = std::min(last_number(view), last + kAccountsPerPage);
   if (last >= end) return std::nullopt;
   std::vector<uint64_t> removed;
   while (last < end) {
     if (!load_account(view, ++last)) removed.push_back(last);
+    last = std::max(last, number_at(view, gap_key(last)));
   }
   return removed;
 }
@@ -89,10 +102,8 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   if (request.name() == kFounderName || transaction.get(name_key(request.name()))) {
     return fail(Code::exists, "there is already an account of that name");
   }
-  const std::optional<std::string> last = transaction.get("c");
-  const uint64_t number = std::max(last ? get_big_endian<uint64_t>(last->data()) : kFounderAccount,
-                                   skipped_numbers(transaction)) +
-                          1;
+  const uint64_t last = last_number(transaction);
+  const uint64_t number = std::max(last, skipped_numbers(transaction)) + 1;
   AccountRecord record;
   record.set_name(request.name());
   record.mutable_passes()->Resize(kPassKinds.size(), 0);
@@ -105,6 +116,7 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
     account.add_passes(
         keys.make(object_number(kLocateGroup, static_cast<ObjectKind>(kind), number), 0).wire());
   }
+  if (number > last + 1) transaction.put(gap_key(last), big_endian(number - 1));
   transaction.put("c", big_endian(number));
   transaction.put(name_key(request.name()), big_endian(number));
   transaction.put(account_key(number), record.SerializeAsString());

@@ -39,6 +39,7 @@ class ChunkStore {
   }
   // Call it after adding lines that would be costly to find again after a crash.
   void flush_index_soon();
+  bool is_open() const { return open_; }
   bool stalled() const;
   // Whether the index may lack wanted chunks that lie in a gap. Until it is known not to, nothing may be
   // erased for being unlisted or unsealed.

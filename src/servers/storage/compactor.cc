@@ -37,6 +37,8 @@ Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkSto
       volume.full_chunks[slot] = true;
     }
     volume.bytes += kRecordHeaderSize + entry.location.size;
+    // A record that begins a write stands for that write's padding, which compaction would only make again.
+    if (entry.location.offset % kSectorSize == kRecordHeaderSize) volume.bytes += kSectorSize;
   }));
   const uint64_t tolerated_share = chunk_store.nearly_full() ? 32 : 4;
   Moves moves;

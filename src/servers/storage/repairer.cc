@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "client/files/file_cache.h"
 #include "client/locate/locator.h"
 #include "platform/encoding.h"
@@ -34,6 +36,8 @@ constexpr size_t kHurriedChunksOfOneBlob = 4;
 constexpr Duration kHurryFor = 5min;
 constexpr Duration kLeastScrubRest = 20s;
 constexpr Duration kMostScrubRest = 24h;
+// Linux's cache hides damage on the device, but emptying it slows the next reads.
+constexpr Duration kUncacheEvery = 24h;
 
 }  // namespace
 
@@ -115,7 +119,22 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
 }
 
 void Repairer::report(const BlobId& blob) {
-  if (damaged_.size() < kMaxDamaged && damaged_.insert(blob).second) reported_.notify_one();
+  if (damaged_.size() < kMaxDamaged && damaged_.emplace(blob, Mending::untried).second)
+    reported_.notify_one();
+}
+
+size_t Repairer::unmendable() const {
+  return damaged_.size() - std::ranges::count(damaged_ | std::views::values, Mending::untried);
+}
+
+bool Repairer::is_unmendable(const BlobId& blob) const {
+  const auto found = damaged_.find(blob);
+  return found != damaged_.end() && found->second == Mending::no_good_copy;
+}
+
+uint64_t Repairer::request_scrub() {
+  requested_.notify_all();
+  return ++last_request_;
 }
 
 Result<void> Repairer::mend(const BlobId& blob) {
@@ -131,12 +150,15 @@ Result<void> Repairer::mend(const BlobId& blob) {
 void Repairer::keep_mending() {
   while (true) {
     reported_.wait_for([&] { return !damaged_.empty(); });
-    const std::vector<BlobId> blobs(damaged_.begin(), damaged_.end());
+    const auto reported = damaged_ | std::views::keys;
+    const std::vector<BlobId> blobs(reported.begin(), reported.end());
     bool all_mended = true;
     std::ignore = parallel_for(loop_, blobs.size(), kMendWidth, [&](size_t index) -> Result<void> {
-      if (mend(blobs[index])) {
+      if (const Result<void> mended = mend(blobs[index])) {
         damaged_.erase(blobs[index]);
       } else {
+        damaged_[blobs[index]] =
+            mended.error().code == Code::corrupt ? Mending::no_good_copy : Mending::failed;
         all_mended = false;
       }
       return {};
@@ -172,14 +194,19 @@ Result<void> Repairer::verify(const BlobSummary& blob) {
   return visit_below(loop_, TreeShape(blob.size).root(), WICK_TRY(read({}, blob.root)), width, read);
 }
 
-Result<void> Repairer::scrub_once() {
+// It ends early if there is a later request.
+Result<void> Repairer::scrub_once(uint64_t request) {
+  if (!has_scrubbed(request) || loop_.now() >= uncached_at_ + kUncacheEvery) {
+    WICK_TRY(holdings_.chunk_store().access()).volumes().uncache();
+    uncached_at_ = loop_.now();
+  }
   // The scrub starts at a random blob and wraps around, or a server that restarts daily would never reach the
   // end.
   BlobId start;
   loop_.fill_random(start);
   std::string from(view_of(start));
   bool wrapped = false;
-  while (true) {
+  while (request == last_request_) {
     const std::vector<Seal> page =
         WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seals(from, kScrubPage));
     const auto is_due = [&](const Seal& seal) { return !wrapped || seal.blob.id < start; };
@@ -200,18 +227,24 @@ Result<void> Repairer::scrub_once() {
       from.clear();
     }
   }
+  return fail(Code::busy);
 }
 
 void Repairer::keep_scrubbing() {
   while (true) {
     const Instant started = loop_.now();
-    if (!scrub_once()) {
-      loop_.sleep_for(kRetryAfter);
+    const uint64_t request = last_request_;
+    const auto rest = [&](Duration time) {
+      requested_.wait_for([&] { return last_request_ != request; }, loop_.now() + time);
+    };
+    if (!scrub_once(request)) {
+      rest(kRetryAfter);
       continue;
     }
+    served_request_ = request;
     hurry_until_ = {};
     ++loop_.counter("file_scrubs_total");
-    loop_.sleep_for(std::clamp(4 * (loop_.now() - started), kLeastScrubRest, kMostScrubRest));
+    rest(std::clamp(4 * (loop_.now() - started), kLeastScrubRest, kMostScrubRest));
   }
 }
 

@@ -1,10 +1,10 @@
 // Makes this server's copy of a blob whole from other servers' copies, and finds the blobs that need it by
 // scrubbing: slowly reading everything, for ever. The first scrub after a start is a hurried one, because a
 // disk may have been damaged while its server was down, and the operator waits for it before taking the next
-// away.
+// away. So is one that the operator asks for.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "client/files/holders.h"
 #include "servers/common/context.h"
@@ -21,19 +21,30 @@ class Repairer {
   // Has the blob checked and mended soon. Never blocks.
   void report(const BlobId& blob);
 
+  // Starts a hurried pass that reads from the device, and returns its number. Never blocks.
+  uint64_t request_scrub();
+  bool has_scrubbed(uint64_t request) const { return served_request_ >= request; }
+
   size_t unmended() const { return damaged_.size(); }
+  bool is_damaged(const BlobId& blob) const { return damaged_.contains(blob); }
+  // How many of those it has failed to mend, for any reason.
+  size_t unmendable() const;
+  // Whether no server that can be reached has what the blob lacks.
+  bool is_unmendable(const BlobId& blob) const;
   // Whether damage, and what a crash or a rebuilt index may have left incomplete, have been looked for.
   bool has_checked() const {
     return checked_opening_ == holdings_.chunk_store().openings() && !is_hurrying();
   }
 
  private:
-  bool is_hurrying() const { return loop_.now() < hurry_until_; }
+  enum class Mending : uint8_t { untried, failed, no_good_copy };
+
+  bool is_hurrying() const { return loop_.now() < hurry_until_ || !has_scrubbed(last_request_); }
   Result<std::vector<Candidate>> sources(const Places& places);
   Result<Bytes> pull(const BlobId& blob, const Hash& hash, std::vector<Candidate>& sources);
   Result<void> mend(const BlobId& blob);
   Result<void> verify(const BlobSummary& blob);
-  Result<void> scrub_once();
+  Result<void> scrub_once(uint64_t request);
   void keep_mending();
   void keep_tidying();
   void keep_scrubbing();
@@ -41,10 +52,14 @@ class Repairer {
   ServerContext& context_;
   Loop& loop_;
   Holdings& holdings_;
-  std::set<BlobId> damaged_;
+  std::map<BlobId, Mending> damaged_;
   std::optional<uint64_t> checked_opening_;
   Instant scrubbed_until_{};
   Instant hurry_until_;
+  uint64_t last_request_ = 0;
+  uint64_t served_request_ = 0;
+  Instant uncached_at_ = loop_.now();
+  Signal requested_{loop_};
   Signal reported_;
   // Recently fetched chunks, each with a blob that has it, so that a file's versions share chunks here as
   // they did elsewhere.

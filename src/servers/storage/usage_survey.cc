@@ -37,7 +37,7 @@ bool differs_much(const UsageSurvey::Usage& usage, double least_share_of_disk) {
 bool is_absent(const ServerContext& context, const proto::ClusterMap& map, ServerId server) {
   const proto::ServerRecord* record = find_server(map, server);
   if (record != nullptr && record->state() == proto::ServerRecord::GONE) return true;
-  return context.replicas.silence(server) > kAbsentAfter;
+  return context.replicas.absence(server) > kAbsentAfter;
 }
 
 UsageSurvey::Usage UsageSurvey::usage(const proto::ClusterMap& map) {

@@ -16,11 +16,12 @@ constexpr size_t kBulkWriters = 3;
 constexpr size_t kZerosAhead = 512 << 10;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kReplayWindow = 4 << 20;
-constexpr size_t kBlock = 4096;
 // A drive can take seconds over each, so the rest of such a volume is left to the other copies.
 constexpr int kMostBadBlocks = 64;
 constexpr size_t kSampleSize = 1 << 20;
 constexpr uint64_t kOwnerBits = (1 << 24) - 1;
+
+size_t rest_of_sector(uint64_t offset) { return (kSectorSize - offset % kSectorSize) % kSectorSize; }
 
 uint64_t short_hash(const std::string& input, const Secret& key) {
   std::array<uint8_t, crypto_shorthash_BYTES> sum{};
@@ -159,6 +160,8 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
     pieces.emplace_back(header_of(record));
     pieces.push_back(record.chunk.bytes);
   }
+  pieces.push_back(padding_.slice(0, rest_of_sector(end)));
+  end += rest_of_sector(end);
   if (writer.lane == Lane::quick && end > file->size() && end - start < zeros_.size() / 4)
     pieces.push_back(zeros_);
   sizes_[volume] = end;
@@ -177,6 +180,12 @@ Result<Bytes> Volumes::read(const Location& location) {
   Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size));
   if (bytes.size() != location.size) return fail(Code::corrupt, "a volume has been cut short");
   return bytes;
+}
+
+void Volumes::uncache() {
+  for (const auto& [volume, size] : std::map(sizes_)) {
+    if (const auto file = file_of(volume)) (*file)->uncache();
+  }
 }
 
 void Volumes::close(VolumeId volume) {
@@ -240,6 +249,7 @@ Result<Volumes::Sample> Volumes::sample(VolumeId volume) {
       ++sample.foreign;
     }
     at += kRecordHeaderSize + size;
+    if (!bytes.slice(at).view().starts_with(kMagic)) at += rest_of_sector(at);
   }
   return sample;
 }
@@ -250,7 +260,7 @@ Bytes Volumes::salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t 
   std::string bytes;
   const uint64_t end = std::min(offset + size, file.size());
   for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {
-    const size_t count = std::min(kBlock - at % kBlock, end - at);
+    const size_t count = std::min(kSectorSize - at % kSectorSize, end - at);
     if (const Result<Bytes> block = file.read(at, count)) {
       bytes += block->view();
     } else {

@@ -8,7 +8,8 @@
 //
 // Numbers are big-endian. The last two before the checksum are 0 unless the chunk is its blob's root. The
 // checksum is keyed and also covers the volume and the offset, so no file's bytes can pass for a header.
-// Readers pass over anything else, such as a torn record or the zeros that a volume may end in.
+// Readers pass over anything else, such as a torn record or zeros. Each write is filled up with zeros to the
+// end of its sector, since a power cut may spoil all of a sector that is written again.
 #pragma once
 
 #include <functional>
@@ -27,6 +28,7 @@ namespace wick::files {
 using VolumeId = uint64_t;
 
 inline constexpr size_t kRecordHeaderSize = 80;
+inline constexpr size_t kSectorSize = 4096;
 
 inline constexpr std::string_view kVolumeFolder = "volumes";
 
@@ -88,6 +90,8 @@ class Volumes {
   Duration stalled_for() const;
 
   Result<Bytes> read(const Location& location);
+  // Makes the next reads come from the device, and not from Linux's cache.
+  void uncache();
   // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
   // gives stays before any gap, so that the next replay tries that again.
   Result<void> replay(VolumeId volume, uint64_t offset, const Indexer& indexer);
@@ -135,6 +139,7 @@ class Volumes {
   uint64_t volume_limit_ = 0;
   uint64_t stored_ = 0;
   Bytes zeros_;
+  Bytes padding_{std::string(kSectorSize, '\0')};
   std::map<VolumeId, uint64_t> sizes_;
   std::map<VolumeId, uint64_t> gaps_;
   std::map<VolumeId, std::shared_ptr<DiskFile>> open_;

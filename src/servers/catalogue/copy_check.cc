@@ -1,0 +1,68 @@
+#include "servers/catalogue/copy_check.h"
+
+#include "client/locate/cluster_map.h"
+#include "client/locate/locator.h"
+#include "protocol/scrub.wick.h"
+#include "servers/storage/usage_survey.h"
+
+namespace wick::files {
+namespace {
+
+using proto::CopyState;
+
+constexpr Duration kCallTime = 2s;
+
+Result<CopyState::State> examine(ServerContext& context, ServerId server, const BlobId& blob) {
+  const auto map = context.session.locator().known();
+  if (is_absent(context, *map, server)) return CopyState::LACKING;
+  const proto::ServerRecord* record = find_server(*map, server);
+  if (record == nullptr) return fail(Code::unavailable);
+  proto::CopyQuery query;
+  query.set_blob(std::string(view_of(blob)));
+  const Via via{context.loop().now() + kCallTime, WICK_TRY(Port::from_wire(record->port()))};
+  return WICK_TRY(proto::ScrubberStub(context.kernel()).examine(context.keys.server_pass(), query, via))
+      .state();
+}
+
+Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
+  size_t sound = 0;
+  size_t lacking = 0;
+  size_t unknown = 0;
+  for (const ServerId server : content.places) {
+    const Result<CopyState::State> state = examine(context, server, content.blob);
+    sound += state == CopyState::HELD && !is_unreliable(context, server) ? 1 : 0;
+    lacking += state == CopyState::LACKING ? 1 : 0;
+    unknown += state ? 0 : 1;
+  }
+  if (sound == content.places.size()) return CopiesLeft::all;
+  if (lacking + unknown < content.places.size()) return CopiesLeft::some;
+  if (unknown > 0) return fail(Code::busy, "a server has not said whether it has the file");
+  return CopiesLeft::none;
+}
+
+}  // namespace
+
+bool is_unreliable(const ServerContext& context, ServerId server) {
+  const auto map = context.session.locator().known();
+  const proto::ServerRecord* record = find_server(*map, server);
+  return is_absent(context, *map, server) || !context.replicas.has_heard(server) ||
+         (record != nullptr && record->state() != proto::ServerRecord::ACTIVE);
+}
+
+Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file) {
+  proto::FileReference request;
+  request.set_file(file);
+  // The copies may move while they are asked about, so none is the answer only if they have not.
+  for (std::string lacking;;) {
+    const Via home = context.to_group(group_of(file), context.loop().now() + kCallTime);
+    const auto record =
+        proto::LedgerStub(context.kernel()).describe(context.keys.server_pass(), request, home);
+    if (!record && record.error().code != Code::not_found) return fail(Code::busy, record.error().message);
+    if (!record || record->size() == 0 || record->carried()) return CopiesLeft::all;
+    if (std::exchange(lacking, record->content()) == record->content()) return CopiesLeft::none;
+    const CopiesLeft left = WICK_TRY(ask_holders(context, WICK_TRY(Content::parse(record->content()))));
+    if (left != CopiesLeft::none) return left;
+  }
+}
+
+}  // namespace wick::files

@@ -1,0 +1,44 @@
+#include "servers/storage/scrubber_service.h"
+
+#include "client/leases/permits.h"
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kPassCheckTime = 2s;
+// A request that has been forgotten only starts another pass.
+constexpr size_t kMostRequests = 64;
+
+}  // namespace
+
+Result<void> Scrubber::verify(Call& call) {
+  if (context_.keys.require_server(call.capability)) return {};
+  return context_.session.permits().check(call.capability, ObjectKind::admin_pass, kWrite,
+                                          context_.loop().now() + kPassCheckTime);
+}
+
+Result<proto::ScrubState> Scrubber::scrub(Call& /*call*/, const proto::ScrubRequest& request) {
+  if (std::ranges::count(requests_, request.id(), &Request::id) == 0) {
+    if (requests_.size() == kMostRequests) requests_.pop_front();
+    requests_.push_back({request.id(), repairer_.request_scrub()});
+  }
+  proto::ScrubState state;
+  state.set_done(repairer_.has_scrubbed(std::ranges::find(requests_, request.id(), &Request::id)->pass));
+  state.set_mending(repairer_.unmended() - repairer_.unmendable());
+  state.set_unmendable(repairer_.unmendable());
+  return state;
+}
+
+Result<proto::CopyState> Scrubber::examine(Call& call, const proto::CopyQuery& query) {
+  WICK_TRY(context_.keys.require_server(call.capability));
+  // The caller has many more to ask about, so it is not kept waiting.
+  if (!holdings_.chunk_store().is_open()) return fail(Code::unavailable);
+  const BlobId blob = WICK_TRY(fixed_field<BlobId>(query.blob()));
+  const bool sealed = WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob)).has_value();
+  proto::CopyState copy;
+  if (repairer_.is_damaged(blob)) copy.set_state(proto::CopyState::DAMAGED);
+  if (!sealed || repairer_.is_unmendable(blob)) copy.set_state(proto::CopyState::LACKING);
+  return copy;
+}
+
+}  // namespace wick::files

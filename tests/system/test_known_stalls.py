@@ -1,0 +1,22 @@
+"""Stalls that are the price of safety. journal/bugs has the argument for each."""
+
+from cluster import ClusterTest, eventually, known_bug
+from failing_disks import SERVERS, FailingDiskTest, spoil
+
+
+class ThreeServers(ClusterTest):
+    @known_bug("with three servers, restarting one while another is down stalls every group")
+    def test_one_restarts_beside_a_dead_one(self) -> None:
+        self.cluster.run("fault", "kill", "s2")
+        self.cluster.run("node", "stop", "s1")
+        self.cluster.run("node", "start", "s1", "--timeout", 3, status=None)
+        self.cluster.run("mkdir", "/made", "--timeout", 3)
+
+
+class BadSectors(FailingDiskTest):
+    @known_bug("bad sectors in most servers' stores stall the groups until an operator acts")
+    def test_two_stores_of_three_are_made_again_from_the_third(self) -> None:
+        for name in SERVERS[:2]:
+            spoil(self.table(name))
+        self.launch()
+        eventually(lambda: len(self.set_aside()) == 2, 15, "the end of the wait for the two stores")
