@@ -6,7 +6,7 @@
 from the lost changes opened files and homes that were made later.
 
 **Cause.** Files, directories, accounts and jobs are numbered by counters in their group's state, which had gone back.
-So had the job queue's reign, from which fences are numbered.
+So had the job queue's reign, from which fences are numbered, and the roster's version and its servers' numbers.
 
 **Fix.** A leader that is elected while it or one of its voters has given up on a voter opens its term with a *skip* of
 one to two billion. The group keeps the total, and each of those counters starts beyond it. The size is random, so a

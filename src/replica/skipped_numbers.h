@@ -12,4 +12,7 @@ inline constexpr std::string_view kSkippedNumbersKey = "+";  // No machine has k
 // It changes only with the first entry of a leader's term.
 inline uint64_t skipped_numbers(View& view) { return number_at(view, kSkippedNumbersKey); }
 
+// The same total for things of which there are few. Each skip raises it by a thousand or more.
+constexpr uint64_t in_small_steps(uint64_t skipped) { return skipped >> 20; }
+
 }  // namespace wick

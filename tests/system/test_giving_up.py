@@ -1,6 +1,8 @@
 """After `--give-up-on`, a group that has gone back in time uses no number a second time."""
 
 import itertools
+import os
+import tomllib
 
 from cluster import Cluster, ClusterTest, eventually
 
@@ -57,6 +59,29 @@ class GoingBack(ClusterTest):
         root = cluster.json("stat", "/")["capability"]
         for user, status in (("ann", 1), ("bob", 1), ("cyd", 0)):
             cluster.run("ls", root, env={"WICK_LOGIN": str(cluster.scratch / f"{user}.toml")}, status=status)
+
+    def test_a_client_that_knew_a_lost_server_uses_the_new_ones(self) -> None:
+        cluster = self.new_cluster().up()
+        host, port = cluster.nodes()["s2"]["address"].split(":")
+
+        def join(number: int) -> Cluster:
+            machine = self.new_cluster()
+            ticket = machine.scratch / "ticket"
+            cluster.run("ticket", "server", f"s{number}", ticket)
+            machine.run("join", ticket, "--address", f"{host.rpartition('.')[0]}.{200 + number}:{port}")
+            return machine
+
+        def number_of(machine: Cluster) -> int:
+            return tomllib.loads(next(machine.dir.glob("nodes/*/node.toml")).read_text())["id"]
+
+        with wick.connect(cluster.dir) as system:
+            cluster.run("node", "stop", "s2")
+            lost = join(3)
+            system.save("/early", os.urandom(100_000))
+            lost.run("down")
+            self.give_up(cluster, "s2")
+            self.assertGreater(number_of(join(4)), number_of(lost))
+            system.save("/late", os.urandom(100_000))
 
     def test_later_links_between_groups_are_counted(self) -> None:
         cluster = self.new_cluster().up(servers=4)

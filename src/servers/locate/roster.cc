@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/locate/cluster_map.h"
+#include "replica/skipped_numbers.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -18,6 +19,13 @@ void store(Transaction& transaction, proto::ClusterMap& map) {
   map.set_version(map.version() + 1);
   map.clear_group_leaders();
   transaction.put(kRosterKey, map.SerializeAsString());
+}
+
+// Nodes may hold a later roster than this group, if it has gone back in time. A server that does may yet
+// bring that back, so versions skip only when an operator makes a change.
+void store_change(Transaction& transaction, proto::ClusterMap& map) {
+  map.set_version(std::max(map.version(), skipped_numbers(transaction)));
+  store(transaction, map);
 }
 
 std::string founders_key(GroupId group) { return "f" + big_endian(group); }
@@ -50,11 +58,12 @@ Result<ServerRecord> add_server(Transaction& transaction, ServerRecord server) {
   }
   if (map.servers_size() >= kMostServers)
     return fail(Code::too_large, "a cluster can list at most 256 servers");
-  server.set_id(std::ranges::max(map.servers(), {}, &ServerRecord::id).id() + 1);
+  const ServerId last = std::ranges::max(map.servers(), {}, &ServerRecord::id).id();
+  server.set_id(std::max<ServerId>(last, in_small_steps(skipped_numbers(transaction))) + 1);
   server.set_state(ServerRecord::ACTIVE);
   server.clear_address_version();
   *map.add_servers() = server;
-  store(transaction, map);
+  store_change(transaction, map);
   return server;
 }
 
@@ -67,7 +76,7 @@ Result<ServerRecord> set_server_state(Transaction& transaction, const ServerReco
   if (std::ranges::count(map.servers(), ServerRecord::ACTIVE, &ServerRecord::state) < kFewestServers) {
     return fail(Code::invalid, "a cluster needs three active servers; add another first");
   }
-  store(transaction, map);
+  store_change(transaction, map);
   return *server;
 }
 

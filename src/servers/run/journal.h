@@ -12,6 +12,7 @@
 
 #include "protocol/record.h"
 #include "replica/group.h"
+#include "replica/skipped_numbers.h"
 #include "servers/run/records.pb.h"
 #include "servers/run/work_budget.h"
 
@@ -38,8 +39,8 @@ class Journal {
   // From here on no command of an earlier reign can take effect.
   Result<void> begin_reign();
   // It is higher than any earlier one, even one that the group has lost.
-  uint64_t reign() const { return reign_ + skipped_ / kNumbersPerReign; }
-  uint64_t skipped() const { return skipped_; }  // See skipped_numbers.h.
+  uint64_t reign() const { return reign_ + in_small_steps(skipped_); }
+  uint64_t skipped() const { return skipped_; }
   // Log time, carried on from the start of the reign.
   Duration time() const { return loop_.now() - time_zero_; }
 
@@ -108,7 +109,6 @@ class Journal {
   Group& group_;
   const JournalMachine& machine_;
   int64_t& commands_;
-  static constexpr uint64_t kNumbersPerReign = 1 << 20;
   uint64_t reign_ = 0;
   uint64_t skipped_ = 0;
   Instant time_zero_;
