@@ -164,6 +164,8 @@ TEST(ChangingRoster, NoSaveFailsOrIsLost) {
       Operator admin(cluster);
       for (uint64_t step = 1; step <= 12; ++step) {
         OpenDraft shorter(cluster, step);
+        // The change may come while the chunks are on their way, or after they have arrived.
+        loop.sleep_for(loop.random_below(2) == 0 ? 0s : 2s);
         const std::string victim =
             admin.present()[loop.random_below(std::min<size_t>(admin.present().size(), 2))];
         const uint64_t choice = loop.random_below(admin.present().size() > 3 ? 8 : 4);
@@ -194,6 +196,8 @@ TEST(ChangingRoster, ADraftOutlivesTheDisksOfAllItsServers) {
   SimCluster cluster(1);
   cluster.run([&] {
     OpenDraft draft(cluster, 1);
+    cluster.loop().sleep_for(2s);
+    ASSERT_GT(volume_bytes(cluster), 2 * 18 * kChunk);
     Operator admin(cluster);
     for (const std::string& name : admin.present()) admin.restart(name, true);
     const Result<Saved> saved = draft.finish();
