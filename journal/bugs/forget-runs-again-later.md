@@ -17,4 +17,5 @@ reference's number is never used again; a late `Lock`, `Fetch`, `Hold` or `Claim
 
 **Cost.** One more round trip for a name or directory that has history. Each version in history stores a log index.
 
-**Test.** `Forget` in `tests/directory/removals_test.cc`.
+**Test.** `Forget` in `tests/directory/removals_test.cc`, and `tests/system/test_late_forget.py`. The simulator cannot stage
+the late copy, since its delays keep packets in order.

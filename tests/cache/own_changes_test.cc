@@ -7,14 +7,17 @@ namespace {
 
 TEST(OwnChanges, AResultIsNotKeptUnderALeaseThatBeganAfterALaterChange) {
   with_names([](SimCluster& cluster, NameSpace& other) {
-    const Capability directory = other.make("/d");
+    const Capability directory = other.make("/a/b/d");
+    const Capability neighbour = other.make("/a/b/e");
     cluster.on("w0", [&](Client& client) {
       NameCache& cache = client.session.name_cache();
+      // A first lease from the group would empty the cache, and so hide the mistake.
+      must(cache.list_page(client, neighbour, {}));
       TouchedName touched{directory, "f"};
       must(cache.change(client, {&touched, 1}, [&](uint64_t) -> Result<void> {
         // All this happens while the reply is on its way.
-        touched.afterwards = must(other.put("/d/f", "own"));
-        must(other.put("/d/f", "newer"));
+        touched.afterwards = must(other.put("/a/b/d/f", "own"));
+        must(other.put("/a/b/d/f", "newer"));
         must(cache.list_page(client, directory, {}));
         return {};
       }));

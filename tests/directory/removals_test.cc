@@ -3,6 +3,7 @@
 
 #include "directory/name_space.h"
 #include "protocol/directory.wick.h"
+#include "servers/directory/records.pb.h"
 
 namespace wick::test {
 namespace {
@@ -60,6 +61,51 @@ TEST(Removals, ATreeComesBackWithItsLastNames) {
   });
 }
 
+TEST(Removals, ADirectoryThatAColleagueMovedComesBackWhereItWent) {
+  with_names([](SimCluster&, NameSpace& names) {
+    const Capability shared = names.restricted(names.make("/show"), kRead | kWrite);
+    for (const char* path : {"/show/shot", "/show/done"}) names.make(path);
+    must(names.rename({shared, {"shot"}}, {shared, {"done", "shot"}}));
+    must(names.remove_tree(names.at("/show")));
+    EXPECT_OK(names.restore_tree(names.at("/show")));
+    EXPECT_THAT(names.names_in(names.at("/show")), ElementsAre("done"));
+    EXPECT_THAT(names.names_in(names.at("/show/done")), ElementsAre("shot"));
+  });
+}
+
+// With the command that 0.1.0 wrote, which does not say which entry goes with the directory.
+void remove_in_format_2(SimCluster& cluster, const Capability& parent, const Entry& home) {
+  stored::DirectoryCommand command;
+  command.set_format(2);
+  stored::Step& retire = *command.mutable_perform()->add_steps();
+  retire.set_object(home.capability.object);
+  retire.set_retire(false);
+  stored::Step& remove = *command.mutable_perform()->add_steps();
+  remove.set_object(parent.object);
+  remove.set_name(home.name);
+  remove.set_planned(home.version);
+  remove.mutable_remove();
+  const std::string leader = cluster.leader(group_holding(parent));
+  cluster.on(leader, [&](Client&) {
+    Group& group = cluster.server(leader)->context().replicas.group(group_holding(parent));
+    must(group.commit(MachineId::directory, command.SerializeAsString(), {}));
+  });
+}
+
+TEST(Removals, TheLastOneIsFoundInWhatTheFirstReleaseStored) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability parent = names.make("/a/b/c");
+    remove_in_format_2(cluster, parent, must(names.mkdir({parent, {"draft"}})));
+    must(names.restore({parent, {"draft"}}));
+    remove_in_format_2(cluster, parent, must(names.rename({parent, {"draft"}}, {parent, {"final"}})));
+    EXPECT_CODE(names.restore({parent, {"draft"}}), Code::exists);
+    must(names.forget({parent, {"draft"}}));
+    cluster.loop().sleep_for(5min);
+    EXPECT_EQ(must(names.restore_tree({parent})), 1);
+    EXPECT_THAT(names.names_in({parent}), ElementsAre("final"));
+  });
+}
+
 TEST(Removals, AnyRemovalUnderTheLastNameBringsTheDirectoryBack) {
   with_names([](SimCluster&, NameSpace& names) {
     names.make("/d");
@@ -79,35 +125,6 @@ TEST(Removals, ALinkThatIsRenamedOverItsHomeLeavesTheDirectory) {
     EXPECT_CODE(names.lookup(names.at("/link")), Code::not_found);
     EXPECT_OK(names.put("/a/home/x", "1"));
   });
-}
-
-TEST(Forget, ACopyThatArrivesLateSparesNewerHistory) {
-  for (const Duration timeout : {Duration(30s), Duration(1s)}) {
-    with_names([&](SimCluster& cluster, NameSpace& names) {
-      const Target file{names.make("/d"), {"f"}};
-      must(names.write(file, "old"));
-      must(names.unlink(file));
-      Client forgetter = cluster.client();
-      forgetter.timeout = timeout;
-      const Duration usual = std::exchange(cluster.world().network().delay, 9s);
-      Threads weather(cluster.loop());
-      weather.spawn([&] {
-        cluster.loop().sleep_for(10ms);
-        cluster.world().network().delay = usual;
-        // Only the slow copy of the call is left, since its channel gets no answer.
-        cluster.world().network().loss = 1;
-        cluster.loop().sleep_for(5500ms);
-        cluster.world().network().loss = 0;
-      });
-      std::ignore = Names(forgetter).forget(file);
-      weather.join();
-      must(names.write(file, "new"));
-      must(names.unlink(file));
-      cluster.loop().sleep_for(20s);
-      EXPECT_OK(names.restore(file));
-      EXPECT_EQ(names.read(file).value_or(""), "new");
-    });
-  }
 }
 
 TEST(Forget, ItEndsOnlyWhatHadEndedWhenItBegan) {

@@ -131,13 +131,19 @@ TEST(Seal, VersionsRiseInATreeThatIsSealedAgainWhateverTheWallClocksSay) {
     names.make("/work/maps");
     must(names.put("/work/maps/z", "1"));
     names.make("/published");
-    cluster.machine("s1").jump_wall_clock(1h);
+    const std::string own = cluster.leader(group_holding(names.get("/published").capability));
     uint64_t version = 0;
     for (int round = 0; round < 12; ++round) {
+      cluster.machine(own == "s1" ? "s2" : "s1").jump_wall_clock(1h);
       must(names.seal(names.at("/work"), names.at("/published/latest")));
       EXPECT_GT(names.get("/published/latest/maps/z").version, version);
       version = names.get("/published/latest/maps/z").version;
-      must(names.remove_tree(names.at("/published/latest")));
+      const Target latest = names.at("/published/latest");
+      if (round % 2 == 0) {
+        must(names.remove_tree(latest));
+      } else {
+        must(names.rename(latest, names.at("/published/" + std::to_string(round))));
+      }
     }
   });
 }

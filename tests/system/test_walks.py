@@ -237,6 +237,23 @@ class Faults(ClusterTest):
         self.assertEqual(names_in(cluster.run("export", "/shot", status=1).stdout)[1:],
                          [f"./{n}" for n in sound])
 
+    def test_a_file_that_is_damaged_in_the_middle_does_not_end_a_backup(self):
+        cluster = self.new_cluster().up()
+        data = os.urandom(3 << 20)
+        cluster.run("mkdir", "/shot")
+        for name, content in (("damaged", data), ("sound", b"1")):
+            cluster.run("put", "-", f"/shot/{name}", input=content)
+        cluster.run("down")
+        middle = data[2 << 20:][:64]
+        for volume in cluster.dir.glob("nodes/*/data/volumes/[0-9a-f]*"):
+            with open(volume, "r+b") as file:
+                if (place := file.read().find(middle)) >= 0:
+                    os.pwrite(file.fileno(), bytes(64), place)
+        cluster.run("up")
+        done = cluster.run("export", "/shot", status=1)
+        self.assertIn(b"./damaged: ", done.stderr)
+        self.assertEqual(names_in(done.stdout), [".", "./sound"])
+
     def test_a_file_that_is_refused_at_its_close_fails_the_command(self):
         source = self.new_cluster().up()
         source.run("mkdir", "/tree")

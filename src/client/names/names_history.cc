@@ -11,6 +11,7 @@ namespace {
 struct Version : PastEntry {
   Instant asked;
   Duration age;  // As the server had it, some time after it was asked.
+  bool moved = false;
 };
 
 // With no name, the history of all the directory's names.
@@ -28,7 +29,8 @@ Result<void> each_version(const Client& client, const Capability& directory, con
       request.set_after_version(entry.version);
       WICK_TRY(visit({{std::move(entry), version.ended(), version.removed(), version.unfinished()},
                       asked,
-                      std::max<Duration>(Duration(version.age()), 0s)}));
+                      std::max<Duration>(Duration(version.age()), 0s),
+                      version.moved()}));
     }
     if (!reply.more() || reply.versions().empty()) return {};
   }
@@ -87,7 +89,8 @@ class TreeRestorer {
   }
 
   Result<void> bring_back(const Branch& branch, const Version& past) {
-    if (!past.removed || !is_recent(past)) return {};
+    // A directory has one home, so bringing back one that was moved would take it from its later name.
+    if (!past.removed || (past.moved && past.entry.home) || !is_recent(past)) return {};
     WICK_TRY(require_rights(branch.directory(), kWrite));
     const NameChange change{past.entry.name, NameChange::Restore{past.entry.version}, {.if_version = 0}};
     const auto result = progress_.note(names_.change(branch.directory(), {&change, 1}));
