@@ -18,8 +18,9 @@ inline constexpr uint64_t kFirstOwnObject = uint64_t{1} << 63;
 inline constexpr Duration kPulseInterval = 2s;
 inline constexpr Duration kInputPulse = 5s;
 inline constexpr Duration kLongestInputWait = 30s;
-// A service that has found an attempt running may take its calls for this long from when it asked.
-inline constexpr Duration kAttemptLease = 250ms;
+// Whoever has found an attempt running may act for it for this long from when they asked. The run service
+// waits as long before it records an ending that leaves calls in doubt.
+inline constexpr Duration kAttemptLease = 1s;
 inline constexpr uint32_t kMaxSlots = 4096;
 
 // For each of a process's two streams.

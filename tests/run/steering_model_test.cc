@@ -54,21 +54,25 @@ class Model {
     return open ? proto::WAITING : proto::RUNNING;
   }
 
-  // With `redone`, what was made from the open tasks of that job is queued again.
-  void settle(std::optional<size_t> redone = {}) {
-    std::set<size_t> reached;
+  // With `redone`, what was made from the open tasks among those frames of that job is queued again.
+  void settle(std::optional<size_t> redone = {}, Chunk frames = {}) {
+    std::multimap<size_t, Chunk> reached;
     for (size_t index = 0; index < jobs.size(); ++index) {
       ModelJob& job = jobs[index];
       if (job.destroyed) continue;
-      const auto is_reached = [&](size_t parent) { return reached.contains(parent); };
-      const bool stale =
-          std::ranges::any_of(job.after, is_reached) || std::ranges::any_of(job.after_frames, is_reached);
-      if (stale || index == redone) reached.insert(index);
       for (ModelTask& task : job.tasks) {
+        const bool stale = std::ranges::any_of(reached, [&](const auto& each) {
+          return std::ranges::count(job.after, each.first) > 0 ||
+                 (std::ranges::count(job.after_frames, each.first) > 0 && overlap(each.second, task.frames));
+        });
         const Progress next = due(job, task);
         const bool has_run =
             task.state == proto::RUNNING || task.state == proto::SUCCEEDED || task.state == proto::FAILED;
-        if (stale && has_run && next == proto::WAITING) task.state = next;
+        if (stale && next == proto::WAITING && (has_run || task.state == proto::CANCELLED)) task.state = next;
+        if (index == redone ? is_open(task) && overlap(task.frames, frames)
+                            : stale && task.state == proto::WAITING && next != proto::CANCELLED) {
+          reached.emplace(index, task.frames);
+        }
         if (task.state != proto::WAITING && task.state != proto::CANCELLED) continue;
         task.state = next;
         if (next == proto::RUNNING) ++task.attempts;
@@ -195,7 +199,7 @@ class Wrangler {
                           change.dependants() ? "with dependants" : "");
     proto::RunStub stub(studio_.cluster.client().session.kernel());
     EXPECT_EQ(must(stub.change(job.capability, change, {studio_.now() + 30s})).tasks(), changed) << story_;
-    model_.settle(change.dependants() && changed > 0 ? std::optional(index) : std::nullopt);
+    model_.settle(change.dependants() && changed > 0 ? std::optional(index) : std::nullopt, frames);
   }
 
   void destroy(size_t index) {

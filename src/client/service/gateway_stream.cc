@@ -69,6 +69,13 @@ Result<std::string> GatewayStream::read_payload(const Header& header) {
   return payload;
 }
 
+Result<void> GatewayStream::skip_payload(const Header& header) {
+  std::string scrap(std::min<size_t>(header.size, 64 << 10), '\0');
+  for (size_t left = header.size; left > 0;)
+    left -= WICK_TRY(receive(scrap.data(), std::min(left, scrap.size()), 0));
+  return {};
+}
+
 Result<void> GatewayStream::write(std::string_view words, std::string_view payload) {
   const std::string line = fmt::format("{} {}\n", words, payload.size());
   for (std::string_view rest : {std::string_view(line), payload}) {

@@ -28,6 +28,7 @@ class GatewayStream {
   // These block. After an error the stream is of no more use.
   Result<Header> read_header();
   Result<std::string> read_payload(const Header& header);
+  Result<void> skip_payload(const Header& header);
   Result<void> write(std::string_view words, std::string_view payload = {});
   // `ok` with the bytes, or `error` with the code and the message.
   Result<void> write_outcome(const Result<Bytes>& outcome);

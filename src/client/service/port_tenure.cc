@@ -1,6 +1,8 @@
 #include "client/service/port_tenure.h"
 
+#include "client/service/running_attempts.h"
 #include "protocol/outage.h"
+#include "protocol/retry.h"
 #include "protocol/safety_times.h"
 
 namespace wick {
@@ -22,11 +24,25 @@ PortTenure::PortTenure(const Client& client, proto::PortProof proof)
   *tenure_.mutable_proof() = std::move(proof);
 }
 
-Result<void> PortTenure::take() {
+// An attempt that has been given up must not take the port from its own successor.
+Result<proto::TenureState> PortTenure::enlist() {
   proto::Registration registration;
   *registration.mutable_proof() = tenure_.proof();
-  tenure_.set_epoch(
-      WICK_TRY(locate_.enlist(client_.login.run_pass, registration, {client_.deadline()})).epoch());
+  const Instant deadline = client_.deadline();
+  if (!client_.login.fence) return locate_.enlist(client_.login.run_pass, registration, {deadline});
+  Loop& loop = client_.session.loop();
+  RunningAttempts attempts(client_);
+  return retry(
+      {loop, kAskAboutPredecessorEvery},
+      [&]() -> Result<proto::TenureState> {
+        const Instant lease_ends = WICK_TRY(attempts.lease(client_.login.fence->epoch, deadline));
+        return locate_.enlist(client_.login.run_pass, registration, {lease_ends});
+      },
+      [&](const Error& error) { return is_outage(error) && loop.now() < deadline; });
+}
+
+Result<void> PortTenure::take() {
+  tenure_.set_epoch(WICK_TRY(enlist()).epoch());
   predecessor_ends_ = client_.session.loop().now() + kPortLease;
   for (uint64_t first = 0;;) {
     const proto::GenerationPage found = WICK_TRY(page(first, 0));

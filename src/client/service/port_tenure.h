@@ -44,6 +44,7 @@ class PortTenure final : public Generations {
   Result<void> destroy(uint64_t object, uint64_t from) override;
 
  private:
+  Result<proto::TenureState> enlist();
   Result<proto::GenerationPage> page(uint64_t first_object, uint32_t limit);
   Result<void> set(uint64_t object, uint64_t from, uint64_t to);
 

@@ -6,9 +6,12 @@
 #include "client/locate/locator.h"
 #include "client/service/calls_for_jobs.h"
 #include "client/service/port_tenure.h"
+#include "client/service/running_attempts.h"
+#include "platform/encoding.h"
 #include "protocol/keep_alive.h"
 #include "protocol/outage.h"
 #include "protocol/port_proof.h"
+#include "protocol/process_objects.h"
 #include "protocol/visitor_pass.h"
 
 namespace wick {
@@ -22,13 +25,25 @@ constexpr Duration kVerdictUpkeepPeriod = 50ms;
 constexpr Duration kLingerAfterReply = 300ms;
 constexpr Duration kLookAtRepliesEvery = 10ms;
 
+struct Caller {
+  Capability pass;
+  uint64_t epoch = 0;  // Of a job's attempt.
+};
+
 // A processor shows its own pass to no user's service. It puts its job's in the body, which a call to a
-// handler does not otherwise use.
-Result<Capability> pass_shown_by(const Call& call) {
-  if (call.pass) return *call.pass;
-  if (call.operation <= UINT16_MAX && !call.message.body.empty())
-    return Capability::from_wire(call.message.body);
-  return fail(Code::bad_capability, "the call shows no login of this cluster");
+// handler does not otherwise use. An attempt's epoch follows it.
+Result<Caller> caller_of(const Call& call) {
+  if (call.pass) return Caller{*call.pass};
+  std::string_view body = call.message.body;
+  if (call.operation > UINT16_MAX || body.size() < Capability::kWireSize)
+    return fail(Code::bad_capability, "the call shows no login of this cluster");
+  const Capability pass = WICK_TRY(Capability::from_wire(body.substr(0, Capability::kWireSize)));
+  body.remove_prefix(Capability::kWireSize);
+  return Caller{pass, take_big_endian<uint64_t>(body).value_or(0)};
+}
+
+std::unexpected<Error> busy_if_silence(const Error& error) {
+  return is_silence(error) ? fail(Code::busy) : fail(error);
 }
 
 Result<Bytes> send_to_handler(Kernel& kernel, const Capability& capability, uint16_t operation,
@@ -55,7 +70,7 @@ class Turns {
 
 class HandlerService final : public Service {
  public:
-  HandlerService(Loop& loop, const UserService& host, Turns& turns, UserService::Handler handler)
+  HandlerService(Loop& loop, UserService& host, Turns& turns, UserService::Handler handler)
       : Service(host.mint()), loop_(loop), host_(host), handler_(std::move(handler)), turns_(turns) {}
 
   uint16_t number() const override { return 0; }
@@ -65,10 +80,11 @@ class HandlerService final : public Service {
     const Semaphore::Held turn = turns_.take();
     if (turns_.are_over()) return fail(Code::not_here);
     if (!call.server->listener().is_awaited(call)) return fail(Code::busy);
+    const Instant start_by = WICK_TRY(host_.start_by(call));
     WICK_TRY(admit(call, 0));
     Result<Bytes> reply = fail(Code::busy);
     loop_.offload([&] {
-      if (host_.may_serve())
+      if (host_.may_serve() && loop_.now() < start_by)
         reply = handler_(call.object(), call.capability.rights, call.operation, call.message.bulk);
     });
     if (reply && reply->size() > kMaxPayloadSize) {
@@ -78,7 +94,7 @@ class HandlerService final : public Service {
   }
 
   Loop& loop_;
-  const UserService& host_;
+  UserService& host_;
   UserService::Handler handler_;
   Turns& turns_;
 };
@@ -90,6 +106,7 @@ class LeasedService final : public UserService {
         key_(key),
         mint_(mint_secret),
         tenure_(client, std::move(proof)),
+        attempts_(client),
         turns_(session_.loop()),
         progress_(session_.loop()) {}
 
@@ -140,6 +157,13 @@ class LeasedService final : public UserService {
   Duration lease_left() const override { return tenure_.left(); }
   bool may_serve() const override { return tenure_.held(); }
 
+  Result<Instant> start_by(const Call& call) override {
+    const uint64_t epoch = WICK_TRY(caller_of(call)).epoch;
+    if (epoch == 0) return kNever;
+    const Result<Instant> lease = attempts_.lease(epoch, session_.loop().now() + kAttemptLease);
+    return lease ? lease : busy_if_silence(lease.error());
+  }
+
  private:
   void finish(Result<void> outcome) {
     if (!outcome_) outcome_ = std::move(outcome);
@@ -156,8 +180,10 @@ class LeasedService final : public UserService {
   }
 
   Result<void> check_caller(const Call& call) {
-    return session_.permits().check_visitor(WICK_TRY(pass_shown_by(call)), key_.port,
-                                            session_.loop().now() + kLeasePatience);
+    WICK_TRY(session_.permits().check_visitor(WICK_TRY(caller_of(call)).pass, key_.port,
+                                              session_.loop().now() + kLeasePatience));
+    WICK_TRY(start_by(call));
+    return {};
   }
 
   Result<Message> guard(Call& call, const Server::Proceed& run) {
@@ -172,7 +198,7 @@ class LeasedService final : public UserService {
     }
     const Result<void> admitted = check_caller(call);
     if (!tenure_.held()) return fail(Code::not_here);
-    if (!admitted) return is_silence(admitted.error()) ? fail(Code::busy) : fail(admitted.error());
+    if (!admitted) return busy_if_silence(admitted.error());
     Result<Message> reply = run(call);
     last_reply_ = session_.loop().now();
     return reply;
@@ -182,6 +208,7 @@ class LeasedService final : public UserService {
   PortKey key_;
   Mint mint_;
   PortTenure tenure_;
+  RunningAttempts attempts_;
   Turns turns_;
   bool started_ = false;
   Instant last_reply_ = Instant::min();
@@ -209,8 +236,9 @@ Result<Bytes> call_handler_for_job(const Client& job, const Capability& capabili
   const std::optional<Capability> pass = visitor_pass(job.login.file_pass, capability.port);
   if (!pass) return fail(Code::bad_capability, "the job's login is not valid");
   WICK_TRY(pass_output_gate(job, deadline));
-  return send_to_handler(job.session.kernel(), capability, operation, {pass->wire(), std::move(payload)},
-                         deadline);
+  const std::string epoch = big_endian<uint64_t>(job.login.fence ? job.login.fence->epoch : 0);
+  return send_to_handler(job.session.kernel(), capability, operation,
+                         {pass->wire() + epoch, std::move(payload)}, deadline);
 }
 
 }  // namespace wick

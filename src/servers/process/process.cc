@@ -212,6 +212,7 @@ void Process::live() {
   Ending ending = run();
   running_ = false;
   exited_.notify_all();
+  if (order_.gateway) order_.gateway->conclude(ending);
   ending.set_input_read(sandbox_->input_read());
   ending.set_exited_us(age_in_microseconds());
   await_last_pass();

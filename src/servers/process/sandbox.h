@@ -67,6 +67,9 @@ class SegmentMemory {
 class Gateway {
  public:
   virtual ~Gateway() = default;
+
+  // For when the command has exited. No more calls are made, and the ending is told what became of the rest.
+  virtual void conclude(proto::Ending& /*ending*/) {}
 };
 
 class Sandboxes {

@@ -63,6 +63,7 @@ Result<void> Attempts::load() {
     Placement& inherited = *enter(record, job);
     inherited.stage = Stage::ordered;
     inherited.may_have_pieces = true;
+    inherited.lease_ends = loop_.now() + kAttemptLease;  // An earlier leader may have granted one.
   }));
   threads_.spawn([this] { fence_ended(); });
   for (const auto& [epoch, attempt] : attempts_) {
@@ -110,10 +111,23 @@ void Attempts::leave(Placement& attempt) {
   } else {
     limits_.give_back(job.record.uses());
   }
+  forget_victim(attempt.epoch());
   job.running.erase(attempt.task());
   jobs_.review(job, Span::of(attempt.task()));
   attempts_.erase(attempt.epoch());
   dispatch();
+}
+
+// One victim's slot is of no use until another has let go of its units, so all the room is kept until the
+// last has gone. Otherwise the first would start again, only to be stopped again.
+void Attempts::forget_victim(uint64_t epoch) {
+  for (auto& [rushed, epochs] : victims_) {
+    if (epochs.erase(epoch) == 0) continue;
+    if (!epochs.empty()) return;
+    for (auto& [id, processor] : pool_.all()) processor.cleared_for.erase(rushed);
+    victims_.erase(uint64_t{rushed});
+    return;
+  }
 }
 
 void Attempts::dispatch() {
@@ -129,16 +143,20 @@ void Attempts::dispatch() {
 void Attempts::preempt() {
   std::shared_ptr<Job> rushed;
   std::vector<uint64_t> victims;
+  KeptBack ahead;
   backlog_.offer_urgent([&](Job& job) {
+    if (loop_.now() < job.not_before) return Backlog::Answer::job_waits;
+    if (job.record.preempts()) victims = choose_victims(job, attempts_, pool_, limits_, ahead);
+    ahead.add(job, pool_, limits_);
     if (!job.record.preempts()) return Backlog::Answer::job_waits;
-    victims = choose_victims(job, attempts_, pool_, limits_);
     if (victims.empty()) return Backlog::Answer::lane_waits;
     rushed = jobs_.unfinished().at(job.id());
     return Backlog::Answer::taken;
   });
   for (const uint64_t epoch : victims) {
     attempts_.at(epoch)->record.set_preempted_for(rushed->id());
-    processor_of(*attempts_.at(epoch)).preempted.insert(epoch);
+    processor_of(*attempts_.at(epoch)).cleared_for.insert(rushed->id());
+    victims_[rushed->id()].insert(epoch);
     stop(epoch, proto::WAITING);
     ++loop_.counter("run_attempts_preempted_total");
   }
@@ -356,6 +374,8 @@ void Attempts::fence_ended() {
     std::ignore = retry({loop_, kPauseAfterFailure}, raise, any_error);
     loop_.counter("run_attempts_fenced_total") += std::ssize(batch);
     for (const std::shared_ptr<Placement>& attempt : batch) {
+      if (leaves_calls_in_doubt(attempt->ending()) && loop_.now() < attempt->lease_ends)
+        loop_.sleep_until(attempt->lease_ends);
       if (!journal_.pace()) return;
       record(*attempt);
     }

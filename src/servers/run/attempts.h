@@ -49,6 +49,7 @@ class Attempts {
   void place(const Scheduler::Choice& choice);
   std::shared_ptr<Placement> enter(stored::Placement record, const std::shared_ptr<Job>& job);
   void leave(Placement& attempt);
+  void forget_victim(uint64_t epoch);
   Processor& processor_of(const Placement& attempt) { return pool_.at(attempt.processor()); }
 
   Result<proto::Launch> describe(Placement& attempt);
@@ -71,6 +72,7 @@ class Attempts {
 
   uint64_t last_epoch_ = 0;
   Placements attempts_;
+  std::map<uint64_t, std::set<uint64_t>> victims_;  // The epochs that are being pre-empted, by rushed job.
   std::vector<std::shared_ptr<Placement>> to_fence_;
   Signal fence_needed_;
   Signal fenced_;

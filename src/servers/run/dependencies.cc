@@ -35,6 +35,20 @@ Prerequisites::Outcome Prerequisites::of(uint32_t task) const {
   return worst;
 }
 
+std::vector<uint32_t> Prerequisites::made_from(const StaleTasks& stale, Span slice) const {
+  const bool all = std::ranges::any_of(job_.parents, [&](const Job::Parent& parent) {
+    return !parent.frame_by_frame && stale.any(*parent.job, parent.job->tasks.all());
+  });
+  std::vector<uint32_t> tasks;
+  for (uint32_t task = slice.first; task < slice.end; ++task) {
+    const auto is_stale = [&](const Job* parent) {
+      return stale.any(*parent, parent->matching(job_, Span::of(task)));
+    };
+    if (all || std::ranges::any_of(by_frame_, is_stale)) tasks.push_back(task);
+  }
+  return tasks;
+}
+
 uint64_t review_slice(Job& job, Span& span) {
   using enum TaskTable::Readiness;
   const Prerequisites prerequisites(job);

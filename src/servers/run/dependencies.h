@@ -10,7 +10,7 @@
 // `Propagator` when tasks end, and `Steering` when a failure is taken back.
 #pragma once
 
-#include "servers/run/job.h"
+#include "servers/run/stale_tasks.h"
 
 namespace wick::run {
 
@@ -27,6 +27,8 @@ class Prerequisites {
   Outcome of(uint32_t task) const;
   // Of the `--after` parents alone.
   Outcome of_whole_parents() const { return whole_; }
+  // The tasks of the slice that have a stale prerequisite.
+  std::vector<uint32_t> made_from(const StaleTasks& stale, Span slice) const;
   // The cost of asking about one task, in the work budget's units.
   uint32_t cost() const { return 1 + static_cast<uint32_t>(by_frame_.size()); }
 

@@ -33,7 +33,13 @@ Progress judge_service(const Placement& attempt, Instant now) {
 
 }  // namespace
 
-bool needs_fence(const Ending& ending) { return !never_ran(ending) && !has_succeeded(ending); }
+bool needs_fence(const Ending& ending) {
+  return leaves_calls_in_doubt(ending) || (!never_ran(ending) && !has_succeeded(ending));
+}
+
+bool leaves_calls_in_doubt(const Ending& ending) {
+  return ending.cause() == Ending::LOST || ending.calls_in_doubt();
+}
 
 bool stands_alone(const Ending& ending) {
   return never_ran(ending) || ending.cause() == Ending::EXITED || ending.cause() == Ending::OUTPUT_MISSING;
@@ -44,6 +50,12 @@ Progress judge(Placement& attempt, Pool& pool, Instant now) {
   Processor& processor = pool.at(attempt.processor());
   const Ending& ending = attempt.ending();
   const bool success = has_succeeded(ending) && !job.record.service();
+  // Started again, it would take its port back.
+  if (job.record.service() && ending.replaced() && !has_ended(attempt.record.stop_as())) {
+    job.record.set_why("a newer instance of the service has taken its port");
+    job.record_changed = true;
+    return proto::KILLED;
+  }
   // A task that was stopped to be done again is requeued even if it succeeded. One that was pre-empted keeps
   // a success.
   if (attempt.record.requeue() && !(success && attempt.record.preempted_for() != 0)) return proto::WAITING;

@@ -8,6 +8,8 @@ namespace wick::run {
 // A command may fail because a change timed out, and that change may still be on its way. A processor reports
 // success only once every change has had its answer.
 bool needs_fence(const proto::Ending& ending);
+// Whether a call that it made may yet start at a user's service.
+bool leaves_calls_in_doubt(const proto::Ending& ending);
 // Whether a processor's own ending may replace LOST. It must say more, and must not have been caused by the
 // fence that the loss is raising.
 bool stands_alone(const proto::Ending& ending);

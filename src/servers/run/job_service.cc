@@ -131,6 +131,7 @@ Result<proto::Nothing> JobService::check_attempt(Call& call, const proto::Attemp
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::run_pass));
   const std::shared_ptr<Placement> attempt = farm->attempts.find(asked.epoch());
   const bool running = attempt && !attempt->has_ended();
+  if (running) attempt->lease_ends = context_.loop().now() + kAttemptLease;
   WICK_TRY(farm->journal.sync());
   if (!running) return fail(Code::fenced, "the attempt has been given up");
   return proto::Nothing{};

@@ -31,6 +31,7 @@ struct Placement {
   Instant since;            // On this leader's clock: when it was placed or taken over.
   uint64_t generation = 0;  // The generation that its processor has confirmed.
   bool may_have_pieces = false;
+  Instant lease_ends = Instant::min();  // Until then a user's service may start its calls.
 
   uint64_t epoch() const { return record.fence().epoch(); }
   uint64_t processor() const { return record.fence().processor(); }

@@ -13,7 +13,6 @@ namespace {
 
 constexpr uint32_t kStrikesToSetAside = 3;
 constexpr Duration kSetAsideFor = 10min;
-constexpr uint32_t kMaxServices = 16;  // On one processor.
 constexpr int kMaxTags = 64;
 
 }  // namespace
@@ -157,7 +156,7 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
 }
 
 void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need) {
-  processor.preempted.erase(processor.epochs.extract(slot).mapped());
+  processor.epochs.erase(slot);
   if (--processor.tasks_by_job.at(job) == 0) processor.tasks_by_job.erase(job);
   if (need.kind == Need::Kind::service) --processor.services;
   processor.reserved.cores -= need.cores;

@@ -12,6 +12,8 @@
 
 namespace wick::run {
 
+inline constexpr uint32_t kMaxServices = 16;  // On one processor.
+
 // What one attempt reserves.
 struct Need {
   // A service takes no slot, so that a full pool cannot keep it from moving.
@@ -29,10 +31,8 @@ struct Processor {
   std::map<uint32_t, uint64_t> epochs;  // The epoch of the attempt in each slot that is in use.
   std::map<uint64_t, uint32_t> tasks_by_job;
   uint32_t services = 0;
-  std::set<uint64_t>
-      // The epochs of pre-empted attempts. Until they have all gone, the room that they leave is kept for
-      // rushed jobs.
-      preempted;
+  // The jobs for which attempts here were pre-empted. While there are any, its room is kept for rushed jobs.
+  std::set<uint64_t> cleared_for;
   Need reserved;
   uint64_t last_used = 0;
 

@@ -45,9 +45,10 @@ struct Room {
 
 class Chooser {
  public:
-  Chooser(const Job& rushed, const Attempts::Placements& running)
+  Chooser(const Job& rushed, const Attempts::Placements& running, uint64_t held)
       : rushed_(rushed),
         running_(running),
+        held_(held),
         wanted_(std::min(rushed.tasks.ready_count(), kMostVictimsAtOnce)) {}
 
   // No task is stopped for units that the job has no place to use, nor for a place that it has no units for.
@@ -96,7 +97,9 @@ class Chooser {
     const Need need = need_of(rushed_);
     std::map<uint64_t, Room> rooms;
     for (const auto& [id, each] : pool.all()) {
-      if (each.state() != proto::ProcessorStatus::UP || !each.can_run(rushed_.record)) continue;
+      if (id == held_ || each.state() != proto::ProcessorStatus::UP || !each.can_run(rushed_.record))
+        continue;
+      if (need.kind == Need::Kind::service && each.services >= kMaxServices) continue;
       rooms[id] = {int64_t{each.boot().slots()} - each.slots_in_use(),
                    int64_t{each.boot().cores()} - each.reserved.cores,
                    __int128_t{each.boot().memory()} - each.reserved.memory};
@@ -128,6 +131,7 @@ class Chooser {
 
   const Job& rushed_;
   const Attempts::Placements& running_;
+  uint64_t held_;
   uint64_t wanted_;
   std::set<uint64_t> victims_;
 };
@@ -135,8 +139,16 @@ class Chooser {
 }  // namespace
 
 std::vector<uint64_t> choose_victims(const Job& rushed, const Attempts::Placements& running, Pool& pool,
-                                     const Limits& limits) {
-  return Chooser(rushed, running).choose(pool, limits);
+                                     const Limits& limits, const KeptBack& ahead) {
+  const auto is_awaited = [&](const proto::LimitUse& use) { return ahead.limits.contains(use.name()); };
+  if (std::ranges::any_of(rushed.record.uses(), is_awaited)) return {};
+  return Chooser(rushed, running, ahead.processor).choose(pool, limits);
+}
+
+void KeptBack::add(const Job& waiting, const Pool& pool, const Limits& counted) {
+  const proto::LimitUse* lacking = counted.lacking(waiting.record.uses());
+  if (lacking == nullptr && processor == 0) processor = waiting.held_processor;
+  if (lacking != nullptr && could_ever_start(waiting, pool, counted)) limits.insert(lacking->name());
 }
 
 }  // namespace wick::run

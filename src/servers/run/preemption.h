@@ -8,8 +8,16 @@
 
 namespace wick::run {
 
+// What the scheduler keeps for the jobs that wait ahead of a rushed one, which therefore cannot use it.
+struct KeptBack {
+  std::set<std::string_view> limits;
+  uint64_t processor = 0;
+
+  void add(const Job& waiting, const Pool& pool, const Limits& counted);
+};
+
 // Their epochs. Attempts that are already stopping count as room, so asking again chooses no more.
 std::vector<uint64_t> choose_victims(const Job& rushed, const Attempts::Placements& running, Pool& pool,
-                                     const Limits& limits);
+                                     const Limits& limits, const KeptBack& ahead);
 
 }  // namespace wick::run

@@ -12,11 +12,19 @@ constexpr uint32_t kDoubtfulAfter = 3;
 
 }  // namespace
 
+bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits) {
+  const auto attainable = [&](const proto::LimitUse& use) {
+    return limits.at(use.name()).count.value_or(UINT32_MAX) >= use.units();
+  };
+  return std::ranges::all_of(job.record.uses(), attainable) &&
+         pool.any_up([&](const Processor& each) { return each.can_run(job.record); });
+}
+
 // A warm cache only breaks ties, because sharing a processor while another idles costs more than a cold
 // start.
 Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   const auto fits = [&](const Processor& processor) {
-    if (!processor.preempted.empty() && job.record.rushed_at() == 0) return false;
+    if (!processor.cleared_for.empty() && job.record.rushed_at() == 0) return false;
     return processor.has_room(need_of(job)) && processor.can_run(job.record) && suits(processor);
   };
   Processor* idlest = pool_.idlest(fits);
@@ -120,14 +128,8 @@ uint64_t Scheduler::hold_for(Job& job) {
 bool Scheduler::lacks_units(const Job& job, std::set<std::string_view>& awaited) const {
   const Uses& uses = job.record.uses();
   if (const proto::LimitUse* lacking = limits_.lacking(uses)) {
-    const Limits::Limit& limit = limits_.at(lacking->name());
-    const auto attainable = [&](const proto::LimitUse& use) {
-      return limits_.at(use.name()).count.value_or(UINT32_MAX) >= use.units();
-    };
-    if (limit.free() > 0 && std::ranges::all_of(uses, attainable) &&
-        pool_.any_up([&](const Processor& each) { return each.can_run(job.record); })) {
+    if (limits_.at(lacking->name()).free() > 0 && could_ever_start(job, pool_, limits_))
       awaited.insert(lacking->name());
-    }
     return true;
   }
   return std::ranges::any_of(uses, [&](const proto::LimitUse& use) { return awaited.contains(use.name()); });
@@ -139,9 +141,15 @@ std::optional<Scheduler::Choice> Scheduler::next() {
   std::set<std::string_view> awaited;
   const auto take = [&](Job& job) {
     if (job.record.service() && loop_.now() < job.not_before) return Backlog::Answer::job_waits;
-    if (lacks_units(job, awaited)) return Backlog::Answer::lane_waits;
-    choice = choose(job, held);
+    const bool lacks = lacks_units(job, awaited);
+    if (!lacks) choice = choose(job, held);
     if (choice) return Backlog::Answer::taken;
+    // The units that its victims leave are kept for it, as their slots are.
+    const auto is_cleared = [&](const Processor& each) { return each.cleared_for.contains(job.id()); };
+    if (job.record.preempts() && !job.record.uses().empty() && pool_.any_up(is_cleared)) {
+      for (const proto::LimitUse& use : job.record.uses()) awaited.insert(use.name());
+    }
+    if (lacks) return Backlog::Answer::lane_waits;
     if (held == 0 && (job.record.cores() != 0 || job.record.memory() != 0)) held = hold_for(job);
     return job.tasks.first_after_failure() ? Backlog::Answer::job_waits : Backlog::Answer::lane_waits;
   };

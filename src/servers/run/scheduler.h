@@ -11,6 +11,9 @@
 
 namespace wick::run {
 
+// Whether it could start on the pool as it is, if nothing else ran.
+bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits);
+
 class Scheduler {
  public:
   struct Choice {

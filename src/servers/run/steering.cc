@@ -20,11 +20,14 @@ void queue_again(Job& job, uint32_t task) {
 
 }  // namespace
 
+bool Steering::Pass::names(const Job& job, uint32_t task) const {
+  if (frames.empty()) return true;
+  const auto [first, end] = overlapping(frames, job.chunks()[task]);
+  return first < end;
+}
+
 std::optional<Progress> Steering::Pass::outcome(const Job& job, uint32_t task) const {
-  if (!frames.empty()) {
-    const auto [first, end] = overlapping(frames, job.chunks()[task]);
-    if (first >= end) return std::nullopt;
-  }
+  if (!names(job, task)) return std::nullopt;
   const Progress state = job.tasks[task].state;
   const auto when = [](bool holds, Progress next) { return holds ? std::optional(next) : std::nullopt; };
   switch (order.action()) {
@@ -129,13 +132,30 @@ Result<void> Steering::carry_out(Job& job, Span rest) {
     WICK_TRY(journal_.pace());
     apply(job, pass, rest.take(kSlice));
   }
-  if (revives(order)) WICK_TRY(review_descendants(job));
+  if (!revives(order)) return {};
+  StaleTasks stale;
+  if (order.dependants()) WICK_TRY(find_stale(job, pass, stale));
+  WICK_TRY(review_descendants(job, stale));
+  if (stale.jobs() > kSlice) loop_.offload([&] { stale = {}; });
+  return {};
+}
+
+// The job starts no task meanwhile, so a new leader finds the same ones.
+Result<void> Steering::find_stale(const Job& job, const Pass& pass, StaleTasks& stale) {
+  for (Span rest = job.tasks.all(); !rest.empty();) {
+    WICK_TRY(journal_.pace());
+    const Span slice = rest.take(kSlice);
+    journal_.charge(slice.end - slice.first);
+    for (uint32_t task = slice.first; task < slice.end; ++task) {
+      if (pass.names(job, task) && !has_ended(job.tasks[task].state)) stale.add(job, task);
+    }
+  }
   return {};
 }
 
 // A parent's id is always lower than its child's, so in this order each is reviewed once, after its parents.
 // Jobs that do not change are passed through too: an earlier leader may have got only as far as them.
-Result<void> Steering::review_descendants(const Job& job) {
+Result<void> Steering::review_descendants(const Job& job, StaleTasks& stale) {
   std::set<uint64_t> pending;
   const auto note = [&](uint64_t child) { pending.insert(child); };
   WICK_TRY(jobs_.list_children(job, note));
@@ -144,13 +164,13 @@ Result<void> Steering::review_descendants(const Job& job) {
     const Result<std::shared_ptr<Job>> found = jobs_.find(pending.extract(pending.begin()).value());
     if (!found && found.error().code == Code::not_found) continue;
     const std::shared_ptr<Job> descendant = WICK_TRY(found);
-    WICK_TRY(review_descendant(*descendant, job.record.order()));
+    WICK_TRY(review_descendant(*descendant, job.record.order(), stale));
     WICK_TRY(jobs_.list_children(*descendant, note));
   }
   return {};
 }
 
-Result<void> Steering::review_descendant(Job& job, const Order& order) {
+Result<void> Steering::review_descendant(Job& job, const Order& order, StaleTasks& stale) {
   const bool redo = order.dependants() && (order.account() == 0 || order.account() == job.record.account());
   if (job.finished() && job.tasks.count(proto::CANCELLED) == 0 && !redo) return {};
   const Job::Parents parents = WICK_TRY(jobs_.find_parents(job.record));
@@ -160,21 +180,22 @@ Result<void> Steering::review_descendant(Job& job, const Order& order) {
     jobs_.amend(job, parents, [&] {
       const uint32_t first = rest.first;
       journal_.charge(review_slice(job, rest));
-      if (redo) redo_stale(job, {first, rest.first});
+      if (order.dependants()) follow_stale(job, {first, rest.first}, redo, stale);
     });
     attempts_.dispatch();
   }
   return {};
 }
 
-// Requeues the tasks that have run although a prerequisite is now unfinished, since they were made from what
-// is being done again.
-void Steering::redo_stale(Job& job, Span slice) {
+// A task that is left as it is passes nothing on, since what was made from it is still current.
+void Steering::follow_stale(Job& job, Span slice, bool redo, StaleTasks& stale) {
   const Prerequisites prerequisites(job);
-  for (uint32_t task = slice.first; task < slice.end; ++task) {
+  for (const uint32_t task : prerequisites.made_from(stale, slice)) {
     const Progress state = job.tasks[task].state;
     const bool has_run = state == proto::RUNNING || state == proto::SUCCEEDED || state == proto::FAILED;
-    if (!has_run || prerequisites.of(task).verdict != Verdict::pending) continue;
+    const bool again = redo && has_run && prerequisites.of(task).verdict == Verdict::pending;
+    if (again || state == proto::WAITING) stale.add(job, task);
+    if (!again) continue;
     if (state != proto::RUNNING) {
       queue_again(job, task);
       continue;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "servers/run/attempts.h"
+#include "servers/run/stale_tasks.h"
 
 namespace wick::run {
 
@@ -29,6 +30,7 @@ class Steering {
     const stored::Order& order;
     std::vector<Chunk> frames;
 
+    bool names(const Job& job, uint32_t task) const;
     // What the task becomes, if the order changes it.
     std::optional<Progress> outcome(const Job& job, uint32_t task) const;
   };
@@ -37,9 +39,10 @@ class Steering {
   void apply(Job& job, const Pass& pass, Span slice);
   void start_thread(const std::shared_ptr<Job>& job, Span rest);
   Result<void> carry_out(Job& job, Span rest);
-  Result<void> review_descendants(const Job& job);
-  Result<void> review_descendant(Job& job, const stored::Order& order);
-  void redo_stale(Job& job, Span slice);
+  Result<void> find_stale(const Job& job, const Pass& pass, StaleTasks& stale);
+  Result<void> review_descendants(const Job& job, StaleTasks& stale);
+  Result<void> review_descendant(Job& job, const stored::Order& order, StaleTasks& stale);
+  void follow_stale(Job& job, Span slice, bool redo, StaleTasks& stale);
   void end(Job& job);
 
   Loop& loop_;

@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <map>
+#include <set>
 
 #include "client/connect/text.h"
 #include "client/service/calls_for_jobs.h"
@@ -16,8 +17,10 @@
 namespace wick::process {
 namespace {
 
-// More wait in the socket's queue.
-constexpr size_t kMaxConnections = 64;
+// More are refused. Left in the socket's queue, they would wait with no regard to their timeouts.
+constexpr size_t kMaxConnections = 256;
+// More wait for a turn, since each may bring a large reply.
+constexpr size_t kMaxCalls = 64;
 constexpr size_t kMaxPorts = 8;
 constexpr Duration kPauseWithoutDescriptors = 100ms;
 
@@ -46,21 +49,32 @@ class LinuxGateway final : public Gateway {
     return {};
   }
 
+  void conclude(proto::Ending& ending) override {
+    concluded_ = true;
+    ending.set_calls_in_doubt(calls_in_doubt_ > 0);
+    ending.set_replaced(!taken_over_.empty());
+  }
+
  private:
   void accept_connections() {
-    for (;;) {
-      Semaphore::Held place = connections_.acquire();
+    for (;; loop_.yield()) {
       loop_.wait_readable(socket_.get());
       Descriptor accepted(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!accepted) {
         loop_.sleep_for(kPauseWithoutDescriptors);
         continue;
       }
-      threads_.spawn(
-          [this, place = std::move(place), stream = GatewayStream(loop_, std::move(accepted))]() mutable {
-            if (const Result<void> ended = converse(stream); !ended)
-              std::ignore = stream.write_outcome(fail(ended.error()));
-          });
+      GatewayStream stream(loop_, std::move(accepted));
+      Semaphore::Held place = connections_.try_acquire();
+      if (!place) {
+        std::ignore = stream.write_outcome(
+            fail(Code::no_space, fmt::format("a job can have {} calls in progress", kMaxConnections)));
+        continue;
+      }
+      threads_.spawn([this, place = std::move(place), stream = std::move(stream)]() mutable {
+        if (const Result<void> ended = converse(stream); !ended)
+          std::ignore = stream.write_outcome(fail(ended.error()));
+      });
     }
   }
 
@@ -69,11 +83,12 @@ class LinuxGateway final : public Gateway {
     for (;; loop_.yield()) {
       const Header header = WICK_TRY(stream.read_header());
       const std::vector<std::string>& words = header.words;
-      const Semaphore::Held memory = payload_bytes_.acquire(header.size);
-      std::string payload = WICK_TRY(stream.read_payload(header));
       if (words[0] == "call" && words.size() == 4) {
-        WICK_TRY(stream.write_outcome(call(words[1], words[2], words[3], std::move(payload))));
-      } else if (words[0] == "capability" && words.size() == 3) {
+        WICK_TRY(relay_call(header, stream));
+        continue;
+      }
+      WICK_TRY(stream.skip_payload(header));
+      if (words[0] == "capability" && words.size() == 3) {
         WICK_TRY(stream.write_outcome(capability(words[1], words[2])));
       } else if (words[0] == "serve" && words.size() == 2) {
         return serve(words[1], stream);
@@ -87,17 +102,35 @@ class LinuxGateway final : public Gateway {
     }
   }
 
-  Result<Bytes> call(std::string_view target, const std::string& operation_text,
-                     const std::string& milliseconds_text, std::string payload) {
+  Result<void> relay_call(const Header& header, GatewayStream& stream) {
+    uint32_t milliseconds = 0;
+    const Result<void> timed = read_number(header.words[3], milliseconds);
+    const Instant deadline = loop_.now() + milliseconds * 1ms;
+    const Semaphore::Held turn = calls_.acquire(1, deadline);
+    const Semaphore::Held memory = payload_bytes_.acquire(header.size, deadline);
+    if (!timed || !turn || !memory) {
+      WICK_TRY(stream.skip_payload(header));
+      return stream.write_outcome(
+          timed ? fail(Code::timeout, "the call was not sent, since the job has too many in progress")
+                : fail(timed.error()));
+    }
+    std::string payload = WICK_TRY(stream.read_payload(header));
+    return stream.write_outcome(call(header.words[1], header.words[2], std::move(payload), deadline));
+  }
+
+  Result<Bytes> call(std::string_view target, const std::string& operation_text, std::string payload,
+                     Instant deadline) {
     const Capability capability = WICK_TRY(Capability::parse(target));
     uint16_t operation = 0;
-    uint32_t milliseconds = 0;
     WICK_TRY(read_number(operation_text, operation));
-    WICK_TRY(read_number(milliseconds_text, milliseconds));
     if (std::ranges::count(callable_, capability.port) == 0)
       return fail(Code::denied, "the job was not given this service; submit it with --call");
-    return call_handler_for_job(client_, capability, operation, Bytes(std::move(payload)),
-                                loop_.now() + milliseconds * 1ms);
+    if (concluded_) return fail(Code::fenced, "the command has exited");
+    ++calls_in_doubt_;
+    Result<Bytes> reply =
+        call_handler_for_job(client_, capability, operation, Bytes(std::move(payload)), deadline);
+    if (reply || reply.error().code != Code::outcome_unknown) --calls_in_doubt_;
+    return reply;
   }
 
   Result<std::unique_ptr<UserService>> open(const std::string& key_text) const {
@@ -124,6 +157,7 @@ class LinuxGateway final : public Gateway {
     if (!services_.emplace(key, &service).second)
       return fail(Code::exists, "the job already serves that port");
     const Finally forget([&] { services_.erase(key); });
+    taken_over_.erase(key);
     WICK_TRY(stream.write("ok"));
     {
       Threads watcher(loop_);
@@ -131,7 +165,9 @@ class LinuxGateway final : public Gateway {
         std::ignore = stream.read_header();
         host->stop();
       });
-      WICK_TRY(host->serve(service));
+      const Result<void> served = host->serve(service);
+      if (!served && served.error().code == Code::version_conflict) taken_over_.insert(key);
+      WICK_TRY(served);
     }
     return stream.write("ok");
   }
@@ -143,7 +179,11 @@ class LinuxGateway final : public Gateway {
   std::vector<Port> callable_;
   Descriptor socket_;
   std::map<std::string, RelayedService*> services_;  // By key.
+  std::set<std::string> taken_over_;                 // The keys whose ports a newer instance has.
+  size_t calls_in_doubt_ = 0;                        // In progress, or ended with no known outcome.
+  bool concluded_ = false;
   Semaphore connections_{loop_, kMaxConnections};
+  Semaphore calls_{loop_, kMaxCalls};
   Semaphore payload_bytes_{loop_, 2 * kMaxPayloadSize};
   Threads threads_{loop_};
 };

@@ -40,15 +40,16 @@ Result<Message> RelayedService::dispatch(Call& call) {
   idle_.pop_front();
   ++at_work_;
   const Finally done([&] { --at_work_; });
-  // The capability may have been revoked during the wait.
-  if (const Result<void> admitted = admit(call, 0); !admitted) {
+  // During the wait the caller may have been given up, or the capability revoked.
+  const Result<Instant> latest = host_.start_by(call);
+  if (const Result<void> admitted = latest ? admit(call, 0) : fail(latest.error()); !admitted) {
     release(std::move(handler));
     return fail(admitted.error());
   }
 
   // The job may be paused before it reads this, so it checks the lease itself, just before it starts.
   const Duration now = since_boot();
-  const Duration start_by = now + host_.lease_left();
+  const Duration start_by = now + std::min(host_.lease_left(), *latest - loop_.now());
   const std::string rights = rights_text(call.capability.rights);
   const std::string words = fmt::format("request {} {} {} {}", call.object(), rights.empty() ? "-" : rights,
                                         call.operation, start_by.count());

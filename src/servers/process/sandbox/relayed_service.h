@@ -11,7 +11,7 @@ namespace wick::process {
 
 class RelayedService final : public Service {
  public:
-  RelayedService(Loop& loop, const UserService& host)
+  RelayedService(Loop& loop, UserService& host)
       : Service(host.mint()), loop_(loop), host_(host), freed_(loop) {}
 
   uint16_t number() const override { return 0; }
@@ -23,7 +23,7 @@ class RelayedService final : public Service {
   void release(GatewayStream handler);
 
   Loop& loop_;
-  const UserService& host_;
+  UserService& host_;
   std::deque<GatewayStream> idle_;
   size_t at_work_ = 0;
   Signal freed_;

@@ -1,0 +1,79 @@
+"""Jobs that call and serve through their processor's gateway."""
+
+import shutil
+import threading
+import unittest
+
+from cluster import BUILD, SANITIZED, ClusterTest, eventually
+
+import wick
+
+PYTHON = "/usr/bin/python3"  # The one that jobs see.
+
+SERVE = """
+import wick
+service = wick.Service(wick.connect(), "key")
+print(service.capability(), flush=True)
+service.serve(lambda *_: b"old")
+"""
+
+# Raw connections hold their calls open, in the order in which they were made.
+CROWD = """
+import os, socket, wick
+held = []
+def crowd(count):
+    for _ in range(count):
+        held.append(socket.socket(socket.AF_UNIX))
+        held[-1].connect(os.environ["WICK_GATEWAY"])
+        held[-1].sendall(f"call {os.environ['SLOW']} 1 600000 0\\n".encode())
+for more in (100, 156):
+    crowd(more)
+    try:
+        print(wick.connect().call(os.environ["QUICK"], 1, timeout=0.5))
+    except wick.Error as error:
+        print(error.code)
+"""
+
+
+@unittest.skipIf(SANITIZED, "a job cannot load the sanitizer's runtime into Python")
+class Gateway(ClusterTest):
+    shape = {"processors": 1}
+
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        shutil.copytree(BUILD / "python/wick", cls.cluster.scratch / "software/wick")
+        cls.cluster.run("put", "-r", cls.cluster.scratch / "software", "/software")
+
+    def setUp(self):
+        self.w = self.enterContext(wick.connect(self.cluster.dir))
+
+    def serve(self, key, handler):
+        service = wick.Service(self.enterContext(wick.connect(self.cluster.dir)), self.cluster.scratch / key)
+        thread = threading.Thread(target=service.serve, args=[handler])
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(service.stop)
+        return service.capability()
+
+    def test_a_service_that_was_replaced_is_not_started_again(self):
+        old = self.w.submit([PYTHON, "-Bc", SERVE], "/software", service=True)
+        capability = wick.Capability(eventually(old.logs).split()[0].decode())
+        self.assertEqual(self.w.call(capability, 1), b"old")
+        (self.cluster.scratch / "key").touch(0o600)
+        (self.cluster.scratch / "key").write_bytes(self.w.read("/software/key"))
+        self.serve("key", lambda *_: b"new")
+        self.assertIn("a newer instance", old.wait(30).reason)
+        self.assertEqual(old.tasks()[0].attempts, 1)
+        self.assertEqual(self.w.call(capability, 1), b"new")
+
+    def test_a_call_behind_many_others_keeps_to_its_timeout(self):
+        released, ran = threading.Event(), []
+        calls = {"SLOW": self.serve("slow", lambda *_: released.wait() and b""),
+                 "QUICK": self.serve("quick", lambda *_: ran.append(1) or b"ran")}
+        self.addCleanup(released.set)
+        behind, past_the_limit = self.w.submit([PYTHON, "-Bc", CROWD], "/software",
+                                               calls=calls).wait(60).stdout.split()
+        self.assertEqual(behind, b"timeout")
+        self.assertIn(past_the_limit, [b"no_space", b"unavailable"])
+        self.assertEqual(ran, [])
