@@ -40,7 +40,8 @@ class Sandbox {
   virtual void close_input() = 0;
   // How many bytes of its input it has read so far.
   virtual uint64_t input_read() const = 0;
-  // Whether one of its processes is blocked in a read of its input.
+  // Whether one of its processes is blocked until its input has more. Ask every `kInputPulse`, since the
+  // answer may be that old.
   virtual bool awaits_input() const = 0;
   // While it is held no output is passed on, so a command that goes on writing waits.
   virtual void hold_output(bool held) = 0;

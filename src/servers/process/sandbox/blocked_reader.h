@@ -1,10 +1,24 @@
 // Linux does not tell a pipe's writer that somebody waits for it, so this asks what each thread is doing.
 #pragma once
 
+#include <cstdint>
+
 namespace wick::process {
 
-// Whether a thread listed in the folder `proc` is in a read of the pipe. One that polls it does not count,
-// since programs such as ffmpeg do that without needing any input.
-bool has_blocked_reader(int proc, int pipe);
+// Whether a thread listed in the folder `proc` is in a read of the pipe or, with `or_polling`, is blocked in
+// a `poll`, `select` or `epoll_wait` that includes it.
+bool has_blocked_reader(int proc, int pipe, bool or_polling = false);
+
+// Programs such as ffmpeg poll their input without needing any, so polling counts only in a job that has been
+// doing nothing else.
+class InputWatch {
+ public:
+  // Ask every few seconds.
+  bool is_awaited(int proc, int pipe);
+
+ private:
+  uint64_t ticks_used_ = 0;
+  int idle_looks_ = 0;
+};
 
 }  // namespace wick::process

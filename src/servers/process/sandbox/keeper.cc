@@ -17,6 +17,7 @@
 
 #include "platform/linux/read_file.h"
 #include "preload/index_layout.h"
+#include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
 #include "servers/process/sandbox/memory_meter.h"
@@ -208,6 +209,12 @@ class Keeper {
   Result<void> obey(const Received& received) {
     const Note& order = received.note;
     if (order.kind == Note::Kind::start) return start(received.descriptors);
+    if (order.kind == Note::Kind::find_reader) {
+      const std::vector<Descriptor>& given = received.descriptors;
+      if (given.size() == 2 && input_watch_.is_awaited(given[0].get(), given[1].get()))
+        std::ignore = send_note(socket_, {.kind = Note::Kind::awaits_input});
+      return {};
+    }
     if (order.kind == Note::Kind::terminate) {
       terminating_ = true;
       kill(-1, SIGTERM);
@@ -289,6 +296,7 @@ class Keeper {
   std::optional<int> status_;
   bool terminating_ = false;
   std::optional<MemoryMeter> meter_;
+  InputWatch input_watch_;
   uint64_t peak_memory_ = 0;
 };
 

@@ -190,23 +190,12 @@ Launcher::~Launcher() {
   waitpid(pid_, nullptr, 0);
 }
 
-Result<Descriptor> Launcher::request_sandbox(bool network, int empty_network) {
-  DescriptorPair sockets = WICK_TRY(make_note_sockets());
-  WICK_TRY(send_note(socket_.get(), {.kind = Note::Kind::build, .value = network},
-                     {sockets[1].get(), empty_network}));
-  return std::move(sockets[0]);
-}
-
-Result<Descriptor> Launcher::request_edition() {
-  DescriptorPair sockets = WICK_TRY(make_note_sockets());
-  WICK_TRY(send_note(socket_.get(), {.kind = Note::Kind::refresh}, {sockets[1].get()}));
-  return std::move(sockets[0]);
-}
-
 Result<void> check_sandbox() {
   const auto launcher = WICK_TRY(Launcher::start({.host_name = "check"}));
-  const Descriptor socket = WICK_TRY(launcher->request_sandbox(false, -1));
-  WICK_TRY(expect_note(socket.get(), Note::Kind::ready));
+  DescriptorPair sockets = WICK_TRY(make_note_sockets());
+  WICK_TRY(send_note(launcher->socket(), {.kind = Note::Kind::build}, {sockets[1].get()}));
+  sockets[1] = {};
+  WICK_TRY(expect_note(sockets[0].get(), Note::Kind::ready));
   return {};
 }
 

@@ -35,14 +35,8 @@ class Launcher {
   Launcher(pid_t pid, Descriptor socket) : pid_(pid), socket_(std::move(socket)) {}
   ~Launcher();
 
-  // Asks for a sandbox, and returns at once with the socket on which it will answer. Without `network` it
-  // has the empty network namespace given, or a new one if that is -1.
-  Result<Descriptor> request_sandbox(bool network, int empty_network);
-
-  // Asks whether the machine has changed, and returns at once with the socket on which the answer comes: the
-  // edition of the root that is current.
-  Result<Descriptor> request_edition();
-
+  // Requests go here. See `LauncherLine`.
+  int socket() const { return socket_.get(); }
   // The folder in memory from which sandboxes take segments, by number.
   int segment_folder() const { return segment_folder_.get(); }
   // Null if the node has none to manage.

@@ -8,8 +8,8 @@
 
 #include <cstring>
 
+#include "protocol/process_objects.h"
 #include "servers/process/endings.h"
-#include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/system.h"
 #include "wick/entry.h"
@@ -172,8 +172,13 @@ class LinuxSandbox final : public Sandbox {
                                                                          : input_read_at_exit_;
   }
 
+  // The keeper looks, because reading the job's memory may wait for the mount that this loop serves. So this
+  // gives the answer to the previous question.
   bool awaits_input() const override {
-    return descriptors_[kInput] && has_blocked_reader(descriptors_[kProc].get(), descriptors_[kInput].get());
+    if (!descriptors_[kInput]) return false;
+    std::ignore = send_note(socket_.get(), {.kind = Note::Kind::find_reader},
+                            {descriptors_[kProc].get(), descriptors_[kInput].get()});
+    return awaited_input_ > loop_.now() - 2 * kInputPulse;
   }
 
   void hold_output(bool held) override {
@@ -212,8 +217,10 @@ class LinuxSandbox final : public Sandbox {
   }
 
   Result<Received> wait_until_ready(const Descriptor& socket) {
-    if (!loop_.wait_readable(socket.get(), loop_.now() + kLongestBuild)) {
-      return fail(Code::timeout, "the sandbox was not built in time");
+    // Time in a queue that is moving does not count.
+    while (!loop_.wait_readable(socket.get(), loop_.now() + kLongestBuild)) {
+      if (context_.launcher.last_caught_up() < loop_.now() - kLongestBuild)
+        return fail(Code::timeout, "the sandbox was not built in time");
     }
     return expect_note(socket.get(), Note::Kind::ready);
   }
@@ -279,6 +286,10 @@ class LinuxSandbox final : public Sandbox {
       const Note& note = received->note;
       if (note.kind == Note::Kind::exited)
         return conclude(cut_short.value_or(ending_for_status(note.value)), note);
+      if (note.kind == Note::Kind::awaits_input) {
+        awaited_input_ = loop_.now();
+        continue;
+      }
       if (note.kind == Note::Kind::executing) {
         executing = true;
         continue;
@@ -316,7 +327,7 @@ class LinuxSandbox final : public Sandbox {
   SandboxContext& context_;
   LinuxLoop& loop_;
   bool network_;
-  Descriptor edition_;  // From `Launcher::request_edition`.
+  Descriptor edition_;  // From `LauncherLine::request_edition`.
   Descriptor socket_;
   std::vector<Note> early_notes_;
   std::array<Descriptor, kReadyDescriptors> descriptors_;
@@ -328,6 +339,7 @@ class LinuxSandbox final : public Sandbox {
   std::vector<OutputPipe*> pipes_;
   uint64_t input_written_ = 0;
   uint64_t input_read_at_exit_ = 0;
+  Instant awaited_input_ = Instant::min();
   bool held_ = false;
   bool input_closed_ = false;
   bool signalled_ = false;

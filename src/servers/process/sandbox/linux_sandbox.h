@@ -12,7 +12,7 @@ struct SandboxContext {
   LinuxLoop& loop;
   MountFactory mounts;
   CoreTable cores;
-  Launcher& launcher;
+  LauncherLine& launcher;
   SpareSandboxes spares;
   Cgroups* cgroups;
 };

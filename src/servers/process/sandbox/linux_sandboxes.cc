@@ -62,12 +62,10 @@ class SegmentFile final : public SegmentMemory {
 class LinuxSandboxes final : public Sandboxes {
  public:
   LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts)
-      : launcher_(launcher), context_{loop,
-                                      std::move(mounts),
-                                      CoreTable(loop),
-                                      launcher,
-                                      SpareSandboxes(loop, launcher),
-                                      launcher.cgroups()} {}
+      : launcher_(launcher),
+        line_(loop, launcher),
+        context_{loop,  std::move(mounts),           CoreTable(loop),
+                 line_, SpareSandboxes(loop, line_), launcher.cgroups()} {}
 
   Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) override {
     return make_linux_sandbox(context_, network);
@@ -95,6 +93,7 @@ class LinuxSandboxes final : public Sandboxes {
 
  private:
   Launcher& launcher_;
+  LauncherLine line_;
   SandboxContext context_;
 };
 

@@ -26,8 +26,10 @@ struct Note {
     start,
     signal,
     signal_all,
-    terminate,  // SIGTERM for all, and the command's exit no longer ends the others.
+    terminate,    // SIGTERM for all, and the command's exit no longer ends the others.
+    find_reader,  // With its /proc and its input's pipe. It answers `awaits_input` if that is so.
     // To the node.
+    awaits_input,
     failed,           // `text` says why.
     map_me,           // From a launcher in a new user namespace. `value`: its pid in the node's /proc.
     ready,            // From a sandbox, with the descriptors of `ReadyDescriptor`. `value`: the job's uid.

@@ -10,14 +10,14 @@ constexpr Duration kDelaySpread = 800ms;
 
 }  // namespace
 
-SpareSandboxes::SpareSandboxes(Loop& loop, Launcher& launcher)
+SpareSandboxes::SpareSandboxes(Loop& loop, LauncherLine& launcher)
     : loop_(loop), launcher_(launcher), tidying_(loop, [this] { tidy(); }) {
   std::ignore = add_spare();  // If this fails, `take` tries again and reports the error.
   tidy_later();
 }
 
 Result<Descriptor> SpareSandboxes::take(bool network) {
-  if (network) return launcher_.request_sandbox(true, -1);
+  if (network) return launcher_.request_sandbox(true);
   if (spares_.empty()) WICK_TRY(add_spare());
   Descriptor socket = std::move(spares_.front());
   spares_.pop_front();
@@ -39,7 +39,7 @@ Result<void> SpareSandboxes::add_spare() {
     empty_network = std::move(empty_networks_.back());
     empty_networks_.pop_back();
   }
-  Descriptor socket = WICK_TRY(launcher_.request_sandbox(false, empty_network.get()));
+  Descriptor socket = WICK_TRY(launcher_.request_sandbox(false, std::move(empty_network)));
   spares_.push_back(std::move(socket));
   return {};
 }

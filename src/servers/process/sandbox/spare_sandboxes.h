@@ -7,7 +7,7 @@
 #include <deque>
 #include <vector>
 
-#include "servers/process/sandbox/launcher.h"
+#include "servers/process/sandbox/launcher_line.h"
 #include "wick/loop.h"
 
 namespace wick::process {
@@ -15,7 +15,7 @@ namespace wick::process {
 // A sandbox is represented by its socket, on which it says when it is ready.
 class SpareSandboxes {
  public:
-  SpareSandboxes(Loop& loop, Launcher& launcher);
+  SpareSandboxes(Loop& loop, LauncherLine& launcher);
 
   // Never blocks.
   Result<Descriptor> take(bool network);
@@ -31,7 +31,7 @@ class SpareSandboxes {
   void tidy();
 
   Loop& loop_;
-  Launcher& launcher_;
+  LauncherLine& launcher_;
   std::deque<Descriptor> spares_;
   std::deque<Descriptor> retired_;
   std::vector<Descriptor> empty_networks_;
