@@ -1,6 +1,8 @@
 #include "protocol/descriptor.h"
 
 #include <algorithm>
+#include <climits>
+#include <ranges>
 
 #include "platform/linux/mount_table.h"
 #include "wick/time.h"
@@ -25,7 +27,9 @@ bool is_plain_path(const std::string& path) {
 bool can_show_mount_at(const std::string& folder) {
   constexpr const char* kNotCovered[] = {"/", "/tmp", "/etc", "/dev"};
   constexpr const char* kNotEntered[] = {"/proc", "/segments", "/wick/"};
-  return is_plain_path(folder) && std::ranges::count(kNotCovered, folder) == 0 &&
+  const auto is_too_long = [](const auto& name) { return name.size() > NAME_MAX; };
+  return is_plain_path(folder) && std::ranges::none_of(std::views::split(folder, '/'), is_too_long) &&
+         std::ranges::count(kNotCovered, folder) == 0 &&
          std::ranges::none_of(kNotEntered, [&](const char* own) { return is_within(folder, own); });
 }
 

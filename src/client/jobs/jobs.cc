@@ -176,6 +176,7 @@ Result<void> Jobs::kill(const Capability& job) {
     if (!state)
       return fail(Code::outcome_unknown, "the job is being killed, but has not been seen to end yet");
     if (state->ended()) return {};
+    client_.session.loop().sleep_for(100ms);  // A run service with too many waiters answers at once.
   }
 }
 

@@ -53,6 +53,7 @@ Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job
   constexpr Duration kTimeToAnswer = 250ms;
   if (kind_of(job.object) != ObjectKind::job) return fail(Code::invalid, "that capability is not for a job");
   Loop& loop = client.session.loop();
+  Instant held_until;
   proto::JobNews news = WICK_TRY(despite_stops(loop, [&] {
     const Duration hold = std::clamp<Duration>(deadline - loop.now(), 0s, at_most);
     proto::WaitRequest request;
@@ -60,9 +61,13 @@ Result<proto::JobNews> wait_for_news(const Client& client, const Capability& job
     request.set_wait_ms(static_cast<uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(hold).count()));
     const Instant give_up =
         deadline == kNever ? client.deadline() + hold : std::max(deadline, loop.now()) + kTimeToAnswer;
+    held_until = loop.now() + hold;
     return proto::RunStub(client.session.kernel()).wait(job, request, {give_up});
   }));
   WICK_TRY(check_status(news.status()));
+  // A run service with too many waiters answers at once.
+  if (!is_final(news) && (seen == 0 || seen == news.version()) && loop.now() < held_until)
+    loop.sleep_until(held_until);
   if (!is_final(news) && loop.now() >= deadline) {
     return fail(Code::timeout,
                 fmt::format("job {} has not ended yet; wait for it again", news.status().id()));

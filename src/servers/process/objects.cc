@@ -6,6 +6,7 @@
 #include "client/leases/passes.h"
 #include "client/service/gateway_stream.h"
 #include "protocol/descriptor.h"
+#include "protocol/shared_limit.h"
 #include "servers/process/order.h"
 #include "wick/entry.h"
 
@@ -48,10 +49,16 @@ void Objects::follow_job(uint64_t epoch, uint64_t generation) {
 }
 
 Result<Capability> Objects::spawn(const std::string& owner, const proto::Descriptor& descriptor) {
-  if (trim_spawned() >= kMostSpawnedRunning) {
+  trim_spawned();
+  SharedLimit running{kMostSpawnedRunning};
+  for (const auto& [number, object] : objects_) {
+    if (number >= kFirstOwnObject && object.process && !object.process->ending())
+      running.count(1, object.owner == owner);
+  }
+  if (running.room() == 0) {
     return fail(Code::no_space,
                 fmt::format("{} already runs {} spawned processes: wait for some, or submit a job", node_,
-                            kMostSpawnedRunning));
+                            running.total));
   }
   std::shared_ptr<Process> process = WICK_TRY(prepare(descriptor, std::nullopt));
   start(next_object_, std::move(process));
@@ -59,18 +66,19 @@ Result<Capability> Objects::spawn(const std::string& owner, const proto::Descrip
 }
 
 Result<Capability> Objects::make_segment(const std::string& owner, uint64_t size) {
-  size_t count = 0;
-  uint64_t room = sandboxes_.memory() / kMemoryShareOfSegments;
+  SharedLimit segments{kMostSegments};
+  SharedLimit bytes{sandboxes_.memory() / kMemoryShareOfSegments};
   for (const auto& [number, object] : objects_) {
-    count += object.segment.memory != nullptr;
-    room -= object.segment.size;
+    if (!object.segment.memory) continue;
+    segments.count(1, object.owner == owner);
+    bytes.count(object.segment.size, object.owner == owner);
   }
-  if (count >= kMostSegments) {
+  if (segments.room() == 0)
     return fail(Code::no_space,
-                fmt::format("{} already has {} segments: destroy some", node_, kMostSegments));
-  }
-  if (size > room)
-    return fail(Code::no_space, fmt::format("{} has room for {} more bytes of segments", node_, room));
+                fmt::format("{} already has {} segments: destroy some", node_, segments.total));
+  if (size > bytes.room())
+    return fail(Code::no_space,
+                fmt::format("{} has room for {} more bytes of segments", node_, bytes.room()));
   auto memory = WICK_TRY(sandboxes_.make_segment(next_object_, size));
   objects_[next_object_] = {.segment = {std::move(memory), size}};
   return hand_out(owner);
@@ -218,8 +226,7 @@ Result<Objects::Object*> Objects::at_generation(uint64_t object, uint64_t genera
   return &found->second;
 }
 
-size_t Objects::trim_spawned() {
-  size_t running = 0;
+void Objects::trim_spawned() {
   size_t kept = 0;
   size_t log_bytes = 0;
   std::vector<uint64_t> too_old;
@@ -228,12 +235,9 @@ size_t Objects::trim_spawned() {
     if (const auto& ending = object.process->ending()) {
       log_bytes += ending->out().size() + ending->err().size();
       if (++kept > kMostSpawnedKept || log_bytes > kMostLogBytesKept) too_old.push_back(number);
-    } else {
-      ++running;
     }
   }
   for (const uint64_t number : too_old) forget(number);
-  return running;
 }
 
 }  // namespace wick::process

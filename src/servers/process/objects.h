@@ -56,8 +56,8 @@ class Objects final : public Generations {
   Result<void> add_gateway(const proto::Descriptor& descriptor, Order& order);
   Result<void> add_segments(const proto::Descriptor& descriptor, Order& order);
   Result<Object*> at_generation(uint64_t object, uint64_t generation);
-  // Forgets the oldest ended processes while too many are kept, and returns how many are running.
-  size_t trim_spawned();
+  // Forgets the oldest ended processes while too many are kept.
+  void trim_spawned();
   Capability hand_out(const std::string& owner);
   void watch_owners();
   void discard(const std::shared_ptr<Process>& process, std::string reason);

@@ -18,6 +18,11 @@ namespace {
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
 constexpr int kMostPlacedAtOnce = 128;
+// An order above this size may take longer than `kAnswerTime` on a busy link. It is sent once, in its turn.
+constexpr size_t kLargeOrder = 32 << 10;
+constexpr size_t kOrderBytesInFlight = 4 << 20;
+constexpr Duration kPatienceWithLargeOrder = 5min;
+constexpr size_t kOrderBytesForEachUnit = 256;  // Of the work budget.
 
 using Ending = proto::Ending;
 
@@ -47,6 +52,8 @@ Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Bac
       pool_(pool),
       limits_(limits),
       scheduler_(loop_, backlog, pool, limits),
+      blame_(loop_, pool),
+      large_orders_(loop_, kOrderBytesInFlight),
       fence_needed_(loop_),
       fenced_(loop_),
       launched_(loop_),
@@ -188,22 +195,28 @@ void Attempts::place(const Scheduler::Choice& choice) {
   ++loop_.counter("run_attempts_total");
 }
 
+Result<std::shared_ptr<const proto::Descriptor>> Attempts::descriptor_of(Job& job) {
+  if (job.descriptor) return job.descriptor;
+  const std::string stored_at = key(Table::descriptor, job.id());
+  auto stored = WICK_TRY(journal_.get_committed<proto::Descriptor>(stored_at));
+  // It is read again once the journal has caught up, since the job may not have been committed yet.
+  if (!stored) stored = WICK_TRY(journal_.get<proto::Descriptor>(stored_at));
+  auto descriptor =
+      std::make_shared<const proto::Descriptor>(std::move(stored).value_or(proto::Descriptor()));
+  if (job.tasks.has_ready()) job.descriptor = descriptor;
+  return descriptor;
+}
+
+Result<size_t> Attempts::order_size(Job& job) {
+  if (!job.descriptor_size) job.descriptor_size = WICK_TRY(descriptor_of(job))->ByteSizeLong();
+  return *job.descriptor_size;
+}
+
 Result<proto::Launch> Attempts::describe(Placement& attempt) {
   Job& job = *attempt.job;
   proto::Launch launch;
   *launch.mutable_fence() = attempt.record.fence();
-  proto::Descriptor& process = *launch.mutable_process();
-  if (job.descriptor) {
-    process = *job.descriptor;
-  } else {
-    const std::string stored_at = key(Table::descriptor, job.id());
-    auto stored = WICK_TRY(journal_.get_committed<proto::Descriptor>(stored_at));
-    // The descriptor is read again once the journal has caught up, since the job may not have been committed
-    // yet.
-    if (!stored) stored = WICK_TRY(journal_.get<proto::Descriptor>(stored_at));
-    process = stored.value_or(process);
-    if (job.tasks.has_ready()) job.descriptor = std::make_shared<proto::Descriptor>(process);
-  }
+  proto::Descriptor& process = *launch.mutable_process() = *WICK_TRY(descriptor_of(job));
   process.set_cores(attempt.need.cores);
   process.set_memory(attempt.need.memory);
   if (job.record.has_time_limit_ms()) process.set_time_limit_ms(job.record.time_limit_ms());
@@ -227,7 +240,8 @@ Result<bool> Attempts::commit_and_prepare(Placement& attempt) {
     // An order holds its owner's capabilities, so the pass comes first. A busy leader has the verdict cached.
     if (!check_pass(context_.session, processor.record.pool_pass(), ObjectKind::pool_pass, kAnswerTime))
       return;
-    const Result<proto::Launch> launch = describe(attempt);
+    const bool large = order_size(*attempt.job).value_or(0) > kLargeOrder;
+    const Result<proto::Launch> launch = large ? proto::Launch() : describe(attempt);
     answered =
         launch && proto::ProcessStub(context_.kernel()).prepare(server, *launch, {loop_.now() + kAnswerTime});
   });
@@ -256,14 +270,23 @@ void Attempts::launch(Placement& attempt) {
     if (!answered) return;  // The next reign takes the attempt over.
     if (!*answered) withdraw(attempt);
   }
+  const size_t size =
+      *retry({loop_, kPauseAfterFailure}, [&] { return order_size(*attempt.job); }, any_error);
+  Semaphore::Held place;
+  if (size > kLargeOrder) {
+    place = large_orders_.acquire(size);
+    journal_.budget().wait();
+    journal_.charge(size / kOrderBytesForEachUnit);
+  }
   Result<proto::Launch> launch =
       retry({loop_, kPauseAfterFailure}, [&] { return describe(attempt); }, any_error);
   attempt.stage = std::max(attempt.stage, Stage::ordered);
   // The journal is flushed first, because a revocation that is only in memory may yet be lost.
   if (launch->generation() != 0 && !journal_.flush()) return;
-  deliver(attempt, [&](const Capability& server, const Via& via) {
+  const auto start = [&](const Capability& server, const Via& via) {
     return proto::ProcessStub(context_.kernel()).start(server, *launch, via);
-  });
+  };
+  place ? deliver_large(attempt, start, std::move(place)) : deliver(attempt, start, kAnswerTime);
   attempt.stage = std::max(attempt.stage, Stage::started);
   attempt.generation = std::max(attempt.generation, launch->generation());
   launched_.notify_all();
@@ -297,13 +320,21 @@ void Attempts::withdraw(Placement& attempt) {
   leave(attempt);
 }
 
-void Attempts::deliver(Placement& attempt,
-                       const std::function<Result<proto::Nothing>(const Capability&, Via)>& send) {
+void Attempts::deliver(Placement& attempt, const Send& send, Duration patience) {
   const auto send_unless_ended = [&]() -> Result<proto::Nothing> {
     if (attempt.has_ended()) return {};
-    return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + kAnswerTime});
+    return send(processor_of(attempt).capability(kPoolObject), {loop_.now() + patience});
   };
   std::ignore = retry({loop_, kPauseAfterFailure}, send_unless_ended, any_error);
+}
+
+// It is given up as soon after the attempt's end as a small order is, which `kOrderLife` relies on.
+void Attempts::deliver_large(Placement& attempt, const Send& send, Semaphore::Held place) {
+  Threads sender(loop_);
+  sender.spawn([&] { deliver(attempt, send, kPatienceWithLargeOrder); });
+  while (!sender.join(loop_.now() + kAnswerTime) && !attempt.has_ended()) {
+    if (!processor_of(attempt).answering) place = {};
+  }
 }
 
 void Attempts::stop(uint64_t epoch, Progress as) {
@@ -323,9 +354,10 @@ void Attempts::stop(uint64_t epoch, Progress as) {
 void Attempts::send_stop(const std::shared_ptr<Placement>& attempt) {
   threads_.spawn([this, attempt] {
     if (!journal_.flush()) return;
-    deliver(*attempt, [&](const Capability& server, const Via& via) {
+    const auto stop = [&](const Capability& server, const Via& via) {
       return proto::ProcessStub(context_.kernel()).stop(server, attempt->record.fence(), via);
-    });
+    };
+    deliver(*attempt, stop, kAnswerTime);
   });
 }
 
@@ -398,7 +430,7 @@ void Attempts::record(Placement& attempt) {
       shown.mutable_ending()->mutable_reason()->append(". " + unfinished);
   }
   journal_.put(key(Table::attempt, job.id(), shown.task(), shown.number()), shown);
-  job.set_state(attempt.task(), judge(attempt, pool_, loop_.now()));
+  job.set_state(attempt.task(), judge(attempt, processor_of(attempt), blame_, loop_.now()));
   if (has_ended(job.state())) job.last_attempt = std::make_unique<proto::Attempt>(shown);
   leave(attempt);
 }

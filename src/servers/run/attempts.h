@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "servers/common/context.h"
+#include "servers/run/blame.h"
 #include "servers/run/job_table.h"
 #include "servers/run/scheduler.h"
 
@@ -52,11 +53,15 @@ class Attempts {
   void forget_victim(uint64_t epoch);
   Processor& processor_of(const Placement& attempt) { return pool_.at(attempt.processor()); }
 
+  Result<std::shared_ptr<const proto::Descriptor>> descriptor_of(Job& job);
+  Result<size_t> order_size(Job& job);
   Result<proto::Launch> describe(Placement& attempt);
   void launch(Placement& attempt);
   Result<bool> commit_and_prepare(Placement& attempt);
   void withdraw(Placement& attempt);
-  void deliver(Placement& attempt, const std::function<Result<proto::Nothing>(const Capability&, Via)>& send);
+  using Send = std::function<Result<proto::Nothing>(const Capability&, Via)>;
+  void deliver(Placement& attempt, const Send& send, Duration patience);
+  void deliver_large(Placement& attempt, const Send& send, Semaphore::Held place);
   void send_stop(const std::shared_ptr<Placement>& attempt);
   void fence_ended();
   void record(Placement& attempt);
@@ -69,6 +74,8 @@ class Attempts {
   Pool& pool_;
   Limits& limits_;
   Scheduler scheduler_;
+  Blame blame_;
+  Semaphore large_orders_;  // Counts the bytes of those that are on their way.
 
   uint64_t last_epoch_ = 0;
   Placements attempts_;

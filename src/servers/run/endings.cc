@@ -45,9 +45,8 @@ bool stands_alone(const Ending& ending) {
   return never_ran(ending) || ending.cause() == Ending::EXITED || ending.cause() == Ending::OUTPUT_MISSING;
 }
 
-Progress judge(Placement& attempt, Pool& pool, Instant now) {
+Progress judge(Placement& attempt, Processor& processor, Blame& blame, Instant now) {
   Job& job = *attempt.job;
-  Processor& processor = pool.at(attempt.processor());
   const Ending& ending = attempt.ending();
   const bool success = has_succeeded(ending) && !job.record.service();
   // Started again, it would take its port back.
@@ -62,18 +61,13 @@ Progress judge(Placement& attempt, Pool& pool, Instant now) {
   if (!success && has_ended(attempt.record.stop_as())) return attempt.record.stop_as();
   if (job.record.service()) return judge_service(attempt, now);
 
-  std::vector<uint64_t>& failed_on = job.failed_on[attempt.task()];
   if (success) {
-    pool.count_success(processor);
-    for (const uint64_t other : failed_on) pool.strike(pool.at(other));
+    blame.count_success(job, attempt.task(), processor);
     return proto::SUCCEEDED;
   }
-  if (ending.cause() != Ending::LOST) pool.count_failure(processor);
-  failed_on.push_back(processor.id());
-  if (ending.cause() == Ending::NOT_STARTED) {
-    pool.strike(processor);
-    if (failed_on.size() < kFalseStarts) return proto::WAITING;
-  }
+  blame.count_failure(job, attempt.task(), processor, ending.cause());
+  if (ending.cause() == Ending::NOT_STARTED && job.failed_on.at(attempt.task()).size() < kFalseStarts)
+    return proto::WAITING;
   TaskTable::Task task = job.tasks[attempt.task()];
   if (task.retries >= job.record.retries()) return proto::FAILED;
   ++task.retries;

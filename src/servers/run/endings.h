@@ -1,6 +1,7 @@
 // What an attempt's ending means for its task and for its processor.
 #pragma once
 
+#include "servers/run/blame.h"
 #include "servers/run/placement.h"
 
 namespace wick::run {
@@ -15,6 +16,6 @@ bool leaves_calls_in_doubt(const proto::Ending& ending);
 bool stands_alone(const proto::Ending& ending);
 
 // Gives the task's next state, counts its retries, and keeps each processor's score.
-Progress judge(Placement& attempt, Pool& pool, Instant now);
+Progress judge(Placement& attempt, Processor& processor, Blame& blame, Instant now);
 
 }  // namespace wick::run

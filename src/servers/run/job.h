@@ -39,6 +39,13 @@ class Job {
     bool empty() const { return tasks.empty() && !verdict; }
   };
 
+  struct Failure {
+    uint64_t processor = 0;
+    uint64_t successes_before = 0;  // That processor's.
+    proto::Ending::Cause cause = proto::Ending::UNKNOWN;
+    bool settled = false;  // It has been held against the processor, or never will be.
+  };
+
   // `chunks` are those of the record's frames.
   Job(stored::Job from, std::vector<Chunk> chunks);
 
@@ -73,9 +80,11 @@ class Job {
   bool propagating = false;  // The propagator has work to do for it.
 
   std::shared_ptr<const proto::Descriptor> descriptor;  // Null while it is only in the store.
+  std::optional<size_t> descriptor_size;                // Once it has been measured.
   std::unique_ptr<proto::Attempt> last_attempt;         // It is kept to save a waiter from reading the store.
   std::map<uint32_t, uint64_t> running;                 // Epochs, by task.
-  std::map<uint32_t, std::vector<uint64_t>> failed_on;  // Processors, by unfinished task.
+  std::map<uint32_t, std::vector<Failure>> failed_on;   // By unfinished task.
+  bool has_succeeded_at_once = false;                   // Some task has, at its first try under this leader.
   // Since when a retry has waited for a better processor than those that are free.
   Instant retry_waiting_since = kNever;
   Instant not_before;           // A service that keeps ending is not started again before this time.

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kPassCheckTime = 5s;
 
 Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto::JobChange& change) {
+  if (job.finished()) WICK_TRY(farm.jobs.require_room(job.record.account(), job.tasks.size()));
   stored::Order order;
   order.set_action(change.action() == proto::JobChange::REDO ? stored::Order::REDO : stored::Order::RETRY);
   order.set_frames(change.frames());

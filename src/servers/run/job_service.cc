@@ -184,8 +184,8 @@ Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& re
   const auto has_news = [&] {
     return job->finished() || revoked() || (request.seen() != 0 && request.seen() != job->version);
   };
-  farm->jobs.wait(*job, has_news,
-                  context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
+  farm->jobs.wait_if_room(*job, has_news,
+                          context_.loop().now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait));
   farm->steering.wait_until_settled(*job);
   if (revoked()) return fail(Code::bad_capability, "the job's capability has been revoked");
   return once_committed(*farm, WICK_TRY(job_news(*farm, *job)));
@@ -204,7 +204,7 @@ Result<proto::TaskPage> JobService::list_running(Call& call, const proto::Nothin
 
 Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience& patience) {
   const auto [farm, job] = WICK_TRY(subject(call));
-  farm->jobs.wait(
+  farm->jobs.wait_if_room(
       *job, [&] { return job->finished(); },
       context_.loop().now() + std::min<Duration>(patience.wait_ms() * 1ms, kLongestWait));
   proto::EndState state;

@@ -1,5 +1,6 @@
 #include "servers/run/job_table.h"
 
+#include "protocol/shared_limit.h"
 #include "servers/run/dependencies.h"
 #include "servers/run/keys.h"
 
@@ -8,6 +9,10 @@ namespace {
 
 // Finished jobs stay in memory up to about this many bytes.
 constexpr uint64_t kRecentBytes = 64 << 20;
+constexpr uint64_t kMaxUnfinishedJobs = 2'000'000;
+constexpr uint64_t kMaxUnfinishedTasks = 20'000'000;
+// With its reserve, this leaves a quarter of the port's places to other calls.
+constexpr uint64_t kMostWaits = KernelLimits().calls_in_progress * 3 / 5;
 constexpr size_t kJobsPerScan = 256;
 constexpr int kMostEvictionsAtOnce = 16;
 
@@ -130,10 +135,25 @@ void JobTable::keep_recent(const std::shared_ptr<Job>& job) {
   }
 }
 
+void JobTable::count(uint64_t account, uint64_t Load::* what, int64_t change) {
+  total_.*what += change;
+  loads_[account].*what += change;
+}
+
+Result<void> JobTable::require_room(uint64_t account, uint64_t tasks) {
+  const Load& own = loads_[account];
+  if (SharedLimit{kMaxUnfinishedJobs, total_.jobs, own.jobs}.room() == 0 ||
+      SharedLimit{kMaxUnfinishedTasks, total_.tasks, own.tasks}.room() < tasks) {
+    return fail(Code::no_space, "the job queue is full; wait for some jobs to finish, or kill some");
+  }
+  return {};
+}
+
 void JobTable::enter(const std::shared_ptr<Job>& job) {
   queue_->jobs.emplace(job->id(), job);
   queue_->owners[job->record.run_pass()].insert(job->id());
-  unfinished_tasks_ += job->tasks.size();
+  count(job->record.account(), &Load::jobs, 1);
+  count(job->record.account(), &Load::tasks, job->tasks.size());
   for (const Job::Parent& parent : job->parents) siblings(parent).insert(job->id());
 }
 
@@ -147,6 +167,7 @@ void JobTable::add(const std::shared_ptr<Job>& job, proto::Descriptor descriptor
     journal_.put(key(Table::child, parent.job->id(), last_id_));
     parent.job->linked_in = journal_.staged_command();
   }
+  job->descriptor_size = descriptor.ByteSizeLong();
   job->descriptor = std::make_shared<proto::Descriptor>(std::move(descriptor));
   job->parents = std::move(parents);
   job->record_changed = true;
@@ -199,7 +220,8 @@ void JobTable::finish(Job& job) {
   journal_.erase(key(Table::unfinished, job.id()));
   journal_.put(key(Table::expiry, job.record.finished_at(), job.id()));
 
-  unfinished_tasks_ -= job.tasks.size();
+  count(job.record.account(), &Load::jobs, -1);
+  count(job.record.account(), &Load::tasks, -int64_t{job.tasks.size()});
   const auto owner = queue_->owners.find(job.record.run_pass());
   owner->second.erase(job.id());
   if (owner->second.empty()) queue_->owners.erase(owner);
@@ -270,6 +292,14 @@ void JobTable::wait(const Job& job, const std::function<bool()>& holds, Instant 
     if (--waiters->second.count == 0) waiters_.erase(waiters);
   });
   waiters->second.signal.wait_for([&] { return journal_.closed() || holds(); }, deadline);
+}
+
+void JobTable::wait_if_room(const Job& job, const std::function<bool()>& holds, Instant deadline) {
+  const uint64_t account = job.record.account();
+  if (SharedLimit{kMostWaits, total_.waits, loads_[account].waits}.room() == 0) return;
+  count(account, &Load::waits, 1);
+  const Finally leave([&] { count(account, &Load::waits, -1); });
+  wait(job, holds, deadline);
 }
 
 void JobTable::wake(Job& job) {

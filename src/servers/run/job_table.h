@@ -34,7 +34,8 @@ class JobTable {
   Result<std::shared_ptr<Job>> find_remains(uint64_t id);
 
   const Jobs& unfinished() const { return queue_->jobs; }
-  uint64_t unfinished_tasks() const { return unfinished_tasks_; }
+  // Fails unless the account may have one more unfinished job, with that many tasks.
+  Result<void> require_room(uint64_t account, uint64_t tasks);
   // The unfinished jobs under each run pass.
   const Owners& owners() const { return queue_->owners; }
 
@@ -59,6 +60,9 @@ class JobTable {
 
   // Blocks until `holds`, which is asked again after each change to the job, or until the journal closes.
   void wait(const Job& job, const std::function<bool()>& holds, Instant deadline);
+  // The same for a client that will ask again. Each holds a place at the port that submissions and reports
+  // need too, so it returns at once if too many are waiting.
+  void wait_if_room(const Job& job, const std::function<bool()>& holds, Instant deadline);
   // Wakes the job's waiters, after a change that is not stored.
   void wake(Job& job);
   // Wakes every waiter, once the journal has closed.
@@ -78,6 +82,12 @@ class JobTable {
     std::deque<uint64_t> recent_order;
   };
 
+  struct Load {
+    uint64_t jobs = 0;  // Unfinished ones.
+    uint64_t tasks = 0;
+    uint64_t waits = 0;
+  };
+
   struct Waiters {
     explicit Waiters(Loop& loop) : signal(loop) {}
     Signal signal;
@@ -87,6 +97,7 @@ class JobTable {
   std::shared_ptr<Job> in_memory(uint64_t id) const;
   Result<std::shared_ptr<Job>> load_job(stored::Job record);
   void enter(const std::shared_ptr<Job>& job);
+  void count(uint64_t account, uint64_t Load::* what, int64_t change);
   void finish(Job& job);
   void reopen(Job& job);
   void gather_news(Job& job);
@@ -100,7 +111,8 @@ class JobTable {
   uint64_t last_version_ = 0;
 
   std::unique_ptr<Queue> queue_ = std::make_unique<Queue>();
-  uint64_t unfinished_tasks_ = 0;
+  Load total_;
+  std::map<uint64_t, Load> loads_;  // By account.
   uint64_t recent_weight_ = 0;
   Semaphore reading_;
   Signal unsettled_;

@@ -11,8 +11,6 @@
 namespace wick::run {
 namespace {
 
-constexpr uint32_t kStrikesToSetAside = 3;
-constexpr Duration kSetAsideFor = 10min;
 constexpr int kMaxTags = 64;
 
 }  // namespace
@@ -168,25 +166,6 @@ bool Pool::any_up(const Filter& passes) const {
   return std::ranges::any_of(processors_, [&](const auto& each) {
     return each.second.state() == proto::ProcessorStatus::UP && passes(each.second);
   });
-}
-
-void Pool::count_success(Processor& processor) {
-  ++processor.succeeded;
-  processor.failures_in_a_row = 0;
-  processor.strikes = 0;
-}
-
-void Pool::count_failure(Processor& processor) {
-  ++processor.failed;
-  ++processor.failures_in_a_row;
-}
-
-void Pool::strike(Processor& processor) {
-  if (processor.failures_in_a_row == 0 || ++processor.strikes < kStrikesToSetAside) return;
-  // The last sound processor is not set aside, since a job should fail and say why rather than wait.
-  if (!any_up([&](const Processor& other) { return other.strikes < kStrikesToSetAside; })) return;
-  processor.aside_for = kSetAsideFor;
-  update(processor);
 }
 
 }  // namespace wick::run

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <tuple>
@@ -42,6 +43,11 @@ struct Processor {
 
   uint32_t failures_in_a_row = 0;
   uint32_t strikes = 0;  // Failures since its last success that were shown not to be the task's fault.
+  struct Accuser {
+    uint64_t account = 0;
+    uint64_t similarity = 0;  // Of the first strike's job.
+  };
+  std::optional<Accuser> accuser;  // While all its strikes are the failures of one user's commands.
   Duration aside_for = {};
   uint64_t succeeded = 0;
   uint64_t failed = 0;
@@ -93,11 +99,6 @@ class Pool {
   bool is_busier(const Processor& one, const Processor& other) const;
   // Whether any that is up, busy or not, passes the filter.
   bool any_up(const Filter& passes) const;
-
-  void count_success(Processor& processor);
-  void count_failure(Processor& processor);
-  // Counts a failure that was the processor's fault. Enough of them set it aside for a while.
-  void strike(Processor& processor);
 
  private:
   using Rank = std::tuple<uint64_t, uint64_t, uint64_t>;  // Load, last use, and who.

@@ -70,7 +70,7 @@ void Scheduler::remember(uint64_t similarity, uint64_t processor) {
 // therefore waits for a better one: for a while, or for as long as the job is seen to run well there.
 Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
   const auto untried = [&](const Processor& each) {
-    return std::ranges::count(job.failed_on.at(task), each.id()) == 0;
+    return std::ranges::count(job.failed_on.at(task), each.id(), &Job::Failure::processor) == 0;
   };
   const auto clean = [&](const Processor& each) { return untried(each) && each.failures_in_a_row == 0; };
   const auto runs_job = [&](const Processor& each) { return each.tasks_by_job.contains(job.id()); };

@@ -19,8 +19,6 @@ constexpr size_t kMaxTasksReviewed = 2'000'000;
 constexpr int kMaxLabels = 16;
 constexpr size_t kMaxLabelSize = 63;
 constexpr uint32_t kMaxRetries = 100;
-constexpr size_t kMaxUnfinishedJobs = 2'000'000;
-constexpr uint64_t kMaxUnfinishedTasks = 20'000'000;
 
 Result<void> check_process(const proto::Descriptor& process, const ServerSettings& settings) {
   WICK_TRY(check_descriptor(process));
@@ -59,13 +57,10 @@ Result<void> check_limits(const proto::Submission& submission) {
   return {};
 }
 
-Result<void> check_room(Farm& farm, Need need, size_t tasks) {
+Result<void> check_room(Farm& farm, const Job& job) {
   WICK_TRY(farm.context.replicas.group(kRunGroup).require_room());
-  if (farm.jobs.unfinished().size() >= kMaxUnfinishedJobs ||
-      farm.jobs.unfinished_tasks() + tasks > kMaxUnfinishedTasks) {
-    return fail(Code::no_space, "the job queue is full; wait for some jobs to finish, or kill some");
-  }
-  return check_fit(farm.pool, need);
+  WICK_TRY(farm.jobs.require_room(job.record.account(), job.tasks.size()));
+  return check_fit(farm.pool, need_of(job));
 }
 
 Result<Job::Parent> find_parent(Farm& farm, const proto::Dependency& dependency, bool has_frames) {
@@ -185,7 +180,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
 
   std::shared_ptr<Job> job = make_job(farm.context.loop(), std::move(record));
   if (tasks > kSlice) farm.journal.budget().wait();
-  WICK_TRY(check_room(farm, need_of(*job), tasks));
+  WICK_TRY(check_room(farm, *job));
   if (std::ranges::any_of(parents, [](const Job::Parent& each) { return each.job->record.forgotten(); }))
     return no_such_job();
   farm.jobs.add(job, std::move(process), std::move(parents));

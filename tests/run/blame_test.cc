@@ -1,0 +1,63 @@
+// A sound processor is not set aside for a job's own failures.
+#include <gtest/gtest.h>
+
+#include "run/studio.h"
+
+namespace wick::test {
+namespace {
+
+size_t set_aside(Studio& studio) { return studio.processors_in(proto::ProcessorStatus::SET_ASIDE); }
+
+TEST(Blame, AJobThatFailsAtRandomSetsNobodyAside) {
+  for (const uint64_t seed : seeds(5)) {
+    Studio::test(seed, {.processors = 12}, [](Studio& studio) {
+      const auto flaky = [&](Execution& run) {
+        return run.exit_after(studio.random(1s), static_cast<int>(studio.cluster.loop().random_below(2)));
+      };
+      EXPECT_EQ(studio.status_of(studio.submit(flaky, {.frames = "1-400", .retries = 40})), 0);
+      EXPECT_EQ(set_aside(studio), 0);
+    });
+  }
+}
+
+TEST(Blame, AJobWhoseFirstAttemptsAllFailSetsNobodyAside) {
+  Studio::test({.processors = 4}, [](Studio& studio) {
+    const auto second_time = [](Execution& run) { return run.attempt == 1 ? 1 : 0; };
+    EXPECT_EQ(studio.status_of(studio.submit(second_time, {.frames = "1-40", .retries = 1})), 0);
+    EXPECT_EQ(set_aside(studio), 0);
+  });
+}
+
+TEST(Blame, OneUsersFailuresSetAsideAQuarterOfThePoolAtMost) {
+  Studio::test({.processors = 8}, [](Studio& studio) {
+    const auto choosy = [](Execution& run) { return run.node == "p0" ? run.exit_after(1s) : 1; };
+    EXPECT_EQ(studio.status_of(studio.submit(choosy, {.frames = "1-100", .retries = 20})), 0);
+    EXPECT_EQ(set_aside(studio), 2);
+  });
+}
+
+TEST(Blame, FailuresCountOnlyIfNoSuccessCameBetweenThem) {
+  for (const bool with_successes : {true, false}) {
+    Studio::test({.processors = 2, .slots = 8}, [&](Studio& studio) {
+      const auto on_p0 = [&](Body body) {
+        EXPECT_OK(studio.jobs().drain("p1"));
+        const Capability job = studio.submit(std::move(body), {.retries = 1});
+        studio.sleep(100ms);
+        EXPECT_OK(studio.jobs().drain("p1", false));
+        studio.sleep(2s);
+        return job;
+      };
+      Capability last;
+      for (int round = 0; round < 3; ++round) {
+        if (with_successes) on_p0(lasting(0s));
+        last = on_p0(
+            [](Execution& run) { return run.node == "p0" ? run.exit_after(1s, 1) : run.exit_after(1min); });
+      }
+      EXPECT_EQ(studio.status_of(last), 0);
+      EXPECT_EQ(set_aside(studio), with_successes ? 0 : 1);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace wick::test
