@@ -90,6 +90,7 @@ void NetworkCard::send(Address from, Address to, std::span<const uint8_t> bytes)
 }
 
 bool NetworkCard::reaches(const NetworkCard& other) const {
+  if (wires_.cut_links.contains({ip_, other.ip_})) return false;
   return partitioned_ == other.partitioned_ || (wires_.one_way && !partitioned_);
 }
 

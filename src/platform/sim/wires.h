@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct Wires {
   Random random;
   uint64_t digest = 0;
   bool one_way = false;
+  std::set<std::pair<uint32_t, uint32_t>> cut_links;  // From one address to another.
   uint32_t next_ip = 0x0a000001;
   std::unordered_map<uint32_t, NetworkCard*> cards;  // Each card, under every address that it has had.
 };

@@ -106,7 +106,10 @@ class SimulatedWorld final : public World {
     for (const Machine* machine : side) wires_.cards.at(machine->ip())->set_partitioned(true);
   }
 
+  void cut_link(Machine& from, Machine& to) override { wires_.cut_links.emplace(from.ip(), to.ip()); }
+
   void heal() override {
+    wires_.cut_links.clear();
     for (const auto& machine : machines_) machine->loop().card().set_partitioned(false);
   }
 

@@ -82,6 +82,8 @@ class World {
   virtual Network& network() = 0;
   // Cuts these off from the rest; with `one_way`, only what they send. Replaces the last partition.
   virtual void partition(const std::vector<Machine*>& side, bool one_way = false) = 0;
+  // Drops what `from` sends to `to`, until `heal`.
+  virtual void cut_link(Machine& from, Machine& to) = 0;
   virtual void heal() = 0;
 
   // The sum of one counter over all machines.

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kIdleEntryEvery = 1s;
 // The preferred leader must look well for this long, so that one that keeps failing is not tried each time.
 constexpr Duration kProbation = 1s;
+// Servers notice another's death or return at slightly different times, which must move no leader.
+constexpr Duration kLinkProbation = 2s;
 // This is enough to finish counting a holder's silence, and to commit its revocation.
 constexpr Duration kLongestStay = kClaimSilence + 1s;
 // Changes wait while the last entries reach the successor. If that takes longer than this, the hand-over is
@@ -61,9 +63,14 @@ void Governor::govern() {
 
     const ServerId successor = best_successor();
     const bool unwanted = !wanted.empty() && !among(wanted, host_.self) && among(wanted, successor);
-    const bool better = successor != 0 && (unwanted || (!wanted.empty() && successor == wanted.front()));
+    // Leaders call each other, so behind a cut link one fails its callers although it has a majority.
+    const bool better_linked = successor != 0 && unheard_by(successor) < unheard_by(host_.self);
+    const bool preferred = successor != 0 && !wanted.empty() && successor == wanted.front() &&
+                           unheard_by(successor) <= unheard_by(host_.self);
+    const bool better = unwanted || preferred || better_linked;
     preferred_well_since = better ? std::min(preferred_well_since, now) : kNever;
-    const Duration delay = wishes_to_stay_.use_count() > 1 ? kProbation + kLongestStay : kProbation;
+    const Duration probation = unwanted || preferred ? kProbation : kLinkProbation;
+    const Duration delay = wishes_to_stay_.use_count() > 1 ? probation + kLongestStay : probation;
     if (successor != 0 && disk_.stalled()) {
       hand_over(successor);
     } else if (better && now >= preferred_well_since + delay) {
@@ -75,10 +82,17 @@ void Governor::govern() {
   }
 }
 
-// The responsive voter that comes first in the placement, or 0.
+uint32_t Governor::unheard_by(ServerId server) const {
+  return server == host_.self ? host_.unheard.count(host_.loop.now(), host_.placement, host_.peers)
+                              : raft_.followers().at(server).health.unheard;
+}
+
+// Of the responsive voters that hear the most servers, the one that comes first in the placement; or 0.
 ServerId Governor::best_successor() const {
   const std::vector<ServerId>& wanted = host_.placement[group_];
-  const auto rank = [&](ServerId server) { return std::ranges::find(wanted, server) - wanted.begin(); };
+  const auto rank = [&](ServerId server) {
+    return std::pair(unheard_by(server), std::ranges::find(wanted, server) - wanted.begin());
+  };
   ServerId best = 0;
   for (const auto& [server, follower] : raft_.followers()) {
     const bool close = raft_.commit() < follower.match + kFarBehind;

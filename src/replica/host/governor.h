@@ -32,6 +32,7 @@ class Governor {
  private:
   void govern();
   ServerId best_successor() const;
+  uint32_t unheard_by(ServerId server) const;
   void hand_over_unnoticed(ServerId successor);
   void hand_over(ServerId successor);
 

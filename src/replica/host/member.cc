@@ -86,7 +86,7 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
   const uint64_t behind = raft_.commit() - std::min(raft_.commit(), applied());
   disk_.tick(now, running, syncing, behind > 0);
   raft_.set_health({disk_.stalled() || behind > kFarBehind || host_.stopping, disk_full, disk_.slow(now),
-                    snapshots_.copying()});
+                    snapshots_.copying(), host_.unheard.count(now, host_.placement, host_.peers)});
   if (disk_.stalled() && raft_.role() != Raft::Role::leader) server_.release_callers();
   raft_.tick(now);
   retention_.trim(applied(), now);

@@ -7,6 +7,7 @@
 #include "replica/host/peers.h"
 #include "replica/host/placement.h"
 #include "replica/host/replicas.h"
+#include "replica/host/unheard.h"
 #include "replica/storage/shared_store.h"
 
 namespace wick::replica {
@@ -29,6 +30,7 @@ struct MemberContext {
   bool stopping = false;
   std::function<void(GroupId, ServerId)> on_new_leader = nullptr;
   size_t laggards = 0;  // Groups for which `awaits_laggard` held at the last tick.
+  Unheard unheard = {};
 };
 
 }  // namespace wick::replica

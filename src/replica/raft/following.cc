@@ -103,6 +103,7 @@ void Raft::send_ack(Ack::Kind kind, uint64_t index) {
   ack.set_full(health_.full);
   ack.set_slow(health_.slow);
   ack.set_copying(health_.copying);
+  ack.set_unheard(health_.unheard);
 }
 
 }  // namespace wick::replica

@@ -34,12 +34,13 @@ struct PersistentState {
   void rest_on(Position position, const Members& members);
 };
 
-// How a member's disk is doing. See `Ack`.
+// How a member's disk and links are doing. See `Ack`.
 struct Health {
   bool stalled = false;
   bool full = false;
   bool slow = false;
   bool copying = false;  // It is copying a snapshot, and not just waiting for its turn to.
+  uint32_t unheard = 0;
 };
 
 struct Lineage {

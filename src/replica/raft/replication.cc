@@ -115,7 +115,7 @@ void Raft::on_ack(ServerId from, const Ack& ack) {
   if (found == followers_.end() || ack.sent() == 0) return;
   Follower& follower = found->second;
   follower.recovered |= ack.recovered();
-  follower.health = {ack.stalled(), ack.full(), ack.slow(), ack.copying()};
+  follower.health = {ack.stalled(), ack.full(), ack.slow(), ack.copying(), ack.unheard()};
   follower.answered = std::max(follower.answered, Instant(Duration(ack.sent())));
   if (ack.recovered()) follower.confirmed = std::max(follower.confirmed, Instant(Duration(ack.sent())));
   const uint64_t index = std::min(ack.index(), log_.last().index);
