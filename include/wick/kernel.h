@@ -53,6 +53,9 @@ struct CallOptions {
   // How often to check on the server during a long wait. The default, under a second, notices a failover as
   // soon as it is over. A watch that may be slower to notice saves an idle node those packets.
   std::optional<Duration> keep_alive = std::nullopt;
+  // For a step of a long transfer. While the request waits for, or travels on, a channel that is delivering
+  // bytes, the deadline moves on with each delivery, but never beyond this.
+  Instant stretch_until = Instant::min();
 };
 
 // Names a durable call across channels and servers.

@@ -149,13 +149,14 @@ struct Via {
   Bytes bulk = {};
   Bytes* reply_bulk = nullptr;
   std::optional<Duration> keep_alive = std::nullopt;  // See `CallOptions::keep_alive`.
+  Instant stretch_until = Instant::min();             // See `CallOptions::stretch_until`.
 };
 
 template <typename Output, typename Input>
 Result<Output> call(Kernel& kernel, const Capability& capability, Operation operation, Resend resend,
                     const Input& input, const Via& via) {
   Message reply = WICK_TRY(kernel.trans(capability, operation, {input.SerializeAsString(), via.bulk},
-                                        {via.deadline, resend, via.to, via.keep_alive}));
+                                        {via.deadline, resend, via.to, via.keep_alive, via.stretch_until}));
   Output output;
   // The call has run, so this must not be a definite error.
   if (!output.ParseFromString(reply.body)) return fail(Code::outcome_unknown, "the reply is malformed");

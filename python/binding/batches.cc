@@ -9,6 +9,8 @@ namespace {
 using namespace py::literals;
 
 constexpr size_t kUploadsAtOnce = 32;
+// Receipts are good for 30 s.
+constexpr Duration kRenewalPeriod = 10s;
 
 struct Batch {
   std::vector<NameChange> changes;
@@ -39,6 +41,20 @@ Batch batch_from(const py::dict& changes, const py::dict& versions) {
   return batch;
 }
 
+// Keeps the first files' receipts good while a slow link carries the rest. One that fails here is renewed
+// again by the commit.
+[[noreturn]] void keep_receipts_fresh(Loop& loop, Batch& batch) {
+  while (true) {
+    loop.sleep_for(kRenewalPeriod);
+    std::ignore = parallel_for(loop, batch.files.size(), kUploadsAtOnce, [&](size_t at) -> Result<void> {
+      auto* upload = std::get_if<Upload>(&batch.changes[batch.files[at].first].action);
+      if (upload == nullptr || !upload->renew) return {};
+      if (Result<std::string> proof = upload->renew()) upload->proof = std::move(*proof);
+      return {};
+    });
+  }
+}
+
 Result<std::vector<Entry>> send(const Client& client, const std::string& target, Batch& batch) {
   const Capability directory = WICK_TRY(capability_at(client, target));
   WICK_TRY(parallel_for(client.session.loop(), batch.changes.size(), kUploadsAtOnce, [&](size_t at) {
@@ -46,6 +62,8 @@ Result<std::vector<Entry>> send(const Client& client, const std::string& target,
     return linked != nullptr ? check_before_linking(client, *linked) : Result<void>();
   }));
   std::vector<std::unique_ptr<Draft>> drafts(batch.files.size());
+  Threads renewing(client.session.loop());
+  renewing.spawn([&] { keep_receipts_fresh(client.session.loop(), batch); });
   WICK_TRY(parallel_for(client.session.loop(), drafts.size(), kUploadsAtOnce, [&](size_t at) -> Result<void> {
     const auto& [index, bytes] = batch.files[at];
     drafts[at] = Files(client).draft();
@@ -53,6 +71,7 @@ Result<std::vector<Entry>> send(const Client& client, const std::string& target,
     batch.changes[index].action = WICK_TRY(drafts[at]->upload());
     return {};
   }));
+  renewing.cancel();
   return Names(client).change(directory, batch.changes);
 }
 

@@ -70,6 +70,8 @@ class ChannelEnd : public Flushable {
   // Stops sending this slot's message. True if part of it has never been sent.
   bool withdraw(uint16_t slot) { return outflow_ && outflow_->withdraw(slot); }
   bool has_undelivered() const { return outflow_ && !outflow_->empty(); }
+  bool is_sending(uint16_t slot) const { return outflow_ && outflow_->carries(slot); }
+  Instant last_delivery() const { return outflow_ ? outflow_->last_delivery() : Instant::min(); }
   virtual void on_outflow_resized(int64_t /*bytes*/) {}
 
   Endpoint& endpoint() const { return endpoint_; }

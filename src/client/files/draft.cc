@@ -301,7 +301,6 @@ class ChunkedDraft : public Draft {
       spill_failed_at_ = loop_.now();
       return false;
     }
-    ++cache_.draft_memory.chunks_taken;
     move_to(piece, staging, chunk);
     return true;
   }
@@ -366,7 +365,6 @@ class ChunkedDraft : public Draft {
         return {};
       }
       WICK_TRY(staging->put(chunk));
-      ++cache_.draft_memory.chunks_taken;
       stored.push_back(chunk.hash);
       if (pieces_.contains(index)) {
         move_to(*pieces_[index], staging, chunk);

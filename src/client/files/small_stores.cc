@@ -12,6 +12,7 @@ struct SmallStores::Gathering {
   Capability pass;
   Port holder;
   Instant deadline = {};
+  Instant stretch_until = {};
   proto::StoreManyRequest request;
   std::string bulk;
   std::optional<Result<proto::StoreManyReply>> reply;
@@ -35,6 +36,7 @@ Result<proto::StoreReply> SmallStores::store(const Client& client, const Port& h
   *call->request.add_files() = std::move(request);
   call->bulk += bytes.view();
   call->deadline = std::max(call->deadline, client.deadline());
+  call->stretch_until = std::max(call->stretch_until, client.finish_by);
   call->answered.wait_for([&] { return call->reply.has_value(); });
   if (!*call->reply) return fail(call->reply->error());
   if (place >= (*call->reply)->files_size()) return fail(Code::corrupt, "the reply is malformed");
@@ -46,7 +48,10 @@ void SmallStores::send(const std::shared_ptr<Gathering>& call) {
   std::erase(gathering_, call);
   call->reply = proto::StorageStub(session_.kernel())
                     .store_many(call->pass, call->request,
-                                {call->deadline, call->holder, Bytes(std::move(call->bulk))});
+                                {.deadline = call->deadline,
+                                 .to = call->holder,
+                                 .bulk = Bytes(std::move(call->bulk)),
+                                 .stretch_until = call->stretch_until});
   call->answered.notify_all();
 }
 

@@ -3,6 +3,7 @@
 #include "client/files/file_cache.h"
 #include "client/locate/locator.h"
 #include "protocol/keep_alive.h"
+#include "protocol/outage.h"
 
 namespace wick::files {
 namespace {
@@ -95,7 +96,8 @@ Result<std::vector<Candidate>> Staging::candidates() {
   std::ranges::sort(order, std::greater(), [&](size_t index) {
     const Copy& copy = copies_[index];
     const bool lends = lender_ && std::ranges::count(lender_->content.places, copy.holder.server) > 0;
-    return std::tuple(!copy.refused, copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0),
+    return std::tuple(!copy.refused, copy.sealed,
+                      copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0),
                       copies_.size() - index);
   });
   std::vector<Candidate> best_first;
@@ -144,9 +146,13 @@ Result<proto::Receipt> Staging::store(Copy& copy, std::span<const Chunk> chunks,
   auto reply = is_small
                    ? client_.session.file_cache().small_stores.store(client_, copy.holder.port, request, bulk)
                    : proto::StorageStub(kernel).store(client_.login.file_pass, request,
-                                                      {client_.deadline(), copy.holder.port, bulk});
+                                                      {.deadline = client_.deadline(),
+                                                       .to = copy.holder.port,
+                                                       .bulk = bulk,
+                                                       .stretch_until = client_.finish_by});
   copy.refused = !reply;
   if (!reply) return fail(reply.error());
+  ++client_.session.file_cache().draft_memory.chunks_taken;
   for (Copy* taker : {&copy, reply->relayed() ? relay_to : nullptr}) {
     if (taker == nullptr) continue;
     holders_.heard_from(taker->holder.port);
@@ -280,7 +286,15 @@ Result<void> Staging::complete(Copy& copy, std::span<const Hash> stored) {
 Result<proto::Receipt> Staging::seal_copy(Copy& copy, uint64_t size, std::span<const Hash> stored,
                                           std::span<const Chunk> rest, const Bytes& bulk) {
   proto::StoreRequest request;
+  request.set_secret(secret_);
   request.set_seal_size(size);
+  if (copy.sealed) {
+    // On a slow link, sending the bytes again could take longer than a receipt lasts.
+    auto again = storage_.store(client_.login.file_pass, request, {client_.deadline(), copy.holder.port});
+    if (again) return std::move(*again->mutable_receipt());
+    copy.sealed = false;
+    if (is_silence(again.error())) return fail(again.error());
+  }
   std::vector<Hash> others;
   for (const Hash& hash : stored) {
     if (unconfirmed_.contains(hash) && copy.arriving.contains(hash) && !copy.chunks.contains(hash)) {
@@ -305,6 +319,7 @@ Result<proto::Receipt> Staging::seal_copy(Copy& copy, uint64_t size, std::span<c
     copy.chunks.clear();
     receipt = send(stored);
   }
+  copy.sealed = receipt.has_value();
   if (receipt) copy.chunks.insert(stored.begin(), stored.end());
   return receipt;
 }

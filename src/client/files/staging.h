@@ -76,6 +76,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
     std::unordered_set<Hash, FirstWord> chunks = {};
     std::unordered_multiset<Hash, FirstWord> arriving = {};  // The chunks in calls that have not ended.
     bool refused = false;
+    bool sealed = false;  // It has given a receipt.
     proto::ServerRecord::State state = proto::ServerRecord::ACTIVE;
     int unanswered_keeps = 0;
     uint64_t checked_life = 0;  // The server is known to have had `chunks` in this run of its own.

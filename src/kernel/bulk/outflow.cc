@@ -251,6 +251,7 @@ void Outflow::judge_flights(const Ack& ack) {
 }
 
 void Outflow::deliver(Chunk chunk) {
+  last_delivery_ = channel_.last_heard();
   Transfer* transfer = find(chunk.ticket);
   if (transfer != nullptr && chunk.index < transfer->chunks() && ++transfer->delivered == transfer->chunks())
     withdraw(chunk.ticket.slot);

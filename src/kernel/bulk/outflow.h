@@ -34,6 +34,8 @@ class Outflow {
   // True if part of the slot's message has never been sent.
   bool withdraw(uint16_t slot);
   bool empty() const { return transfers_.empty(); }
+  bool carries(uint16_t slot) const { return transfers_.contains(slot); }
+  Instant last_delivery() const { return last_delivery_; }
 
   void on_ack(const Ack& ack);
   void on_round_trip(Duration sample);
@@ -99,6 +101,7 @@ class Outflow {
   std::deque<uint64_t> given_up_;
   Instant reordering_until_;
   Instant next_burst_at_;
+  Instant last_delivery_ = Instant::min();
   Instant idle_at_ = Instant::min();
   unsigned unanswered_probes_ = 0;
   Timer pump_timer_;

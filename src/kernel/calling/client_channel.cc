@@ -101,6 +101,12 @@ void ClientChannel::release(Instant now) {
       [this, now](Exchange& exchange) { launch(exchange, now); }));
 }
 
+Instant ClientChannel::last_progress_of(const Exchange& exchange) const {
+  const bool unsent = exchange.stage_ == Stage::held ||
+                      (exchange.stage_ == Stage::entrusted && is_sending(exchange.ticket_.slot));
+  return unsent ? last_delivery() : Instant::min();
+}
+
 void ClientChannel::launch(Exchange& exchange, Instant now) {
   exchange.ticket_ = slots_.occupy(exchange);
   exchange.demand_ = pacer_.of(exchange.urgency_).report_demand();

@@ -118,6 +118,7 @@ class ClientChannel final : public ChannelEnd {
   void on_close(const Frame& frame);
   void move_to(Exchange& exchange, Stage stage);
   void abandon(Exchange& exchange);
+  Instant last_progress_of(const Exchange& exchange) const;
   void finish(Exchange& exchange, Result<Message> result);
   void finish_unanswered(Exchange& exchange);
 

@@ -18,6 +18,8 @@ Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, 
 
 Exchange::~Exchange() { abandon(); }
 
+Instant Exchange::last_progress() const { return channel_->last_progress_of(*this); }
+
 void Exchange::abandon() {
   if (stage_ != Stage::ended) channel_->abandon(*this);
 }

@@ -41,6 +41,9 @@ class Exchange : public ListHook {
   Stage stage() const { return stage_; }
   Urgency urgency() const { return urgency_; }
   Instant deadline() const { return deadline_; }
+  void postpone(Instant deadline) { deadline_ = deadline; }
+  // When the channel last delivered bytes, if some of this request's have yet to arrive.
+  Instant last_progress() const;
   std::optional<Duration> keep_alive() const { return keep_alive_; }
   bool is_bulk() const { return request_.size() > kMaxWholeMessage; }
 

@@ -11,6 +11,7 @@ namespace {
 
 // A service may be without a server for three seconds while it moves.
 constexpr Duration kPatienceWithAbsence = 3500ms;
+constexpr int kLooksAtProgress = 8;
 
 // A thread may lower the class of its calls, except those that keep leases and replicas going.
 Urgency urgency_of(std::optional<Urgency> by_capability) {
@@ -32,6 +33,7 @@ Transaction::Transaction(Endpoint& endpoint, Route& route, const Capability& cap
       options_(options),
       urgency_(urgency_of(route.class_of(capability, operation))),
       started_(endpoint.loop().now()),
+      deadline_(options.deadline),
       waiter_(endpoint.loop()) {
   route_.join(waiter_);
 }
@@ -43,15 +45,30 @@ Transaction::~Transaction() {
 
 Result<Message> Transaction::run() {
   for (Instant now = started_;; now = endpoint_.loop().now()) {
-    if (now >= options_.deadline) return give_up();
+    const Instant next_look = stretch_deadline(now);
+    if (now >= deadline_) return give_up();
     const Instant next = advance(now);
     if (is_hopeless(now)) return give_up();
-    waiter_.signal.wait(std::min(next, options_.deadline));
+    waiter_.signal.wait(std::min(next, next_look));
     for (Copy& copy : copies_) {
       if (!copy.exchange || !copy.exchange->result()) continue;
       if (Outcome outcome = judge(copy)) return std::move(*outcome);
     }
   }
+}
+
+// Returns when to look again. That is well before the deadline, so that a request which arrives late still
+// leaves the server most of the time allowed.
+Instant Transaction::stretch_deadline(Instant now) {
+  if (deadline_ >= options_.stretch_until || options_.deadline <= started_) return deadline_;
+  const Duration allowed = options_.deadline - started_;
+  for (Copy& copy : copies_) {
+    if (!copy.exchange) continue;
+    if (const Instant progress = copy.exchange->last_progress(); progress > started_)
+      deadline_ = std::max(deadline_, progress + std::min(allowed, options_.stretch_until - progress));
+    copy.exchange->postpone(deadline_);
+  }
+  return std::min(deadline_, now + std::max<Duration>(allowed / kLooksAtProgress, 1ms));
 }
 
 // Sends a copy if one is needed and can be sent. Returns when to look again.
@@ -115,8 +132,10 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Insta
   }
   Copy& copy = copies_[copies_[0].exchange ? 1 : 0];
   copy.marked_resent = id_ && id_->resent;
+  CallOptions options = options_;
+  options.deadline = deadline_;
   copy.exchange.emplace(channel, operation_, urgency_,
-                        Encoded(capability_, operation_, id_, request_, route_.pass()), options_,
+                        Encoded(capability_, operation_, id_, request_, route_.pass()), options,
                         waiter_.signal, now);
 }
 

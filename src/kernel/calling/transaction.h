@@ -28,6 +28,7 @@ class Transaction {
     bool marked_resent = false;
   };
 
+  Instant stretch_deadline(Instant now);
   Instant advance(Instant now);
   Instant watch_for_successor(Instant now);
   bool needs_another_copy(Instant now) const;
@@ -50,6 +51,7 @@ class Transaction {
   const CallOptions& options_;
   Urgency urgency_;
   Instant started_;
+  Instant deadline_;
   std::optional<Instant> answered_;
   RouteWaiter waiter_;
   std::optional<CallId> id_;

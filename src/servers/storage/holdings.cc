@@ -200,6 +200,13 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   return signer_.receipt(summary, self_, run_, stamp);
 }
 
+Result<proto::Receipt> Holdings::seal_again(const BlobId& blob) {
+  const std::optional<Seal> earlier = WICK_TRY(WICK_TRY(chunk_store_.access()).index().seal_of(blob));
+  if (!earlier) return lacking();
+  const Chunk root{earlier->blob.root, WICK_TRY(read_verified(blob, earlier->blob.root))};
+  return seal(blob, earlier->blob.size, {&root, 1}, Need::ordinary);
+}
+
 Result<std::vector<bool>> Holdings::borrow(const BlobId& blob, const BlobId& lender,
                                            std::span<const Hash> hashes) {
   WICK_TRY(keep(blob));

@@ -33,6 +33,8 @@ class Holdings {
   Result<bool> await_chunks(const BlobId& blob, std::span<const Hash> hashes, Instant deadline);
   // The last chunk is the root. `corrupt` if any chunk of the tree is neither here nor among these.
   Result<proto::Receipt> seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks, Need need);
+  // A new receipt for a blob that is sealed here. `corrupt` if it is not, or is no longer whole.
+  Result<proto::Receipt> seal_again(const BlobId& blob);
 
   // As `SharedChunks::borrow`.
   Result<std::vector<bool>> borrow(const BlobId& blob, const BlobId& lender, std::span<const Hash> hashes);

@@ -114,6 +114,10 @@ Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& 
   if (request.seal_size() > kMaxFileSize) return fail(Code::too_large, "a file can be at most 1 TiB");
   const BlobId blob = WICK_TRY(blob_named(request.secret()));
   proto::StoreReply reply;
+  if (request.seal_size() > 0 && request.sizes().empty()) {
+    *reply.mutable_receipt() = WICK_TRY(for_writer(holdings_.seal_again(blob)));
+    return reply;
+  }
   Threads relaying(context_.loop());
   if (request.relay_to() != 0 && request.seal_size() == 0) {
     relaying.spawn([&] { reply.set_relayed(relay(request, call.message.bulk).has_value()); });
