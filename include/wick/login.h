@@ -2,18 +2,26 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "wick/address.h"
 #include "wick/capability.h"
+#include "wick/error.h"
 
 namespace wick {
+
+class Loop;
+
+// Something that says where servers are now, such as a host name. It may block, and may be cancelled.
+using SeedSource = std::function<Result<std::vector<Address>>(Loop&)>;
 
 // How to find a cluster. It is no secret.
 struct ClusterAddress {
   Port port;
-  std::vector<Address> seeds;  // Any one server that answers is enough.
+  std::vector<Address> seeds;            // Any one server that answers is enough.
+  std::vector<SeedSource> sources = {};  // Asked whenever no server that is known answers.
 };
 
 // Names a job attempt, so that its changes can be refused once it has been replaced.

@@ -113,7 +113,7 @@ Result<void> remember_local_servers(const Folder& folder) {
 
 Result<void> enrol_all(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> missing) {
   const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
-  const ClusterAddress cluster{keys.cluster_key().port, WICK_TRY(find_servers(folder, {}))};
+  const ClusterAddress cluster = WICK_TRY(find_cluster(keys.cluster_key().port, folder, {}));
   const auto session = WICK_TRY(Session::open(loop, cluster, {.address = {kObserverIp}}));
   const Client admin{*session, founder_login(keys), kEnrolTime};
   // Servers are added first and one at a time, so that their ids are in the order of their names.

@@ -9,6 +9,7 @@
 #include "client/files/file_cache.h"
 #include "node/disk/lineage_file.h"
 #include "node/job_mounts.h"
+#include "node/local/address_watch.h"
 #include "node/local/admin_login.h"
 #include "node/local/deployed.h"
 #include "node/local/node_folders.h"
@@ -73,7 +74,7 @@ void see_to_login(ServerNode& server, const Folder& folder) {
 }
 
 Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& config,
-                  process::Launcher* launcher, const Descriptor& signals) {
+                  process::Launcher* launcher, const AddressWatch& address_watch, const Descriptor& signals) {
   const auto prepare = [faults = faults_file(folder, config.address)](LinuxLoop& each) {
     return obey_faults(each, faults);
   };
@@ -97,7 +98,10 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   }
   spdlog::info("started as a {} at {}, version {}", role_name(config.role), config.address.text(), kVersion);
   Threads background(loop);
-  if (!is_made_by_up(folder)) background.spawn([&] { keep_house(*node, folder); });
+  if (!is_made_by_up(folder)) {
+    background.spawn([&] { keep_house(*node, folder); });
+    background.spawn([&] { address_watch.run(*node, folder, config); });
+  }
   if (auto* server = dynamic_cast<ServerNode*>(node.get())) {
     background.spawn([&, server] { stop_once_it_has_left(*server, folder, config.name); });
     if (!is_made_by_up(folder)) background.spawn([&, server] { see_to_login(*server, folder); });
@@ -121,9 +125,10 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   WICK_TRY(require_owner(folder));
   const Descriptor lock = WICK_TRY(lock_node(folder, name));
   std::unique_ptr<process::Launcher> launcher;
+  const auto cgroup = config.role == Role::processor ? process::delegated_cgroup() : std::nullopt;
+  const AddressWatch address_watch(cgroup.has_value());
   if (config.role == Role::processor)
-    launcher =
-        WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, process::delegated_cgroup()}));
+    launcher = WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, cgroup}));
   raise_descriptor_limit();
   start_log(folder, name);
   config.lost_servers.assign(lost.begin(), lost.end());
@@ -131,7 +136,7 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
 
   const auto loop = LinuxLoop::create();
   Result<void> outcome;
-  loop->run([&] { outcome = live(*loop, folder, config, launcher.get(), signals); });
+  loop->run([&] { outcome = live(*loop, folder, config, launcher.get(), address_watch, signals); });
   return outcome;
 }
 

@@ -9,8 +9,8 @@ namespace {
 class CutLinks : public testing::TestWithParam<uint64_t> {};
 
 std::vector<std::string> leaders(SimCluster& cluster) {
-  std::vector<std::string> all;
-  for (GroupId group = 0; group < kFoundedGroups; ++group) all.push_back(cluster.leader(group));
+  std::vector<std::string> all(kFoundedGroups);
+  for (GroupId group = 0; group < kFoundedGroups; ++group) all[group] = cluster.leader(group);
   return all;
 }
 
@@ -19,7 +19,7 @@ TEST_P(CutLinks, SavesGoOnAndTheLeadersComeBackAfterwards) {
   cluster.run([&] {
     cluster.loop().sleep_for(10s);
     const std::vector<std::string> before = leaders(cluster);
-    const std::string one = before[kLocateGroup];
+    const std::string& one = before[kLocateGroup];
     const std::string other = *std::ranges::find_if(before, [&](const auto& name) { return name != one; });
     cluster.world().cut_link(cluster.machine(one), cluster.machine(other));
     if (GetParam() % 2 == 0) cluster.world().cut_link(cluster.machine(other), cluster.machine(one));

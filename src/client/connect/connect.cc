@@ -46,8 +46,8 @@ Result<ClientSettings> read_client_settings(const Folder& folder, const std::opt
   }
 
   ClientSettings client{.seed_names = only_login ? file.seeds : settings.seeds, .login = file.login};
-  client.cluster = {file.cluster,
-                    WICK_TRY(find_servers(only_login ? Folder{kSystemFolder} : folder, client.seed_names))};
+  client.cluster =
+      WICK_TRY(find_cluster(file.cluster, only_login ? Folder{kSystemFolder} : folder, client.seed_names));
   client.node = node.value_or(environment("WICK_NODE").value_or(usual_node(folder, settings)));
   const uint32_t ip = client.node.empty() ? 0 : WICK_TRY(read_node_file(folder, client.node)).address.ip;
   // Only a node of a one-machine cluster must send from its own address. Any other uses whichever address it
@@ -59,7 +59,7 @@ Result<ClientSettings> read_client_settings(const Folder& folder, const std::opt
 
 Result<ClusterAddress> read_cluster_address(const Folder& folder) {
   const Settings settings = WICK_TRY(read_settings(folder));
-  return ClusterAddress{settings.cluster, WICK_TRY(find_servers(folder, settings.seeds))};
+  return find_cluster(settings.cluster, folder, settings.seeds);
 }
 
 Result<void> require_not_stopped(const Folder& folder) {

@@ -5,16 +5,25 @@
 #include <fmt/format.h>
 #include <netdb.h>
 
+#include <atomic>
 #include <charconv>
 
 #include "client/connect/settings.h"
+#include "platform/linux/helper_thread.h"
 
 namespace wick {
 namespace {
 
+constexpr Duration kLongestLookGap = 100ms;
+
+std::optional<Address> plain_address(const std::string& text) {
+  const std::optional<Seed> seed = parse_seed(text);
+  return seed ? Address::parse(fmt::format("{}:{}", seed->host, seed->udp_port)) : std::nullopt;
+}
+
 Result<std::vector<Address>> resolve(const std::string& text) {
   // An address needs no name service, and loading that would slow every command's start.
-  if (const auto address = Address::parse(text)) return std::vector{*address};
+  if (const auto address = plain_address(text)) return std::vector{*address};
   const auto seed = parse_seed(text);
   if (!seed) return fail(Code::invalid, fmt::format("'{}' is not HOST or HOST:PORT", text));
 
@@ -30,6 +39,33 @@ Result<std::vector<Address>> resolve(const std::string& text) {
         {ntohl(reinterpret_cast<sockaddr_in*>(each->ai_addr)->sin_addr.s_addr), seed->udp_port});
   }
   ::freeaddrinfo(found);
+  return addresses;
+}
+
+// A lookup cannot be interrupted, and neither a timeout nor the end of the loop may wait for it. So its
+// thread knows nothing of the loop, which looks for the answer now and then.
+Result<std::vector<Address>> look_up(const std::string& text, Loop& loop) {
+  struct Lookup {
+    Result<std::vector<Address>> answer;
+    std::atomic<bool> ended = false;
+  };
+  const auto lookup = std::make_shared<Lookup>();
+  const bool started = start_helper_thread([lookup, text] {
+    lookup->answer = resolve(text);
+    lookup->ended = true;
+  });
+  if (!started) return fail(Code::unavailable, fmt::format("cannot start a thread to look up '{}'", text));
+  for (Duration gap = 1ms; !lookup->ended; gap = std::min(2 * gap, kLongestLookGap)) loop.sleep_for(gap);
+  return lookup->answer;
+}
+
+// The file is only a hint, so one that is missing or damaged is passed over.
+std::vector<Address> known_servers(const Folder& folder) {
+  std::vector<Address> addresses;
+  const KnownServers file = read_toml<KnownServers>(folder.known_servers()).value_or(KnownServers());
+  for (const std::string& text : file.addresses) {
+    if (const std::optional<Address> address = plain_address(text)) addresses.push_back(*address);
+  }
   return addresses;
 }
 
@@ -81,11 +117,24 @@ Result<std::vector<Address>> resolve_seeds(std::span<const std::string> seeds) {
   return all;
 }
 
-Result<std::vector<Address>> find_servers(const Folder& folder, std::span<const std::string> seeds) {
-  // The file is only a hint, so one that is missing or damaged is passed over.
-  auto all = read_toml<KnownServers>(folder.known_servers()).value_or(KnownServers()).addresses;
-  all.insert(all.end(), seeds.begin(), seeds.end());
-  return resolve_seeds(all);
+Result<ClusterAddress> find_cluster(const Port& port, const Folder& folder,
+                                    std::span<const std::string> seeds) {
+  ClusterAddress cluster{port, known_servers(folder)};
+  for (const std::string& text : seeds) {
+    if (const std::optional<Address> address = plain_address(text)) {
+      if (std::ranges::count(cluster.seeds, *address) == 0) cluster.seeds.push_back(*address);
+    } else if (parse_seed(text)) {
+      cluster.sources.emplace_back(std::bind_front(look_up, text));
+    }
+  }
+  // No seed is left that could be looked up, so this only says what is wrong.
+  if (cluster.seeds.empty() && cluster.sources.empty()) WICK_TRY(resolve_seeds(seeds));
+  cluster.sources.emplace_back([folder](Loop& loop) {
+    std::vector<Address> addresses;
+    loop.offload([&] { addresses = known_servers(folder); });
+    return addresses;
+  });
+  return cluster;
 }
 
 Result<void> remember_servers(const Folder& folder, std::span<const Address> addresses) {

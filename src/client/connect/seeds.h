@@ -9,6 +9,7 @@
 #include "protocol/common.pb.h"
 #include "wick/address.h"
 #include "wick/error.h"
+#include "wick/login.h"
 
 namespace wick {
 
@@ -25,12 +26,13 @@ std::vector<std::string> seed_texts(std::span<const Address> addresses);
 std::vector<std::string> lasting_seeds(std::vector<std::string> seeds, const proto::ClusterMap& map);
 std::vector<Address> server_addresses(const proto::ClusterMap& map);
 
-// These two may wait for the name service, so they are called before the loop runs, or off it.
-
-// Skips the hosts that cannot be found, unless that is all of them.
+// Skips the hosts that cannot be found, unless that is all of them. It waits for the name service with no
+// limit, so it is only for setting a machine up.
 Result<std::vector<Address>> resolve_seeds(std::span<const std::string> seeds);
-// Where the folder last saw the servers, and then `seeds`.
-Result<std::vector<Address>> find_servers(const Folder& folder, std::span<const std::string> seeds);
+// Where the folder last saw the servers, and then the addresses among `seeds`. The host names, and the
+// folder's file, are left for the session to consult whenever it has lost the servers.
+Result<ClusterAddress> find_cluster(const Port& port, const Folder& folder,
+                                    std::span<const std::string> seeds);
 
 Result<void> remember_servers(const Folder& folder, std::span<const Address> addresses);
 

@@ -9,6 +9,7 @@
 #include "client/locate/leader_watch.h"
 #include "client/locate/map_watch.h"
 #include "client/locate/presented_pass.h"
+#include "client/locate/seed_search.h"
 #include "protocol/locate.wick.h"
 #include "wick/threads.h"
 
@@ -31,7 +32,11 @@ class MapLocator final : public Locator {
         queries_(loop_.counter("locate_queries_total")),
         one_query_(loop_, 1),
         leaders_(kernel, *this, cluster_.port, std::bind_front(&MapLocator::instead_of_vacated, this)),
-        watch_(kernel, *this, [this] { ask_a_seed_off_the_map(); }) {
+        search_(loop_, cluster_, [this] { ask_a_seed_off_the_map(); }),
+        watch_(kernel, *this, [this] {
+          look_for_seeds();
+          ask_a_seed_off_the_map();
+        }) {
     kernel_.set_resolver(this);
   }
 
@@ -45,6 +50,7 @@ class MapLocator final : public Locator {
 
   Result<MapPointer> refresh(Instant deadline) override {
     const Instant asked = loop_.now();
+    if (map_->servers().empty()) WICK_TRY(search_.await_any(deadline));
     const bool first = map_->group_ports_size() != kMostGroups;
     const Semaphore::Held turn = one_query_.acquire(1, deadline);
     if (!turn) return no_server();
@@ -112,7 +118,12 @@ class MapLocator final : public Locator {
   }
 
   Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) override {
-    if (port == cluster_.port) return any_server();
+    // The kernel asks again after a failure, and can then say what it is waiting for.
+    if (map_->servers().empty()) WICK_TRY(search_.await_any(std::min(deadline, loop_.now() + kRefreshGap)));
+    if (port == cluster_.port) {
+      if (stale) look_for_seeds();
+      return any_server();
+    }
     WICK_TRY(map(deadline));
     const std::optional<GroupId> group = group_at(port);
     if (!group && server_at(port) == nullptr) return find(port, deadline);
@@ -184,9 +195,13 @@ class MapLocator final : public Locator {
 
   bool is_vacated(Address address) const { return std::ranges::count(vacated_, address) > 0; }
 
+  void look_for_seeds() {
+    if (!watch_.is_in_touch()) search_.look_again();
+  }
+
   std::vector<Address> any_server() {
     std::vector<Address> addresses;
-    for (const Address& seed : cluster_.seeds) insert_anywhere(loop_, addresses, seed);
+    for (const Address& seed : search_.seeds()) insert_anywhere(loop_, addresses, seed);
     for (const proto::ServerRecord* server : present_servers(loop_, *map_)) {
       std::erase(addresses, Address::unpack(server->address()));
       addresses.insert(addresses.begin(), Address::unpack(server->address()));
@@ -220,7 +235,7 @@ class MapLocator final : public Locator {
   // A server starts from the map in its settings, so its seeds may well be the fresher. It must be steered to
   // them, or it would ask itself.
   void ask_a_seed_off_the_map() {
-    std::vector<Address> seeds = cluster_.seeds;
+    std::vector<Address> seeds = search_.seeds();
     for (const proto::ServerRecord& server : map_->servers())
       std::erase(seeds, Address::unpack(server.address()));
     std::erase_if(seeds, [this](Address seed) { return is_vacated(seed); });
@@ -243,6 +258,7 @@ class MapLocator final : public Locator {
   std::deque<Address> vacated_;
   Semaphore one_query_;
   LeaderWatch leaders_;
+  SeedSearch search_;
   MapWatch watch_;
 };
 

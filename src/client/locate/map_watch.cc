@@ -45,6 +45,15 @@ bool MapWatch::Post::silent(Instant now) const {
   return silent_to != Instant{} && now < silent_to + kSilenceLapses;
 }
 
+bool MapWatch::is_in_touch() const {
+  const auto map = locator_.known();
+  return std::ranges::any_of(posts_, [&](const Post& post) {
+    const proto::ServerRecord* server = find_server(*map, post.server);
+    return post.following && !post.silent(loop_.now()) && server != nullptr &&
+           server->address() != kernel_.address().packed();
+  });
+}
+
 void MapWatch::on_silence(ServerId server) {
   const auto post = std::ranges::find(posts_, server, &Post::server);
   if (post == posts_.end()) return;
@@ -125,6 +134,8 @@ bool MapWatch::follow(Post& post) {
     return address_version() != first_version || has_gone(*locator_.known(), post.server);
   };
   bool failed = false;
+  post.following = true;
+  const Finally ended([&] { post.following = false; });
   Threads asking(loop_);
   asking.spawn([&] {
     while (ask(post) && !changed()) continue;

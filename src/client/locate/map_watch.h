@@ -34,6 +34,8 @@ class MapWatch {
   MapWatch(Kernel& kernel, Locator& locator, std::function<void()> when_lost);
 
   bool begun() const { return begun_; }
+  // Whether a server other than this node is being watched and answers, and so will tell of any move.
+  bool is_in_touch() const;
 
   void on_map_changed() {
     ++map_changes_;
@@ -48,6 +50,7 @@ class MapWatch {
   struct Post {
     ServerId server = 0;
     Duration keep_alive{};
+    bool following = false;
     Instant silent_from{};
     Instant silent_to{};
     std::array<ServerId, kMostGroups> leaders{};  // As this server last named them.

@@ -143,6 +143,8 @@ bool Acceptor::on_sealed(Address from, ChannelId id, std::span<uint8_t> datagram
     if (!known) endpoint_.send_hint(from, PacketType::no_such_channel, id);
     return false;
   }
+  // The client has moved, and answers go to its old address. This makes it open a new channel at once.
+  if (from != entry->second->peer()) endpoint_.send_hint(from, PacketType::no_such_channel, id);
   if (entry->second->worn_out()) {
     entry->second->say_goodbye();
     channels_.erase(entry);

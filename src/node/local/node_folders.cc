@@ -121,7 +121,7 @@ Result<NodeConfig> read_node_config(const Folder& folder, const std::string& nam
       .role = file.role,
       .address = file.address,
       .secret = identity.secret,
-      .cluster = {settings.cluster, WICK_TRY(find_servers(folder, settings.seeds))},
+      .cluster = WICK_TRY(find_cluster(settings.cluster, folder, settings.seeds)),
       .settings = settings.servers,
       .file_cache_bytes = settings.file_cache.value_or(ByteSize{SessionOptions().file_cache_bytes}).bytes,
       .name_cache_bytes = name_cache_for_this_machine(),

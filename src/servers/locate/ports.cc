@@ -77,6 +77,14 @@ proto::TenureState enlist(Transaction& transaction, uint64_t account, const Comm
   return state_of(record);
 }
 
+// The epoch stays, so the instance keeps its lease, and one that has been replaced cannot take the port back.
+Result<proto::TenureState> move_port(Transaction& transaction, const Command::Move& command) {
+  PortRecord record = WICK_TRY(held_at(transaction, command.port(), command.epoch()));
+  record.set_address(command.address());
+  transaction.put(port_key(command.port()), record.SerializeAsString());
+  return state_of(record);
+}
+
 void release(Transaction& transaction, const Command::Release& command) {
   auto record = get_record<PortRecord>(transaction, port_key(command.port()));
   if (!record || command.epoch() > record->epoch()) return;

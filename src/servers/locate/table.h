@@ -30,6 +30,7 @@ proto::GenerationPage generations_of(View& view, std::string_view port, uint64_t
                                      uint32_t limit);
 bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command);
 proto::TenureState enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command);
+Result<proto::TenureState> move_port(Transaction& transaction, const Command::Move& command);
 void release(Transaction& transaction, const Command::Release& command);
 Result<void> set_generation(Transaction& transaction, const Command::SetGeneration& command);
 

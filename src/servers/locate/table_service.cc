@@ -89,9 +89,23 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
   return commit<proto::TenureState>(call, command);
 }
 
-Result<proto::TenureState> TableService::renew(Call& /*call*/, const proto::Tenure& tenure) {
+Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& tenure) {
   const std::string port = WICK_TRY(proven(tenure.proof()));
-  return group_.query([&](View& view) { return tenure_of(view, port, tenure.epoch()); });
+  bool has_moved = false;
+  proto::TenureState state = WICK_TRY(group_.query([&](View& view) {
+    const auto recorded = address_of(view, port);
+    has_moved = recorded && recorded->address() != call.from.packed();
+    return tenure_of(view, port, tenure.epoch());
+  }));
+  if (!has_moved) return state;
+  Command command;
+  command.set_format(kFormat);
+  command.mutable_move()->set_port(port);
+  command.mutable_move()->set_epoch(tenure.epoch());
+  command.mutable_move()->set_address(call.from.packed());
+  // The renewal is good in any case, and the next one tries again.
+  std::ignore = group_.commit(MachineId::locate, command.SerializeAsString(), {});
+  return state;
 }
 
 Result<proto::Nothing> TableService::release(Call& call, const proto::Tenure& tenure) {

@@ -1,0 +1,105 @@
+#include "node/local/address_watch.h"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "client/connect/faults.h"
+#include "client/connect/seeds.h"
+#include "client/connect/settings.h"
+#include "client/locate/locator.h"
+#include "node/local/deployed.h"
+#include "platform/linux/programs.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kLookInterval = 500ms;
+constexpr Duration kProbePatience = 2s;
+
+// Empty if no interface has the address.
+std::string interface_with(uint32_t ip) {
+  ifaddrs* all = nullptr;
+  if (::getifaddrs(&all) != 0) return {};
+  const Finally freeing([&] { ::freeifaddrs(all); });
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET &&
+        ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr) == ip) {
+      return each->ifa_name;
+    }
+  }
+  return {};
+}
+
+bool reaches_a_server(Loop& loop, uint32_t own_ip, const ClusterAddress& cluster) {
+  const auto session = Session::open(loop, cluster, {.address = {own_ip}});
+  return session && (*session)->locator().map(loop.now() + kProbePatience);
+}
+
+// Another interface must prove itself. Otherwise a short outage of the cluster's network would move the node
+// for good to whichever network has the default route.
+std::optional<uint32_t> successor_of(Node& node, const NodeConfig& config, const std::string& interface) {
+  ClusterAddress cluster = config.cluster;
+  std::ranges::copy(server_addresses(*node.session().locator().known()), std::back_inserter(cluster.seeds));
+  std::set<uint32_t> own_ips;
+  for (const Address& server : cluster.seeds) {
+    if (const auto route = route_to(server); route && !is_loopback(server.ip)) own_ips.insert(route->own_ip);
+  }
+  own_ips.erase(config.address.ip);
+  for (const uint32_t ip : own_ips) {
+    if (interface_with(ip) == interface || reaches_a_server(node.session().loop(), ip, cluster)) return ip;
+  }
+  return std::nullopt;
+}
+
+Result<void> record_address(const Folder& folder, const std::string& name, Address address) {
+  WICK_TRY(check_free(address));
+  NodeFile file = WICK_TRY(read_node_file(folder, name));
+  file.address = address;
+  return replace_file(folder.node_file(name), toml_text(file), Access::everyone);
+}
+
+}  // namespace
+
+AddressWatch::AddressWatch(bool has_cgroup) : has_cgroup_(has_cgroup) {
+  ::getrlimit(RLIMIT_NOFILE, &descriptors_);
+}
+
+void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& config) const {
+  Loop& loop = node.session().loop();
+  const std::string interface = interface_with(config.address.ip);
+  const auto is_gone = [&] { return !check_free({config.address.ip}); };
+  std::string complaint;
+  for (bool was_gone = false;; loop.sleep_for(kLookInterval)) {
+    // It takes two looks, since renewing a DHCP lease may remove the address for a moment.
+    if (!std::exchange(was_gone, is_gone()) || !was_gone) continue;
+    const std::optional<uint32_t> ip = successor_of(node, config, interface);
+    if (!ip || !is_gone()) continue;
+    const Address address{*ip, config.address.udp_port};
+    Result<void> recorded;
+    loop.offload([&] { recorded = record_address(folder, config.name, address); });
+    if (recorded) {
+      spdlog::info("moving from {} to {}", config.address.text(), address.text());
+      start_afresh(folder, config.name);
+    }
+    if (std::exchange(complaint, recorded.error().message) != recorded.error().message)
+      spdlog::warn("cannot follow the machine to its new address: {}", complaint);
+  }
+}
+
+// No clean-up is needed, since whatever must survive a crash is on the disk already.
+void AddressWatch::start_afresh(const Folder& folder, const std::string& name) const {
+  if (!has_cgroup_) {
+    // An earlier move leaves its launcher of jobs behind as a dead child.
+    ::waitpid(-1, nullptr, WNOHANG);
+    ::setrlimit(RLIMIT_NOFILE, &descriptors_);
+    spdlog::error("{}", become_program("wick", {"node", "run", name, "--dir", folder.path}).error().message);
+  }
+  ::_exit(1);
+}
+
+}  // namespace wick

@@ -1,0 +1,117 @@
+"""Machines whose addresses change, as by DHCP, under running programs."""
+
+import subprocess
+import sys
+
+from cluster import eventually
+from machines import MachinesTest
+
+SERVICE = """
+import wick
+service = wick.Service(wick.connect(), "key")
+print(service.capability(), flush=True)
+service.serve(lambda *request: b"here")
+"""
+
+READER = """
+import sys, wick
+connection = wick.connect(timeout=60)
+for _ in sys.stdin:
+    print(connection.read("/note").decode(), flush=True)
+"""
+
+# The name server's socket takes queries and never answers. The resolver would wait for 150 s.
+WITH_A_SILENT_NAME_SERVER = """
+import os, socket, subprocess, wick
+with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as name_server:
+    name_server.bind(("127.0.0.1", 53))
+    subprocess.run(["wick", "ls", "/"], check=True, timeout=60)
+    wick.connect().list("/")
+    os.environ["WICK_LOGIN"] = "only-a-name.toml"
+    print(subprocess.run(["wick", "ls", "/", "--timeout", "1s"], capture_output=True, timeout=60).stderr)
+    try:
+        wick.connect(timeout=1).list("/")
+    except wick.Error as error:
+        print(error)
+"""
+
+
+class NewAddresses(MachinesTest):
+    def renumber(self, name, number):
+        self.ip(self.networks[name], "address flush dev eth0", f"address add 192.0.2.{number}/24 dev eth0")
+
+    def python(self, machine, program, files=()):
+        """Starts `program` on the machine, with these of its scratch files in place of those in /etc."""
+        mounts = "".join(f"mount --bind {file} /etc/{file} && " for file in files)
+        command = [*machine.prefix, "unshare", "--mount", "sh", "-c", mounts + 'exec "$@"', "-",
+                   sys.executable, "-c", program]
+        process = self.enterContext(subprocess.Popen(command, env=machine.env, cwd=machine.scratch, text=True,
+                                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(process.kill)
+        return process
+
+    def write_login(self, machine, name, seeds):
+        lines = (self.machines["s0"].dir / "login.toml").read_text().splitlines()
+        (machine.scratch / name).write_text(
+            "\n".join(f"seeds = {seeds}" if line.startswith("seeds") else line for line in lines))
+        machine.env["WICK_LOGIN"] = name
+
+    def test_running_nodes_and_services_are_followed(self):
+        service = self.python(self.desk, SERVICE)
+        capability = service.stdout.readline().strip()
+        call = f"import wick; print(wick.connect().call('{capability}', 1, timeout=20).decode())"
+        self.assertEqual(self.python(self.machines["s0"], call).stdout.read(), "here\n")
+        for number, name in enumerate(["s1", "s2", "p0", "w0"], 101):
+            self.renumber(name, number)
+            if name.startswith("s"):
+                eventually(lambda: self.desk.nodes()[name]["address"] == f"192.0.2.{number}:7447")
+        self.assertEqual(self.python(self.machines["s0"], call).stdout.read(), "here\n")
+        self.machines["s0"].run("down")
+        self.copy_on_the_pool()
+
+    def test_a_node_does_not_move_to_a_network_without_the_cluster(self):
+        network, machine = self.networks["s1"], self.machines["s1"]
+        self.ip(network, "link add other type veth peer name beyond", "address add 198.51.100.2/24 dev other",
+                "link set other up", "link set beyond up", "route add default dev other",
+                "address flush dev eth0")
+
+        def has_tried_it():
+            neighbours = subprocess.check_output([*machine.prefix, "ip", "neighbour", "show", "dev", "other"])
+            return b"FAILED" in neighbours
+        eventually(has_tried_it)
+        self.renumber("s1", 101)
+        eventually(lambda: self.desk.nodes()["s1"]["address"] == "192.0.2.101:7447")
+        self.assertNotIn("198.51.100", (machine.dir / "nodes/s1/log").read_text())
+
+    def test_running_clients_find_servers_that_all_moved_at_once(self):
+        self.desk.run("put", "-", "/note", input=b"hello")
+        laptop = self.plug_in("laptop")
+        self.write_login(laptop, "login.toml", ["vault"])
+        (laptop.scratch / "hosts").write_text("192.0.2.1 vault\n")
+        by_name = self.python(laptop, READER, files=["hosts"])
+        by_file = self.python(self.machines["s0"], READER)
+
+        def read():
+            for reader in by_name, by_file:
+                print(file=reader.stdin, flush=True)
+                self.assertEqual(reader.stdout.readline(), "hello\n")
+        read()
+        servers = ["s0", "s1", "s2"]
+        for name in servers:
+            self.machines[name].run("down")
+        for number, name in enumerate(servers, 101):
+            self.renumber(name, number)
+            (self.machines[name].dir / "servers.toml").write_text('addresses = ["192.0.2.101:7447"]\n')
+        (laptop.scratch / "hosts").write_text("192.0.2.101 vault\n")
+        for name in servers:
+            self.machines[name].run("node", "start", name, "--timeout", 1, status=None)
+        read()
+
+    def test_a_silent_name_server_holds_nothing_up(self):
+        laptop = self.plug_in("laptop")
+        self.write_login(laptop, "only-a-name.toml", ["vault"])
+        self.write_login(laptop, "login.toml", ["vault", "192.0.2.1"])
+        (laptop.scratch / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5\n")
+        program = self.python(laptop, WITH_A_SILENT_NAME_SERVER, files=["resolv.conf"])
+        said, _ = program.communicate(timeout=120)
+        self.assertEqual(said.count("the name service did not say in time"), 2, said)
