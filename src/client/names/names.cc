@@ -20,6 +20,23 @@ Result<std::optional<ObjectKind>> system_kind(const Client& client, const Capabi
   return kind_of(capability.object);
 }
 
+// A directory keeps every restriction of another service's capability that cannot be derived, so that lookups
+// never depend on that service. The caller asks for them, since the service may answer only to users.
+Result<void> add_restrictions(const Client& client, const Capability& linked, proto::NameEdit& edit) {
+  for (Rights keep = 0; keep < std::min(linked.rights, kAllRights); ++keep) {
+    if (!linked.allows(keep) || linked.restricted(keep)) continue;
+    if (WICK_TRY(system_kind(client, linked))) return {};
+    const auto narrower = object::restrict(client.session.kernel(), linked, keep, client.deadline());
+    if (!narrower) {
+      return fail(narrower.error().code,
+                  "a capability with the rights " + rights_text(linked.rights) +
+                      " can be linked only while its service answers for it: " + narrower.error().message);
+    }
+    edit.add_restrictions(narrower->wire());
+  }
+  return {};
+}
+
 Result<Entry> entry_for(const Client& client, const Capability& capability) {
   Entry entry{.capability = capability};
   const auto kind = WICK_TRY(system_kind(client, capability));
@@ -76,6 +93,8 @@ Result<std::vector<Entry>> Names::change(const Capability& directory, std::span<
   std::vector<TouchedName> touched;
   for (const NameChange& change : changes) {
     write_edit(client_.session.loop(), change, *request.add_edits(), bulk);
+    if (const auto* linked = std::get_if<Capability>(&change.action))
+      WICK_TRY(add_restrictions(client_, *linked, *request.mutable_edits()->rbegin()));
     if (std::holds_alternative<Upload>(change.action)) request.set_file_pass(client_.login.file_pass.wire());
     touched.push_back({directory, change.name});
   }

@@ -40,6 +40,21 @@ bool adds_state(const NameEdit& edit) {
   return !edit.has_unlink() && !edit.has_publish() && !edit.has_set_attributes();
 }
 
+// A lookup must find every restriction that cannot be derived. Only the service can tell if they are genuine.
+Result<void> link_foreign(const Capability& capability, const NameEdit& edit, stored::Entry& entry) {
+  entry.add_foreign(capability.wire());
+  auto given = edit.restrictions().begin();
+  for (Rights keep = 0; keep < capability.rights; ++keep) {
+    if (!capability.allows(keep) || capability.restricted(keep)) continue;
+    if (given == edit.restrictions().end()) return fail(Code::invalid, "the link lacks a restriction");
+    const Capability narrower = WICK_TRY(Capability::from_wire(*given++));
+    if (narrower.rights != keep || !narrower.same_object(capability))
+      return fail(Code::bad_capability, "the capability's service gave a wrong restriction of it");
+    entry.add_foreign(narrower.wire());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Plan> Planner::change(const proto::ChangeRequest& request) {
@@ -208,7 +223,7 @@ Result<void> Planner::link(const NameEdit& edit) {
   Step::Put& put = add_put(edit, EntryKind::other);
   stored::Entry& entry = *put.mutable_entry();
   restrict_entry(entry, capability.rights);
-  if (!names_.is_system(capability)) return link_foreign(capability, entry);
+  if (!names_.is_system(capability)) return link_foreign(capability, edit, entry);
 
   entry.set_object(capability.object);
   const bool is_file = wick::kind_of(capability.object) == ObjectKind::file;
@@ -222,23 +237,6 @@ Result<void> Planner::link(const NameEdit& edit) {
   }
   entry.set_kind(static_cast<uint32_t>(is_file ? EntryKind::file : EntryKind::directory));
   if (is_file) claim_file();
-  return {};
-}
-
-// Asks now for every restriction that cannot be derived, so that lookups never depend on another service.
-Result<void> Planner::link_foreign(const Capability& capability, stored::Entry& entry) {
-  entry.add_foreign(capability.wire());
-  for (Rights keep = 0; keep < capability.rights; ++keep) {
-    if (!capability.allows(keep) || capability.restricted(keep)) continue;
-    const auto narrower =
-        object::restrict(names_.context().kernel(), capability, keep, names_.loop().now() + kPeerTimeout);
-    if (!narrower || narrower->rights != keep || !narrower->same_object(capability)) {
-      return fail(narrower ? Code::bad_capability : Code::unavailable,
-                  "a capability with the rights " + rights_text(capability.rights) +
-                      " can be linked only while its service answers for it");
-    }
-    entry.add_foreign(narrower->wire());
-  }
   return {};
 }
 

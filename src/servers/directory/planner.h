@@ -53,7 +53,6 @@ class Planner {
   Result<void> take_claim(const proto::NameEdit& edit, stored::Claim::Kind kind);
   Result<void> mkdir(const proto::NameEdit& edit);
   Result<void> link(const proto::NameEdit& edit);
-  Result<void> link_foreign(const Capability& capability, stored::Entry& entry);
   // For the last step.
   void claim_file();
   Result<void> claim_remote_files();
