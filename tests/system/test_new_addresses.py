@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from machines import MachinesTest
 
 SERVICE = """
@@ -56,6 +56,16 @@ class NewAddresses(MachinesTest):
             "\n".join(f"seeds = {seeds}" if line.startswith("seeds") else line for line in lines))
         machine.env["WICK_LOGIN"] = name
 
+    def move_all_servers(self):
+        servers = ["s0", "s1", "s2"]
+        for name in servers:
+            self.machines[name].run("down")
+        for number, name in enumerate(servers, 101):
+            self.renumber(name, number)
+            (self.machines[name].dir / "servers.toml").write_text('addresses = ["192.0.2.101:7447"]\n')
+        for name in servers:
+            self.machines[name].run("node", "start", name, "--timeout", 1, status=None)
+
     def test_running_nodes_and_services_are_followed(self):
         service = self.python(self.desk, SERVICE)
         capability = service.stdout.readline().strip()
@@ -96,16 +106,14 @@ class NewAddresses(MachinesTest):
                 print(file=reader.stdin, flush=True)
                 self.assertEqual(reader.stdout.readline(), "hello\n")
         read()
-        servers = ["s0", "s1", "s2"]
-        for name in servers:
-            self.machines[name].run("down")
-        for number, name in enumerate(servers, 101):
-            self.renumber(name, number)
-            (self.machines[name].dir / "servers.toml").write_text('addresses = ["192.0.2.101:7447"]\n')
         (laptop.scratch / "hosts").write_text("192.0.2.101 vault\n")
-        for name in servers:
-            self.machines[name].run("node", "start", name, "--timeout", 1, status=None)
+        self.move_all_servers()
         read()
+
+    @known_bug("servers that all move at once do not tell the other nodes")
+    def test_a_node_whose_seeds_are_addresses_hears_of_servers_that_all_moved_at_once(self):
+        self.move_all_servers()
+        eventually(lambda: self.desk.run("ls", "/", "--timeout", 1, status=None).returncode == 0, seconds=8)
 
     def test_a_silent_name_server_holds_nothing_up(self):
         laptop = self.plug_in("laptop")
