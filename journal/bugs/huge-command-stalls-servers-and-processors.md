@@ -9,8 +9,8 @@ MB made a processor lose others' jobs.
 a spawn.
 
 **Fix.** One check, of 1 MiB, 100,000 words and the lengths of paths, is made by the client before it sends, and again
-by the run service and the processor.
+by the run service and the processor. They refuse a request of over 2 MiB unparsed.
 
 **Cost.** A command can have at most 100,000 arguments and variables.
 
-**Test.** `Shares.HugeCommandsAreRefusedBeforeTheyAreSent`.
+**Test.** `Shares.HugeCommandsAreRefusedBeforeTheyAreSent` and `Shares.AHugeRequestIsRefusedBeforeItIsParsed`.

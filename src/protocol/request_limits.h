@@ -16,6 +16,9 @@ struct RequestLimits {
 // For `DirectoryCache.FetchPaths`.
 inline constexpr RequestLimits kPathsRequestLimits{.bytes = 512 << 10, .fields = 8192};
 
+// For users' calls to the run service, and for spawning. The largest holds a command.
+inline constexpr RequestLimits kJobRequestLimits{.bytes = 2 << 20, .fields = 32'768};
+
 // `too_large` if the serialised message is past either limit.
 Result<void> check_request_size(std::string_view body, RequestLimits limits);
 

@@ -28,6 +28,17 @@ TEST(Blame, AJobWhoseFirstAttemptsAllFailSetsNobodyAside) {
   });
 }
 
+TEST(Blame, AMountThatNoSandboxCouldShowIsRefusedAtOnce) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const auto submit = [&](size_t size) {
+      return studio.jobs().submit(
+          {.arguments = {"true"}, .mounts = {{"/tmp/" + std::string(size, 'x'), "/"}}});
+    };
+    EXPECT_OK(submit(255));
+    EXPECT_CODE(submit(256), Code::invalid);
+  });
+}
+
 TEST(Blame, OneUsersFailuresSetAsideAQuarterOfThePoolAtMost) {
   Studio::test({.processors = 8}, [](Studio& studio) {
     const auto choosy = [](Execution& run) { return run.node == "p0" ? run.exit_after(1s) : 1; };

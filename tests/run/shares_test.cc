@@ -1,6 +1,7 @@
 // What one user asks for leaves room for the others, and is bounded on the nodes that hold it.
 #include <gtest/gtest.h>
 
+#include "client/jobs/jobs_calls.h"
 #include "protocol/process_objects.h"
 #include "protocol/run.wick.h"
 #include "run/studio.h"
@@ -87,6 +88,18 @@ TEST(Shares, HugeCommandsAreRefusedBeforeTheyAreSent) {
       EXPECT_CODE(studio.jobs().submit(command), Code::too_large);
       EXPECT_CODE(Processes(studio.cluster.client()).spawn("p0", command), Code::too_large);
     }
+  });
+}
+
+TEST(Shares, AHugeRequestIsRefusedBeforeItIsParsed) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    const Client& client = studio.cluster.client();
+    proto::Submission submission;
+    submission.set_name(std::string(3 << 20, 'x'));
+    const auto refused = proto::RunStub(client.session.kernel())
+                             .submit(client.login.run_pass, submission, must(via_run_group(client)));
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().message, "this request can have at most 2048 KiB");
   });
 }
 

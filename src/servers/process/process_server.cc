@@ -7,6 +7,7 @@
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "client/locate/registration.h"
+#include "protocol/request_limits.h"
 #include "servers/process/pool_member.h"
 
 namespace wick {
@@ -65,6 +66,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
 
   // Only the run service holds the pool's object. Anyone else must be a user who has not been removed.
   Result<void> verify(Call& call) override {
+    if (call.object() == kSpawnObject) WICK_TRY(check_request_size(call.message.body, kJobRequestLimits));
     if (call.object() != kPoolObject) {
       if (!call.pass) return fail(Code::bad_capability, "the call shows no login of this cluster");
       WICK_TRY(session_.permits().check_visitor(*call.pass, key_.port, session_.loop().now() + kPassTimeout));

@@ -5,6 +5,7 @@
 #include "client/leases/passes.h"
 #include "client/leases/permits.h"
 #include "protocol/process_objects.h"
+#include "protocol/request_limits.h"
 #include "servers/run/job_changes.h"
 #include "servers/run/keys.h"
 #include "servers/run/logs.h"
@@ -31,6 +32,7 @@ Result<uint64_t> JobService::generation(uint64_t object) {
 }
 
 Result<void> JobService::verify(Call& call) {
+  WICK_TRY(check_request_size(call.message.body, kJobRequestLimits));
   const ObjectKind kind = kind_of(call.object());
   if (kind != ObjectKind::run_pass && kind != ObjectKind::admin_pass) {
     if (kind == ObjectKind::job) return RunService::verify(call);
