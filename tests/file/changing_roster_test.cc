@@ -225,6 +225,35 @@ TEST(ChangingRoster, ADraftIsCopiedOffAServerThatStaysDown) {
   });
 }
 
+TEST(ChangingRoster, ADraftOutlivesRetirementsWhileItsWriterSleeps) {
+  SimCluster cluster(1, {.servers = 5});
+  cluster.run([&] {
+    const std::string data = random_bytes(1, 80 * kChunk);
+    std::optional<Result<File>> saved;
+    cluster.machine("w0").start([&] {
+      Fresh writer(cluster, cluster.machine("w0").loop(), {.file_cache_bytes = 1 << 20});
+      const auto draft = writer.files().draft();
+      must(draft->write(0, data));
+      cluster.machine("w0").loop().sleep_for(10s);
+      const Result<Upload> upload = draft->upload();
+      saved = upload ? writer.files().commit(*upload) : fail(upload.error());
+    });
+    cluster.loop().sleep_for(5s);
+    cluster.machine("w0").pause();
+    std::vector<std::string> holders = cluster.names(Role::server);
+    std::erase_if(holders,
+                  [&](const std::string& name) { return volume_bytes(cluster, name) < 10 * kChunk; });
+    ASSERT_EQ(holders.size(), 2);
+    Operator admin(cluster);
+    for (const std::string& name : holders) admin.retire(name);
+    admin.stop_those_that_left();
+    cluster.machine("w0").resume();
+    ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+    ASSERT_OK(*saved);
+    EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
+  });
+}
+
 TEST(ChangingRoster, AServerThatHasLeftHandsOutNoMap) {
   SimCluster cluster(1, {.servers = 5});
   cluster.run([&] {

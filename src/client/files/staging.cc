@@ -216,6 +216,22 @@ Result<void> Staging::put(const Chunk& chunk) {
   });
 }
 
+// A server that retired while this writer was silent may have passed the chunk to any other.
+std::vector<Candidate> Staging::sources_of(const Hash& hash) const {
+  const bool may_have_moved = std::ranges::any_of(copies_, [&](const Copy& copy) {
+    return copy.state == proto::ServerRecord::GONE && copy.chunks.contains(hash);
+  });
+  std::vector<Candidate> sources;
+  for (const bool listed : {true, false}) {
+    for (const Copy& copy : copies_) {
+      if (copy.state != proto::ServerRecord::GONE && copy.chunks.contains(hash) == listed &&
+          (listed || may_have_moved))
+        sources.push_back(copy.holder);
+    }
+  }
+  return sources;
+}
+
 Result<Bytes> Staging::get(const Hash& hash) {
   if (const auto found = unconfirmed_.find(hash); found != unconfirmed_.end()) return found->second;
   if (auto cached = client_.session.file_cache().chunks.find(ChunkKey::unsaved(hash)))
@@ -224,11 +240,15 @@ Result<Bytes> Staging::get(const Hash& hash) {
     const File file = {lender_->capability, lender_->size, lender_->content.wire()};
     return Files(client_).read(file, shared->second * kChunkSize, kChunkSize);
   }
-  Race race{.patience = holders_.read_patience().for_bytes(kChunkSize), .retry_until = client_.deadline()};
-  for (const Copy& copy : copies_) {
-    if (copy.chunks.contains(hash) && copy.state != proto::ServerRecord::GONE)
-      race.candidates.push_back(copy.holder);
-  }
+  // The map may be from before this writer slept.
+  const auto look = [&] {
+    std::ignore = follow_roster();
+    return sources_of(hash);
+  };
+  const Race race{.candidates = look(),
+                  .patience = holders_.read_patience().for_bytes(kChunkSize),
+                  .retry_until = client_.deadline(),
+                  .look_again = look};
   if (race.candidates.empty()) return part_lost();
   Bytes found;
   WICK_TRY(holders_.race(race, [&](const Candidate& holder) -> Result<void> {

@@ -89,6 +89,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Result<void> follow_roster();
   Result<std::vector<Candidate>> candidates();
   Result<Race> plan_race(size_t more_bytes);
+  std::vector<Candidate> sources_of(const Hash& hash) const;
   Copy& copy_at(const Candidate& holder);
   Result<proto::Receipt> store(Copy& copy, std::span<const Chunk> chunks, const Bytes& bulk,
                                proto::StoreRequest request = {}, Copy* relay_to = nullptr);

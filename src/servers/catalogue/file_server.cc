@@ -13,6 +13,7 @@
 #include "servers/storage/compactor.h"
 #include "servers/storage/scrubber_service.h"
 #include "servers/storage/storage_services.h"
+#include "servers/storage/upload_handover.h"
 
 namespace wick {
 namespace {
@@ -64,6 +65,7 @@ class HostedFiles : public FileServer, private Catalogue {
     }
     context.own_port.add(storage_);
     context.own_port.add(copies_);
+    context.own_port.add(handover_);
     context.own_port.add(scrubber_);
     threads_.spawn(
         [this] { files::compact_volumes(loop_, holdings_, [this] { return checked() && lacking() == 0; }); });
@@ -106,7 +108,7 @@ class HostedFiles : public FileServer, private Catalogue {
     return count;
   }
 
-  uint64_t open_uploads() override { return holdings_.open_uploads(); }
+  uint64_t open_uploads() override { return std::max(holdings_.open_uploads(), handover_.left()); }
 
  private:
   bool checked() const { return audit_.has_checked() && repairer_.has_checked(); }
@@ -198,6 +200,7 @@ class HostedFiles : public FileServer, private Catalogue {
   files::Storage storage_{context_, holdings_, repairer_};
   files::Copies copies_{context_, holdings_, repairer_, survey_};
   files::Scrubber scrubber_{context_, holdings_, repairer_};
+  files::UploadHandover handover_{context_, holdings_};
   files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};
   Threads threads_{loop_};
 };

@@ -46,6 +46,8 @@ class Holdings {
   // Its writer is still there, or has gone.
   Result<void> keep(const BlobId& blob);
   Result<void> release(const BlobId& blob);
+  // Since its writer was last heard from.
+  Duration idle_time(const BlobId& blob) const;
   // Records that a silent writer has gone, so that the next start need not wait for it again.
   Result<void> release_if_idle(const Seal& seal);
   // How many uploads have a live writer who has yet to seal or release them. It may block.
@@ -82,7 +84,6 @@ class Holdings {
   using Locked = std::shared_ptr<void>;
 
   Locked lock(const BlobId& blob);
-  Duration idle_time(const BlobId& blob) const;
   bool writer_has_gone(const Seal& seal) const;
   Result<void> append(const ChunkStore::Access& access, std::vector<Record> records, Lane lane, Need need);
   void sweep_writers(const std::function<void(const Writer&)>& visit);
