@@ -10,6 +10,10 @@ that the old one was current. Its close then put the old file back.
 **Fix.** If the name no longer leads to it and the name's history shows its removal, the file loses its name on this mount
 too. A rename leaves no such record, and must not be taken for a removal, since later writes would then vanish.
 
+The independent check of that fix found three gaps. A file that was replaced, or removed and made again in one of a job's
+batches, is now taken for removed too. So is an older file at a name that this mount removes. And a file with a second name
+is not: its writes had begun to vanish.
+
 **Cost.** One call, when a locked file's name has gone.
 
 **Test.** `tests/system/test_mount_lock_files.py`.

@@ -94,6 +94,26 @@ TEST(Sharing, AnEditIsSavedWhileAHolderOfItsBaseIsDown) {
   });
 }
 
+TEST(Sharing, DamageThatHasBeenSeenIsNotPassedOnToTheNextVersion) {
+  SimCluster cluster(4);
+  cluster.run([&] {
+    const Saved first = save(cluster.client(), 1, kSize);
+    const std::vector<std::string> holders = holders_of(cluster, first.file);
+    cluster.machine(holders[0]).flip_disk_bits("volumes", 5);
+    const Saved second = edit(cluster.client(), first, 0, "edit");
+    const auto borrowed = [&] { return cluster.world().total("file_chunks_borrowed_total"); };
+    const int64_t when_unseen = borrowed();
+
+    // Only the first version is read, and so only that is mended.
+    EXPECT_FALSE(has_two_good_copies(cluster, first));
+    EXPECT_TRUE(reads_as(Fresh(cluster).client(), first.file, first.data));
+    ASSERT_TRUE(becomes(cluster, [&] { return cluster.world().total("file_blobs_mended_total") > 0; }));
+    const Saved third = edit(cluster.client(), second, 0, "more");
+    EXPECT_LT(borrowed(), 2 * when_unseen);
+    EXPECT_TRUE(has_two_good_copies(cluster, third));
+  });
+}
+
 TEST(Sharing, ARevokedFileLendsNothing) {
   SimCluster cluster(5);
   cluster.run([&] {

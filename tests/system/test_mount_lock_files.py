@@ -42,6 +42,33 @@ class LockFiles(MountTest):
             self.assertTrue(is_free(file))
             self.assertEqual(os.fstat(file.fileno()).st_nlink, 1)
 
+    def test_a_lock_file_that_was_replaced_is_taken_for_removed(self):
+        for name in ("lock", "other"):
+            (self.b / name).touch()
+        with open(self.a / "lock") as file:
+            (self.b / "other").rename(self.b / "lock")
+            self.assertTrue(is_free(file))
+            self.assertEqual(os.fstat(file.fileno()).st_nlink, 0)
+
+    def test_so_is_one_whose_successor_was_removed_here(self):
+        (self.b / "lock").touch()
+        with open(self.a / "lock") as file:
+            self.assertEqual(os.fstat(file.fileno()).st_nlink, 1)
+            (self.b / "lock").unlink()
+            (self.a / "lock").touch()
+            (self.a / "lock").unlink()
+            self.assertTrue(is_free(file))
+            self.assertEqual(os.fstat(file.fileno()).st_nlink, 0)
+
+    def test_writes_to_a_file_that_lives_on_under_another_name_are_kept(self):
+        for moves in ("ln f g; rm f", "echo two >>f; mv f g; touch f"):
+            (self.a / "f").write_text("one\n")
+            with open(self.a / "f", "a") as file:
+                shell(moves, self.b)
+                self.assertTrue(is_free(file))
+                file.write("last\n")
+            self.assertIn("last", shell("cat *; rm *", self.b))
+
     def test_every_taker_on_a_machine_sees_the_guarded_file_afresh(self):
         (self.a / "lock").touch()
         (self.a / "count").write_text("0")

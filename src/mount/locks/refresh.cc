@@ -37,22 +37,37 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
 }
 
+// Whether the file lost its last name at this place. Only the history tells that from a rename, after which
+// writes must not be dropped: a rename leaves no version behind.
+bool has_ended(const Inode& inode, const Inode& parent, std::span<const PastEntry> history,
+               const std::optional<Entry>& current) {
+  const PastEntry* last = nullptr;
+  const Entry* successor = nullptr;
+  for (const PastEntry& past : history) {
+    if (past.unfinished || past.entry.version < inode.entry.version) continue;
+    if (Inodes::serial_of(parent, past.entry) == inode.serial) {
+      last = &past;
+      successor = nullptr;
+    } else if (successor == nullptr) {
+      successor = &past.entry;
+    }
+  }
+  if (last == nullptr || last->entry.links > 1) return false;
+  if (successor == nullptr && current) successor = &*current;
+  return last->removed || (successor != nullptr && successor->changed <= last->ended);
+}
+
 // A taker that finds its lock file removed starts again with a new one, so it must be able to tell.
 Result<void> notice_removal(Tree& tree, Inode& inode) {
+  // Removing the name here also ends its older files, of which Linux hears nothing.
+  if (!inode.parent) tree.kernel_cache.drop_attributes(inode);
   if (!inode.parent || inode.entry.version == 0 || (inode.writing && inode.writing->hides_entry)) return {};
   const Place place{inode.parent, inode.entry.name};
   const std::optional<Entry> current =
       WICK_TRY(tree.committer.lookup(tree.client, place.parent->entry.capability, place.name)).value;
-  const auto is_ours = [&](const Entry& entry) {
-    return Inodes::serial_of(*place.parent, entry) == inode.serial;
-  };
-  if (current && is_ours(*current)) return {};
-  // Only the history tells a removal from a rename, after which writes must not be dropped.
-  const std::vector<PastEntry> history = WICK_TRY(Names(tree.client).history(place.target()));
-  const bool removed = std::ranges::any_of(history, [&](const PastEntry& past) {
-    return past.removed && is_ours(past.entry) && past.entry.version >= inode.entry.version;
-  });
-  if (!removed) return {};
+  if (current && Inodes::serial_of(*place.parent, *current) == inode.serial) return {};
+  if (!has_ended(inode, *place.parent, WICK_TRY(Names(tree.client).history(place.target())), current))
+    return {};
   const auto turn = take_turn(tree.loop, inode);
   if (inode.parent != place.parent || inode.entry.name != place.name) return {};
   tree.index.will_change(inode);

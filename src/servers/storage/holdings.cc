@@ -235,8 +235,9 @@ Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash) {
 }
 
 Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash) {
-  Bytes bytes = WICK_TRY(read(blob, hash));
-  if (hash_of(loop_, bytes) != hash) return lacking();
+  Result<Bytes> bytes = read(blob, hash);
+  if (bytes && hash_of(loop_, *bytes) != hash) bytes = lacking();
+  if (!bytes && bytes.error().code == Code::corrupt) shared_chunks_.note_damage(blob, hash);
   return bytes;
 }
 

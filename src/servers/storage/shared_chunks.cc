@@ -17,13 +17,24 @@ Result<std::vector<bool>> SharedChunks::borrow(const BlobId& borrower, const Blo
   std::vector<Indexed> lines;
   for (const Hash& hash : hashes) {
     const std::optional<Location> location = WICK_TRY(access.index().location_of(lender, hash));
-    lent.push_back(location && location->size == kChunkSize && !withheld_.contains(location->volume));
+    lent.push_back(location && location->size == kChunkSize && !withheld_.contains(location->volume) &&
+                   !damaged_.contains({location->volume, location->offset}));
     if (lent.back()) lines.push_back({borrower, hash, *location});
   }
   WICK_TRY(access.index().share(lines));
   chunk_store_.flush_index_soon();
   loop_.counter("file_chunks_borrowed_total") += std::ssize(lines);
   return lent;
+}
+
+void SharedChunks::note_damage(const BlobId& blob, const Hash& hash) {
+  const Result<ChunkStore::Access> access = chunk_store_.access();
+  if (!access) return;
+  const std::optional<Location> location = access->index().location_of(blob, hash).value_or(std::nullopt);
+  if (!location) return;
+  // One that is forgotten is noted again when its borrower is next read.
+  if (damaged_.size() == kMostDamaged) damaged_.clear();
+  damaged_.emplace(location->volume, location->offset);
 }
 
 std::shared_ptr<void> SharedChunks::withhold(std::set<VolumeId> volumes) {

@@ -20,6 +20,9 @@ class SharedChunks {
   // Says of each hash whether the borrower has that chunk now.
   Result<std::vector<bool>> borrow(const BlobId& borrower, const BlobId& lender,
                                    std::span<const Hash> hashes);
+  // That chunk of the blob is lent no more. Otherwise a file that keeps being edited would pass its damage on
+  // to each new version before the last one had been mended.
+  void note_damage(const BlobId& blob, const Hash& hash);
   // Nothing is borrowed from these volumes while the result lives, so that compaction can list all that
   // points into them. Blocks until the borrowing in progress has ended.
   std::shared_ptr<void> withhold(std::set<VolumeId> volumes);
@@ -31,6 +34,7 @@ class SharedChunks {
  private:
   using Lacking = std::map<Hash, std::vector<BlobId>>;
   static constexpr size_t kMostBorrowing = 1024;
+  static constexpr size_t kMostDamaged = 1 << 16;
 
   Result<void> list_lacking(ChunkIndex& index, const BlobId& blob, const NodeReader& read_node,
                             Lacking& lacking);
@@ -40,6 +44,7 @@ class SharedChunks {
   ChunkStore& chunk_store_;
   Semaphore borrowing_{loop_, kMostBorrowing};
   std::set<VolumeId> withheld_;
+  std::set<std::pair<VolumeId, uint64_t>> damaged_;  // By volume and offset.
   uint64_t recovered_at_ = 0;
 };
 
