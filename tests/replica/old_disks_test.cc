@@ -137,10 +137,10 @@ TEST(OldDisks, ALoneSurvivorDoesNotServeACopyFromBeforeNewServersJoined) {
   });
 }
 
-// Leaves all servers off. The minority has missed a change, server 1 is on a disk from an earlier life, and
-// server 2 is blank.
-void spoil_two_holders(Rig& rig, Rig::Client& client) {
-  rig.lose_power(1);
+// Leaves all servers off. The minority has missed a change, server 1 is on a disk from before it, and server
+// 2 is blank. With `restarted`, that disk is from an earlier life.
+void spoil_two_holders(Rig& rig, Rig::Client& client, bool restarted = true) {
+  if (restarted) rig.lose_power(1);
   rig.machine(1).remember_disk();
   rig.start(1);
   ASSERT_TRUE(rig.await_settled());
@@ -163,13 +163,27 @@ TEST(OldDisks, AnOldOneAndABlankOneOfThreeStallTheGroup) {
 }
 
 TEST(OldDisks, AnOldOneAndABlankOneOfFiveWaitForTheSoundHolder) {
+  for (const bool restarted : {true, false}) {
+    Rig rig;
+    rig.run(5, [&](Rig::Client& client) {
+      spoil_two_holders(rig, client, restarted);
+      for (const ServerId server : {1, 2, 4, 5}) rig.start(server);
+      EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
+      rig.start(3);
+      expect_all_at(rig, client, 1);
+    });
+  }
+}
+
+TEST(OldDisks, ABlankOneOfFiveRecoversBesideADeadServerIfTheRestAreRunning) {
   Rig rig;
   rig.run(5, [&](Rig::Client& client) {
-    spoil_two_holders(rig, client);
-    for (const ServerId server : {1, 2, 4, 5}) rig.start(server);
-    EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
-    rig.start(3);
-    expect_all_at(rig, client, 1);
+    add_to_all(client, 1);
+    for (const ServerId server : {1, 2}) rig.lose_power(server);
+    rig.machine(2).wipe_disk();
+    rig.start(2);
+    const Replicas* const& replicas = rig.node(2).replicas;
+    EXPECT_TRUE(rig.await([&] { return replicas != nullptr && replicas->status(kGroup).voting; }));
   });
 }
 

@@ -198,6 +198,7 @@ class Raft {
   void on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now);
   bool counts(ServerId server) const;
   bool heard_from_most(const Members& members) const;
+  bool heard_enough_for_a_bad_disk(const Members& members) const;
   void count_answers(Instant now);
   void on_fetch(ServerId from, const Fetch& fetch);
   void on_copy(ServerId from, const Copy& copy, Instant now);

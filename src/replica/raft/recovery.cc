@@ -61,6 +61,7 @@ void Raft::continue_recovery(Instant now) {
 Answer Raft::own_answer() const {
   Answer answer;
   answer.set_trusted(trusted_);
+  answer.set_recovered(phase_ == Phase::recovered);
   answer.set_last_term(log_.last().term);
   answer.set_last_index(log_.last().index);
   answer.set_commit(commit_);
@@ -93,6 +94,24 @@ bool Raft::heard_from_most(const Members& members) const {
   return others == 0 || heard > others / 2;
 }
 
+// With this disk bad, one more that is old could hide an entry from a bare majority. A member that has
+// recovered is not old, and otherwise only hearing from all the others is sure to reach a sound holder.
+bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
+  int others = 0;
+  int heard = 0;
+  int recovered = 0;
+  for (const ServerId voter : members.voters()) {
+    if (voter == self_ || given_up(voter)) continue;
+    ++others;
+    const auto found = answers_.find(voter);
+    if (found == answers_.end() || !found->second) continue;
+    const Answer& answer = found->second->answer;
+    heard += counts(voter) || !answer.trusted() ? 1 : 0;
+    recovered += counts(voter) && answer.recovered() ? 1 : 0;
+  }
+  return heard == others || recovered > others / 2;
+}
+
 std::vector<ServerId> Raft::unanswered() const {
   std::vector<ServerId> servers;
   for (const auto& [server, answered] : answers_) {
@@ -116,6 +135,7 @@ void Raft::count_answers(Instant now) {
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
+  if (!trusted_ && !heard_enough_for_a_bad_disk(best.members())) return;
 
   // When this member left, it erased what it had promised. So it must never rejoin the group as it was before
   // then.
