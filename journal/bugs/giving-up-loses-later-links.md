@@ -12,7 +12,9 @@ had gone back.
 
 **Still open.** If it is the file's group that goes back, it can lose the count of a link from before the loss, while
 the link survives. That count was on the lost servers alone. `wick fsck` names such links, and the manual says to run it.
+Mending it would need every group to declare its links again while renames move them, which was not attempted.
 
 **Cost.** None.
 
-**Test.** `test_later_links_between_groups_are_counted` in `tests/system/test_giving_up.py`.
+**Test.** `test_later_links_between_groups_are_counted` in `tests/system/test_giving_up.py`. The one for earlier links is
+expected to fail.

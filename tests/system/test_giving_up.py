@@ -4,9 +4,12 @@ import itertools
 import os
 import tomllib
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 
 import wick
+
+FOLDERS = [f"/d{number}" for number in range(12)]
+PAIRS = list(itertools.permutations(FOLDERS, 2))
 
 
 class GoingBack(ClusterTest):
@@ -83,24 +86,28 @@ class GoingBack(ClusterTest):
             self.assertGreater(number_of(join(4)), number_of(lost))
             system.save("/late", os.urandom(100_000))
 
-    def test_later_links_between_groups_are_counted(self) -> None:
+    def lose_some_links(self) -> Cluster:
+        """Every folder gets links to every other's file, and then some of the groups go back to before."""
         cluster = self.new_cluster().up(servers=4)
-        folders = [f"/d{number}" for number in range(12)]
-        pairs = list(itertools.permutations(folders, 2))
         with wick.connect(cluster.dir) as system:
-            for folder in folders:
+            for folder in FOLDERS:
                 system.mkdir(folder)
-            files = {folder: system.save(f"{folder}/file", b"").capability for folder in folders}
+            files = {folder: system.save(f"{folder}/file", b"").capability for folder in FOLDERS}
             cluster.run("node", "stop", "s2")
-            for _, (one, other) in itertools.product(range(5), pairs):
-                system.link(f"{other}/link", files[one])
-            for folder in folders:
-                system.unlink(f"{folder}/link")
+            for _, (one, other) in itertools.product(range(5), PAIRS):
+                system.link(f"{other}/link-{one[1:]}", files[one])
         # It has every debt paid that it comes across.
         cluster.run("fsck")
         self.give_up(cluster, "s2", "s3")
+        return cluster
 
+    @known_bug("after giving up on servers, a link can outlive the count that keeps its file")
+    def test_earlier_links_between_groups_are_counted(self) -> None:
+        self.assertNotIn("link-", self.lose_some_links().text("fsck", status=None))
+
+    def test_later_links_between_groups_are_counted(self) -> None:
+        cluster = self.lose_some_links()
         with wick.connect(cluster.dir) as system:
-            for one, other in pairs:
+            for one, other in PAIRS:
                 system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
         self.assertNotIn("kept-", cluster.text("fsck", status=None))
