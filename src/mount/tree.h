@@ -14,6 +14,7 @@
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
 #include "mount/fuse/retries.h"
+#include "mount/fuse/tree_walks.h"
 #include "mount/locks/locks.h"
 #include "mount/mount.h"
 #include "mount/prefetch/index_feeder.h"
@@ -48,6 +49,7 @@ struct Tree {
   IndexFeeder index;
   Inputs inputs;
   Waits waits;
+  TreeWalks walks;
   Locks locks{*this};
   Behind behind{*this};
 };

@@ -193,7 +193,18 @@ class SavesTest(MountTest):
         self.assertEqual((self.b / "out/deep/frame").read_text(), "new\n")
 
 
-class UnheardSavesTest(MountTest):
+class FaultsTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def test_a_processors_death_leaves_the_old_version_of_a_file_that_was_half_written(self):
+        (self.a / "scene").write_text("old")
+        self.cluster.run("submit", "--cwd", self.name, "--", "sh", "-c",
+                         "{ /bin/echo half; touch started; sleep 600; } > scene")
+        eventually((self.b / "started").exists)
+        self.assertEqual((self.b / "scene").read_text(), "old")
+        self.cluster.run("fault", "kill", "p0")
+        self.assertEqual((self.b / "scene").read_text(), "old")
+
     def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")
         with open(folder / "log", "ab", buffering=0) as log:

@@ -57,6 +57,7 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   name_calls::write_edit(client_.session.loop(), change, edit, bulk);
   *edit.mutable_claim() = claim_->terms();
   edit.mutable_claim()->set_staged(!on_recall_);
+  edit.mutable_claim()->set_lapses(lapses_);
   saved_.reset();
   saved_with_ = options;
   saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk));

@@ -23,6 +23,10 @@ class PendingVersion {
   // One that is *staged* for `publish_together`. Nobody asks about it, and the servers never name it.
   PendingVersion(const Client& client, const Target& target) : PendingVersion(client, target, nullptr) {}
 
+  // For a holder that tells nobody of a close before the version is named. The servers then leave it to the
+  // holder as they do an empty one, since its writer may not have finished.
+  void leave_to_holder() { lapses_ = true; }
+
   // Checks the options' conditions now, and takes the place of what was saved before.
   Result<File> save(const Upload& upload, const NameOptions& options);
   // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
@@ -46,6 +50,7 @@ class PendingVersion {
   Capability directory_;
   std::string name_;
   std::function<void()> on_recall_;
+  bool lapses_ = false;
   std::optional<Entry> saved_;
   NameOptions saved_with_;
   Instant safe_until_ = {};  // The servers do not name the version before this time.

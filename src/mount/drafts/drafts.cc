@@ -307,8 +307,8 @@ Result<void> Drafts::save_closed(Inode& inode) {
   if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending))
     writing.become(DraftState::changed);
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
-  Result<void> saved =
-      publisher_.save_as_pending(inode, [this, file = inode.weak_from_this()] { recalled(file); });
+  Result<void> saved = publisher_.save_as_pending(
+      inode, [this, file = inode.weak_from_this()] { recalled(file); }, behind_ != nullptr);
   writing.close_covered = saved.has_value();
   // The save may have taken long. The version is named with the time that the file has then.
   if (saved && writing.is(DraftState::pending)) publisher_.stamp(inode, publisher_.wall_time());

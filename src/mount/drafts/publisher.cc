@@ -158,12 +158,13 @@ Result<void> Publisher::withdraw_pending(Inode& inode) {
   return {};
 }
 
-Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_recall) {
+Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_recall, bool isolated) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is(DraftState::changed) && writing.draft && inode.parent);
   const auto operation = while_lock_holds(client_, inode);
   if (!writing.pending_version)
     writing.pending_version = committer_.pending_version(inode.target(), std::move(on_recall));
+  if (isolated) writing.pending_version->leave_to_holder();
   WICK_TRY(notice_naming(inode));
   for (Race race(client_);;) {
     const Upload upload = WICK_TRY(writing.draft->upload());

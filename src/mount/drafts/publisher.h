@@ -24,7 +24,7 @@ class Publisher {
   // As `publish`, but `exists` if another machine has made the name meanwhile.
   Result<void> publish_as_new(Inode& inode);
   // Makes it the name's pending version, which `publish` names without sending it again.
-  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall);
+  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, bool isolated);
   // Takes the pending version back. If the servers have named it already, the draft now edits that version.
   Result<void> withdraw_pending(Inode& inode);
   // Does now the part of `publish` that nobody else can see.

@@ -180,6 +180,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (const int refusal = refusal_by_mode(tree, request, *inode, R_OK)) return request.refuse(refusal);
     const uint64_t handle = owner.next_listing++;
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
+    tree.walks.opened(handle, request.thread(), inode);
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {
@@ -279,6 +280,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.readdir = on_readdir<false>;
   on.readdirplus = on_readdir<true>;
   on.releasedir = [](fuse_req_t raw, Id, fuse_file_info* file) {
+    dispatcher(raw).tree.walks.closed(file->fh);
     start(raw, [listing = dispatcher(raw).listings.extract(file->fh).mapped()](Tree& tree, Request& request) {
       request.answer();
       listing->closed(tree);

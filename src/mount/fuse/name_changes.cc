@@ -298,6 +298,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
+  if (tree.walks.is_past_link(request.thread(), *place.parent)) return request.refuse(EPERM);
   if (removal == Removal::only_directory && must_clear_first(tree, request, place))
     return tree.retries.ask_for(request);
   std::optional<HardLinks> links;

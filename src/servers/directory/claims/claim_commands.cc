@@ -47,7 +47,8 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
   // Pending versions are named first, since they may use the reservations.
   for (const uint64_t id : claims.ids()) {
     const stored::Claim* claim = names.claims().find(id);
-    if (claim == nullptr || claim->lapsed() || claim->pending().put().entry().size() == 0) continue;
+    if (claim == nullptr || claim->lapsed() || claim->lapses() || claim->pending().put().entry().size() == 0)
+      continue;
     stored::Step step = claim->pending();
     names.claims().erase(transaction, id);
     Steps steps(names, transaction, format);
@@ -67,7 +68,7 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
       release_claim(names, transaction, id);
       continue;
     }
-    // Its writer may not have begun yet, so only its holder may name it.
+    // Its writer may not have begun or finished, so only its holder may name it.
     stored::Claim empty = *claim;
     empty.set_lapsed(true);
     WICK_TRY(names.claims().put(transaction, std::move(empty)));

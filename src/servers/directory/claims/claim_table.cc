@@ -27,6 +27,7 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_account(sequence_of(call.pass.value_or(call.capability).object));
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());
+  claim.set_lapses(terms.lapses());
   claim.set_lapsed(claim.staged());
   if (kind == stored::Claim::DIRECTORY) claim.set_spares(std::min(terms.spares(), kMostSpares));
   return claim;

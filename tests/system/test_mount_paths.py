@@ -1,0 +1,52 @@
+"""Directories that a mount reaches through a link, or that change while a program is inside."""
+
+import errno
+import os
+import shutil
+import subprocess
+
+from cluster import known_bug
+from mounts import MountTest, shell
+
+
+class PathsTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def link_assets(self):
+        shell("mkdir -p assets/1/2/3/4/5/6/7 shot; find assets -type d -exec touch {}/a {}/z ';'", self.a)
+        self.cluster.run("ln", f"{self.name}/assets", f"{self.name}/shot/assets")
+        return shell("find assets", self.b)
+
+    def test_removing_a_tree_leaves_the_directories_that_it_links_to(self):
+        before = self.link_assets()
+        for remove in (lambda: shell("! rm -rf shot", self.a), lambda: shell("! find shot -delete", self.a),
+                       lambda: shutil.rmtree(self.a / "shot", ignore_errors=True), lambda: self.job("! rm -r shot")):
+            remove()
+            self.assertEqual(shell("find assets", self.b), before)
+            if not (self.a / "shot/assets").exists():
+                self.link_assets()
+        shell("rm shot/assets/a; rm -r shot/assets/1; rmdir shot/assets shot", self.a)
+        self.assertEqual(os.listdir(self.b / "assets"), ["z"])
+
+    @known_bug("rm -r of a link itself, on a mount, empties the directory that it links to")
+    def test_so_does_removing_the_link_itself(self):
+        before = self.link_assets()
+        shell("rm -rf shot/assets || true", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
+    @known_bug("after another machine moves a directory, `..` inside it stays the old parent")
+    def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
+        shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)
+        self.assertEqual(shell('mv "$1/old/shot" "$1/new"; cat ../grade', self.a / "old/shot", self.b), "new\n")
+
+    @known_bug("`..` leads through a directory that may not be searched")
+    def test_dots_do_not_lead_through_a_directory_of_mode_0(self):
+        self.job("mkdir shut; chmod 0 shut; touch f; ! cat shut/../f")
+
+    @known_bug("a change that certainly was not made gives EIO, as does one that may have been")
+    def test_a_change_that_never_reached_the_servers_does_not_give_eio(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        made = subprocess.run(["mkdir", folder / "d"], capture_output=True, text=True)
+        self.assertNotIn(os.strerror(errno.EIO), made.stderr)
