@@ -4,8 +4,9 @@ import errno
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
-from cluster import known_bug
+from cluster import eventually, known_bug
 from mounts import MountTest, shell
 
 
@@ -20,7 +21,8 @@ class PathsTest(MountTest):
     def test_removing_a_tree_leaves_the_directories_that_it_links_to(self):
         before = self.link_assets()
         for remove in (lambda: shell("! rm -rf shot", self.a), lambda: shell("! find shot -delete", self.a),
-                       lambda: shutil.rmtree(self.a / "shot", ignore_errors=True), lambda: self.job("! rm -r shot")):
+                       lambda: shutil.rmtree(self.a / "shot", ignore_errors=True),
+                       lambda: self.job("! rm -r shot")):
             remove()
             self.assertEqual(shell("find assets", self.b), before)
             if not (self.a / "shot/assets").exists():
@@ -37,7 +39,8 @@ class PathsTest(MountTest):
     @known_bug("after another machine moves a directory, `..` inside it stays the old parent")
     def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
         shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)
-        self.assertEqual(shell('mv "$1/old/shot" "$1/new"; cat ../grade', self.a / "old/shot", self.b), "new\n")
+        self.assertEqual(shell('mv "$1/old/shot" "$1/new"; cat ../grade', self.a / "old/shot", self.b),
+                         "new\n")
 
     @known_bug("`..` leads through a directory that may not be searched")
     def test_dots_do_not_lead_through_a_directory_of_mode_0(self):
@@ -50,3 +53,20 @@ class PathsTest(MountTest):
         self.addCleanup(self.cluster.run, "fault", "heal")
         made = subprocess.run(["mkdir", folder / "d"], capture_output=True, text=True)
         self.assertNotIn(os.strerror(errno.EIO), made.stderr)
+
+    @known_bug("in an outage, killing a process that Linux has queued behind another's call fails that call")
+    def test_killing_one_process_in_an_outage_fails_no_other(self):
+        _, folder = self.new_mount("w1", "--timeout", "10m")
+        inside = os.open(folder, os.O_PATH)
+        self.addCleanup(os.close, inside)
+        self.cluster.run("fault", "partition", "w1")
+        try:
+            holder = subprocess.Popen(["mkdir", "d"], cwd=f"/proc/{os.getpid()}/fd/{inside}")
+            eventually(lambda: "request_wait" in Path(f"/proc/{holder.pid}/wchan").read_text())
+            victim = subprocess.Popen(["mkdir", "e"], cwd=f"/proc/{os.getpid()}/fd/{inside}")
+            eventually(lambda: "State:\tD" in Path(f"/proc/{victim.pid}/status").read_text())
+            victim.kill()
+            victim.wait(60)
+        finally:
+            self.cluster.run("fault", "heal")
+        self.assertEqual(holder.wait(60), 0)

@@ -30,8 +30,9 @@ def names_in(stream):
         yield ctypes.string_at(entry + NAME_OFFSET).decode()
 
 
-def memory_of(mount):
-    return int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{mount.process.pid}/status").read_text())[1]) << 10
+def memory_of(mount, field="VmRSS"):
+    status = Path(f"/proc/{mount.process.pid}/status").read_text()
+    return int(re.search(rf"{field}:\s*(\d+)", status)[1]) << 10
 
 
 class ReadingTest(MountTest):
@@ -85,6 +86,29 @@ class ReadingTest(MountTest):
         if not SANITIZED:
             self.assertLess(memory_of(mount) - before, 100 << 20)
         self.assertEqual(list(listings[0]), ["..", *(f"{number:04}" for number in range(300))])
+
+    def test_huge_sparse_files_share_a_bounded_memory(self):
+        mount, folder = self.new_mount("w0", "--timeout", "5m")
+        shell("for n in 1 2 3 4 5 6; do truncate -s 256G $n & done; wait", folder)
+        self.assertEqual([path.stat().st_size for path in self.b.iterdir()], [256 << 30] * 6)
+        with open(self.b / "1", "rb") as file:
+            self.assertEqual(os.pread(file.fileno(), 9, 200 << 30), bytes(9))
+        if not SANITIZED:
+            self.assertLess(memory_of(mount, "VmHWM"), 160 << 20)
+
+    def test_an_open_succeeds_while_the_file_is_given_new_capabilities(self):
+        (self.a / "f").write_text("text")
+
+        def open_until(done):
+            while not done():
+                open(self.b / "f").close()
+            open(self.b / "f").close()
+
+        # Linux repeats an open only once, so no open may meet two revocations.
+        for _ in range(100):
+            with self.cluster.start("cap", "revoke", f"{self.name}/f", stdout=subprocess.DEVNULL) as revoking:
+                open_until(lambda: revoking.poll() is not None)
+            self.assertEqual(revoking.returncode, 0)
 
     def test_listing_directories_leaks_nothing(self):
         mount, folder = self.new_mount("w0", "--cache", "3M")

@@ -26,6 +26,7 @@ constexpr size_t kMostAwaited = 16;
 constexpr size_t kMostKept = 64 << 20;
 constexpr int kMaxCarriedAtOnce = 4;
 constexpr size_t kUploadWidth = 32;
+constexpr uint64_t kMostChunksUncounted = 1 << 12;
 constexpr uint64_t kMostCarriedOver = 1 << 14;
 constexpr Duration kSpillRetryPause = 200ms;
 
@@ -99,6 +100,9 @@ class ChunkedDraft : public Draft {
     // Carrying the bytes in the commit saves a waiting writer one round of syncs, but costs the servers more.
     // So it is done only while few saves are in progress.
     if (size_ <= files::kMaxCarriedSize && saving_.use_count() - 1 <= kMaxCarriedAtOnce) return carry();
+    const uint64_t count = files::TreeShape(size_).count(0);
+    // The hashes take memory even for holes, which cost a program nothing.
+    Semaphore::Held room = count > kMostChunksUncounted ? cache_.large_trees.acquire() : Semaphore::Held();
     uploading_ = true;
     const Finally done([&] {
       uploading_ = false;
@@ -108,21 +112,23 @@ class ChunkedDraft : public Draft {
     // Yielding lets the latest puts choose their holders.
     if (!putting_.empty()) loop_.yield();
     const std::shared_ptr<Staging> staging = open_staging();
-    Uploaded result{std::vector<Hash>(files::TreeShape(size_).count(0))};
+    std::vector<Hash> hashes(count);
     std::vector<Hash> stored;
-    std::vector<Chunk> rest = WICK_TRY(gather(staging, result.hashes, stored));
+    std::vector<Chunk> rest = WICK_TRY(gather(staging, hashes, stored));
 
-    result.nodes = files::build_nodes(loop_, result.hashes);
+    Uploaded result{hashes.front()};
+    result.nodes = files::build_nodes(loop_, std::move(hashes));
+    room = {};
     for (const Chunk& node : result.nodes) {
       if (&node == &result.nodes.back() || result.nodes.size() <= kChunksWithSeal) {
         rest.push_back(node);
-      } else {
+      } else if (stored.empty() || stored.back() != node.hash) {
         WICK_TRY(staging->put(node));
         stored.push_back(node.hash);
       }
     }
     // A file of one chunk that was sent early is its own root, which the seal must carry.
-    if (rest.empty()) rest.push_back({result.hashes.front(), WICK_TRY(load(0))});
+    if (rest.empty()) rest.push_back({result.first, WICK_TRY(load(0))});
     Upload sealed = WICK_TRY(staging->seal_renewably(size_, std::move(stored), std::move(rest)));
     uploaded_ = std::move(result);
     return sealed;
@@ -160,10 +166,10 @@ class ChunkedDraft : public Draft {
 
  private:
   struct Uploaded {
-    std::vector<Hash> hashes;
+    Hash first;  // The first data chunk's.
     std::vector<Chunk> nodes = {};
 
-    const Hash& root() const { return nodes.empty() ? hashes.front() : nodes.back().hash; }
+    const Hash& root() const { return nodes.empty() ? first : nodes.back().hash; }
   };
 
   struct Put {
@@ -182,7 +188,7 @@ class ChunkedDraft : public Draft {
   Result<Upload> carry() {
     if (pieces_.contains(0)) pieces_[0]->freeze();
     const Bytes bytes = resized(WICK_TRY(load(0)), size_);
-    uploaded_ = {{files::sha256(bytes.view())}};
+    uploaded_ = Uploaded{files::sha256(bytes.view())};
     proto::UploadProof proof;
     proof.set_size(size_);
     return Upload{proof.SerializeAsString(), bytes};
@@ -319,7 +325,7 @@ class ChunkedDraft : public Draft {
     const files::TreeShape shape(size_);
     std::vector<uint64_t> loose;
     std::optional<uint64_t> first_hole;
-    std::vector<uint64_t> other_holes;
+    std::vector<bool> is_other_hole(hashes.size());
     Staging::Positions shared;
     const files::OpenFile base = WICK_TRY(files::OpenFile::from(base_));
     for (uint64_t index = 0; index < hashes.size(); ++index) {
@@ -345,7 +351,7 @@ class ChunkedDraft : public Draft {
         continue;
       } else if (index * kChunkSize >= base_size_ && size == kChunkSize) {
         if (first_hole) {
-          other_holes.push_back(index);
+          is_other_hole[index] = true;
           continue;
         }
         first_hole = index;
@@ -373,7 +379,9 @@ class ChunkedDraft : public Draft {
       return {};
     };
     WICK_TRY(loose.size() == 1 ? take(0) : parallel_for(loop_, loose.size(), kUploadWidth, take));
-    for (const uint64_t index : other_holes) hashes[index] = hashes[*first_hole];
+    for (uint64_t index = 0; index < hashes.size(); ++index) {
+      if (is_other_hole[index]) hashes[index] = hashes[*first_hole];
+    }
     return rest;
   }
 

@@ -25,6 +25,7 @@ FileCache::FileCache(Session& session)
       small_stores(session),
       draft_memory(session.loop(), session.options().draft_bytes, session.options().file_cache_bytes),
       spill_slots(session.loop(), spill_slots_for(session.options().draft_bytes)),
+      large_trees(session.loop(), 1),
       errands(session.loop()) {}
 
 }  // namespace wick

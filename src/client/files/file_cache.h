@@ -34,6 +34,7 @@ class FileCache {
   // Each draft holds a copy from its upload until it has been saved.
   std::shared_ptr<void> saves_in_progress = std::make_shared<int>();
   Semaphore spill_slots;  // One for each chunk on its way to the servers.
+  Semaphore large_trees;  // Held while a large draft has the hashes of all its chunks.
   Threads errands;        // Calls whose answer nobody waits for.
 };
 

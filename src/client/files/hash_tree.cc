@@ -62,8 +62,11 @@ std::vector<Chunk> build_nodes(Loop& loop, std::vector<Hash> level) {
       for (const Hash& hash : std::span(level).subspan(first, std::min(kFanOut, level.size() - first))) {
         node += view_of(hash);
       }
-      above.push_back(sha256(node));
-      nodes.push_back({above.back(), Bytes(std::move(node))});
+      // The nodes above a hole are all alike, and share their memory.
+      const bool repeats = !nodes.empty() && nodes.back().bytes.view() == node;
+      Chunk chunk = repeats ? nodes.back() : Chunk{sha256(node), Bytes(std::move(node))};
+      above.push_back(chunk.hash);
+      nodes.push_back(std::move(chunk));
       if (first > 0) loop.yield();
     }
     level = std::move(above);

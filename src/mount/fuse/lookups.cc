@@ -159,6 +159,8 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
 Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const std::string& name) {
   if (name.size() > kMaxNameSize) return request.refuse(ENAMETOOLONG);
   tree.kernel_cache.asked_for(*parent, name);
+  const Finally count(
+      [&, began = tree.loop.now()] { tree.retries.waited(request, tree.loop.now() - began); });
   const auto lock = tree.kernel_cache.lock_held(parent);
   const auto yielding = tree.lock_holders.add(request);
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);

@@ -92,7 +92,7 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   }
   tree.drafts.wait_to_open(&inode);
   if (inode.entry.links > 1) return !request.refuse(EPERM);
-  const bool retry = tree.retries.is_retry(request);
+  const bool retry = tree.retries.is_retry(request, &inode);
   if (!retry && inode.parent && needs_other_inode(tree, inode, flags))
     return !tree.retries.ask_for(request, &inode);
   if (inode.emptied) return !request.refuse(ESTALE);
@@ -174,7 +174,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   // The name may have been given the file's new capability since Linux looked it up.
   const bool revoked = !readable && readable.error().code == Code::bad_capability;
   if (revoked || inode->emptied || access == Access::read) {
-    const bool retry = tree.retries.is_retry(request);
+    const bool retry = tree.retries.is_retry(request, inode.get());
     if ((revoked || inode->emptied) && !retry) return tree.retries.ask_for(request, inode.get());
     if (inode->emptied) return request.refuse(ESTALE);
   }

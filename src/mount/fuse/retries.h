@@ -16,16 +16,26 @@ class Retries {
 
   // `file` is for a writer that is sent to look for the file's next inode.
   Result<void> ask_for(Request& request, const Inode* file = nullptr) {
-    std::erase_if(due_, [&](const auto& item) { return item.second.by < loop_.now(); });
-    due_.emplace(request.thread(), Due{loop_.now() + timeout_, file != nullptr ? file->serial : 0});
+    std::erase_if(due_, [&](const auto& item) {
+      return item.second.by + timeout_ < loop_.now() || (item.first == request.thread() && item.first != 0);
+    });
+    due_.emplace(request.thread(), Due{loop_.now() + timeout_, file != nullptr ? file->serial : 0,
+                                       file != nullptr ? file->entry.name : std::string()});
     ++loop_.counter("mount_retries_total");
     return request.refuse(ESTALE);
   }
 
   // Whether this is that one repeat. Ask once for each request.
-  bool is_retry(const Request& request) {
+  // The repeat may never have come, so an open must also be of the same name.
+  bool is_retry(const Request& request, const Inode* file = nullptr) {
     const auto due = due_.extract(request.thread());
-    return due && due.mapped().by >= loop_.now();
+    return due && due.mapped().by >= loop_.now() &&
+           (file == nullptr || due.mapped().name == file->entry.name);
+  }
+
+  // The lookups before a repeat may wait for the servers, and that time does not count.
+  void waited(const Request& request, Duration time) {
+    if (const auto due = due_.find(request.thread()); due != due_.end()) due->second.by += time;
   }
 
   // Whether a writer that has been sent back for this file has yet to come again.
@@ -39,6 +49,7 @@ class Retries {
   struct Due {
     Instant by;
     uint64_t serial = 0;
+    std::string name;
   };
 
   Loop& loop_;
