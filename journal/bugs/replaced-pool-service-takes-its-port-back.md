@@ -12,4 +12,5 @@ holds a port. So the old job is still started again if its processor is lost bef
 
 **Cost.** None.
 
-**Test.** `test_gateway.Gateway.test_a_service_that_was_replaced_is_not_started_again`.
+**Test.** `test_gateway.Gateway.test_a_service_that_was_replaced_is_not_started_again`. What is still open has an
+expected failure beside it.

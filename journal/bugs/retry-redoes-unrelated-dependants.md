@@ -12,4 +12,4 @@ of leader.
 
 **Cost.** None.
 
-**Test.** `NeedlessStops.DependantsAreOnlyThoseMadeFromTheRetriedFrames`, and `SteeringModel.*`.
+**Test.** `NeedlessStops.DependantsAreOnlyThoseMadeFromTheRetriedFrames`.

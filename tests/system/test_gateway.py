@@ -1,10 +1,11 @@
 """Jobs that call and serve through their processor's gateway."""
 
+import contextlib
 import shutil
 import threading
 import unittest
 
-from cluster import BUILD, SANITIZED, ClusterTest, eventually
+from cluster import BUILD, SANITIZED, ClusterTest, eventually, known_bug
 
 import wick
 
@@ -15,6 +16,17 @@ import wick
 service = wick.Service(wick.connect(), "key")
 print(service.capability(), flush=True)
 service.serve(lambda *_: b"old")
+"""
+
+LINGER = """
+import time, wick
+service = wick.Service(wick.connect(), "lingering/key")
+print(service.capability())
+try:
+    service.serve(lambda *_: b"old")
+except wick.Error:
+    print("replaced")
+time.sleep(600)
 """
 
 # Raw connections hold their calls open, in the order in which they were made.
@@ -50,7 +62,12 @@ class Gateway(ClusterTest):
 
     def serve(self, key, handler):
         service = wick.Service(self.enterContext(wick.connect(self.cluster.dir)), self.cluster.scratch / key)
-        thread = threading.Thread(target=service.serve, args=[handler])
+
+        def serve():
+            with contextlib.suppress(wick.Error):  # A test sees from its calls that the port was lost.
+                service.serve(handler)
+
+        thread = threading.Thread(target=serve)
         thread.start()
         self.addCleanup(thread.join)
         self.addCleanup(service.stop)
@@ -66,6 +83,21 @@ class Gateway(ClusterTest):
         self.assertIn("a newer instance", old.wait(30).reason)
         self.assertEqual(old.tasks()[0].attempts, 1)
         self.assertEqual(self.w.call(capability, 1), b"new")
+
+    @known_bug("a replaced service is started again if its processor is lost before its program has exited")
+    def test_a_replaced_service_that_lingers_is_not_started_again_after_a_loss(self):
+        self.w.mkdir("/software/lingering")
+        old = self.w.submit([PYTHON, "-Buc", LINGER], "/software", service=True)
+        self.addCleanup(old.kill)
+        self.assertEqual(self.w.call(eventually(old.logs).split()[0].decode(), 1), b"old")
+        (self.cluster.scratch / "lingering").touch(0o600)
+        (self.cluster.scratch / "lingering").write_bytes(self.w.read("/software/lingering/key"))
+        self.serve("lingering", lambda *_: b"new")
+        eventually(lambda: b"replaced" in old.logs())
+        self.cluster.run("fault", "kill", "p0")
+        self.cluster.run("node", "start", "p0")
+        eventually(lambda: old.tasks()[0].attempts > 1 or old.status().state == "killed")
+        self.assertEqual(old.tasks()[0].attempts, 1)
 
     def test_a_call_behind_many_others_keeps_to_its_timeout(self):
         released, ran = threading.Event(), []

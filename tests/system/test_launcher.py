@@ -20,11 +20,12 @@ class Launcher(ClusterTest):
     def test_frames_wait_for_a_launcher_that_is_behind(self):
         cluster, launcher = self.start(slots=200)
         w = self.enterContext(wick.connect(cluster.dir))
+        descriptors = f"/proc/{cluster.nodes()['p0']['pid']}/fd"
         os.kill(launcher, signal.SIGSTOP)
         try:
             job = w.submit(["true"], frames="1-200")
-            eventually(lambda: job.status().counts["waiting"] == 0)
-            cluster.run("signal", job.id, "CONT")  # This returns once the processor has every attempt.
+            # The node keeps two sockets for each sandbox that it has asked for.
+            eventually(lambda: len(os.listdir(descriptors)) > 2 * 200)
         finally:
             os.kill(launcher, signal.SIGCONT)
         self.assertEqual(job.wait(150).status, 0)
