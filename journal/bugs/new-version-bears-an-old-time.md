@@ -7,10 +7,12 @@ did everything, if the writer's clock was slow.
 
 **Cause.** A version had the time of its last write, by its own machine's clock.
 
-**Fix.** One that replaces another gets the time of its close, or of its job's end if it is a declared output. A mount
-that is more than 20 ms from the servers' clock uses theirs.
+**Partly fixed.** One that replaces another gets the time of its close. A mount that is more than 20 ms from the
+servers' clock uses theirs. A declared output keeps the time of its last write. Giving it the time of its task's end was
+tried and undone: it then looked newer than a source that was edited while the task ran, which is the same bug the other
+way round.
 
 **Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes
 at its close.
 
-**Test.** `tests/system/test_mount_saves.py`.
+**Test.** `tests/system/test_mount_saves.py`, with an expected failure for declared outputs.

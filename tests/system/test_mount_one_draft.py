@@ -202,7 +202,7 @@ class OneDraftTest(MountTest):
             signal.signal(signal.SIGTERM, lambda *_: None)
             log = os.open("log", os.O_WRONLY | os.O_APPEND)
             print(flush=True); input()
-            print(ctypes.CDLL(None).write(log, b"first\\n", 6), flush=True); input()
+            print(ctypes.CDLL(None).write(log, b"the first record\\n", 17), flush=True); input()
             os.write(log, b"second\\n"); os.close(log)"""
         (self.b / "log").write_bytes(b"." * 600_000)
         servers = ("s0", "s1", "s2")

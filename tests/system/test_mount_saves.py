@@ -10,7 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 
 WAYS = {"append": os.O_WRONLY | os.O_APPEND, "edit": os.O_RDWR, "truncate": os.O_WRONLY | os.O_TRUNC}
@@ -135,6 +135,32 @@ class SavesTest(MountTest):
         os.close(first)
         self.assertEqual((self.b / "f").read_text(), "a.")
 
+    def test_appends_through_descriptors_that_also_read_stay_whole(self):
+        done = threading.Event()
+
+        def log(folder, letter):
+            with open(folder / "log", "a+b", buffering=0) as file:
+                for _ in range(300):
+                    file.write(letter * 2999 + b"\n")
+                    time.sleep(0.005)
+
+        def look():
+            while not done.is_set():
+                for folder in (self.a, self.b):
+                    (folder / "log").stat()
+
+        (self.a / "log").touch()
+        with ThreadPoolExecutor(5) as pool:
+            lookers = [pool.submit(look) for _ in range(3)]
+            try:
+                list(pool.map(log, (self.a, self.b), (b"a", b"b")))
+            finally:
+                done.set()
+            for looker in lookers:
+                looker.result()
+        lines = (self.a / "log").read_text().split()
+        self.assertTrue(sorted(lines) == ["a" * 2999] * 300 + ["b" * 2999] * 300)
+
     def test_a_mapped_page_is_never_copied_over_another_machines_range(self):
         (self.a / "f").write_text("........")
         with open(self.a / "f", "r+b") as first, mmap.mmap(first.fileno(), 8) as pages:
@@ -169,6 +195,15 @@ class SavesTest(MountTest):
             header.write(b"new")
             shell("cp header result", self.b)
         self.assertGreater((self.b / "header").stat().st_mtime_ns, (self.b / "result").stat().st_mtime_ns)
+
+    def test_a_jobs_outputs_keep_the_times_that_it_saw(self):
+        (self.a / "object").write_text("old")
+        seen = self.job("echo new > object; stat -c %y object", "--output", "object").stdout
+        self.assertEqual(shell("stat -c %y object", self.b), seen.decode())
+
+    @known_bug("what is built from a declared output's old version while its job runs looks up to date")
+    def test_a_declared_output_is_newer_than_what_was_built_from_its_old_version(self):
+        (self.a / "header").write_text("old")
         script = "echo newer > header; touch written; until [ -e built ]; do sleep .05; done"
         job = self.cluster.text("submit", "--cwd", self.name, "--output", "header", "--", "sh", "-c", script)
         eventually((self.b / "written").exists)

@@ -1,5 +1,7 @@
 #include "mount/drafts/drafts.h"
 
+#include <unistd.h>
+
 #include <ranges>
 
 #include "mount/behind/behind.h"
@@ -10,6 +12,8 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kSyncsAtOnce = 16;
+constexpr Duration kPatienceWithSplit = 900ms;
+const uint64_t kPageSize = sysconf(_SC_PAGESIZE);
 
 std::vector<InodeRef> values_of(const std::map<uint64_t, InodeRef>& inodes) {
   const auto values = inodes | std::views::values;
@@ -156,6 +160,11 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (undone) written = draft->truncate(offset);
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
+  const bool fills_page =
+      write.offset % kPageSize != 0 && write.offset % kPageSize + write.data.size() == kPageSize;
+  writing->split_by = request.thread();
+  writing->split_until =
+      appends && write.may_be_split && fills_page ? loop_.now() + kPatienceWithSplit : Instant();
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
   return offset;
@@ -189,6 +198,13 @@ std::vector<InodeRef> Drafts::unsaved_logs(const Inode& parent, std::string_view
            !writing->only_appended() || writing->replaces() || writing->reservation;
   });
   return logs;
+}
+
+Semaphore::Held Drafts::take_turn_to_save(Inode& inode) {
+  for (;; loop_.sleep_for(1ms)) {
+    Semaphore::Held turn = take_turn(loop_, inode);
+    if (!inode.writing || inode.writing->closing || loop_.now() >= inode.writing->split_until) return turn;
+  }
 }
 
 Result<void> Drafts::publish_so_far(const InodeRef& log) {
@@ -283,7 +299,9 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
     recall_others(inode);
   }
 
-  const auto turn = take_turn(loop_, inode);
+  // A thread that closes is not in the middle of a write.
+  if (writing->split_by == thread) writing->split_until = {};
+  const auto turn = take_turn_to_save(inode);
   if (writing->spoiled()) return fail(*writing->failure);
   if (!inode.unpublished()) return {};
   if (close == Close::writer_killed)
@@ -483,9 +501,6 @@ void Drafts::finish_open_files() {
     if (!finish(*inode)) failures_.keep(*inode);
   }
   std::erase_if(held_, [](const auto& item) { return !item.second->parent; });
-  // They get one time, so that none looks older than another that it was built from.
-  const int64_t now = publisher_.wall_time();
-  for (const InodeRef& inode : held_ | std::views::values) publisher_.stamp(*inode, now);
 }
 
 std::vector<InodeRef> Drafts::held_files() const { return values_of(held_); }

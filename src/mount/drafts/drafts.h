@@ -30,6 +30,7 @@ struct Write {
   uint64_t offset = 0;
   std::string_view data;
   WriteKind kind = WriteKind::placed;
+  bool may_be_split = false;  // It has come through Linux's pages.
 };
 
 class Drafts {
@@ -72,6 +73,9 @@ class Drafts {
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
 
+  // Takes the inode's turn, but not between the halves of an append, where another machine's line would then
+  // go.
+  Semaphore::Held take_turn_to_save(Inode& inode);
   // The logs at the name that are open, and have lines that the servers lack.
   std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
   // Blocks until the servers have those lines, or never will. An error if they may yet.

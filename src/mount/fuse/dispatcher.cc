@@ -138,7 +138,11 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
               fuse_file_info* file) {
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
-  const auto write = [wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
+  const auto write = [wanted = Write{file->fh,
+                                     static_cast<uint64_t>(offset),
+                                     {data, size},
+                                     kind,
+                                     access_of(file) != Access::append},
                       message = dispatcher(raw).tree.connection.message()](Tree& tree, Request& request,
                                                                            const InodeRef& inode) {
     return write_file(tree, request, *inode, wanted);
