@@ -7,7 +7,7 @@ likewise erased another's locked range.
 
 **Cause.** The draft stayed marked as truncated after that had been saved.
 
-**Fix.** Each save starts the draft afresh. Only edits through the descriptor that truncated it go on replacing, and not
+**Fix.** Each save starts the draft afresh. Only edits through a descriptor that truncated it go on replacing, and not
 under range locks.
 
 **Cost.** None.

@@ -12,6 +12,7 @@ moves a cached directory only when a program looks up its new path, which the mo
 capability must not lead to its parent. Giving the old inode at that lookup was considered and not built. By Linux's
 source, the move fails with `ESTALE` while any rename between directories holds its lock, including the caller's own.
 
-**Cost.** Such a `chmod` reads the name's history and up to 16 pages of the directory.
+**Cost.** Such a `chmod` reads the name's history and up to 16 pages of the directory. One that keeps losing to new
+versions of its file is made with no condition at its fifth try.
 
 **Test.** `tests/system/test_mount_saves.py`, and an expected failure in `tests/system/test_mount_paths.py`.

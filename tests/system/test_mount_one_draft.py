@@ -125,6 +125,7 @@ class OneDraftTest(MountTest):
 
     def test_a_writer_that_truncated_still_replaces_after_an_fsync(self):
         with open(self.a / "f", "wb", buffering=0) as file:
+            open(self.a / "f", "wb").close()
             file.write(b"one ")
             os.fsync(file.fileno())
             (self.b / "f").write_text("other")

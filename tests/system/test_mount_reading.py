@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import SANITIZED, eventually
+from cluster import SANITIZED, eventually, known_bug
 from mounts import MountTest, shell
 
 LIBC = ctypes.CDLL(None)
@@ -61,6 +61,14 @@ class ReadingTest(MountTest):
                 (self.b / "log").write_bytes(b"x" * (len(start) + 99))
                 open(self.a / "log").close()
                 self.assertTrue(os.pread(follower.fileno(), 2_000_000, 0) == start + b"more\n" * 3)
+
+    @known_bug("tail -F stops once a log's writer on its own mount has had its lines merged with others'")
+    def test_so_does_one_beside_a_writer_of_a_shared_log(self):
+        (self.a / "log").touch()
+        with open(self.a / "log", "rb", buffering=0) as follower:
+            shell('exec 3>> log; echo a >> "$1/log"; echo b >&3; echo c >> "$1/log"', self.a, self.b)
+            open(self.a / "log").close()
+            self.assertCountEqual(follower.read().split(), [b"a", b"b", b"c"])
 
     def test_seekdir_goes_on_after_the_same_name_whatever_has_been_removed(self):
         self.make_symlinks(1500, "x")

@@ -240,6 +240,17 @@ class FaultsTest(MountTest):
         self.cluster.run("fault", "kill", "p0")
         self.assertEqual((self.b / "scene").read_text(), "old")
 
+    def test_a_chmod_gets_through_while_another_machine_keeps_rewriting_the_file(self):
+        (self.a / "status").touch()
+        self.cluster.run("fault", "net", "--delay", "2ms")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        with subprocess.Popen(["sh", "-c", "while :; do echo busy > status; done"], cwd=self.b) as writer:
+            try:
+                shell("for mode in 600 640 644 640 604; do timeout 60 chmod $mode status; done", self.a)
+            finally:
+                writer.kill()
+        self.assertEqual(mode_of(self.a / "status"), 0o604)
+
     def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")
         with open(folder / "log", "ab", buffering=0) as log:

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kCopyStep = 1 << 20;
 constexpr size_t kUploadsAtOnce = 16;
+constexpr int kMostConditionalTries = 4;
 constexpr size_t kMostPagesSearched = 16;
 // The servers refuse receipts that are much older than this.
 constexpr Duration kUploadStaysGood = 10s;
@@ -446,7 +447,7 @@ void Publisher::published(Inode& inode) {
 Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) {
   bool is_current = !inode.writing || inode.writing->origin != Origin::merged;
   options.if_version = is_current ? inode.entry.version : 0;
-  for (Race race(client_); inode.parent;) {
+  for (int tries = 1; inode.parent; ++tries) {
     const InodeRef parent = inode.parent;
     const Target target = inode.target();
     Result<Entry> changed = committer_.change(target, NameChange::SetAttributes{}, options);
@@ -459,9 +460,11 @@ Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) 
     const std::optional<Entry> current = WICK_TRY(committer_.current(target));
     if (!is_version_of(current, inode.entry)) return set_attributes_if_renamed(inode, parent, options);
     if (current->links > 1) return changed_elsewhere();
-    is_current = is_current && same_file(current, inode.entry);
-    options.if_version = current->version;
-    WICK_TRY(race.pause(current->version));
+    if (!options.if_version) return fail(Code::timeout, "other machines kept changing it");
+    // A file that is rewritten faster than it can be looked up is changed at whatever version it has.
+    const bool is_last = tries == kMostConditionalTries;
+    is_current = is_current && !is_last && same_file(current, inode.entry);
+    options.if_version = is_last ? std::nullopt : std::optional(current->version);
   }
   return {};
 }

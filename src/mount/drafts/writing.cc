@@ -13,10 +13,9 @@ void Writing::become(DraftState next) {
 
 void Writing::changed_in_place(uint64_t handle) {
   if (origin == Origin::truncated) return;
-  // Under range locks, other machines' writes are to be kept.
-  if (edits) emptied_by = 0;
-  origin =
-      handle != 0 && handle == emptied_by && origin != Origin::merged ? Origin::truncated : Origin::edited;
+  shared_by_locks |= edits.has_value();
+  const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by);
+  origin = has_truncated && !shared_by_locks && origin != Origin::merged ? Origin::truncated : Origin::edited;
 }
 
 void Writing::withdraw_pending() {
@@ -42,7 +41,7 @@ void Writing::start_from(uint64_t size) {
   edits.reset();
   has_saved_bytes = true;
   origin = Origin::appended;
-  emptied_by = 0;
+  shared_by_locks = true;
   appended_from = size;
   interim_version = 0;
 }

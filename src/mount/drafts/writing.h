@@ -34,6 +34,9 @@ enum class Origin : uint8_t {
   truncated,  // The draft replaces it.
 };
 
+// Set in a handle that was opened with `O_TRUNC`.
+inline constexpr uint64_t kTruncatingHandle = 0x80;
+
 // Whether the error is temporary, so that the same save may succeed later.
 inline bool may_pass(const Error& error) { return is_outage(error) || error.code == Code::no_space; }
 
@@ -96,6 +99,7 @@ struct Writing {
   std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
 
   Origin origin = Origin::appended;  // Each save starts it afresh, unless it is `merged`.
+  bool shared_by_locks = false;      // Other machines' writes are to be kept, whoever has truncated it.
   uint64_t emptied_by = 0;        // The handle that truncated it, whose edits go on replacing other versions.
   uint64_t appended_from;         // The size when it was last published, while `only_appended`.
   uint64_t interim_version = 0;   // The version that was last published of a growing log.

@@ -25,7 +25,8 @@ void add_handle(Tree& tree, Inode& inode) {
 }
 
 fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int flags) {
-  const uint64_t handle = tree.inodes.number_open() << 30 | static_cast<uint64_t>(request.thread()) << 8;
+  const uint64_t handle = tree.inodes.number_open() << 30 | static_cast<uint64_t>(request.thread()) << 8 |
+                          ((flags & O_TRUNC) != 0 ? kTruncatingHandle : 0);
   const int mode = flags & O_ACCMODE;
   const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
   // Linux would split an append at a page's end, and another machine's line could come between the halves.
@@ -206,7 +207,6 @@ Result<void> create_file(Tree& tree, Request& request, const Place& place, uint3
     fuse_entry_out entry;
     fuse_open_out handle;
   } out = {{}, handle_for(tree, request, *inode, flags | O_CREAT)};
-  if ((flags & O_TRUNC) != 0) inode->writing->emptied_by = out.handle.fh;
   if (request.answer_with(out, tree.replies.describe(request, place.parent, place.name, {inode}, out.entry)))
     return {};
   tree.inodes.forget(inode->id, 1);

@@ -14,9 +14,9 @@ namespace wick::mount {
 // Only `append` bypasses Linux's pages.
 enum class Access : uint8_t { read = 0, write = 1, append = 2 };
 
-// A handle has its access in the low 8 bits, its opener's thread in the next 22, and then a count that tells
-// it from others. So nothing need be kept for it.
-inline Access access_in(uint64_t handle) { return static_cast<Access>(handle & 0xff); }
+// A handle has its access and `kTruncatingHandle` in the low 8 bits, its opener's thread in the next 22, and
+// then a count that tells it from others. So nothing need be kept for it.
+inline Access access_in(uint64_t handle) { return static_cast<Access>(handle & 0x7f); }
 inline pid_t opener_in(uint64_t handle) { return static_cast<pid_t>(handle >> 8 & 0x3fffff); }
 
 Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags);
