@@ -1,7 +1,9 @@
 """Machines whose addresses change, as by DHCP, under running programs."""
 
+import fcntl
 import subprocess
 import sys
+import time
 
 from cluster import eventually, known_bug
 from machines import MachinesTest
@@ -78,6 +80,30 @@ class NewAddresses(MachinesTest):
         self.assertEqual(self.python(self.machines["s0"], call).stdout.read(), "here\n")
         self.machines["s0"].run("down")
         self.copy_on_the_pool()
+
+    def test_a_lock_is_kept_when_its_mount_gets_a_new_address(self):
+        self.desk.run("put", "-", "/lock")
+        folder = self.desk.scratch / "mount"
+        folder.mkdir()
+        self.desk.run("mount", folder)
+        self.addCleanup(self.desk.run, "unmount", "--lazy", folder)
+        with open(folder / "lock") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            self.renumber("w0", 101)
+            (folder / "saved from the new address").touch()
+            # Nothing shows that the lock's group has heard from there too, and 5 s are allowed for it.
+            time.sleep(10)
+            self.machines["s0"].run("run", "--", "flock", "-n", "-E", 7, "lock", "true", status=7)
+
+    def test_a_node_finds_a_new_network_by_a_seeds_host_name(self):
+        machine = self.machines["p0"]
+        machine.run("down")
+        machine.write_settings(seeds=["vault"])
+        (machine.scratch / "hosts").write_text("198.51.100.1 vault\n")
+        self.ip(self.networks["p0"], "address flush dev eth0", "address add 198.51.100.4/24 dev eth0")
+        start = "import os; os.system('wick node start p0 --timeout 1s')"
+        self.python(machine, start, files=["hosts"]).wait()
+        self.assertIn("198.51.100.4", (machine.dir / "nodes/p0/node.toml").read_text())
 
     def test_a_node_does_not_move_to_a_network_without_the_cluster(self):
         network, machine = self.networks["s1"], self.machines["s1"]

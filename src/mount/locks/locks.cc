@@ -18,6 +18,7 @@ constexpr auto kFcntl = proto::LockRequest::FCNTL;
 constexpr auto kFlock = proto::LockRequest::FLOCK;
 // A lock that nobody holds is kept this long, in case it is wanted again.
 constexpr Duration kKeptIdle = 10s;
+constexpr Duration kUpkeepPeriod = 2s;
 constexpr size_t kMostKeptIdle = 256;
 constexpr Duration kCheckPeriod = 100ms;
 constexpr int kMostAncestors = 64;
@@ -67,7 +68,10 @@ Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
 
 void Locks::release_idle() {
   while (!files_.empty()) {
-    tree_.loop.sleep_for(kKeptIdle / 2);
+    tree_.loop.sleep_for(kUpkeepPeriod);
+    // An idle holder confirms its locks too, which tells the servers where to find it if its address has
+    // changed.
+    check_all();
     std::erase_if(files_, [&](const auto& each) {
       const File& file = each.second;
       return file.use_count() == 1 && file->holders.empty() && file->last_used + kKeptIdle < tree_.loop.now();

@@ -45,6 +45,13 @@ bool reaches_a_server(Loop& loop, uint32_t own_ip, const ClusterAddress& cluster
 std::optional<uint32_t> successor_of(Node& node, const NodeConfig& config, const std::string& interface) {
   ClusterAddress cluster = config.cluster;
   std::ranges::copy(server_addresses(*node.session().locator().known()), std::back_inserter(cluster.seeds));
+  const auto has_route = [](const Address& server) { return !is_loopback(server.ip) && route_to(server); };
+  // A name server may be slow, so it is asked only if the whole network has changed.
+  for (const SeedSource& source : config.cluster.sources) {
+    if (std::ranges::any_of(cluster.seeds, has_route)) break;
+    std::ranges::copy(source(node.session().loop()).value_or(std::vector<Address>()),
+                      std::back_inserter(cluster.seeds));
+  }
   std::set<uint32_t> own_ips;
   for (const Address& server : cluster.seeds) {
     if (const auto route = route_to(server); route && !is_loopback(server.ip)) own_ips.insert(route->own_ip);

@@ -111,7 +111,12 @@ Result<Address> choose_address(const std::optional<std::string>& given, std::spa
 Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
   if (check_free({config.address.ip})) return {};
   NodeFile file = WICK_TRY(read_node_file(folder, config.name));
-  const std::optional<uint32_t> routed = ip_towards(config.cluster.seeds);
+  // The seeds' host names come first, since the addresses that the folder knows may all be on the old
+  // network.
+  std::vector<Address> servers =
+      resolve_seeds(WICK_TRY(read_settings(folder)).seeds).value_or(std::vector<Address>());
+  servers.insert(servers.end(), config.cluster.seeds.begin(), config.cluster.seeds.end());
+  const std::optional<uint32_t> routed = ip_towards(servers);
   if (!routed) {
     return fail(Code::unavailable,
                 fmt::format("this machine has neither the address {} nor a route to a server; mend its "

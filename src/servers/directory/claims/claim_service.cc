@@ -130,12 +130,13 @@ Result<proto::Nothing> ClaimService::release(Call& /*call*/, const proto::ClaimI
   return proto::Nothing();
 }
 
-Result<proto::Confirmation> ClaimService::confirm(Call& /*call*/, const proto::ClaimIds& request) {
+Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::ClaimIds& request) {
   if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many claims are confirmed at once");
   return names_.group().query([&](View& /*view*/) -> Result<proto::Confirmation> {
     proto::Confirmation reply;
     for (const uint64_t id : request.ids()) {
-      if (names_.claims().find(id) == nullptr) reply.add_lost(id);
+      const stored::Claim* claim = names_.claims().find(id);
+      claim != nullptr ? names_.recalls().heard_from(*claim, call.from) : reply.add_lost(id);
     }
     reply.set_good_for(names_.recalls().good_for(request.claimant()).count());
     return reply;

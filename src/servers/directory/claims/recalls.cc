@@ -16,6 +16,7 @@ using proto::RecallReply;
 
 constexpr size_t kRecallsAtOnce = 64;
 constexpr size_t kMostContested = 1024;
+constexpr size_t kMovedBetweenSweeps = 1024;
 // After this long with a holder that is still working, the wait goes back to the caller.
 constexpr Duration kLongestRecall = 5s;
 constexpr Duration kShortestCall = 50ms;
@@ -128,7 +129,8 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
         !require_not_removed(names_.context(), claim.account()))
       break;
     const Instant began = loop.now();
-    kernel.hint(port, Address::unpack(claim.address()));
+    const auto moved = moved_.find(claim.id());
+    kernel.hint(port, moved != moved_.end() ? moved->second : Address::unpack(claim.address()));
     if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit}))
       return *std::move(reply);
     loop.sleep_until(began + kShortestCall);
@@ -154,6 +156,15 @@ Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
   WICK_TRY(names_.commit(std::move(command)));
   names_.loop().counter("claims_revoked_total") += std::ssize(ids);
   return {};
+}
+
+void Recalls::heard_from(const stored::Claim& claim, Address address) {
+  if (address.packed() == claim.address()) {
+    moved_.erase(claim.id());
+  } else if (moved_.insert_or_assign(claim.id(), address).second &&
+             moved_.size() % kMovedBetweenSweeps == 0) {
+    std::erase_if(moved_, [&](const auto& each) { return names_.claims().find(each.first) == nullptr; });
+  }
 }
 
 Duration Recalls::good_for(uint64_t claimant) const {

@@ -27,6 +27,8 @@ class Recalls {
   // caller commits the rest.
   Result<proto::RecallReply> ask(const stored::Claim& claim, proto::RecallRequest request);
 
+  // The claim's holder has called from there, so that is where it is recalled. Never blocks.
+  void heard_from(const stored::Claim& claim, Address address);
   // For how long none of this claimant's present claims can be revoked.
   Duration good_for(uint64_t claimant) const;
 
@@ -58,6 +60,7 @@ class Recalls {
   std::map<uint64_t, Turn> turns_;
   uint64_t questions_ = 0;
   std::multimap<uint64_t, Instant> unanswered_;  // By claimant: since when each call to it has waited.
+  std::map<uint64_t, Address> moved_;  // By claim: where its holder is now, if that is not on record.
   std::set<uint64_t> contested_;
   Signal one_contested_;
   std::vector<std::pair<uint64_t, Instant>> contended_;  // By hash of the directory, with when that ends.
