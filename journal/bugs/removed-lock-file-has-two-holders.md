@@ -7,13 +7,14 @@ that the old one was current. Its close then put the old file back.
 
 **Cause.** Taking a lock refreshed a file only if its name still led to it.
 
-**Fix.** If the name no longer leads to it and the name's history shows its removal, the file loses its name on this mount
-too. A rename leaves no such record, and must not be taken for a removal, since later writes would then vanish.
+**Fix.** If the name no longer leads to it, the file has a link count of 0 and stops standing for that name. What is written
+to it later is treated as after any change elsewhere: an append is added at the name, and an edit gets `ESTALE` and goes into
+the history.
 
-The independent check of that fix found three gaps. A file that was replaced, or removed and made again in one of a job's
-batches, is now taken for removed too. So is an older file at a name that this mount removes. And a file with a second name
-is not: its writes had begun to vanish.
-
-**Cost.** One call, when a locked file's name has gone.
+**Cost.** A file that was only renamed elsewhere also shows a link count of 0 once it is locked.
 
 **Test.** `tests/system/test_mount_lock_files.py`.
+
+**Wrong guesses.** The first two fixes asked the name's history whether the file had been removed, and then dropped later
+writes, as a local disk does. The independent check of those fixes showed that the history cannot tell: a job's batch records
+a removal and a new file as a replacement, and a rename as a removal. So locked writes to a rotated log vanished.

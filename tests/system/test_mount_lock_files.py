@@ -35,13 +35,6 @@ class LockFiles(MountTest):
                 newcomer.write("the newcomer's")
         self.assertEqual((self.a / "lock").read_text(), "the newcomer's")
 
-    def test_a_lock_file_that_was_renamed_is_not_taken_for_removed(self):
-        (self.b / "lock").touch()
-        with open(self.a / "lock") as file:
-            (self.b / "lock").rename(self.b / "renamed")
-            self.assertTrue(is_free(file))
-            self.assertEqual(os.fstat(file.fileno()).st_nlink, 1)
-
     def test_a_lock_file_that_was_replaced_is_taken_for_removed(self):
         for name in ("lock", "other"):
             (self.b / name).touch()
@@ -60,8 +53,8 @@ class LockFiles(MountTest):
             self.assertTrue(is_free(file))
             self.assertEqual(os.fstat(file.fileno()).st_nlink, 0)
 
-    def test_writes_to_a_file_that_lives_on_under_another_name_are_kept(self):
-        for moves in ("ln f g; rm f", "echo two >>f; mv f g; touch f"):
+    def test_writes_to_a_file_that_lost_its_name_elsewhere_are_kept(self):
+        for moves in ("ln f g; rm f", "echo two >>f; mv f g; touch f", "cp f g; rm f"):
             (self.a / "f").write_text("one\n")
             with open(self.a / "f", "a") as file:
                 shell(moves, self.b)

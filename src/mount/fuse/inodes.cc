@@ -251,7 +251,8 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   attributes.blksize = kBlockSize;
   attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);
   // For a directory, 1 tells `find` that the count of subdirectories is unknown.
-  attributes.nlink = count_of_names(entry) - (inode.parent || inode.id == FUSE_ROOT_ID ? 0 : 1);
+  attributes.nlink =
+      count_of_names(entry) - ((inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID ? 0 : 1);
   attributes.uid = uid_;
   attributes.gid = gid_;
   split_time(entry.modified, attributes.mtime, attributes.mtimensec);

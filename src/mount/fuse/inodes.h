@@ -80,6 +80,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool may_have_pages = false;  // In Linux's cache.
   bool pages_pushed = false;
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
+  bool displaced = false;        // When it was last locked, another machine had removed or renamed it.
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
   // Its size before an append, which Linux is told until it has dropped the page that ended there.
   std::optional<uint64_t> shown_size;

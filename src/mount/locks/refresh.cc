@@ -27,7 +27,7 @@ void become_version(Tree& tree, Inode& inode, Entry entry) {
 // Nothing if the inode is up to date.
 Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   const InodeRef parent = inode.parent;
-  if (!parent) return std::nullopt;
+  if (!parent || inode.displaced) return std::nullopt;
   std::optional<Entry> entry =
       WICK_TRY(tree.committer.lookup(tree.client, parent->entry.capability, std::string(inode.entry.name)))
           .value;
@@ -37,44 +37,39 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
 }
 
-// Whether the file lost its last name at this place. Only the history tells that from a rename, after which
-// writes must not be dropped: a rename leaves no version behind.
-bool has_ended(const Inode& inode, const Inode& parent, std::span<const PastEntry> history,
-               const std::optional<Entry>& current) {
-  const PastEntry* last = nullptr;
-  const Entry* successor = nullptr;
-  for (const PastEntry& past : history) {
-    if (past.unfinished || past.entry.version < inode.entry.version) continue;
-    if (Inodes::serial_of(parent, past.entry) == inode.serial) {
-      last = &past;
-      successor = nullptr;
-    } else if (successor == nullptr) {
-      successor = &past.entry;
+// A taker that finds its lock file gone from its name starts again with a new one, so it must be able to
+// tell. Nothing says for sure whether the file was removed or renamed, so what is written to it is still
+// saved.
+Result<void> notice_displacement(Tree& tree, Inode& inode) {
+  if (inode.parent && inode.entry.version != 0 && !(inode.writing && inode.writing->hides_entry)) {
+    const Place place{inode.parent, inode.entry.name};
+    const Result<Leased<std::optional<Entry>>> found =
+        tree.committer.lookup(tree.client, place.parent->entry.capability, place.name);
+    if (!found && found.error().code != Code::not_found) return fail(found.error());
+    const bool is_there =
+        found && found->value && Inodes::serial_of(*place.parent, *found->value) == inode.serial;
+    if (is_there && !inode.displaced) return {};
+    const auto turn = take_turn(tree.loop, inode);
+    // This mount may have renamed it meanwhile.
+    inode.displaced = !is_there && inode.parent == place.parent && inode.entry.name == place.name;
+    if (inode.displaced) {
+      tree.index.will_change(inode);
+      inode.superseded = true;
+      // Having only been opened with `O_TRUNC`, it must not empty its successor.
+      if (Writing* writing = inode.writing.get();
+          writing && writing->unpublished() && inode.entry.size == 0) {
+        writing->let_go_of_name();
+        writing->origin = Origin::appended;
+        writing->appended_from = 0;
+        writing->become(DraftState::saved);
+      }
+      tree.kernel_cache.drop(*place.parent, place.name);
     }
-  }
-  if (last == nullptr || last->entry.links > 1) return false;
-  if (successor == nullptr && current) successor = &*current;
-  return last->removed || (successor != nullptr && successor->changed <= last->ended);
-}
-
-// A taker that finds its lock file removed starts again with a new one, so it must be able to tell.
-Result<void> notice_removal(Tree& tree, Inode& inode) {
-  // Removing the name here also ends its older files, of which Linux hears nothing.
-  if (!inode.parent) tree.kernel_cache.drop_attributes(inode);
-  if (!inode.parent || inode.entry.version == 0 || (inode.writing && inode.writing->hides_entry)) return {};
-  const Place place{inode.parent, inode.entry.name};
-  const std::optional<Entry> current =
-      WICK_TRY(tree.committer.lookup(tree.client, place.parent->entry.capability, place.name)).value;
-  if (current && Inodes::serial_of(*place.parent, *current) == inode.serial) return {};
-  if (!has_ended(inode, *place.parent, WICK_TRY(Names(tree.client).history(place.target())), current))
+  } else if (inode.parent) {
     return {};
-  const auto turn = take_turn(tree.loop, inode);
-  if (inode.parent != place.parent || inode.entry.name != place.name) return {};
-  tree.index.will_change(inode);
-  Inodes::unlink(inode);
-  if (inode.writing) inode.writing->let_go_of_name();
+  }
+  // Linux hears nothing of the older files that go when this mount removes their name.
   tree.kernel_cache.drop_attributes(inode);
-  tree.kernel_cache.drop(*place.parent, place.name);
   return {};
 }
 
@@ -110,7 +105,7 @@ Result<void> join_merged_file(Tree& tree, Inode& inode) {
 }  // namespace
 
 Result<void> refresh(Tree& tree, Inode& inode) {
-  WICK_TRY(notice_removal(tree, inode));
+  WICK_TRY(notice_displacement(tree, inode));
   return bring_up_to_date(tree, inode);
 }
 
@@ -143,11 +138,16 @@ Result<void> give_stored_number(Tree& tree, Inode& inode) {
   Writing& writing = *inode.writing;
   WICK_TRY(tree.publisher.withdraw_pending(inode));
   if (inode.entry.version != 0) return {};
-  const Result<void> published = tree.publisher.publish_as_new(inode);
-  if (published || published.error().code != Code::exists || writing.reservation) return published;
-
-  std::optional<Entry> theirs = WICK_TRY(tree.committer.current(inode.target()));
-  if (!theirs || theirs->kind != EntryKind::file) return published;
+  std::optional<Entry> theirs;
+  // The winner's file may be gone again by the time that it is looked up.
+  for (const Instant deadline = tree.client.deadline(); !theirs;) {
+    if (!inode.parent) return {};
+    if (tree.loop.now() > deadline) return fail(Code::timeout, "other machines kept making and removing it");
+    const Result<void> published = tree.publisher.publish_as_new(inode);
+    if (published || published.error().code != Code::exists || writing.reservation) return published;
+    theirs = WICK_TRY(tree.committer.current(inode.target()));
+    if (theirs && theirs->kind != EntryKind::file) return published;
+  }
   tree.index.will_change(inode);
   tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
   // What has been written already replaces their version or is added to it, as it would have with no lock.

@@ -7,8 +7,7 @@
 
 namespace wick::mount {
 
-// Makes the inode stand for its file's present version, unless it has been renamed. One that has been removed
-// loses its name here too. Blocks.
+// Makes the inode stand for its file's present version, or marks it as displaced. Blocks.
 Result<void> refresh(Tree& tree, Inode& inode);
 // The same for the locked file's other open versions, and for the files that these processes have open for
 // writing and have not changed, since the lock may guard them.
