@@ -13,6 +13,10 @@ elsewhere. Work that has failed on a processor that proved sound is flaky: its f
 that it accused are taken back. One user's failures set aside at most a quarter of the pool. A mount with a name of over
 255 bytes is left out.
 
+**A wrong first try.** No false start counted until the task had run elsewhere. On a full pool it never got there, and
+after a minute it spent its tries on the broken processor; the independent check of recorded histories found that. Now a
+failure to build even an empty sandbox counts at once, and after any false start a task waits for a sound processor.
+
 **Cost.** A broken processor is set aside later, and not at all by flaky work. Retries avoid it all the same.
 
 **Test.** `Blame.*` in tests/run/blame_test.cc.

@@ -39,6 +39,38 @@ TEST(Blame, AMountThatNoSandboxCouldShowIsRefusedAtOnce) {
   });
 }
 
+TEST(Blame, FramesWaitForAFullPoolRatherThanFailWhereTheyCannotStart) {
+  for (const bool no_sandbox : {true, false}) {
+    Studio::test({.processors = 2}, [&](Studio& studio) {
+      EXPECT_OK(studio.jobs().drain("p1"));
+      studio.submit(lasting(3min), {.frames = "1-2"});
+      EXPECT_OK(studio.jobs().drain("p1", false));
+      proto::Ending false_start;
+      false_start.set_cause(proto::Ending::NOT_STARTED);
+      false_start.set_no_sandbox(no_sandbox);
+      const auto frame = [&](Execution& run) {
+        if (run.node == "p1") run.process.end_as(false_start);
+        return 0;
+      };
+      const Capability job = studio.submit(frame, {.frames = "1-20"});
+      studio.sleep(5s);
+      EXPECT_EQ(set_aside(studio), no_sandbox ? 1 : 0);
+      EXPECT_EQ(studio.status_of(job), 0);
+      EXPECT_EQ(set_aside(studio), 1);
+    });
+  }
+}
+
+TEST(Blame, AJobThatStartsNowhereFailsAndSetsNobodyAside) {
+  Studio::test({.processors = 4}, [](Studio& studio) {
+    proto::Ending false_start;
+    false_start.set_cause(proto::Ending::NOT_STARTED);
+    const auto frame = [&](Execution& run) { return run.process.end_as(false_start), 0; };
+    EXPECT_EQ(studio.status_of(studio.submit(frame, {.frames = "1-8"})), 125);
+    EXPECT_EQ(set_aside(studio), 0);
+  });
+}
+
 TEST(Blame, OneUsersFailuresSetAsideAQuarterOfThePoolAtMost) {
   Studio::test({.processors = 8}, [](Studio& studio) {
     const auto choosy = [](Execution& run) { return run.node == "p0" ? run.exit_after(1s) : 1; };

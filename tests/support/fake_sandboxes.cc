@@ -85,6 +85,7 @@ class FakeSandbox final : public Sandbox, private FakeProcess {
     changed_.wait_for([this] { return !held_; });
     sink_(stream, text);
   }
+  void end_as(const Ending& ending) override { end(ending); }
   void lose_a_file(Error error) override { saved_ = fail(std::move(error)); }
   void write_output(std::function<Result<void>()> publish) override { publish_ = std::move(publish); }
 

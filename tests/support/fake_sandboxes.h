@@ -24,6 +24,8 @@ class FakeProcess {
   virtual std::string read_input() = 0;
   // Time spent paused does not count.
   virtual void work_for(Duration time) = 0;
+  // The process ends in this way, whatever the command then returns.
+  virtual void end_as(const proto::Ending& ending) = 0;
   // As if a file had not been saved, and the command had ignored the error.
   virtual void lose_a_file(Error error) = 0;
   // As if it had written a declared output. `publish` runs if that is to change.

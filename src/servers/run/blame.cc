@@ -30,7 +30,8 @@ void Blame::count_success(Job& job, uint32_t task, Processor& processor) {
   for (Job::Failure& failure : failures->second) settle(job, failure);
 }
 
-void Blame::count_failure(Job& job, uint32_t task, Processor& processor, Ending::Cause cause) {
+void Blame::count_failure(Job& job, uint32_t task, Processor& processor, const Ending& ending) {
+  const Ending::Cause cause = ending.cause();
   std::vector<Job::Failure>& failures = job.failed_on[task];
   const bool ran = cause != Ending::LOST && cause != Ending::NOT_STARTED && cause != Ending::REFUSED;
   for (Job::Failure& earlier : failures) {
@@ -40,6 +41,7 @@ void Blame::count_failure(Job& job, uint32_t task, Processor& processor, Ending:
   if (cause == Ending::LOST) return;
   ++processor.failed;
   ++processor.failures_in_a_row;
+  if (cause == Ending::NOT_STARTED && ending.no_sandbox()) settle(job, failures.back());
 }
 
 void Blame::settle(const Job& job, Job::Failure& failure) {

@@ -1,6 +1,6 @@
-// Decides which processors are set aside. A failure counts against one only once the task has done better
-// elsewhere, and only if the processor has had no success since. Users' programs can fail in any pattern, so
-// one user's failures never cost the others much of the pool.
+// Decides which processors are set aside. Unless it could not even build a sandbox, a failure counts against
+// one only once the task has done better elsewhere, and only if the processor has had no success since.
+// Users' programs can fail in any pattern, so one user's failures never cost the others much of the pool.
 #pragma once
 
 #include <map>
@@ -16,7 +16,7 @@ class Blame {
 
   void count_success(Job& job, uint32_t task, Processor& processor);
   // Adds it to the job's `failed_on`.
-  void count_failure(Job& job, uint32_t task, Processor& processor, proto::Ending::Cause cause);
+  void count_failure(Job& job, uint32_t task, Processor& processor, const proto::Ending& ending);
 
  private:
   void settle(const Job& job, Job::Failure& failure);

@@ -65,7 +65,7 @@ Progress judge(Placement& attempt, Processor& processor, Blame& blame, Instant n
     blame.count_success(job, attempt.task(), processor);
     return proto::SUCCEEDED;
   }
-  blame.count_failure(job, attempt.task(), processor, ending.cause());
+  blame.count_failure(job, attempt.task(), processor, ending);
   if (ending.cause() == Ending::NOT_STARTED && job.failed_on.at(attempt.task()).size() < kFalseStarts)
     return proto::WAITING;
   TaskTable::Task task = job.tasks[attempt.task()];

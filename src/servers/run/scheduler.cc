@@ -72,6 +72,14 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
   const auto untried = [&](const Processor& each) {
     return std::ranges::count(job.failed_on.at(task), each.id(), &Job::Failure::processor) == 0;
   };
+  // A task that has not even started has nothing to gain from a doubtful processor, however long it waits.
+  const auto sound = [&](const Processor& each) {
+    return untried(each) && each.failures_in_a_row < kDoubtfulAfter && each.can_run(job.record);
+  };
+  if (job.failed_on.at(task).back().cause == proto::Ending::NOT_STARTED && !job.record.preempts() &&
+      pool_.any_up(sound)) {
+    return place(job, [&](const Processor& each) { return each.id() != held && sound(each); });
+  }
   const auto clean = [&](const Processor& each) { return untried(each) && each.failures_in_a_row == 0; };
   const auto runs_job = [&](const Processor& each) { return each.tasks_by_job.contains(job.id()); };
   const std::array<std::pair<Pool::Filter, Duration>, 2> preferences = {{{clean, 10s}, {untried, 1min}}};

@@ -129,7 +129,9 @@ class LinuxSandbox final : public Sandbox {
     if (!started) {
       std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
       descriptors_[kInputExit] = {};
-      return make_ending(Ending::NOT_STARTED, started.error().message);
+      Ending ending = make_ending(Ending::NOT_STARTED, started.error().message);
+      ending.set_no_sandbox(!descriptors_[kGate]);
+      return ending;
     }
     OutputPipe out(loop_, descriptors_[kOut].get(), Stream::out, sink, mount_);
     OutputPipe err(loop_, descriptors_[kErr].get(), Stream::err, sink, mount_);
