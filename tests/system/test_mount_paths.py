@@ -51,6 +51,9 @@ class PathsTest(MountTest):
         _, folder = self.new_mount("w0", "--timeout", "3s")
         self.cluster.run("fault", "partition", "w0")
         self.addCleanup(self.cluster.run, "fault", "heal")
+        # Once the leases have ended, the call fails in its lookup, and no change is sent.
+        look = 'LC_ALL=C stat "$1" 2>&1 || true'
+        eventually(lambda: os.strerror(errno.ENOENT) not in shell(look, Path("/"), folder / "d"))
         made = subprocess.run(["mkdir", folder / "d"], capture_output=True, text=True)
         self.assertNotIn(os.strerror(errno.EIO), made.stderr)
 
