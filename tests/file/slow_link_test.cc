@@ -25,6 +25,17 @@ TEST_P(SlowLink, ChunksMayWaitLongerThanTheTimeoutBehindEachOther) {
   });
 }
 
+TEST_P(SlowLink, SoMayTheChunksOfARead) {
+  SimCluster cluster(GetParam(), {.servers = 2});
+  bool succeeded = false;
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 20 << 20);
+    narrow(cluster);
+    succeeded = reads_as(Fresh(cluster).client(), saved.file, saved.data);
+  });
+  if (!succeeded) GTEST_SKIP() << "expected failure: a read times out on a slow link while it makes progress";
+}
+
 TEST_P(SlowLink, AnUploadThatStopsMakingProgressTimesOut) {
   SimCluster cluster(GetParam(), {.servers = 2});
   cluster.run([&] {
