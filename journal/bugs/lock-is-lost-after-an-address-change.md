@@ -6,10 +6,12 @@
 
 **Cause.** The servers recalled a claim only at the address from which it had been taken.
 
-**Fix.** A holder confirms its locks every 2 s even while it is idle, and the leader recalls a claim wherever it was last
-confirmed from. A lock that is wanted within those seconds after a move, or after a moved holder's group has changed its
-leader, can still be lost. Its holder is then fenced, so nothing is overwritten.
+**Fix.** A node confirms all its claims once a second, even idle ones and reservations, and the leader recalls a claim
+wherever it was last confirmed from. If that changes during a recall, the 2 s begin again, once.
 
-**Cost.** One small call every 2 s for each group in which a mount holds a lock.
+**Cost.** One small call a second for each group in which a mount has held a claim for more than half a second.
 
 **Test.** `tests/system/test_new_addresses.py`.
+
+**Wrong guesses.** The first fix confirmed only locks, and only every 2 s. That is the whole time allowed for an answer, so
+a lock that was wanted just after a move was still lost, and an `O_EXCL` name always was.

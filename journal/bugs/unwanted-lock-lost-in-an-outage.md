@@ -7,9 +7,11 @@
 **Cause.** A change with an unknown outcome may yet take effect, so it must be fenced before the lock goes to another. That
 was done at once.
 
-**Fix.** It is done only when another owner or machine asks for the lock, or the holder has given up part of it and asks
-again.
+**Fix.** It is done only once the holder has given up a part, and somebody is about to be given a lock on that file.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_mount_lock_files.py`.
+**Test.** `tests/system/test_mount_lock_files.py` and `tests/directory/locks_test.cc`.
+
+**Wrong guesses.** The first fix did it whenever anybody asked. So a `flock -n` that would have been refused, or a lock on
+another range, still fenced a holder that was answering.

@@ -4,6 +4,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/claims/file_lock.h"
+#include "client/names/name_calls.h"
 #include "directory/name_space.h"
 #include "protocol/safety_times.h"
 
@@ -108,6 +109,88 @@ TEST(Locks, ASilentHolderLosesItsLockOnlyIfAskedAndThenChangesNothing) {
       EXPECT_TRUE(gets(lock, kAll));
       EXPECT_OK(NameSpace(client).put("/0/x", "again"));
     });
+  });
+}
+
+TEST(Locks, ASilentHolderKeepsTheLocksAndNamesThatNobodyWants) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    Capability top = names.make("/0");
+    for (int index = 1; group_holding(top) != lock_group(kFile); ++index)
+      top = names.make("/" + std::to_string(index));
+    cluster.on("w0", [&](Client& session) {
+      const Client client = Claimant::for_client(session);
+      FileLock wanted(client, kFile, kFcntl, {});
+      FileLock unwanted(client, kFile + kFoundedNameGroups, kFcntl, {});
+      client.claimant->on_refusal([&] {
+        wanted.check();
+        unwanted.check();
+      });
+      EXPECT_TRUE(gets(wanted, kAll) && gets(unwanted, kAll));
+      const auto reservation = must(Names(client).reserve({top, {"new"}}));
+
+      Threads other(cluster.loop());
+      other.spawn([&] {
+        cluster.machine("w0").pause();
+        FileLock successor(Claimant::for_client(cluster.client()), kFile, kFcntl, {});
+        EXPECT_TRUE(gets(successor, kAll));
+        cluster.machine("w0").resume();
+      });
+      client.session.loop().sleep_for(100ms);
+      const Claimant::Operation bystander(*client.claimant, [] { return false; });
+      EXPECT_OK(NameSpace(client).write({top, {"x"}}, "sent again"));
+      EXPECT_FALSE(wanted.in_use());
+      EXPECT_TRUE(unwanted.in_use());
+
+      other.spawn([&] {
+        FileLock rival(Claimant::for_client(cluster.client()), kFile + kFoundedNameGroups, kFcntl, {});
+        EXPECT_FALSE(gets(rival, kAll));
+        EXPECT_CODE(names.reserve({top, {"new"}}), Code::exists);
+      });
+      while (other.size() > 0) client.session.loop().sleep_for(5ms);
+    });
+  });
+}
+
+TEST(Locks, AFencedOperationFailsAtOnceAndLeavesOtherLocksAlone) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    names.make("/top");
+    const Client client = Claimant::for_client(cluster.client());
+    FileLock other(client, kFile, kFcntl, {});
+    EXPECT_TRUE(gets(other, kAll));
+    // Giving the lock up ends a loop that would otherwise go on for ever.
+    client.claimant->on_refusal([&] { other.limit(1, {}); });
+    const Claimant::Operation operation(*client.claimant, [] { return true; });
+    client.claimant->fence_operations({Code::fenced, "its lock was lost"});
+    EXPECT_CODE(NameSpace(client).put("/top/x", "late"), Code::fenced);
+    EXPECT_TRUE(other.in_use());
+  });
+}
+
+TEST(Locks, AChangeWhoseOutcomeIsUnknownIsFencedOnlyWhenItsRangeGoesToAnother) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability top = names.make("/top");
+    const Client client = Claimant::for_client(cluster.client());
+    FileLock held(client, kFile, kFcntl, {});
+    FileLock rival(Claimant::for_client(cluster.client()), kFile, kFcntl, {});
+    EXPECT_TRUE(gets(held, exclusive(0, 10)) && gets(held, exclusive(10, 20), 2));
+    proto::ChangeRequest late;
+    late.add_edits()->set_name("x");
+    late.mutable_edits(0)->set_symlink("elsewhere");
+    const auto delay = [&](const proto::ChangeOrigin& origin) -> Result<void> {
+      *late.mutable_origin() = origin;
+      return fail(Code::outcome_unknown);
+    };
+    EXPECT_CODE(client.claimant->send_change(name_calls::origin_of(client), delay), Code::outcome_unknown);
+
+    EXPECT_TRUE(gets(held, exclusive(20, 30), 3));
+    EXPECT_TRUE(gets(rival, exclusive(30, 40)));
+    EXPECT_FALSE(gets(rival, exclusive(0, 1)));
+    held.limit(2, {});
+    EXPECT_FALSE(gets(rival, exclusive(0, 1)));
+    EXPECT_FALSE(held.held_by(1).empty());
+    EXPECT_TRUE(gets(rival, exclusive(10, 20)));
+    EXPECT_CODE(proto::DirectoryStub(client.session.kernel()).change(top, late, {client.deadline()}),
+                Code::fenced);
   });
 }
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 
 from cluster import eventually
 from mounts import MountTest, shell
@@ -164,6 +165,32 @@ class LostLocks(MountTest):
         self.assertEqual(bystander.answer(), "ok")
         self.assertEqual((self.b / "log").read_text(), "line")
         self.assertEqual(holder("os.mkdir('late')"), "EIO")
+
+    def test_only_the_wanted_lock_is_lost_and_the_mount_carries_on(self) -> None:
+        # There are more of these than name groups, and most likely one shares the wanted lock's group.
+        names = [str(number) for number in range(40)]
+        for name in ("lock", *names):
+            (self.a / name).touch()
+        mount, directory = self.new_mount("w0")
+        holder, neighbour = Holder(self, directory), Holder(self, directory)
+        # This comes first, since the holders cannot end while a mount that has hung has their calls.
+        self.addCleanup(mount.process.kill)
+        self.assertEqual(holder("f = open('lock', 'r+b', 0); fcntl.lockf(f, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(neighbour(f"files = [open(name) for name in {names}]"), "ok")
+        self.assertEqual(neighbour("for file in files: fcntl.flock(file, fcntl.LOCK_EX)"), "ok")
+        # The upload is long, so the mount hears of the loss before it sends the holder's change.
+        self.cluster.run("fault", "pause", "s0", "s1", "s2")
+        holder.begin("f.write(os.urandom(16 << 20)); os.fsync(f.fileno())")
+        self.assertTrue(holder.is_waiting())
+        mount.process.send_signal(signal.SIGSTOP)
+        self.cluster.run("fault", "resume", "s0", "s1", "s2")
+        fcntl.lockf(self.enterContext(open(self.b / "lock", "r+")), fcntl.LOCK_EX)
+        neighbour.begin("os.listdir()")
+        mount.process.send_signal(signal.SIGCONT)
+        eventually(lambda: not holder.is_waiting(), what="the holder's fsync to end")
+        self.assertEqual([holder.answer(), neighbour.answer()], ["EIO", "ok"])
+        self.assertEqual(neighbour("os.mkdir('d')"), "ok")
+        self.assertEqual([name for name in names if is_free(self.enterContext(open(self.b / name)))], [])
 
     def test_an_append_under_a_lost_lock_goes_only_into_the_history(self):
         (self.a / "ledger").touch()

@@ -95,6 +95,22 @@ class NewAddresses(MachinesTest):
             time.sleep(10)
             self.machines["s0"].run("run", "--", "flock", "-n", "-E", 7, "lock", "true", status=7)
 
+    def test_a_lock_and_a_new_name_are_kept_although_they_are_wanted_as_the_address_changes(self) -> None:
+        self.desk.run("put", "-", "/lock")
+        here, there = folders = [machine.scratch / "mount" for machine in (self.desk, self.machines["s0"])]
+        for machine, folder in zip((self.desk, self.machines["s0"]), folders):
+            folder.mkdir()
+            machine.run("mount", folder)
+            self.addCleanup(machine.run, "unmount", "--lazy", folder)
+        with open(here / "lock") as held, open(there / "lock") as rival, open(here / "new", "x") as new:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            for number in range(101, 105):
+                self.renumber("w0", number)
+                self.assertRaises(BlockingIOError, fcntl.flock, rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self.assertRaises(FileExistsError, open, there / "new", "x")
+            new.write("mine")
+        self.assertEqual((there / "new").read_text(), "mine")
+
     def test_a_node_finds_a_new_network_by_a_seeds_host_name(self):
         machine = self.machines["p0"]
         machine.run("down")

@@ -1,5 +1,5 @@
 // The holder's side of one claim: a lease on a name, a directory or a lock, which lasts until it is released
-// or until its holder fails to answer a recall. Holding one sends nothing.
+// or until its holder fails to answer a recall. Holding one commits nothing.
 #pragma once
 
 #include <functional>
@@ -67,6 +67,7 @@ class Claim {
   std::optional<Instant> safe_until_;  // Set while it is held, as far as this node knows.
   uint64_t grants_ = 0;
   bool abandoned_ = false;
+  bool quiet_ = false;  // It has not been confirmed since the last round of upkeep.
   std::map<uint64_t, std::shared_ptr<Round>> rounds_;  // The recalls that are being answered.
   Threads threads_;
 };

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "platform/thread.h"
+#include "protocol/revoked_lock.h"
 
 namespace wick {
 
@@ -39,29 +40,38 @@ void Claimant::use_lock(uint64_t claim, bool in_use) {
 
 Result<void> Claimant::send_change(const proto::ChangeOrigin& origin,
                                    const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  // Each turn but the last has waited for the servers, and has ended the use of one lock.
   for (;;) {
-    const bool carries_locks = !locks_in_use_.empty();
-    Result<void> outcome = send_once(origin, send);
-    if (outcome || outcome.error().code != Code::fenced || !carries_locks || !notice_refusal_) return outcome;
-    notice_refusal_();
+    WICK_TRY(check_not_fenced());
+    const std::set<uint64_t> locks = locks_in_use_;
+    Result<void> outcome = send_under(locks, origin, send);
+    if (outcome) return outcome;
+    const auto revoked =
+        std::ranges::find_if(locks, [&](uint64_t claim) { return is_refusal_for(outcome.error(), claim); });
+    if (revoked == locks.end()) return outcome;
+    refused_.insert(*revoked);
+    if (notice_refusal_) notice_refusal_();
     // Only an operation can say whether the change is a holder's or a bystander's.
-    if (!operations_.contains(&Thread::current())) return outcome;
+    if (locks_in_use_.contains(*revoked) || !operations_.contains(&Thread::current())) return outcome;
   }
 }
 
-Result<void> Claimant::send_once(proto::ChangeOrigin origin,
-                                 const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+Result<void> Claimant::check_not_fenced() const {
   if (refusal_) return fail(*refusal_);
   for (auto [each, end] = operations_.equal_range(&Thread::current()); each != end; ++each) {
     if (each->second->refusal_) return fail(*each->second->refusal_);
   }
-  if (locks_in_use_.empty()) return send(origin);
-  origin.mutable_locks()->Assign(locks_in_use_.begin(), locks_in_use_.end());
-  const auto sending = sending_.emplace(++changes_, locks_in_use_).first;
+  return {};
+}
+
+Result<void> Claimant::send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
+                                  const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  if (locks.empty()) return send(origin);
+  origin.mutable_locks()->Assign(locks.begin(), locks.end());
+  const auto sending = sending_.emplace(++changes_, locks).first;
   Result<void> outcome = fail(Code::outcome_unknown);
   const Finally end([&] {
     if (!outcome && outcome.error().code == Code::outcome_unknown) in_doubt_.merge(sending->second);
-    if (!outcome && outcome.error().code == Code::fenced) refused_.merge(sending->second);
     sending_.erase(sending);
     change_ended_.notify_all();
   });

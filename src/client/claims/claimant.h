@@ -47,8 +47,8 @@ class Claimant {
 
   uint64_t id() const { return id_; }
 
-  // Each change carries the claims behind the locks in use, and is refused if one has been revoked. Those
-  // locks are then lost, and the change is sent again without them unless its operation has been fenced.
+  // Each change carries the claims behind the locks in use, and is refused if one has been revoked. That
+  // lock is then lost, and the change is sent again without it unless its operation has been fenced.
   void use_lock(uint64_t claim, bool in_use);
   Result<void> send_change(const proto::ChangeOrigin& origin,
                            const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
@@ -56,7 +56,7 @@ class Claimant {
   void wait_for_changes();
   // Whether a change that carried the claim is on its way.
   bool is_sending_under(uint64_t claim) const;
-  // Whether a change under this claim was refused for a lost lock. This lock must then be treated as lost.
+  // Whether a change was refused because this claim had been revoked.
   bool was_refused_under(uint64_t claim) const { return refused_.contains(claim); }
   // The same, or a change under it has an unknown outcome. Nobody else may have the lock until it is revoked.
   bool is_in_doubt(uint64_t claim) const { return in_doubt_.contains(claim) || was_refused_under(claim); }
@@ -70,8 +70,9 @@ class Claimant {
   const std::optional<Error>& refusal() const { return refusal_; }
 
  private:
-  Result<void> send_once(proto::ChangeOrigin origin,
-                         const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
+  Result<void> check_not_fenced() const;
+  Result<void> send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
+                          const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
 
   uint64_t id_;
   std::set<uint64_t> locks_in_use_;

@@ -17,6 +17,10 @@ constexpr size_t kMostRounds = 1024;
 constexpr Duration kReleasePatience = 30s;
 constexpr Duration kLeavingPatience = 200ms;
 constexpr Duration kRetryPause = 20ms;
+// A claim is confirmed after one to two of these, which leaves a recall the time to follow its holder.
+constexpr Duration kUpkeepPeriod = kClaimSilence / 4;
+// The servers refuse a confirmation of many more claims than one claimant can hold.
+constexpr size_t kMostMentioned = 4096;
 
 }  // namespace
 
@@ -34,6 +38,23 @@ Claims::Claims(Session& session)
       released_(session.loop()),
       clock_stops_(session.loop(), [this](const ClockStop&) { doubt_all(); }),
       threads_(session.loop()) {}
+
+void Claims::add(Claim& claim) {
+  claims_[claim.id()] = &claim;
+  if (!std::exchange(in_touch_, true)) threads_.spawn([this] { keep_in_touch(); });
+}
+
+// The leader recalls a claim where it was last confirmed from. This node may not know that its address has
+// changed, or that a new leader has only the address on record, so it confirms even the claims that are idle.
+void Claims::keep_in_touch() {
+  while (!claims_.empty()) {
+    session_.loop().sleep_for(kUpkeepPeriod);
+    for (Claim* claim : claims_ | std::views::values) {
+      if (claim->group_ && std::exchange(claim->quiet_, true)) confirm_soon(claim->claimant_, *claim->group_);
+    }
+  }
+  in_touch_ = false;
+}
 
 void Claims::doubt_all() {
   for (Claim* claim : claims_ | std::views::values) {
@@ -106,9 +127,15 @@ Result<void> Claims::confirm(uint64_t claimant, GroupId group) {
   request.set_claimant(claimant);
   std::map<uint64_t, uint64_t> grants;
   for (const auto& [id, claim] : claims_) {
-    if (claim->claimant_ != claimant || claim->group_ != group || !claim->safe_until_) continue;
+    if (claim->claimant_ != claimant || claim->group_ != group) continue;
+    claim->quiet_ = false;
+    // The answer matters only for a claim that is relied on. The others are there for the address.
+    if (claim->safe_until_) {
+      grants[id] = claim->grants_;
+    } else if (request.ids_size() - grants.size() >= kMostMentioned) {
+      continue;
+    }
     request.add_ids(id);
-    grants[id] = claim->grants_;
   }
   const Instant sent = session_.loop().now();
   ++session_.loop().counter("claim_confirmations_total");

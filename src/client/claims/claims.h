@@ -24,7 +24,7 @@ class Claims : private proto::ClaimHolderService {
  private:
   friend class Claim;
 
-  void add(Claim& claim) { claims_[claim.id()] = &claim; }
+  void add(Claim& claim);
   void remove(const Claim& claim) { claims_.erase(claim.id()); }
   // Starts serving recalls at its first use.
   const Port& port();
@@ -33,6 +33,7 @@ class Claims : private proto::ClaimHolderService {
   void release_soon(GroupId group, uint64_t id);
   void send_releases(GroupId group);
 
+  void keep_in_touch();
   void doubt_all();
   void confirm_soon(uint64_t claimant, GroupId group);
   Result<void> confirm(uint64_t claimant, GroupId group);
@@ -46,6 +47,7 @@ class Claims : private proto::ClaimHolderService {
   std::map<GroupId, std::set<uint64_t>> releasing_;
   // The pairs of claimant and group for which a thread is confirming claims.
   std::set<std::pair<uint64_t, GroupId>> confirming_;
+  bool in_touch_ = false;  // Whether `keep_in_touch` is running.
   Signal confirmed_;
   Signal released_;
   std::optional<Server> server_;

@@ -54,11 +54,14 @@ void FileLock::lose() {
   hooks_.lost({keys.begin(), keys.end()});
 }
 
-// A change whose outcome is unknown may yet take effect, so only whoever held the lock then may go on with
-// it.
-void FileLock::settle_doubt_for(Owner owner) {
-  if (!client_.claimant->is_in_doubt(claim_->id())) return;
-  if (!unlocked_in_doubt_ && owners_.size() == 1 && owners_.contains(owner)) return;
+// A change whose outcome is unknown may yet take effect. That does no harm while all that it rested on is
+// still locked, but nobody may have such a range again until the claim has been revoked.
+bool FileLock::needs_revoking() const {
+  return client_.claimant->is_in_doubt(claim_->id()) && (unlocked_in_doubt_ || !in_use());
+}
+
+void FileLock::settle_doubt() {
+  if (!needs_revoking()) return;
   lose();
   take_new_claim();
 }
@@ -107,7 +110,7 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
       if (!wait) return obstacle;
       changed_.wait();
       just_granted = false;
-    } else if (settle_doubt_for(owner); !granted_.covers(needed)) {
+    } else if (settle_doubt(); !granted_.covers(needed)) {
       // A blocking request goes on waiting while the servers are out of reach.
       const proto::LockReply reply = WICK_TRY(retry(
           {loop, kRetryPause},
@@ -206,12 +209,13 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
     hooks_.finish_unlocks();
     changed_.wait_for(give_back, request.waits() ? latest : Instant::min());
   }
-  if (client_.claimant->is_in_doubt(claim_->id())) {
+  // The claim need not be revoked for an asker who is refused anyway, but it can then give up no range.
+  if (client_.claimant->was_refused_under(claim_->id()) || (needs_revoking() && give_back())) {
     lose();
     return Claim::answer(proto::RecallReply::UNKNOWN);
   }
   proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
-  *reply.mutable_ranges() = granted_.wire();
+  *reply.mutable_ranges() = (needs_revoking() ? LockRanges(kWholeFile) : granted_).wire();
   return reply;
 }
 

@@ -63,7 +63,8 @@ class FileLock {
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
   void lose();
-  void settle_doubt_for(Owner owner);
+  bool needs_revoking() const;
+  void settle_doubt();
 
   Client client_;
   uint64_t serial_;

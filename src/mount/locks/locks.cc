@@ -69,9 +69,6 @@ Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
 void Locks::release_idle() {
   while (!files_.empty()) {
     tree_.loop.sleep_for(kUpkeepPeriod);
-    // An idle holder confirms its locks too, which tells the servers where to find it if its address has
-    // changed.
-    check_all();
     std::erase_if(files_, [&](const auto& each) {
       const File& file = each.second;
       return file.use_count() == 1 && file->holders.empty() && file->last_used + kKeptIdle < tree_.loop.now();

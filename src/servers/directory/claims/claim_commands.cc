@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/lock_ranges.h"
+#include "protocol/revoked_lock.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
@@ -88,7 +89,7 @@ void fence_locks(Transaction& transaction, const proto::ClaimIds& locks) {
 
 Result<void> check_lock(View& view, uint64_t id) {
   if (!view.get(key::revoked_lock(id))) return {};
-  return fail(Code::fenced, "a file lock was lost while the servers could not reach this machine");
+  return fail(revoked_lock(id));
 }
 
 Result<std::string> change_lock(ClaimTable& claims, Transaction& transaction,

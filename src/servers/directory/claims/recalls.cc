@@ -102,9 +102,11 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
     if (reply && reply->answer() == RecallReply::WORKING) continue;
     if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_lock(claim))) return *std::move(reply);
 
+    // Claims that hide names go together, or every look at one would wait for the same silent holder. A lock
+    // or a plain reservation goes only when it is wanted itself.
     std::vector<uint64_t> ids;
     for (const stored::Claim* each : names_.claims().of_claimant(claim.claimant())) {
-      if (each->id() == claim.id() || (!reply && each->ticket() <= began && !each->lapsed()))
+      if (each->id() == claim.id() || (!reply && each->ticket() <= began && hides_names(*each)))
         ids.push_back(each->id());
     }
     // Another thread may have revoked it, or the holder's own release may have arrived.
@@ -123,20 +125,28 @@ Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Clai
   Loop& loop = names_.loop();
   Kernel& kernel = names_.context().kernel();
   const Port port = WICK_TRY(Port::from_wire(claim.port()));
+  bool followed = false;
   for (Duration silence = 0s; silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
     if (names_.claims().find(claim.id()) == nullptr ||
         !require_not_removed(names_.context(), claim.account()))
       break;
     const Instant began = loop.now();
-    const auto moved = moved_.find(claim.id());
-    kernel.hint(port, moved != moved_.end() ? moved->second : Address::unpack(claim.address()));
+    const Address address = address_of(claim);
+    kernel.hint(port, address);
     if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit}))
       return *std::move(reply);
     loop.sleep_until(began + kShortestCall);
     silence += std::min<Duration>(loop.now() - began, kRecallCallLimit);
+    // Silence at an address that the holder has left does not count. That is allowed once, so the wait ends.
+    if (address_of(claim) != address && !std::exchange(followed, true)) silence = 0s;
   }
   return std::nullopt;
+}
+
+Address Recalls::address_of(const stored::Claim& claim) const {
+  const auto moved = moved_.find(claim.id());
+  return moved != moved_.end() ? moved->second : Address::unpack(claim.address());
 }
 
 Result<void> Recalls::revoke(std::span<const uint64_t> ids) {

@@ -1,5 +1,5 @@
 // The leader's side of a recall. A holder that answers keeps or releases its claim as it likes. One that
-// stays silent loses all that it holds in this group, by a commit.
+// stays silent loses it by a commit, along with its other claims in this group that hide names.
 #pragma once
 
 #include <map>
@@ -54,6 +54,7 @@ class Recalls {
   Result<void> recall(uint64_t id);
   Result<std::optional<proto::RecallReply>> call_until_silent(const stored::Claim& claim,
                                                               const proto::RecallRequest& request);
+  Address address_of(const stored::Claim& claim) const;
   Result<void> revoke(std::span<const uint64_t> ids);
 
   NameGroup& names_;
