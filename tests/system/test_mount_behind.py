@@ -296,17 +296,43 @@ class BehindTest(MountTest):
         missed = [line.split()[-1] for line in printed if "missed" in line]
         self.assertEqual(len(missed), len(set(missed)))
 
-    def test_a_frozen_job_loses_its_directory_and_its_late_changes_are_refused(self):
-        script = "mkdir d; echo busy; i=0; while :; do i=$((i + 1)); : > d/$i; rm -f d/$((i - 1)); done"
-        job = self.start_job(script, "--retries", "0")
+    def freeze_a_busy_job(self, folder):
+        """Says whether the job had made a change that the servers lacked."""
+        # The job counts its files in its process's name, which passes no barrier.
+        mark = os.urandom(6).hex()
+        job = self.start_job(f"""exec /usr/bin/python3 -c 'if True:
+            import ctypes, functools, itertools, os, subprocess
+            set_name = functools.partial(ctypes.CDLL(None).prctl, 15)
+            set_name(b"{mark}")
+            os.read(0, 1)
+            set_name(b"0")
+            os.mkdir("{folder}")
+            os.write(1, b"busy\\n")
+            for i in itertools.count(1):
+                os.close(os.open("{folder}/%d" % i, os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
+                set_name(b"%d" % i)
+                subprocess.run(["rm", "-f", "{folder}/%d" % (i - 1)], check=True)'""", "--retries", "0")
+        count = eventually(lambda: name_file_of(mark))
+        job.stdin.write(b"\n")
+        job.stdin.flush()
         self.assertEqual(job.stdout.readline(), b"busy\n")
         self.cluster.run("fault", "pause", "p0", "p1")
         try:
-            seen = os.listdir(self.b / "d")
+            seen = os.listdir(self.b / folder)
+            made = int(count.read_text())
         finally:
             self.cluster.run("fault", "resume", "p0", "p1")
+        if made <= max(map(int, seen), default=0):
+            job.terminate()
+            job.wait(60)
+            return False
         self.assertNotEqual(job.wait(60), 0)
-        self.assertEqual(os.listdir(self.b / "d"), seen)
+        self.assertEqual(os.listdir(self.b / folder), seen)
+        return True
+
+    def test_a_frozen_job_loses_its_directory_and_its_late_changes_are_refused(self):
+        # A job that is frozen while it waits for its only batch has no late change, and may go on.
+        self.assertTrue(any(self.freeze_a_busy_job(f"d{number}") for number in range(20)))
 
     def test_a_link_shows_its_count_whether_or_not_its_first_name_is_removed(self):
         printed = self.job("""mkdir d; cd d; echo a > t; ln t a; stat -c %h t a; rm t; stat -c %h a
