@@ -30,6 +30,20 @@ class PathsTest(MountTest):
         shell("rm shot/assets/a; rm -r shot/assets/1; rmdir shot/assets shot", self.a)
         self.assertEqual(os.listdir(self.b / "assets"), ["z"])
 
+    def test_also_if_those_have_links_of_their_own(self):
+        self.link_assets()
+        shell("mkdir -p deep/1/2/3/4/5/6/7/8; touch deep/1/2/3/4/5/6/7/8/f", self.a)
+        for name in ("m", "1/m"):
+            self.cluster.run("ln", f"{self.name}/deep", f"{self.name}/assets/{name}")
+        before = shell("find assets", self.b)
+        shell("! rm -rf shot", self.a)
+        self.assertEqual(shell("find assets", self.b), before)
+
+    def test_a_walk_that_starts_at_a_link_in_the_present_directory_may_remove(self):
+        self.link_assets()
+        shell("find assets -name a -delete", self.a / "shot")
+        self.assertEqual(shell("find assets -name a; find assets -name z | wc -l", self.b), "8\n")
+
     @known_bug("rm -r of a link itself, on a mount, empties the directory that it links to")
     def test_so_does_removing_the_link_itself(self):
         before = self.link_assets()

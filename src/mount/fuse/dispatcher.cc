@@ -198,6 +198,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
 
 template <bool kPlus>
 void on_readdir(fuse_req_t raw, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* file) {
+  dispatcher(raw).tree.walks.listed(file->fh);
   start(raw, [=, listing = dispatcher(raw).listings.at(file->fh)](Tree& tree, Request& request) {
     return listing->read(tree, request, offset, size, kPlus);
   });
