@@ -16,11 +16,14 @@ the founder waits for the others and serves nothing old. The same covers a lone 
 
 Life numbers could not tell: a copy that was made at a stop gives its next start the number that the true next start had.
 
-**Still open.** If the founder's whole folder goes back, and it starts while no other server runs, it is exactly what it
-was on that day, and nothing can tell it otherwise. It serves the old names until it hears from another server, and what
-it was told meanwhile is then dropped. It cannot have saved a file's bytes, which takes two servers.
+The record is also kept in `/dev/shm`, so it outlasts putting back the whole folder. It only ever makes the founder wait.
 
-**Cost.** Eleven bytes in each message between members, a field in `Members`, and the file `nodes/NAME/lineages`. A
+**Still open, and cannot be told.** If the founder's whole machine goes back, or its whole folder and it reboots, and it starts while
+no other server runs, it is exactly what it was on that day. A cluster of one server must start unaided. So it serves the old names
+until it hears from another server, and what it was told meanwhile is then dropped. It cannot have saved a file's bytes, which takes
+two servers.
+
+**Cost.** Eleven bytes in each message between members, a field in `Members`, and the witness's files. A
 server that is copying a group while another becomes its second voter copies it again.
 
 **Test.** `OldDisks` and `Chaos.NoCallIsLostInAClusterThatOneServerFounded` in `tests/replica`, and

@@ -16,11 +16,26 @@ A snapshot of a running server, which has not been restarted since, has the late
 bad also needs a majority of the others that have recovered, or answers from all of them. With five, one sound holder is
 then heard.
 
-**Still open.** With three servers, such a snapshot and a blank disk look exactly like a power cut with one blank disk,
-which must heal. Two such snapshots look like a plain power cut. With five servers, waiting for all five would close that
-gap, but then no power cut could be survived with one server dead, which is far more common.
+Such snapshots are now recognised too. A log counts its frames, and tells the count to a file in `/dev/shm`, to files beside
+its data folder, and to its peers, which record it and pass it on. A disk that is behind any of them is distrusted.
 
-**Cost.** Where most servers are put back on copies that were made at different starts, the groups now stall until the
-operator gives up on the older ones. So do five servers after a power cut, if one is blank and another is dead.
+**Why it is safe.** The evidence only ever takes trust away, which is the same as a blank disk, so a wrong or missing record
+cannot make a member vote sooner. A count leaves only after its frame is synced, so no crash makes a sound disk look old. The
+count jumps ahead in the frame that saves the distrust, so the evidence is neither lost by a restart nor used twice. It stands
+still until some member has its answers, so an old disk cannot overtake the evidence while it waits. Inquiries and answers carry
+all counts, so what one peer says in the first round reaches the old disk before its answer in the second.
 
-**Test.** `OldDisks.AnOldOneAndABlankOne*` in `tests/replica`. The open case is in `tests/system/test_old_disks.py`.
+A whole cluster that is put back on purpose now stalls as well, so it needed a way out: the file `accept-old-data`. The next leader
+then skips numbers, as after `--give-up-on`.
+
+**Still open, and cannot be told.** Let a majority go back as whole machines, or as whole folders and then reboot, to a moment
+after the rest last recorded hearing from them. Every byte on every server is then what a power cut at that moment would have left.
+No rule can stall the one and heal the other. The same holds with one of three blank. With five servers, waiting for all five would
+catch two such disks, but then no power cut could be survived with one server dead, which is far more common.
+
+**Cost.** A write to memory for each frame, a sync of a small file each second while a cluster is changing, and a few bytes in each
+envelope. Servers that are put back together stall until the operator accepts that. So do five servers after a power cut, if one is
+blank and another is dead: the four cannot rule out that the dead one alone has a change, beside one unrecognised old disk.
+
+**Test.** `OldDisks` in `tests/replica`, of which two are random, and `TwoBadDisks` in `tests/system/test_old_disks.py`, where the open
+case is expected to fail.

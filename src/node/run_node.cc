@@ -7,7 +7,7 @@
 
 #include "client/connect/faults.h"
 #include "client/files/file_cache.h"
-#include "node/disk/lineage_file.h"
+#include "node/disk/witness_files.h"
 #include "node/job_mounts.h"
 #include "node/local/address_watch.h"
 #include "node/local/admin_login.h"
@@ -83,8 +83,9 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   std::unique_ptr<Node> node;
   if (config.role == Role::server) {
     disk = WICK_TRY(open_data(loop, folder, config.name));
-    node = WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config,
-                                      open_lineage_file(loop, folder, config)));
+    WitnessRecord witness = WICK_TRY(open_witness_files(loop, folder, config));
+    node =
+        WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config, std::move(witness)));
   } else if (config.role == Role::processor) {
     auto sandboxes = process::make_linux_sandboxes(
         loop, *launcher, job_mounts(loop, launcher->segment_folder(), config.pool_pass));

@@ -65,7 +65,7 @@ proto::ClusterMap first_map(const NodeConfig& config) {
 
 Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet::Maker& make_loops,
                                                       Disk& disk, const NodeConfig& config,
-                                                      LineageWitness witness) {
+                                                      WitnessRecord witness) {
   // Its large replies are all to reads. Each node that crashes would otherwise leave megabytes of them
   // behind.
   const KernelLimits limits{.large_reply_life = 20s};
@@ -85,7 +85,7 @@ ServerNode::~ServerNode() {
   if (replicas_) replicas_->stop();
 }
 
-Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config, LineageWitness witness) {
+Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness) {
   set_starting(true);
   disk_ = WICK_TRY(claim_disk(session().loop(), unclaimed, config));
   Disk& disk = *disk_;

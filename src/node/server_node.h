@@ -15,7 +15,7 @@ class ServerNode final : public Node {
  public:
   // Blocks while it reads the disk, which may be empty, old or damaged. It refuses one that is not its own.
   static Result<std::unique_ptr<ServerNode>> start(Loop& loop, const LoopSet::Maker& make_loops, Disk& disk,
-                                                   const NodeConfig& config, LineageWitness witness = {});
+                                                   const NodeConfig& config, WitnessRecord witness = {});
   ServerNode(std::unique_ptr<Session> session, const NodeConfig& config);
   ~ServerNode() override;
 
@@ -26,7 +26,7 @@ class ServerNode final : public Node {
   void leave() override { replicas_->hand_over(); }
 
  private:
-  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, LineageWitness witness);
+  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness);
   bool give_up_on(const std::string& name);
   void look_for_lost_servers();
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);

@@ -74,11 +74,11 @@ TEST(OldDisks, NobodyGivesWayToAFounderWhoseWholeMachineWentBack) {
     Random random(seed);
     Rig rig(seed);
     rig.run(1, [&](Rig::Client& client) {
-      const LineageWitness::Ranks witnessed = rig.node(1).witnessed;
+      const Witnessed witnessed = rig.node(1).saved;
       outgrow_the_founder(rig, client, std::array{3, 5, 7}[seed % 3]);
       stop_all(rig);
       rig.machine(1).roll_back_disk();
-      rig.node(1).witnessed = witnessed;
+      rig.node(1).saved = witnessed;
       // Its terms and indexes pass those of the others.
       for (uint64_t starts = 1 + random.below(8); starts > 0; --starts) {
         rig.kill(1);
@@ -150,6 +150,8 @@ void spoil_two_holders(Rig& rig, Rig::Client& client, bool restarted = true) {
   stop_all(rig);
   rig.machine(1).roll_back_disk();
   rig.machine(2).wipe_disk();
+  // These cases must hold with no witness.
+  for (auto& node : rig.nodes()) node.saved = {};
 }
 
 TEST(OldDisks, AnOldOneAndABlankOneOfThreeStallTheGroup) {
@@ -171,6 +173,99 @@ TEST(OldDisks, AnOldOneAndABlankOneOfFiveWaitForTheSoundHolder) {
       EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
       rig.start(3);
       expect_all_at(rig, client, 1);
+    });
+  }
+}
+
+// Who is left to tell that a snapshot of a running server is old.
+enum class Evidence : uint8_t { memory, folder, peer };
+
+// Leaves all servers off. A bare majority had the last change, and each of them is now blank or on a snapshot
+// from before it.
+void spoil_all_holders(Rig& rig, Rig::Client& client, Evidence evidence, Random& random) {
+  const ServerId holders = rig.nodes().size() / 2 + 1;
+  const auto stop_the_rest = [&] {
+    // The witness is saved once a second.
+    rig.loop().sleep_for(2s);
+    for (ServerId server = holders + 1; server <= rig.nodes().size(); ++server) rig.lose_power(server);
+  };
+  const auto add = [&] {
+    for (uint64_t count = 1 + random.below(3); count > 0; --count) must(client.add(kGroup));
+  };
+  add();
+  if (evidence != Evidence::peer) stop_the_rest();
+  std::map<ServerId, Witnessed> saved;
+  for (ServerId server = 1; server <= holders; ++server) {
+    rig.machine(server).remember_disk();
+    saved[server] = rig.node(server).saved;
+  }
+  add();
+  if (evidence != Evidence::memory) stop_the_rest();
+  if (evidence == Evidence::peer) add();
+  for (ServerId server = 1; server <= holders; ++server) {
+    evidence == Evidence::memory ? rig.kill(server) : rig.lose_power(server);
+    server == 2 && random.chance(0.5) ? rig.machine(server).wipe_disk()
+                                      : rig.machine(server).roll_back_disk();
+    if (evidence != Evidence::folder) rig.node(server).saved = saved[server];
+  }
+}
+
+TEST(OldDisks, SnapshotsOfRunningServersStallTheGroupIfAnythingKnowsOfLaterWrites) {
+  for (const uint64_t seed : seeds(18)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(seed % 2 == 0 ? 3 : 5, [&](Rig::Client& client) {
+      spoil_all_holders(rig, client, static_cast<Evidence>(seed % 3), random);
+      for (int steps = 0; steps < 12; ++steps) {
+        const ServerId server = 1 + random.below(rig.nodes().size());
+        random.chance(0.7) ? rig.start(server) : rig.kill(server);
+        rig.loop().sleep_for(1ms * random.below(random.chance(0.5) ? 5 : 500));
+      }
+      start_all(rig);
+      EXPECT_CODE(client.get(kGroup, 5s), Code::unavailable);
+      EXPECT_TRUE(rig.node(1).replicas->status(kGroup).waiting_for.contains("an old copy"));
+
+      stop_all(rig);
+      start_all(rig);
+      EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
+
+      stop_all(rig);
+      for (auto& node : rig.nodes()) node.accepts_old_data = true;
+      start_all(rig);
+      ASSERT_TRUE(rig.await_settled()) << rig.describe();
+      const uint64_t tally = must(client.add(kGroup));
+      stop_all(rig);
+      start_all(rig);
+      EXPECT_EQ(must(client.get(kGroup)), tally);
+    });
+  }
+}
+
+TEST(OldDisks, ADiskThatHasRecoveredIsNotTakenForOldAgain) {
+  for (const uint64_t seed : seeds(8)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(seed % 2 == 0 ? 3 : 5, [&](Rig::Client& client) {
+      const Witnessed saved = rig.node(1).saved;
+      rig.machine(1).remember_disk();
+      add_to_all(client, 3);
+      rig.lose_power(1);
+      random.chance(0.3) ? rig.machine(1).wipe_disk() : rig.machine(1).roll_back_disk();
+      if (random.chance(0.5)) rig.node(1).saved = saved;
+      rig.start(1);
+      expect_all_at(rig, client, 3);
+      const int64_t found_old = rig.total("old_disks");
+      for (int cuts = 0; cuts < 20; ++cuts) {
+        std::ignore = client.add(kGroup, {}, 1us * random.below(900'000));
+        for (const auto& node : rig.nodes()) {
+          if (random.chance(0.5)) random.chance(0.5) ? rig.lose_power(node.id) : rig.kill(node.id);
+        }
+        start_all(rig);
+      }
+      ASSERT_TRUE(rig.await_settled()) << rig.describe();
+      EXPECT_EQ(rig.total("old_disks"), found_old);
     });
   }
 }

@@ -111,13 +111,16 @@ void Rig::serve(Node& node) {
   const auto kernel = must(Kernel::open(node.machine->loop(), {node.machine->ip(), kUdpPort}));
   kernel->set_resolver(this);
   Server own_port(*kernel, own_key(keys_, node.id));
-  const auto witness = [&node](const LineageWitness::Ranks& ranks) -> Result<void> {
+  WitnessRecord record{node.saved, std::exchange(node.accepts_old_data, false)};
+  record.found.merge(node.noted);
+  record.note = [&node](const Witnessed& witnessed) { node.noted = witnessed; };
+  record.save = [&node](const Witnessed& witnessed) -> Result<void> {
     node.machine->loop().sleep_for(1ms);
-    node.witnessed = ranks;
+    node.saved = witnessed;
     return {};
   };
   const auto replicas = must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always,
-                                            limits_, {node.witnessed, witness}));
+                                            limits_, std::move(record)));
   std::deque<TallyServer> tallies;
   const Finally stop([&] {
     node.replicas = nullptr;
@@ -157,6 +160,7 @@ void Rig::kill(ServerId server) {
 
 void Rig::lose_power(ServerId server) {
   machine(server).lose_power();
+  node(server).noted = {};
   node(server).running = false;
 }
 

@@ -19,8 +19,10 @@ class Rig : private Resolver {
     ServerId id = 0;
     sim::Machine* machine = nullptr;
     bool running = false;
-    Replicas* replicas = nullptr;  // Null until it has started.
-    LineageWitness::Ranks witnessed = {};
+    Replicas* replicas = nullptr;   // Null until it has started.
+    Witnessed saved = {};           // In the node's folder, beside its data.
+    Witnessed noted = {};           // In its machine's memory.
+    bool accepts_old_data = false;  // For its next start.
   };
 
   class Client {

@@ -1,5 +1,6 @@
 """Servers that come back on a copy of their data from long ago."""
 
+import contextlib
 import random
 import shutil
 import subprocess
@@ -8,11 +9,39 @@ from pathlib import Path
 from cluster import Cluster, ClusterTest, eventually, known_bug
 
 FOLDERS = [f"d{number}" for number in range(12)]
+HOLDERS = ["s0", "s1"]
+MOST_GROUPS = 50
 
 
 def replace(folder: Path, copy: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(copy, folder)
+
+
+def witnesses_in_memory(folder: Path) -> list[Path]:
+    """Those of the nodes at or below this folder."""
+    found = []
+    for file in Path("/dev/shm").glob("wick-witness-*"):
+        with contextlib.suppress(OSError):
+            if f"\n{folder.resolve()}" in file.read_text():
+                found.append(file)
+    return found
+
+
+def forget_memory(cluster: Cluster) -> None:
+    """As a restart of the machine does."""
+    for file in witnesses_in_memory(cluster.dir):
+        file.unlink()
+
+
+def progress(node: Path, in_memory: bool = False) -> dict[int, int]:
+    """How far the node has recorded each server's log to have got."""
+    known: dict[int, int] = {}
+    for file in witnesses_in_memory(node) if in_memory else node.glob("witness.*"):
+        numbers = [int(word) for word in file.read_text().partition("\n")[0].split()[1 + MOST_GROUPS:]]
+        for server, count in zip(numbers[::2], numbers[1::2]):
+            known[server] = max(known.get(server, 0), count)
+    return known
 
 
 class Founder(ClusterTest):
@@ -50,6 +79,7 @@ class Founder(ClusterTest):
 
     def test_it_waits_for_the_others_if_its_data_is_from_before_they_joined(self) -> None:
         machines = self.go_back("nodes/v0/data")
+        forget_memory(machines[0])
         machines[0].run("node", "start", "v0", "--timeout", 2, status=None)
         eventually(lambda: "before they joined" in machines[0].nodes()["v0"]["waiting_for"])
         machines[0].error("ls", "/", "--timeout", 1)
@@ -57,14 +87,30 @@ class Founder(ClusterTest):
 
     def test_the_others_keep_their_data_if_its_whole_folder_goes_back(self) -> None:
         machines = self.go_back(".")
+        forget_memory(machines[0])
         for number in range(3):
             machines[0].run("node", "restart" if number else "start", "v0")
             machines[0].run("mkdir", f"/meanwhile{number}")
         self.assert_recovers(machines)
 
-    @known_bug("a founder whose whole folder is old serves it until it hears from another server")
     def test_it_serves_nothing_old_if_its_whole_folder_goes_back(self) -> None:
+        machines = self.go_back(".")
+        machines[0].run("node", "start", "v0", "--timeout", 2, status=None)
+        eventually(lambda: "before they joined" in machines[0].nodes()["v0"]["waiting_for"])
+        machines[0].error("ls", "/", "--timeout", 1)
+        self.assert_recovers(machines)
+
+    def test_it_goes_on_alone_if_the_operator_accepts_its_old_data(self) -> None:
         founder = self.go_back(".")[0]
+        (founder.dir / "nodes/v0/accept-old-data").touch()
+        for action in ("start", "restart"):
+            founder.run("node", action, "v0")
+            founder.run("mkdir", f"/{action}")
+
+    @known_bug("a founder whose whole machine is old serves it until it hears from another server")
+    def test_it_serves_nothing_old_if_its_whole_machine_goes_back(self) -> None:
+        founder = self.go_back(".")[0]
+        forget_memory(founder)
         founder.run("node", "start", "v0", "--timeout", 5, status=None)
         founder.error("ls", "/", "--timeout", 2)
 
@@ -96,6 +142,63 @@ class TwoBadDisks(ClusterTest):
         self.assert_not_denied(cluster)
         eventually(lambda: "s0, s1 did not answer or lost it" in cluster.nodes()["s2"]["waiting_for"])
 
-    @known_bug("a snapshot of a running server and a second bad disk lose changes in silence")
     def test_a_copy_from_the_last_start_stalls_the_groups(self) -> None:
         self.assert_not_denied(self.lose_both_holders(restarted=False))
+
+    def put_back_two_snapshots(self, part: str, reboot: bool, third_saw_more: bool = False) -> Cluster:
+        """Only s0 and s1 had /later. This part of their folders goes back to a snapshot from before it."""
+        cluster = self.new_cluster().up()
+        if not third_saw_more:
+            cluster.run("node", "stop", "s2")
+        cluster.run("mkdir", "/earlier")
+        cluster.run("fault", "pause", "s0", "s1")
+        for name in HOLDERS:
+            subprocess.run(["cp", "-a", cluster.dir / "nodes" / name / part, cluster.root / name])
+        copied = {name: progress(cluster.dir / "nodes" / name, in_memory=True) for name in HOLDERS}
+        cluster.run("fault", "resume", "s0", "s1")
+
+        def await_record(keeper: str, name: str) -> None:
+            number = int(name[1:]) + 1
+            eventually(lambda: progress(cluster.dir / "nodes" / keeper).get(number, 0) > copied[name][number])
+
+        if third_saw_more:
+            cluster.run("mkdir", "/between")
+            for name in HOLDERS:
+                await_record("s2", name)
+            cluster.run("node", "stop", "s2")
+        cluster.run("mkdir", "/later")
+        for name in HOLDERS:
+            await_record(name, name)
+        cluster.run("down")
+        for name in HOLDERS:
+            replace(cluster.dir / "nodes" / name / part, cluster.root / name)
+        if reboot:
+            forget_memory(cluster)
+        cluster.run("node", "start", "s0", "s1", "s2", "--timeout", 3, status=None)
+        return cluster
+
+    def assert_stalls(self, cluster: Cluster) -> None:
+        self.assert_not_denied(cluster)
+        eventually(lambda: all("an old copy" in cluster.nodes()[name]["waiting_for"] for name in HOLDERS))
+
+    def test_the_nodes_folders_tell_that_their_data_is_old(self) -> None:
+        self.assert_stalls(self.put_back_two_snapshots("data", reboot=True))
+
+    def test_the_third_server_tells_that_two_whole_machines_are_old(self) -> None:
+        self.assert_stalls(self.put_back_two_snapshots("", reboot=True, third_saw_more=True))
+
+    def test_the_machines_tell_that_the_folders_are_old_until_the_operator_accepts_them(self) -> None:
+        cluster = self.put_back_two_snapshots("", reboot=False)
+        self.assert_stalls(cluster)
+        cluster.run("down")
+        for name in HOLDERS:
+            (cluster.dir / "nodes" / name / "accept-old-data").touch()
+        cluster.run("up")
+        self.assertEqual(list(cluster.dir.glob("nodes/*/accept-old-data")), [])
+        cluster.run("stat", "/earlier")
+        # The lost changes may have used any of the next numbers.
+        self.assertGreater(cluster.json("submit", "--", "true")["id"], 1 << 30)
+
+    @known_bug("two whole machines that go back to after the third was last heard look like a power cut")
+    def test_two_whole_machines_that_nothing_outlived_stall_the_groups(self) -> None:
+        self.assert_not_denied(self.put_back_two_snapshots("", reboot=True))

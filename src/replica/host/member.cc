@@ -213,6 +213,7 @@ GroupStatus Member::status() const {
   } else if (raft_.phase() < Raft::Phase::catching_up) {
     status.waiting_for =
         fmt::format("more members with their data; {} did not answer or lost it", fmt::join(silent, ", "));
+    if (raft_.outdated()) status.waiting_for += ", and this server's is an old copy";
   } else {
     status.waiting_for = "the rest of the group's data";
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace wick::replica {
@@ -102,10 +103,14 @@ Envelope Peers::take(Peer& peer) {
   envelope.set_disk_failing(own_absence_ > Duration());
   // An announcement goes early if a call is being made anyway, so that two idle servers need only one call
   // between them.
-  if (peer.ticks_unannounced >= kTicksBetweenAnnouncements / 2) {
+  const bool announcing = peer.ticks_unannounced >= kTicksBetweenAnnouncements / 2;
+  if (announcing) {
     peer.ticks_unannounced = 0;
     handlers_.announce(envelope);
   }
+  // What one member tells a recovering one in its first round reaches all the others in its second.
+  const auto is_of_recovery = [](const RaftMessage& each) { return each.has_inquiry() || each.has_answer(); };
+  handlers_.testify(envelope, announcing || std::ranges::any_of(envelope.messages(), is_of_recovery));
   return envelope;
 }
 

@@ -23,6 +23,8 @@ class Peers {
     std::function<void(const Envelope&)> deliver;
     // Adds the groups that this server leads.
     std::function<void(Envelope&)> announce;
+    // Adds what this server knows of its own disk's progress, or of all servers'.
+    std::function<void(Envelope&, bool of_all_servers)> testify;
   };
 
   Peers(Kernel& kernel, const ClusterKeys& keys, ServerId self, const Port& own_port, Handlers handlers);

@@ -1,6 +1,8 @@
 // Puts one server's groups together with the log, the store, the links and the clock that they share.
 #include "replica/host/replicas.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 #include <utility>
 
@@ -21,22 +23,24 @@ constexpr Duration kLongestSync = 10s;
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
   ServerReplicas(Kernel& kernel, Disk& disk, const ClusterKeys& keys, ServerId self, const Port& own_port,
-                 const Consent& consent, const ReplicaLimits& limits)
+                 const Consent& consent, const ReplicaLimits& limits, WitnessRecord record)
       : ReplicaService(keys.mint()),
         loop_(kernel.loop()),
         reserve_(loop_, disk),
         store_(loop_, disk, reserve_, limits.cache_bytes, consent),
         snapshots_(loop_, store_),
-        peers_(kernel, keys, self, own_port,
-               {std::bind_front(&ServerReplicas::deliver, this),
-                std::bind_front(&ServerReplicas::announce, this)}),
+        witness_(loop_, self, std::move(record)),
+        peers_(
+            kernel, keys, self, own_port,
+            {std::bind_front(&ServerReplicas::deliver, this),
+             std::bind_front(&ServerReplicas::announce, this), std::bind_front(&Witness::tell, &witness_)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
         host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
         threads_(loop_) {}
   ~ServerReplicas() override { stop(); }
 
-  Result<void> load(Disk& disk, const Consent& consent, LineageWitness witness) {
+  Result<void> load(Disk& disk, const Consent& consent) {
     WICK_TRY(store_.open());
     std::array<Applied, kMostGroups> applied;
     const auto read_all = [&] {
@@ -61,10 +65,12 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (GroupId group = 0; group < kMostGroups; ++group) {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
-      persistent[group].witnessed_rank = witness.ranks[group];
+      persistent[group].witnessed_rank = witness_.ranks()[group];
+      persistent[group].old_data_accepted = witness_.old_data_accepted();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
-    writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), std::move(witness), members_);
+    if (witness_.begin_at(frame.progress())) distrust_disk();
+    writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
   }
 
@@ -76,6 +82,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     running_ = true;
     writer_->start();
     threads_.spawn([this] { reserve_.keep(); });
+    threads_.spawn([this] { witness_.keep_saving(); });
     threads_.spawn([this] { replace_damaged_stores(); });
     peers_.announce_soon();
     last_tick_ = clock_due_ = loop_.now();
@@ -183,7 +190,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return part;
   }
 
+  void distrust_disk() {
+    if (std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().trusted(); }))
+      spdlog::warn("this server's data is older than what it had written before");
+    for (const auto& member : in_use()) member->raft().distrust_disk();
+  }
+
   void deliver(const Envelope& envelope) {
+    if (witness_.hear(envelope)) distrust_disk();
     const Instant now = loop_.now();
     for (const RaftMessage& message : envelope.messages()) {
       if (note_group(message.group())) members_[message.group()]->step(envelope.from(), message, now);
@@ -259,6 +273,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   Reserve reserve_;
   SharedStore store_;
   SnapshotSource snapshots_;
+  Witness witness_;
   Peers peers_;
   Timer pump_;
   Timer clock_;
@@ -279,10 +294,10 @@ namespace wick {
 
 Result<std::unique_ptr<Replicas>> Replicas::open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
                                                  ServerId self, Server& own_port, const Consent& consent,
-                                                 const ReplicaLimits& limits, LineageWitness witness) {
-  auto replicas =
-      std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(), consent, limits);
-  WICK_TRY(replicas->load(disk, consent, std::move(witness)));
+                                                 const ReplicaLimits& limits, WitnessRecord record) {
+  auto replicas = std::make_unique<replica::ServerReplicas>(kernel, disk, keys, self, own_port.port(),
+                                                            consent, limits, std::move(record));
+  WICK_TRY(replicas->load(disk, consent));
   own_port.add(*replicas);
   return replicas;
 }

@@ -4,7 +4,6 @@
 // leader moves its own group towards that, one change at a time.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -15,6 +14,7 @@
 #include "protocol/cluster.h"
 #include "protocol/common.pb.h"
 #include "replica/group.h"
+#include "replica/host/witness.h"
 
 namespace wick {
 
@@ -37,15 +37,6 @@ struct ReplicaLimits {
   size_t replies = 200'000;  // For each group.
 };
 
-// A record, kept apart from the disk, of each group's `Raft::lineage_rank`. It tells a group's only voter
-// that its disk is from before the others joined.
-struct LineageWitness {
-  using Ranks = std::array<uint32_t, kMostGroups>;
-
-  Ranks ranks = {};
-  std::function<Result<void>(const Ranks&)> save = nullptr;  // Blocks.
-};
-
 class Replicas {
  public:
   // Writes the first state of every group to an empty disk. Each founder does this once, with the same list.
@@ -56,8 +47,7 @@ class Replicas {
   // `consent` is asked, then and later, before a log or a store is set aside for a bad sector.
   static Result<std::unique_ptr<Replicas>> open(Kernel& kernel, Disk& disk, const ClusterKeys& keys,
                                                 ServerId self, Server& own_port, const Consent& consent,
-                                                const ReplicaLimits& limits = {},
-                                                LineageWitness witness = {});
+                                                const ReplicaLimits& limits = {}, WitnessRecord record = {});
   virtual ~Replicas() = default;
 
   // For any id below `kMostGroups`, whether or not that group has been added yet.

@@ -49,7 +49,7 @@ void Raft::campaign(Role role, Instant now, bool handed_over) {
   role_ = role;
   handed_over_ = handed_over;
   votes_ = {self_};
-  may_lack_entries_ = has_given_up_a_voter();
+  may_lack_entries_ = may_have_gone_back();
   Duration patience = kTrialTime;
   if (!trial) {
     observe_("elections");
@@ -93,7 +93,7 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   Vote& vote = *(request.trial() ? send(from) : send_once_saved(from)).mutable_vote();
   vote.set_trial(request.trial());
   vote.set_for_term(term);
-  vote.set_gave_up(has_given_up_a_voter());
+  vote.set_gave_up(may_have_gone_back());
   vote.set_quiet(std::min(now - last_backed_, kLongQuiet).count());
 }
 
@@ -133,11 +133,15 @@ void Raft::lead(Instant now) {
   count_acks();
 }
 
-bool Raft::has_given_up_a_voter() const {
-  return std::ranges::any_of(given_up_, [&](ServerId server) {
-    return among(log_.members().voters(), server) ||
-           (changing_members() && among(log_.earlier_members().voters(), server));
-  });
+bool Raft::is_fresh_from_old_data() const {
+  return gone_back_ && log_.term_at(commit_) <= recovered_in_term_;
+}
+
+bool Raft::may_have_gone_back() const {
+  return is_fresh_from_old_data() || std::ranges::any_of(given_up_, [&](ServerId server) {
+           return among(log_.members().voters(), server) ||
+                  (changing_members() && among(log_.earlier_members().voters(), server));
+         });
 }
 
 void Raft::hand_over(ServerId successor, Duration quiet, Instant now) {

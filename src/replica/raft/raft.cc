@@ -43,6 +43,7 @@ void PersistentState::replay(const LogRecord& record) {
   state.set_term(record.term());
   *state.mutable_lives() = record.lives();
   state.set_trusted(record.trusted());
+  state.set_outdated(record.outdated());
   state.set_commit(record.commit());
   state.set_left_term(record.left_term());
   state.set_left_index(record.left_index());
@@ -51,6 +52,7 @@ void PersistentState::replay(const LogRecord& record) {
 void PersistentState::rest_on(Position position, const Members& members) {
   if (position.index == 0 || log.base().index > position.index) {
     state.set_trusted(false);
+    state.set_outdated(false);
     log = {};
   }
   if (!log.holds(position) || log.blank()) state.set_commit(0);
@@ -65,7 +67,8 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       observe_(std::move(observer)),
       random_(seed),
       term_(std::max(persistent.state.term(), persistent.log.last().term)),
-      trusted_(persistent.state.trusted()),
+      trusted_(persistent.state.trusted() || (persistent.state.outdated() && persistent.old_data_accepted)),
+      outdated_(persistent.state.outdated() && !trusted_),
       left_at_{persistent.state.left_term(), persistent.state.left_index()},
       commit_(std::max(persistent.state.commit(), persistent.applied)),
       log_(std::move(persistent.log)),
@@ -76,6 +79,8 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       promised_until_(now + kPromise),
       last_backed_(now),
       witnessed_rank_(persistent.witnessed_rank),
+      old_data_accepted_(persistent.old_data_accepted),
+      gone_back_(old_data_accepted_),
       nonce_(seed) {
   for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
   if (!log_.blank()) begin_round(Phase::numbering, now);
@@ -126,7 +131,7 @@ uint32_t Raft::merge_lives(ServerId from, const RaftMessage& message, Instant no
   for_each_life(message, [&](ServerId server, uint32_t life) {
     if (life <= life_of(server)) return;
     // A member saves its life's number before it tells anyone, so a disk that lacks it is old.
-    if (server == self_ && !has_recovered_ && std::exchange(trusted_, false)) observe_("old_disks");
+    if (server == self_) distrust_disk();
     lives_[server] = life;
     state_changed_ = true;
     if (server != self_ && votes_.erase(server) > 0) observe_("earlier_life_discounted");
@@ -222,6 +227,7 @@ void Raft::begin_save(LogRecord& record, std::optional<uint64_t> restate_after) 
   record.set_term(term_);
   write_lives(lives_, record);
   record.set_trusted(trusted_);
+  record.set_outdated(outdated_);
   record.set_commit(commit_);
   record.set_left_term(left_at_.term);
   record.set_left_index(left_at_.index);
@@ -265,13 +271,14 @@ void Raft::restore(Position applied, const Members& members, uint64_t source_ter
 }
 
 bool Raft::may_found() const {
-  return !trusted_ && term_ == 0 && left_at_.index == 0 && phase_ <= Phase::numbering;
+  return !trusted_ && !outdated_ && term_ == 0 && left_at_.index == 0 && phase_ <= Phase::numbering;
 }
 
 // From here on it is like a founder of the cluster at its first start.
 void Raft::found(const Members& members, Instant now) {
   restore({0, 1}, members, 0, now);
   trusted_ = true;
+  outdated_ = false;
   begin_round(Phase::numbering, now);
 }
 
@@ -286,7 +293,7 @@ void Raft::forget(Instant now) {
   follow(term_, now);
   if (!log_.blank() || trusted_) state_changed_ = true;
   phase_ = Phase::dormant;
-  trusted_ = false;
+  trusted_ = outdated_ = false;
   log_ = {};
   commit_ = written_ = durable_ = held_by_all_ = 0;
   checked_commit_ = {};

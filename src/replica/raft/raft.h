@@ -27,7 +27,8 @@ struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
   Log log;
   uint64_t applied = 0;
-  uint32_t witnessed_rank = 0;  // See `LineageWitness`.
+  uint32_t witnessed_rank = 0;  // See `Witnessed`.
+  bool old_data_accepted = false;
 
   void replay(const LogRecord& record);
   // Joins the log to the applied state. A log that cannot be joined leaves the member untrusted.
@@ -88,6 +89,9 @@ class Raft {
   void was_paused(Duration time, Instant now);
   void set_health(Health health) { health_ = health; }
   bool trusted() const { return trusted_; }
+  // The disk has been shown to be old. Unless this member has recovered since its start, it counts as blank.
+  void distrust_disk();
+  bool outdated() const { return outdated_; }
   // The member to campaign first.
   void prefer(ServerId leader) { preferred_ = leader; }
   // The operator's word that a server is gone for good: majorities are counted without it.
@@ -170,7 +174,8 @@ class Raft {
   void on_hand_over(const HandOver& hand_over, Instant now);
   void count_votes(Instant now);
   void lead(Instant now);
-  bool has_given_up_a_voter() const;
+  bool may_have_gone_back() const;
+  bool is_fresh_from_old_data() const;
 
   // replication.cc
   void track_members();
@@ -221,6 +226,7 @@ class Raft {
   uint64_t term_;
   std::map<ServerId, uint32_t> lives_;
   bool trusted_;
+  bool outdated_;
   Position left_at_;
   uint64_t commit_;
   Log log_;
@@ -245,7 +251,7 @@ class Raft {
   int failed_elections_ = 0;
   bool handed_over_ = false;
   std::set<ServerId> votes_;
-  bool may_lack_entries_ = false;  // This candidate, or one of its voters, has given up on a voter.
+  bool may_lack_entries_ = false;  // This candidate, or one of its voters, `may_have_gone_back`.
   Instant predecessor_ended_ = kLongAgo;
 
   // Leading.
@@ -272,6 +278,9 @@ class Raft {
   Phase phase_ = Phase::dormant;
   bool has_recovered_ = false;  // At any time since this start.
   uint32_t witnessed_rank_;
+  bool old_data_accepted_;
+  bool gone_back_;  // Old data was accepted here, or by a member that answered.
+  uint64_t recovered_in_term_ = UINT64_MAX;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

@@ -58,10 +58,18 @@ void Raft::continue_recovery(Instant now) {
   send(source_).mutable_fetch()->set_after(fetch_after_);
 }
 
+void Raft::distrust_disk() {
+  if (has_recovered_ || !trusted_ || old_data_accepted_) return;
+  observe_("old_disks");
+  trusted_ = false;
+  outdated_ = state_changed_ = true;
+}
+
 Answer Raft::own_answer() const {
   Answer answer;
   answer.set_trusted(trusted_);
   answer.set_recovered(phase_ == Phase::recovered);
+  answer.set_gone_back(is_fresh_from_old_data());
   answer.set_last_term(log_.last().term);
   answer.set_last_index(log_.last().index);
   answer.set_commit(commit_);
@@ -72,6 +80,7 @@ Answer Raft::own_answer() const {
 
 void Raft::on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now) {
   answers_[from] = Answered{answer, life};
+  gone_back_ |= answer.gone_back();
   for (const ServerId voter : answer.members().voters()) meet(voter, now);
   count_answers(now);
 }
@@ -186,10 +195,12 @@ void Raft::finish_if_caught_up(Instant now) {
   observe_("recoveries");
   phase_ = Phase::recovered;
   has_recovered_ = true;
+  recovered_in_term_ = term_;
   answers_.clear();
   voted_for_ = self_;
   if (!trusted_) state_changed_ = true;
   trusted_ = true;
+  outdated_ = false;
   ack_due_ = leader_ != 0;
   // Nobody has ever led, so there is no lease to wait out.
   if (term_ == 0) promised_until_ = last_backed_ = kLongAgo;

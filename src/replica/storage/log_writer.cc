@@ -1,18 +1,16 @@
 #include "replica/storage/log_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <utility>
 
 namespace wick::replica {
 
-LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, LineageWitness witness,
+LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, Witness& witness,
                      const std::vector<std::unique_ptr<Member>>& members)
     : host_(host),
       reserve_(reserve),
       log_(std::move(log)),
-      witness_(std::move(witness)),
+      witness_(witness),
       members_(members),
       work_(host.loop),
       turn_changed_(host.loop),
@@ -40,7 +38,8 @@ void LogWriter::stop() {
 }
 
 bool LogWriter::has_work() const {
-  return std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().needs_save(); });
+  return witness_.needs_frame() ||
+         std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().needs_save(); });
 }
 
 void LogWriter::wake() {
@@ -59,17 +58,20 @@ void LogWriter::write_frame() {
   const bool turn = may_turn_ && log_.used() >= host_.limits.log_file_bytes;
   Frame frame;
   std::vector<Member*> saving;
-  LineageWitness::Ranks ranks = witness_.ranks;
+  Witnessed::Ranks ranks = witness_.ranks();
   for (const auto& member : in_use()) {
     if (!turn && !member->raft().needs_save()) continue;
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
     ranks[member->id()] = std::max(ranks[member->id()], member->raft().lineage_rank());
   }
+  // Otherwise an old disk could overtake the evidence against it, while it waits to hear that.
+  const auto is_past_asking = [](Member* member) { return member->raft().phase() > Raft::Phase::announcing; };
+  const uint64_t progress = witness_.begin_frame(std::ranges::any_of(saving, is_past_asking));
+  frame.set_progress(progress);
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());
-  // The witness must never be ahead of a sound log, and should know before a second voter counts.
-  tell_witness(ranks);
+  witness_.end_frame(progress, ranks);
   ++syncs_;
   writing_ = false;
   writing_for_ = {};
@@ -81,18 +83,6 @@ void LogWriter::write_frame() {
   ++host_.loop.counter("replica_log_turns_total");
   may_turn_ = false;
   turn_changed_.notify_all();
-}
-
-// A failure stops nothing, since the other members still refuse an old lineage.
-void LogWriter::tell_witness(const LineageWitness::Ranks& ranks) {
-  constexpr Duration kRetryPause = 10s;
-  if (ranks == witness_.ranks || !witness_.save || host_.loop.now() < witness_retry_at_) return;
-  if (const Result<void> saved = witness_.save(ranks); !saved) {
-    spdlog::warn("{}", saved.error().message);
-    witness_retry_at_ = host_.loop.now() + kRetryPause;
-    return;
-  }
-  witness_.ranks = ranks;
 }
 
 void LogWriter::flush_after_turns() {

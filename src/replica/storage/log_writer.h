@@ -14,7 +14,7 @@ namespace wick::replica {
 
 class LogWriter {
  public:
-  LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, LineageWitness witness,
+  LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, Witness& witness,
             const std::vector<std::unique_ptr<Member>>& members);
 
   void start();
@@ -32,14 +32,12 @@ class LogWriter {
   std::span<const std::unique_ptr<Member>> in_use() const { return std::span(members_).first(host_.groups); }
   bool has_work() const;
   void write_frame();
-  void tell_witness(const LineageWitness::Ranks& ranks);
   void flush_after_turns();
 
   MemberContext& host_;
   Reserve& reserve_;
   WriteAheadLog log_;
-  LineageWitness witness_;
-  Instant witness_retry_at_ = Instant::min();
+  Witness& witness_;
   const std::vector<std::unique_ptr<Member>>& members_;
   bool may_turn_ = false;
   bool writing_ = false;

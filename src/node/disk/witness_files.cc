@@ -1,0 +1,134 @@
+// Each file is overwritten in place. Its first line is a checksum, and then a rank for each group and pairs
+// of a server and its progress. The second line is the node's folder.
+#include "node/disk/witness_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <limits>
+#include <sstream>
+
+#include "client/connect/local_files.h"
+#include "platform/encoding.h"
+#include "platform/linux/descriptor.h"
+
+namespace wick {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMemoryFolder = "/dev/shm";
+constexpr std::string_view kMemoryPrefix = "wick-witness-";
+
+// Every user can make files in /dev/shm.
+bool is_own(const Path& path) {
+  struct stat status{};
+  return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == ::geteuid();
+}
+
+// Nothing else removes the files of clusters that have been deleted. The wait spares a folder that is being
+// put back.
+void remove_leftovers() {
+  std::error_code error;
+  const auto long_ago = fs::file_time_type::clock::now() - 1h;
+  for (fs::directory_iterator at(kMemoryFolder, error), end; !error && at != end; at.increment(error)) {
+    std::error_code ignored;
+    if (!at->path().filename().string().starts_with(kMemoryPrefix)) continue;
+    if (at->last_write_time(ignored) > long_ago || !is_own(at->path())) continue;
+    std::ifstream file(at->path());
+    std::string node;
+    std::getline(file.ignore(std::numeric_limits<std::streamsize>::max(), '\n'), node);
+    if (!is_present(node)) fs::remove(at->path(), ignored);
+  }
+}
+
+class WitnessFiles {
+ public:
+  WitnessFiles(Path node, const Secret& secret) : node_(std::move(node)), secret_(secret) {
+    // A copy of the cluster in another folder is another cluster, and has a file of its own.
+    const Path memory = Path(kMemoryFolder) / fmt::format("{}{}", kMemoryPrefix, digest(node_.string()));
+    memory_ =
+        Descriptor(::open(memory.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    is_own(memory) ? read(memory) : void(memory_ = {});
+    for (const int turn : {0, 1}) read(on_disk(turn));
+  }
+
+  const Witnessed& found() const { return found_; }
+  void note(const Witnessed& witnessed) const { std::ignore = write(memory_, witnessed); }
+
+  // The two files take turns, so that a torn write leaves the other.
+  Result<void> save(const Witnessed& witnessed) {
+    const Path path = on_disk(turn_);
+    const bool is_new = !is_present(path);
+    const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, DEFFILEMODE));
+    if (!file || !write(file, witnessed) || ::fdatasync(file.get()) != 0)
+      return system_error("cannot write " + path.string());
+    turn_ = 1 - turn_;
+    return is_new ? sync_folder_of(path) : Result<void>();
+  }
+
+ private:
+  Path on_disk(int turn) const { return node_ / fmt::format("witness.{}", turn); }
+
+  std::string digest(const std::string& text) const {
+    return to_hex(view_of(derive_secret(secret_, "witness " + text)).substr(0, 12));
+  }
+
+  void read(const Path& path) {
+    std::ifstream file(path);
+    std::string checksum;
+    std::string line;
+    if (!(file >> checksum) || !std::getline(file, line) || checksum != digest(line)) return;
+    std::istringstream numbers(line);
+    Witnessed witnessed;
+    for (uint32_t& rank : witnessed.ranks) numbers >> rank;
+    for (ServerId server = 0; numbers >> server;) numbers >> witnessed.progress[server];
+    found_.merge(witnessed);
+  }
+
+  bool write(const Descriptor& file, const Witnessed& witnessed) const {
+    std::string line = fmt::format(" {}", fmt::join(witnessed.ranks, " "));
+    for (const auto& [server, progress] : witnessed.progress) line += fmt::format(" {} {}", server, progress);
+    const std::string text = fmt::format("{}{}\n{}\n", digest(line), line, node_.string());
+    // A short write sets no errno, and means that the disk is full.
+    errno = ENOSPC;
+    return ::pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text);
+  }
+
+  Path node_;
+  Secret secret_;
+  Descriptor memory_;
+  Witnessed found_;
+  int turn_ = 0;
+};
+
+}  // namespace
+
+Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config) {
+  remove_leftovers();
+  std::error_code error;
+  const Path node = fs::canonical(folder.node(config.name), error);
+  if (error) return system_error("cannot find " + folder.node(config.name).string(), error.value());
+  const auto files = std::make_shared<WitnessFiles>(node, config.secret);
+  WitnessRecord record{.found = files->found()};
+  if (const Path word = node / "accept-old-data"; is_present(word)) {
+    record.old_data_accepted = true;
+    record.found.ranks = {};
+    files->note(record.found);
+    for (int turn = 0; turn < 2; ++turn) WICK_TRY(files->save(record.found));
+    if (::unlink(word.c_str()) != 0) return system_error("cannot remove " + word.string());
+    WICK_TRY(sync_folder_of(word));
+  }
+  record.note = [files](const Witnessed& witnessed) { files->note(witnessed); };
+  record.save = [&loop, files](const Witnessed& witnessed) {
+    Result<void> saved;
+    loop.offload([&] { saved = files->save(witnessed); });
+    return saved;
+  };
+  return record;
+}
+
+}  // namespace wick

@@ -1,0 +1,16 @@
+// Where a server's machine keeps what it has `Witnessed`. The files nodes/NAME/witness.0 and witness.1 stay
+// when the data folder is replaced. One in /dev/shm stays when the whole folder is, until the machine
+// restarts.
+#pragma once
+
+#include "client/connect/folder.h"
+#include "client/connect/node_config.h"
+#include "replica/host/witness.h"
+
+namespace wick {
+
+// A file that is missing, damaged or another node's witnesses nothing. The operator's file
+// nodes/NAME/accept-old-data is removed, so that it holds for this start only.
+Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config);
+
+}  // namespace wick

@@ -1,0 +1,98 @@
+#include "replica/host/witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace wick {
+
+void Witnessed::merge(const Witnessed& other) {
+  for (size_t group = 0; group < ranks.size(); ++group)
+    ranks[group] = std::max(ranks[group], other.ranks[group]);
+  for (const auto& [server, count] : other.progress) progress[server] = std::max(progress[server], count);
+}
+
+namespace replica {
+namespace {
+
+// A server that is away may have heard of more than those that have answered, but not of this much more.
+constexpr uint64_t kJump = uint64_t{1} << 36;
+constexpr Duration kSavePause = 1s;
+
+}  // namespace
+
+Witness::Witness(Loop& loop, ServerId self, WitnessRecord record)
+    : loop_(loop),
+      self_(self),
+      record_(std::move(record)),
+      known_(record_.found),
+      saved_(known_),
+      saving_(loop, 1),
+      learned_(loop) {}
+
+bool Witness::begin_at(uint64_t progress) {
+  progress_ = progress;
+  return pass_what_is_known();
+}
+
+// The jump is saved in the same frame as the members' distrust. So the evidence is used once, and a disk that
+// has since recovered is not taken for old again.
+bool Witness::pass_what_is_known() {
+  if (known_.progress[self_] <= progress_) return false;
+  progress_ = known_.progress[self_] + kJump;
+  jumped_ = true;
+  return true;
+}
+
+bool Witness::hear(const Envelope& envelope) {
+  for (int i = 0; i + 1 < envelope.progress_size(); i += 2) {
+    uint64_t& known = known_.progress[static_cast<ServerId>(envelope.progress(i))];
+    if (envelope.progress(i + 1) <= known) continue;
+    known = envelope.progress(i + 1);
+    learned_.notify_one();
+  }
+  return pass_what_is_known();
+}
+
+void Witness::tell(Envelope& envelope, bool of_all_servers) const {
+  for (const auto& [server, progress] : known_.progress) {
+    if (server != self_ && !of_all_servers) continue;
+    envelope.add_progress(server);
+    envelope.add_progress(progress);
+  }
+}
+
+uint64_t Witness::begin_frame(bool counts) {
+  jumped_ = false;
+  return counts ? ++progress_ : progress_;
+}
+
+void Witness::end_frame(uint64_t progress, const Witnessed::Ranks& ranks) {
+  const bool ranks_rose = ranks != known_.ranks;
+  known_.merge({ranks, {{self_, progress}}});
+  if (record_.note) record_.note(known_);
+  // The record should have a new lineage before its second voter counts.
+  if (ranks_rose) save();
+  learned_.notify_one();
+}
+
+void Witness::keep_saving() {
+  while (true) {
+    learned_.wait_for([&] { return known_ != saved_; });
+    save();
+    loop_.sleep_for(kSavePause);
+  }
+}
+
+// A failure stops nothing, since recovery bears one old disk without any evidence.
+void Witness::save() {
+  const Semaphore::Held turn = saving_.acquire();
+  Witnessed saving = known_;
+  const Result<void> saved = record_.save ? record_.save(saving) : Result<void>();
+  if (saved) saved_ = std::move(saving);
+  if (!std::exchange(failing_, !saved) && !saved) spdlog::warn("{}", saved.error().message);
+}
+
+}  // namespace replica
+}  // namespace wick

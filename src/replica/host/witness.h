@@ -1,0 +1,76 @@
+// The evidence, kept apart from a server's disk, that shows when that disk has been put back to an old copy.
+//
+// A log counts its frames, which is its *progress*. Once a frame is synced, the server tells its own machine
+// and its peers of the count. Nobody hears of a count before the disk has it, so a disk that is behind is
+// old.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+
+#include "protocol/cluster.h"
+#include "replica/host/peers.pb.h"
+#include "wick/threads.h"
+
+namespace wick {
+
+struct Witnessed {
+  using Ranks = std::array<uint32_t, kMostGroups>;
+
+  // Each group's `Raft::lineage_rank`, which tells its only voter that others have joined since.
+  Ranks ranks = {};
+  std::map<ServerId, uint64_t> progress = {};  // The most that is known of each server, this one included.
+
+  void merge(const Witnessed& other);
+  bool operator==(const Witnessed&) const = default;
+};
+
+// Where a machine keeps the evidence. Whatever is missing or lost there only leaves an old disk unrecognised.
+struct WitnessRecord {
+  Witnessed found = {};
+  bool old_data_accepted = false;  // The operator's word to go on from this disk, whatever is known of it.
+  std::function<void(const Witnessed&)> note = nullptr;          // It outlives the process, and never blocks.
+  std::function<Result<void>(const Witnessed&)> save = nullptr;  // It outlives a power cut, and blocks.
+};
+
+namespace replica {
+
+class Witness {
+ public:
+  Witness(Loop& loop, ServerId self, WitnessRecord record);
+
+  // These two say whether the disk has just been shown to be old. The first is given what the log has.
+  bool begin_at(uint64_t progress);
+  bool hear(const Envelope& envelope);
+  void tell(Envelope& envelope, bool of_all_servers) const;
+
+  bool old_data_accepted() const { return record_.old_data_accepted; }
+  const Witnessed::Ranks& ranks() const { return known_.ranks; }
+
+  // The progress has jumped, so a frame is due even if no group has anything to save.
+  bool needs_frame() const { return jumped_; }
+  // The progress to write in the next frame.
+  uint64_t begin_frame(bool counts);
+  // Call it once the frame is synced, and before anything in it is acknowledged. It blocks if a rank rose.
+  void end_frame(uint64_t progress, const Witnessed::Ranks& ranks);
+  [[noreturn]] void keep_saving();
+
+ private:
+  bool pass_what_is_known();
+  void save();
+
+  Loop& loop_;
+  ServerId self_;
+  WitnessRecord record_;
+  Witnessed known_;
+  Witnessed saved_;
+  uint64_t progress_ = 0;  // That of the latest frame, which may not be synced or even begun yet.
+  bool jumped_ = false;
+  bool failing_ = false;
+  Semaphore saving_;
+  Signal learned_;
+};
+
+}  // namespace replica
+}  // namespace wick
