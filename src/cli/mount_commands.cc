@@ -63,7 +63,8 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
                               .proc_descriptor = proc.get(),
                               .uid = getuid(),
                               .gid = getgid(),
-                              .for_job = false};
+                              .for_job = false,
+                              .place = attachment.place};
     const std::unique_ptr<Mount> mount = WICK_TRY(Mount::serve(command.loop(), client, how));
     // Until Linux has asked for the root's attributes, it takes the root to be user 0's, with mode 0.
     struct stat root = {};

@@ -8,6 +8,7 @@
 
 #include "client/jobs/job_files.h"
 #include "mount/prefetch/command_line.h"
+#include "platform/linux/mount_table.h"
 #include "wick/linux_loop.h"
 #include "wick/session.h"
 
@@ -31,6 +32,8 @@ struct MountOptions {
   int lister_descriptor = -1;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
   bool for_job = true;
+  // Where a workstation has mounted it. A job's has a pid namespace to itself, and does not need to know.
+  std::optional<MountRecord> place = std::nullopt;
 };
 
 class Mount {

@@ -13,7 +13,6 @@
 
 #include "mount/fuse/fuse.h"
 #include "platform/linux/descriptor.h"
-#include "platform/linux/mount_table.h"
 #include "platform/linux/string_list.h"
 
 namespace wick {
@@ -92,7 +91,7 @@ Result<Attachment> attach_mount(const fs::path& folder, const std::string& sourc
                                       folder.native()));
   }
   const int descriptor = fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, 3);
-  return Attachment{descriptor, std::move(session)};
+  return Attachment{descriptor, std::move(session), mount_of(real)};
 }
 
 Result<void> detach_mount(const fs::path& folder, bool lazily) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "platform/linux/mount_table.h"
 #include "wick/error.h"
 
 namespace wick {
@@ -14,6 +15,7 @@ namespace wick {
 struct Attachment {
   int fuse_descriptor = -1;       // For `MountOptions`.
   std::shared_ptr<void> mounted;  // Dropping it unmounts the folder, if nobody else has.
+  MountRecord place;
 };
 
 // `source` is its name in the machine's table of mounts. Unless `shared`, only this user can use the mount.

@@ -29,7 +29,7 @@ struct Tree {
   LinuxLoop& loop;
   Connection& connection;
   Processes processes;
-  LockHolders lock_holders{processes};
+  LockHolders lock_holders;
   Inodes inodes;
   KernelCache kernel_cache;
   Client client;

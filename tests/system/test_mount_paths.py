@@ -4,10 +4,13 @@ import errno
 import os
 import shutil
 import subprocess
+import unittest
 from pathlib import Path
+from typing import Any
 
-from cluster import eventually, known_bug
+from cluster import Word, eventually, known_bug
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 
 class PathsTest(MountTest):
@@ -70,6 +73,49 @@ class PathsTest(MountTest):
         eventually(lambda: os.strerror(errno.ENOENT) not in shell(look, Path("/"), folder / "d"))
         made = subprocess.run(["mkdir", folder / "d"], capture_output=True, text=True)
         self.assertNotIn(os.strerror(errno.EIO), made.stderr)
+
+    def start_until(self, command: list[Word], cwd: Path | str, state: str) -> "subprocess.Popen[bytes]":
+        process = subprocess.Popen(list(map(str, command)), cwd=cwd, stderr=subprocess.DEVNULL)
+        self.addCleanup(process.kill)
+        folder = Path(f"/proc/{process.pid}")
+        eventually(lambda: state in (folder / "wchan").read_text() + (folder / "status").read_text())
+        return process
+
+    def test_killing_a_process_that_waits_for_one_mount_fails_no_call_on_another(self) -> None:
+        here, there = (self.new_mount("w1", "--timeout", "10m")[0].path for _ in range(2))
+        self.cluster.run("fault", "partition", "w1")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        bystander = self.start_until(["mkdir", here / "bystander"], "/", "request_wait")
+        # Each victim names the other mount by a whole path, and the second does so from inside this one.
+        for cwd in ("/", here):
+            self.start_until(["mkdir", there / "holder"], "/", "request_wait")
+            victim = self.start_until(["mkdir", there / "victim"], cwd, "State:\tD")
+            victim.kill()
+            victim.wait(60)
+        self.cluster.run("fault", "heal")
+        self.assertEqual(bystander.wait(60), 0)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can force an unmount")
+    @known_bug("a mount that is killed while it has Linux drop a page that is being read never ends")
+    def test_a_mount_that_is_killed_in_an_outage_ends(self) -> None:
+        def waits_for_a_page(process: "subprocess.Popen[Any]") -> bool:
+            places = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/wchan")]
+            return any("wait_bit" in place for place in places)
+
+        (self.a / "f").write_bytes(os.urandom(40_000_000))
+        mount, folder = self.new_mount("w1", "--timeout", "10m")
+        holder = Holder(self, folder)
+        self.addCleanup(subprocess.run, ["umount", "--force", "--lazy", "--no-canonicalize", mount.path])
+        mount.unmounted = True
+        holder("import threading; f = os.open('f', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX)")
+        self.cluster.run("fault", "pause", "s0", "s1", "s2")
+        self.addCleanup(self.cluster.run, "fault", "resume", "s0", "s1", "s2")
+        holder("threading.Thread(target=os.pread, args=(f, 1, 39_000_000)).start()")
+        eventually(lambda: waits_for_a_page(holder.process))
+        holder.begin("fcntl.lockf(f, fcntl.LOCK_UN)")
+        eventually(lambda: waits_for_a_page(mount.process))
+        mount.process.kill()
+        eventually(lambda: mount.process.poll() is not None, 3, "the mount's end")
 
     @known_bug("in an outage, killing a process that Linux has queued behind another's call fails that call")
     def test_killing_one_process_in_an_outage_fails_no_other(self):

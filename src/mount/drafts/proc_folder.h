@@ -4,9 +4,12 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <charconv>
+#include <climits>
 #include <string>
 #include <vector>
 
@@ -38,6 +41,23 @@ class ProcFolder {
 
   std::string read(pid_t process, std::string_view name) const {
     return wick::read_file(descriptor_.get(), fmt::format("{}/{}", process, name));
+  }
+
+  // MAJOR:MINOR of the file that a link leads to. Its file system is not asked, so this cannot hang on it.
+  std::string device_of(pid_t process, std::string_view link) const {
+    struct statx file = {};
+    const std::string path = fmt::format("{}/{}", process, link);
+    if (statx(descriptor_.get(), path.c_str(), AT_STATX_DONT_SYNC, 0, &file) != 0) return {};
+    return fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor);
+  }
+
+  // The string at that address of the process's memory.
+  std::string string_at(pid_t process, uint64_t address) const {
+    const Descriptor memory(
+        openat(descriptor_.get(), fmt::format("{}/mem", process).c_str(), O_RDONLY | O_CLOEXEC));
+    std::array<char, PATH_MAX + 1> text = {};
+    std::ignore = pread(memory.get(), text.data(), PATH_MAX, static_cast<off_t>(address));
+    return text.data();
   }
 
   // Whether Linux shows this process what it shows only to those who could trace the other.
