@@ -2,7 +2,9 @@
 // part of a file, and nothing in a tree is written through a symlink that was there before.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "cli/file_transfer.h"
@@ -121,6 +123,20 @@ Result<void> make_writable_folder(const Path& path, bool is_top) {
   return {};
 }
 
+// Follows symlinks, but not those in /proc, which stand for open descriptors.
+Path named_by(Path path) {
+  constexpr int kMostLinks = 40;
+  for (int links = 0; links < kMostLinks; ++links) {
+    std::error_code not_a_link;
+    const Path target = std::filesystem::read_symlink(path, not_a_link);
+    const Path folder = path.has_parent_path() ? path.parent_path() : ".";
+    struct statfs place = {};
+    if (not_a_link || statfs(folder.c_str(), &place) != 0 || place.f_type == PROC_SUPER_MAGIC) break;
+    path = folder / target;
+  }
+  return path;
+}
+
 class TreeFetcher {
  public:
   TreeFetcher(const Client& client, Progress& progress) : client_(client), progress_(progress) {}
@@ -227,9 +243,10 @@ Result<void> copy_out(const Client& client, const File& file, uint64_t offset, u
 
 Result<void> get_file(const Client& client, const Entry& entry, const Path& local, Progress& progress) {
   struct stat status = {};
-  if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
-    return replace(client, entry, local, progress);
-  // A device, a pipe or a symlink that the user named is written to, as cp would.
+  const Path named = named_by(local);
+  if (lstat(named.c_str(), &status) != 0 || S_ISREG(status.st_mode))
+    return replace(client, entry, named, progress);
+  // A device, a pipe or an open descriptor is written to, as cp would.
   Descriptor output = WICK_TRY(offloaded(client.session.loop(), [&]() -> Result<Descriptor> {
     Descriptor opened(open(local.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, DEFFILEMODE));
     if (!opened) return cannot_write(local);

@@ -293,6 +293,25 @@ class Faults(ClusterTest):
     def test_a_killed_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGKILL), ["kit"])
 
+    def test_a_failed_get_leaves_the_file_behind_a_symlink(self):
+        cluster = self.new_cluster().up()
+        w = wick.connect(dir=cluster.dir)
+        gone = w.create(os.urandom(1 << 20))
+        w.link("/gone", gone)
+        w.destroy(gone)
+        cluster.run("put", "-", "/new", input=b"new")
+        real, link = cluster.scratch / "real", cluster.scratch / "link"
+        real.write_text("old")
+        link.symlink_to("real")
+        with cluster.start("get", "/gone", "link", stderr=subprocess.DEVNULL) as run:
+            self.assertEqual(run.wait(), 1)
+        self.assertEqual(real.read_text(), "old")
+        cluster.run("get", "/new", "link")
+        self.assertEqual((link.is_symlink(), real.read_text()), (True, "new"))
+        with open(real, "w+") as output:
+            self.assertEqual(cluster.start("get", "/new", "/dev/stdout", stdout=output).wait(), 0)
+            self.assertEqual(output.read(), "new")
+
     def test_an_interrupted_get_leaves_nothing(self):
         cluster = self.new_cluster().up()
         cluster.run("put", "-", "/large", input=os.urandom(20 << 20))
