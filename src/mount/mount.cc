@@ -63,6 +63,7 @@ class FuseMount final : public Mount {
     // Reads and writes may have been queued long ago, in the background.
     if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE) {
       dispatcher_->tree.kernel_cache.heard_from(static_cast<pid_t>(header.pid));
+      dispatcher_->tree.drafts.heard_from(static_cast<pid_t>(header.pid));
     }
   }
 

@@ -22,6 +22,23 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
   if (clock == CLOCK_REALTIME) now->tv_sec -= 3600;
   return result;
 }"""
+BURSTS = """#include <fcntl.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+static double now() {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+int main(int count, char** words) {
+  static char line[2048];
+  for (int log = open(words[1], O_RDWR | O_APPEND);;) {
+    for (int lines = 0; lines < 4; ++lines) if (write(log, line, sizeof line) < 0) return 1;
+    if (strcmp(words[2], "sleeps") == 0) usleep(500000);
+    else for (double until = now() + 0.5; now() < until;) {}
+  }
+}"""
 
 
 def mode_of(path):
@@ -160,6 +177,59 @@ class SavesTest(MountTest):
                 looker.result()
         lines = (self.a / "log").read_text().split()
         self.assertTrue(sorted(lines) == ["a" * 2999] * 300 + ["b" * 2999] * 300)
+
+    def test_they_stay_whole_whatever_else_saves_the_log(self):
+        def unlock(folder):
+            with open(folder / "lock") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                fcntl.flock(lock, fcntl.LOCK_UN)
+
+        def sync(folder):
+            with open(folder / "log", "ab") as log:
+                os.fsync(log.fileno())
+
+        def log(folder, letter):
+            with open(folder / "log", "a+b", buffering=0) as file:
+                for _ in range(400):
+                    file.write(letter * 2999 + b"\n")
+                    time.sleep(0.002)
+
+        def repeat(save, folder, done):
+            while not done.is_set():
+                save(folder)
+
+        (self.a / "lock").touch()
+        for save in (unlock, sync):
+            (self.a / "log").write_bytes(b"")
+            done = threading.Event()
+            with ThreadPoolExecutor(4) as pool:
+                savers = [pool.submit(repeat, save, folder, done) for folder in (self.a, self.b)]
+                try:
+                    list(pool.map(log, (self.a, self.b), (b"a", b"b")))
+                finally:
+                    done.set()
+                for saver in savers:
+                    saver.result()
+            lines = (self.a / "log").read_text().split()
+            self.assertTrue(sorted(lines) == ["a" * 2999] * 400 + ["b" * 2999] * 400, save.__name__)
+
+    def test_a_log_whose_bursts_all_end_with_a_page_is_published_as_it_grows(self):
+        subprocess.run(["gcc", "-o", self.cluster.scratch / "bursts", "-xc", "-"], input=BURSTS.encode(),
+                       check=True)
+        for way in ("sleeps", "spins"):
+            (self.a / way).touch()
+            with subprocess.Popen([self.cluster.scratch / "bursts", self.a / way, way]) as writer:
+                try:
+                    # Each burst is two pages of lines, and the writer is never far ahead of what is published.
+                    seen = 0
+                    while seen < 12 * 8192:
+                        written = (self.a / way).stat().st_size
+                        seen = (self.b / way).stat().st_size
+                        self.assertLessEqual(written - seen, 8 * 8192, way)
+                        self.assertIsNone(writer.poll())
+                        time.sleep(0.1)
+                finally:
+                    writer.kill()
 
     def test_a_mapped_page_is_never_copied_over_another_machines_range(self):
         (self.a / "f").write_text("........")

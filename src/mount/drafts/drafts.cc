@@ -1,7 +1,5 @@
 #include "mount/drafts/drafts.h"
 
-#include <unistd.h>
-
 #include <ranges>
 
 #include "mount/behind/behind.h"
@@ -12,8 +10,6 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kSyncsAtOnce = 16;
-constexpr Duration kPatienceWithSplit = 900ms;
-const uint64_t kPageSize = sysconf(_SC_PAGESIZE);
 
 std::vector<InodeRef> values_of(const std::map<uint64_t, InodeRef>& inodes) {
   const auto values = inodes | std::views::values;
@@ -36,6 +32,7 @@ Drafts::Drafts(const Client& client, const Processes& processes, Connection& con
       failures_(processes.loop(), client, kernel_cache, for_job),
       released_(loop_),
       for_job_(for_job),
+      splits_(processes, releases_),
       logs_(loop_, *this, publisher) {}
 
 void Drafts::isolate(Behind& behind) {
@@ -131,16 +128,18 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
+  Semaphore::Held turn = splits_.take_back(inode);
+  splits_.heard_from(request.thread());
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
   write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
                                   : writing->writers.written_by(request.thread());
   const bool appends = write.kind == WriteKind::appended;
   // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
-  if (appends && inode.parent && !inode.unpublished()) {
+  if (!turn && appends && inode.parent && !inode.unpublished()) {
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
       std::ignore = publish_so_far(other);
   }
-  const auto turn = take_turn(loop_, inode);
+  if (!turn) turn = take_turn(loop_, inode);
   Draft* draft = WICK_TRY(begin_change(inode));
   if (!appends) writing->changed_in_place(write.handle);
   // Linux may not have heard that a lock has brought a longer version.
@@ -160,11 +159,8 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (undone) written = draft->truncate(offset);
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
-  const bool fills_page =
-      write.offset % kPageSize != 0 && write.offset % kPageSize + write.data.size() == kPageSize;
-  writing->split_by = request.thread();
-  writing->split_until =
-      appends && write.may_be_split && fills_page ? loop_.now() + kPatienceWithSplit : Instant();
+  if (appends && write.may_be_split && SplitAppends::may_go_on(write.offset, write.data.size()))
+    splits_.keep_turn(inode, request.thread(), std::move(turn));
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
   return offset;
@@ -198,13 +194,6 @@ std::vector<InodeRef> Drafts::unsaved_logs(const Inode& parent, std::string_view
            !writing->only_appended() || writing->replaces() || writing->reservation;
   });
   return logs;
-}
-
-Semaphore::Held Drafts::take_turn_to_save(Inode& inode) {
-  for (;; loop_.sleep_for(1ms)) {
-    Semaphore::Held turn = take_turn(loop_, inode);
-    if (!inode.writing || inode.writing->closing || loop_.now() >= inode.writing->split_until) return turn;
-  }
 }
 
 Result<void> Drafts::publish_so_far(const InodeRef& log) {
@@ -299,9 +288,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
     recall_others(inode);
   }
 
-  // A thread that closes is not in the middle of a write.
-  if (writing->split_by == thread) writing->split_until = {};
-  const auto turn = take_turn_to_save(inode);
+  const auto turn = take_turn(loop_, inode);
   if (writing->spoiled()) return fail(*writing->failure);
   if (!inode.unpublished()) return {};
   if (close == Close::writer_killed)
@@ -376,6 +363,7 @@ Result<void> Drafts::release(Inode& inode) {
       writers.any_has_ended())
     writing->undecided = true;
   const bool in_time = !stopped_;
+  std::ignore = splits_.take_back(inode);
   auto turn = take_turn(loop_, inode);
   judge(inode, in_time);
   if (behind_ != nullptr && !ticket.is_first() && may_publish(inode)) {

@@ -16,6 +16,7 @@
 #include "mount/drafts/growing_logs.h"
 #include "mount/drafts/publisher.h"
 #include "mount/drafts/releases.h"
+#include "mount/drafts/split_appends.h"
 
 namespace wick::mount {
 
@@ -73,9 +74,8 @@ class Drafts {
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
 
-  // Takes the inode's turn, but not between the halves of an append, where another machine's line would then
-  // go.
-  Semaphore::Held take_turn_to_save(Inode& inode);
+  // Call it for each request other than a read or a write.
+  void heard_from(pid_t thread) { splits_.heard_from(thread); }
   // The logs at the name that are open, and have lines that the servers lack.
   std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
   // Blocks until the servers have those lines, or never will. An error if they may yet.
@@ -146,6 +146,7 @@ class Drafts {
   Behind* behind_ = nullptr;  // Set for an isolated job.
   bool stopped_ = false;
   bool connected_ = true;
+  SplitAppends splits_;
   GrowingLogs logs_;
 };
 

@@ -33,7 +33,7 @@ Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
   const std::shared_ptr<Writing> writing = inode->writing;
   if (!writing) return {};
   drafts_.wait_for_releases();
-  const auto turn = drafts_.take_turn_to_save(*inode);
+  const auto turn = take_turn(loop_, *inode);
   writing->save_due = false;
   // It may have been closed meanwhile, and then be a batch's to save.
   if (writing->closing || inode->writing != writing || !writing->is(DraftState::changed) ||

@@ -87,9 +87,6 @@ struct Writing {
   Writers writers;
   bool was_log = false;    // Whether it was a log when it was queued.
   bool undecided = false;  // Linux did not tell how its writer ended, so the job's outcome decides.
-  // The last append ended with its first page, so until then the rest of the same `write` may be on its way.
-  Instant split_until = {};
-  pid_t split_by = 0;
   bool save_due = false;  // It is a log, and a thread is on its way to publish it.
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
