@@ -1,14 +1,15 @@
-# A declared output that is written through a link to its folder changes at once
+# A declared output that was written through a link to its folder changed at once
 
 **Found by** the independent check of the mount and jobs.
 
-**Symptom.** A job that fails replaces the good file, if it reaches the output's folder by a name that `wick ln` made.
+**Symptom.** A job that failed replaced the good file, if it reached the output's folder by a name that `wick ln` made.
 
-**Cause.** Outputs are recognised by path, and a link gives the folder a second one. Symlinks are followed first, but links
+**Cause.** Outputs were recognised by path, and a link gives the folder a second one. Symlinks are followed first, but links
 look like any folder.
 
-**Fix.** Open. The job's mount would need each output's folder by identity, including folders that the job has yet to make.
+**Fix.** Before a change to a name that an output also has, the mount follows the declared path and compares the folders.
+Doing that then, and not at the start, covers folders that the job has made or moved.
 
-**Cost.** None.
+**Cost.** Those lookups, for a file that has an output's last name and another path.
 
-**Test.** `tests/system/test_linked_outputs.py`, which is expected to fail.
+**Test.** `tests/system/test_linked_outputs.py`.

@@ -37,7 +37,7 @@ struct Tree {
   ClaimedNames claimed_names;
   Committer committer;
   Publisher publisher;
-  DeclaredOutputs outputs{committer};
+  DeclaredOutputs outputs{client, committer};
   Drafts drafts;
   PatientReads read{client};
   // Reads of bytes have their own patience, since a file whose two holders are cut off says nothing about the

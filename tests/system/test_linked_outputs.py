@@ -1,18 +1,57 @@
 """Declared outputs in a folder that has two names."""
 
-from cluster import ClusterTest, known_bug
+from cluster import ClusterTest
+
+CHANGES = {
+    "write": "printf new > $F",
+    "append": "printf new >> $F",
+    "edit": "printf new 1<> $F",
+    "rename": "printf new > temporary; mv temporary $F",
+    "remove": "rm $F",
+    "move away": "mv $F elsewhere",
+    "chmod": "chmod 600 $F",
+}
 
 
 class LinkedOutputs(ClusterTest):
     shape = {"processors": 1}
 
     def setUp(self):
-        self.cluster.run("mkdir", "/out")
-        self.cluster.run("put", "-", "/out/frame", input=b"good")
-        self.cluster.run("ln", "/out", "/link")
+        self.top = f"/{self._testMethodName}"
+        self.cluster.run("mkdir", "-p", f"{self.top}/out")
+        self.cluster.run("put", "-", f"{self.top}/out/frame", input=b"good")
+        self.cluster.run("ln", f"{self.top}/out", f"{self.top}/link")
 
-    @known_bug("an output is recognised only by the path that declared it")
+    def job(self, script, *outputs):
+        declared = [word for output in outputs for word in ("--output", output)]
+        return self.cluster.run("run", "--cwd", self.top, *declared, "--", "sh", "-ec", script, status=None)
+
+    def text(self, path):
+        return self.cluster.text("cat", f"{self.top}/{path}")
+
     def test_a_failed_job_leaves_an_output_that_it_wrote_through_a_link(self):
-        script = "printf half > link/frame; exit 1"
-        self.cluster.run("run", "--output", "/out/frame", "--", "sh", "-c", script, status=None)
-        self.assertEqual(self.cluster.text("cat", "/out/frame"), "good")
+        before = self.cluster.text("stat", f"{self.top}/out/frame")
+        for declared, used in (("out", "link"), ("link", "out")):
+            for name, change in CHANGES.items():
+                done = self.job(f"F={used}/frame; {change}; exit 7", f"{declared}/frame")
+                self.assertEqual(done.returncode, 7, done.stderr)
+                self.assertEqual(self.cluster.text("stat", f"{self.top}/out/frame"), before, name)
+
+    def test_so_it_does_in_a_folder_that_it_has_made(self):
+        self.job("mkdir link/new; printf half > link/new/frame; exit 1", "out/new/frame")
+        self.assertEqual(self.cluster.text("ls", f"{self.top}/out/new"), "")
+
+    def test_a_job_that_succeeds_publishes_outputs_by_either_path(self):
+        script = "mkdir link/new; printf 1 > link/frame; printf 2 > link/new/frame; printf 3 > out/other"
+        done = self.job(script, "out/frame", "out/new/frame", "link/other")
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertEqual([self.text(f"out/{name}") for name in ("frame", "new/frame", "other")], list("123"))
+
+    def test_an_output_that_was_removed_or_emptied_through_a_link_fails_the_job(self):
+        for script, why in (("rm link/frame", b"was removed"), (": > link/frame", b"is empty")):
+            self.assertIn(why, self.job(script, "out/frame").stderr)
+            self.assertEqual(self.text("out/frame"), "good")
+
+    def test_a_namesake_in_another_folder_is_no_output(self):
+        self.job("mkdir other; printf kept > other/frame; exit 1", "out/frame")
+        self.assertEqual(self.text("other/frame"), "kept")

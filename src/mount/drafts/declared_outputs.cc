@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/outage.h"
+
 namespace wick::mount {
 namespace {
 
@@ -14,9 +16,51 @@ bool is_within(std::string_view path, std::string_view top) {
 
 void DeclaredOutputs::declare(std::span<const std::string> paths) {
   for (const std::string& path : paths) {
-    paths_.insert(path);
-    names_.insert(path.substr(path.rfind('/') + 1));
+    if (paths_.insert(path).second) paths_by_name_[path.substr(path.rfind('/') + 1)].push_back(path);
   }
+}
+
+Result<void> DeclaredOutputs::recognise(const Place& place) {
+  const auto namesakes = paths_by_name_.find(place.name);
+  if (!place.parent || namesakes == paths_by_name_.end()) return {};
+  std::vector<std::string> found;
+  if (std::string own = place.path(); paths_.contains(own)) {
+    found.push_back(std::move(own));
+  } else {
+    for (const std::string& path : namesakes->second) {
+      if (WICK_TRY(is_in(path, place.parent->entry.capability))) found.push_back(path);
+    }
+  }
+  recognised_.erase(key_of(place));
+  if (!found.empty()) recognised_.emplace(key_of(place), std::move(found));
+  return {};
+}
+
+Result<void> DeclaredOutputs::recognise_hidden() {
+  for (const auto hidden = hidden_; const Place& place : hidden | std::views::values) WICK_TRY(recognise(place));
+  return {};
+}
+
+// Whether the path's last name is in the directory.
+Result<bool> DeclaredOutputs::is_in(std::string_view path, const Capability& directory) {
+  client_.session.loop().yield();  // A cached answer does not block, and there may be a thousand paths.
+  const Result<Target> folder = Target::parse(client_.login.root, path.substr(0, path.rfind('/') + 1));
+  if (!folder) return false;
+  Capability reached = folder->start;
+  for (const std::string& name : folder->names) {
+    const auto found = committer_.lookup(client_, reached, name);
+    if (!found && is_outage(found.error())) return fail(found.error());
+    if (!found || !found->value || found->value->kind != EntryKind::directory) return false;
+    reached = found->value->capability;
+  }
+  return reached.same_object(directory);
+}
+
+std::vector<std::string> DeclaredOutputs::paths_to(const Place& place) const {
+  const auto found = recognised_.find(key_of(place));
+  std::vector<std::string> paths = found == recognised_.end() ? std::vector<std::string>() : found->second;
+  paths.push_back(path_of(place));
+  return paths;
 }
 
 // A hidden directory's inode has no parent any more, so the way up goes through the place that it had.
@@ -35,7 +79,7 @@ std::string DeclaredOutputs::path_of(Place place) const {
 
 void DeclaredOutputs::hide(const Place& place, std::optional<uint64_t> directory) {
   if (directory) removed_.insert_or_assign(*directory, place);
-  hidden_.emplace(Key(place.parent->entry.capability.object, place.name), place);
+  hidden_.emplace(key_of(place), place);
 }
 
 bool DeclaredOutputs::hides(const Inode& directory, const std::string& name) const {
@@ -47,16 +91,15 @@ bool DeclaredOutputs::hides_any_in(const Inode& directory) const {
   return first != hidden_.end() && first->first.first == directory.entry.capability.object;
 }
 
-void DeclaredOutputs::show(const Place& place) {
-  hidden_.erase({place.parent->entry.capability.object, place.name});
-}
+void DeclaredOutputs::show(const Place& place) { hidden_.erase(key_of(place)); }
 
 std::vector<std::string> DeclaredOutputs::hidden_paths() const {
   std::vector<std::string> found;
   for (const Place& place : hidden_ | std::views::values) {
-    const std::string top = path_of(place);
-    for (auto path = paths_.lower_bound(top); path != paths_.end() && path->starts_with(top); ++path) {
-      if (is_within(*path, top)) found.push_back(*path);
+    for (const std::string& top : paths_to(place)) {
+      for (auto path = paths_.lower_bound(top); path != paths_.end() && path->starts_with(top); ++path) {
+        if (is_within(*path, top)) found.push_back(*path);
+      }
     }
   }
   return found;

@@ -2,6 +2,8 @@
 //
 // What is written or moved to such a name stays a draft, which `Drafts` holds. A removal is noted here, and
 // hides the servers' entry from the job. So does the removal of a directory with nothing but hidden entries.
+//
+// A link gives a folder several paths, so an output is known by its folder as well as by its path.
 #pragma once
 
 #include <map>
@@ -16,13 +18,20 @@ namespace wick::mount {
 
 class DeclaredOutputs {
  public:
-  explicit DeclaredOutputs(Committer& committer) : committer_(committer) {}
+  DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
 
   // The paths are from the root, in their normal form.
   void declare(std::span<const std::string> paths);
+  // Finds out which declared paths lead to the place now. Call it before a change there. Blocks only if an
+  // output has that name and another path.
+  Result<void> recognise(const Place& place);
+  Result<void> recognise_hidden();
   bool covers(const Place& place) const {
-    return names_.contains(place.name) && paths_.contains(place.path());
+    return paths_by_name_.contains(place.name) &&
+           (recognised_.contains(key_of(place)) || paths_.contains(place.path()));
   }
+  // The place's own path, and the declared ones that were found to lead to it.
+  std::vector<std::string> paths_to(const Place& place) const;
 
   // `directory` is the object that the entry stands for, if it is one.
   void hide(const Place& place, std::optional<uint64_t> directory);
@@ -38,11 +47,15 @@ class DeclaredOutputs {
  private:
   using Key = std::pair<uint64_t, std::string>;  // A directory's object number, and a name.
 
+  static Key key_of(const Place& place) { return {place.parent->entry.capability.object, place.name}; }
   std::string path_of(Place place) const;
+  Result<bool> is_in(std::string_view path, const Capability& directory);
 
+  const Client& client_;
   Committer& committer_;
   std::set<std::string> paths_;
-  std::set<std::string> names_;  // The last name of each path.
+  std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
+  std::map<Key, std::vector<std::string>> recognised_;
   std::map<Key, Place> hidden_;
   std::map<uint64_t, Place> removed_;  // Where each hidden directory was, by its object number.
 };

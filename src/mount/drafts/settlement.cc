@@ -28,16 +28,21 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   tree_.drafts.finish_open_files();
   if (failures_.first()) return fail(*failures_.first());
   if (!command_succeeded) return {};
-  const HeldOutputs held = held_outputs();
+  const HeldOutputs held = WICK_TRY(held_outputs());
   WICK_TRY(tree_.open_changes.settle());
   return verdict(held) ? publish_held() : Result<void>();
 }
 
-HeldOutputs Settlement::held_outputs() const {
+Result<HeldOutputs> Settlement::held_outputs() const {
   HeldOutputs held;
+  // The job may have moved their folders since it changed them.
+  WICK_TRY(tree_.outputs.recognise_hidden());
   for (const std::string& path : tree_.outputs.hidden_paths()) held[path] = std::nullopt;
-  for (const InodeRef& inode : tree_.drafts.held_files())
-    held[Place{inode->parent, inode->entry.name}.path()] = inode->entry;
+  for (const InodeRef& inode : tree_.drafts.held_files()) {
+    const Place place = {inode->parent, inode->entry.name};
+    WICK_TRY(tree_.outputs.recognise(place));
+    for (const std::string& path : tree_.outputs.paths_to(place)) held[path] = inode->entry;
+  }
   return held;
 }
 

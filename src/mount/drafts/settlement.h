@@ -14,7 +14,7 @@ class Settlement {
 
  private:
   Result<void> publish(bool command_succeeded, const Verdict& verdict);
-  HeldOutputs held_outputs() const;
+  Result<HeldOutputs> held_outputs() const;
   Result<void> publish_held();
   Result<void> publish_in_steps(std::vector<InodeRef> inodes);
   Result<void> finish_behind();

@@ -227,6 +227,7 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     const auto lock = tree.kernel_cache.lock_held(inode);
     const auto yielding = tree.lock_holders.add(request);
     const auto open = tree.open_changes.begin();
+    if (!inode->directory) WICK_TRY(tree.outputs.recognise({inode->parent, inode->entry.name}));
     const Result<bool> changed = inode->entry.links > 1 ? change_linked_attributes(tree, *inode, options)
                                                         : change_attributes(tree, *inode, options);
     if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());

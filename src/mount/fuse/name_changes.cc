@@ -25,7 +25,9 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
     const auto first_lock = tree.kernel_cache.lock_held(first.parent);
     const auto second_lock = tree.kernel_cache.lock_held(second.parent);
     const auto yielding = tree.lock_holders.add(request);
-    const Result<bool> heard = change();
+    Result<void> known = tree.outputs.recognise(first);
+    if (known && &second != &first) known = tree.outputs.recognise(second);
+    const Result<bool> heard = known ? change() : fail(known.error());
     if (heard && *heard) return {};
     if (!heard) {
       tree.open_changes.failed(first.name, heard.error());
@@ -264,6 +266,7 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
 
 Result<void> make_symlink(Tree& tree, Request& request, const Place& place, const std::string& points_to) {
   // A declared output must be a file, and a symlink could not be held back until the job succeeds.
+  WICK_TRY(tree.outputs.recognise(place));
   if (tree.outputs.covers(place)) return request.refuse(EPERM);
   return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     if (InodeRef made = tree.behind.make_symlink(place, points_to)) return made;
@@ -281,6 +284,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
   // EXDEV makes programs copy the file instead. It is given if the first name's link count cannot be changed,
   // or not together with the new name.
   if (refusal_by_rights(*source.parent) != 0) return request.refuse(EXDEV);
+  for (const Place* each : {&source, &place}) WICK_TRY(tree.outputs.recognise(*each));
   if (tree.outputs.covers(source) || tree.outputs.covers(place)) return request.refuse(EPERM);
   std::optional<HardLinks> links;
   const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {

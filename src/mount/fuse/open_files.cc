@@ -85,6 +85,10 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   if (const int refusal = inode.parent ? refusal_by_rights(*inode.parent) : 0)
     return !request.refuse(refusal);
   tree.committer.check_clock();
+  if (const Result<void> known = tree.outputs.recognise({inode.parent, inode.entry.name}); !known) {
+    request.refuse(known.error());
+    return false;
+  }
   if (inode.writing && inode.writing->is(DraftState::queued) && !tree.behind.queued().reopen(inode) &&
       (flags & (O_TRUNC | O_APPEND)) != 0 && tree.behind.queued().set_aside(inode, (flags & O_TRUNC) != 0)) {
     add_handle(tree, inode);
@@ -115,6 +119,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   const auto lock = tree.kernel_cache.lock_held(place.parent);
   const auto yielding = tree.lock_holders.add(request);
   tree.committer.check_clock();
+  WICK_TRY(tree.outputs.recognise(place));
   tree.drafts.wait_to_open(nullptr);
   const bool hides_entry = tree.outputs.hides(*place.parent, place.name);
   std::unique_ptr<Reservation> reservation;
