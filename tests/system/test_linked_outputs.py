@@ -35,7 +35,7 @@ class LinkedOutputs(ClusterTest):
             for name, change in CHANGES.items():
                 done = self.job(f"F={used}/frame; {change}; exit 7", f"{declared}/frame")
                 self.assertEqual(done.returncode, 7, done.stderr)
-                self.assertEqual(self.cluster.text("stat", f"{self.top}/out/frame"), before, name)
+                self.assertEqual(self.cluster.text("stat", f"{self.top}/out/frame"), before, (name, declared))
 
     def test_so_it_does_in_a_folder_that_it_has_made(self):
         self.job("mkdir link/new; printf half > link/new/frame; exit 1", "out/new/frame")

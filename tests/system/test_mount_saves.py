@@ -297,6 +297,36 @@ class SavesTest(MountTest):
                  "out/deep/frame")
         self.assertEqual((self.b / "out/deep/frame").read_text(), "new\n")
 
+    def test_so_it_does_if_it_has_only_emptied_that(self):
+        shell("mkdir out; echo old > out/frame", self.a)
+        self.job("mkdir new; echo new > new/frame; rm out/*; mv -T new out", "--output", "out/frame")
+        self.assertEqual((self.b / "out/frame").read_text(), "new\n")
+
+    def test_a_declared_databases_journal_changes_only_with_it(self):
+        def query(name, statement):
+            return shell('sqlite3 "$1" "$2"', self.b, name, statement)
+
+        (self.a / "change.sql").write_text(
+            "pragma cache_size = 10; update t set v = hex(randomblob(100));\n"
+            "insert into t select hex(randomblob(300)) from generate_series(1, 300);\n"
+            "pragma wal_checkpoint; begin; update t set v = 'second' || v; commit;\n"
+            "begin; update t set v = 'third' || v;\n.shell sh pause\ncommit;\n")
+        for mode in ("delete", "wal"):
+            name = f"{mode}.db"
+            query(name, f"pragma journal_mode = {mode}; create table t(v); create index i on t(v);"
+                  "insert into t select 'old' || value from generate_series(1, 300)")
+            (self.a / "pause").write_text(f"touch {mode}.midway; sleep 600")
+            command = f"sqlite3 {name} < change.sql"
+            job = self.cluster.text("submit", "--cwd", self.name, "--output", name, "--", "sh", "-c", command)
+            eventually((self.b / f"{mode}.midway").exists)
+            self.cluster.run("kill", job)
+            self.cluster.run("wait", job, status=None)
+            check = "pragma integrity_check; select count(*), sum(v like 'old%') from t"
+            self.assertEqual(query(name, check), "ok\n300|300\n", mode)
+            (self.a / "pause").write_text("")
+            self.job(command, "--output", name)
+            self.assertEqual(query(name, check), "ok\n600|0\n", mode)
+
 
 class FaultsTest(MountTest):
     shape = {"workstations": 2, "processors": 1}

@@ -1,12 +1,16 @@
 #include "mount/drafts/declared_outputs.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "protocol/outage.h"
 
 namespace wick::mount {
 namespace {
+
+// SQLite applies these files to the database that they lie beside, so they must change when it does.
+constexpr std::array kEndings = {"", "-journal", "-wal"};
 
 bool is_within(std::string_view path, std::string_view top) {
   return path.starts_with(top) && (path.size() == top.size() || path[top.size()] == '/');
@@ -16,7 +20,10 @@ bool is_within(std::string_view path, std::string_view top) {
 
 void DeclaredOutputs::declare(std::span<const std::string> paths) {
   for (const std::string& path : paths) {
-    if (paths_.insert(path).second) paths_by_name_[path.substr(path.rfind('/') + 1)].push_back(path);
+    for (const char* ending : kEndings) {
+      const std::string whole = path + ending;
+      if (paths_.insert(whole).second) paths_by_name_[whole.substr(whole.rfind('/') + 1)].push_back(whole);
+    }
   }
 }
 

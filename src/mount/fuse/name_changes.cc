@@ -169,11 +169,14 @@ Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
   return {};
 }
 
+// A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are removed now.
+Result<void> remove_hidden_at(Tree& tree, const Place& place, const LockedInodes& there) {
+  if (!tree.outputs.hides(*place.parent, place.name) && !WICK_TRY(has_only_hidden_entries(tree, there))) return {};
+  return tree.outputs.remove_hidden(place.path());
+}
+
 Result<void> rename_entry(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
                           std::optional<uint64_t> if_version) {
-  // A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are
-  // removed now.
-  if (tree.outputs.hides(*to.parent, to.name)) WICK_TRY(tree.outputs.remove_hidden(to.path()));
   Result<Entry> moved = tree.committer.rename(from.target(), to.target(), {.if_version = if_version});
   if (!moved && moved.error().code == Code::version_conflict && if_version == 0) return fail(Code::exists);
   const Entry entry = WICK_TRY(std::move(moved));
@@ -360,6 +363,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     const bool moves_alone = source.draft && (declared || moves_without_entry(*source.draft, replaces));
     // The servers' outdated version of the source must not take a good file's place.
     if (source.draft && !moves_alone && replaces) WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
+    if (!moves_alone) WICK_TRY(remove_hidden_at(tree, to, replaced));
     if (moves_alone) {
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
     } else if (replaced.has_links() && flags == 0) {
