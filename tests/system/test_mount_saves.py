@@ -102,6 +102,12 @@ class SavesTest(MountTest):
                 change(self.b / name, self.b / f"{name}.bak")
             check(name, f"{name}.bak")
 
+    def test_nor_does_an_output_with_the_backup_that_a_failed_job_made_of_it(self):
+        (self.a / "frame").write_text("old")
+        self.job("mv frame backup; exit 1", "--output", "frame", status=1)
+        self.assertEqual([(self.b / name).read_text() for name in ("frame", "backup")], ["old"] * 2)
+        self.assertFalse((self.b / "frame").samefile(self.b / "backup"))
+
     def test_a_rival_creator_writes_the_file_that_is_there_and_leaves_it_locked(self):
         with open(self.a / "lock", "w") as rival, open(self.b / "lock", "w") as holder:
             fcntl.flock(holder, fcntl.LOCK_EX)

@@ -44,10 +44,11 @@ std::unexpected<Error> changed_elsewhere() {
 
 NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   const Writing& writing = *inode.writing;
+  const uint64_t serial = writing.own_serial.value_or(inode.serial);
   NameOptions options = {.mode = inode.entry.mode,
                          .modified = inode.entry.modified,
                          .reservation = writing.reservation.get(),
-                         .serial = inode.serial,
+                         .serial = serial,
                          .links = inode.entry.links,
                          .changed = inode.entry.changed,
                          .outgrows = writing.interim_version};
@@ -60,7 +61,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   const bool is_saved = inode.entry.version != 0;
   if (is_saved && inode.entry.serial != 0) options.serial = inode.entry.serial;
   options.rewrite = {.base = is_saved ? inode.entry.capability.object : 0,
-                     .new_serial = is_saved ? Inodes::new_serial(loop) : inode.serial,
+                     .new_serial = is_saved ? Inodes::new_serial(loop) : serial,
                      .keeps_mode = is_saved && !inode.mode_set,
                      .yields = yields && options.if_version && !writing.reservation};
   return options;
