@@ -39,6 +39,8 @@ struct Rewrite {
   uint64_t new_serial = 0;  // For when there is no file to take the serial from.
   bool keeps_mode = false;  // The mode is kept too, if the file has the serial that the options give.
   bool yields = false;      // It loses the race to another's pending version that depends on the present one.
+  // As a pending version, it is named before another's change that would add to the present one or move it.
+  bool goes_first = false;
 };
 
 struct NameOptions {

@@ -133,14 +133,17 @@ class OneDraftTest(MountTest):
         self.assertEqual((self.b / "f").read_text(), "one two")
 
     def test_an_edit_is_refused_at_its_last_close_although_an_earlier_one_succeeded(self):
-        (self.a / "f").write_text("old")
-        file = os.open(self.a / "f", os.O_RDWR)
-        os.write(file, b"a")
-        os.close(os.dup(file))
-        append(self.b / "f", "b")
-        with failing_with(self, errno.ESTALE):
-            os.close(file)
-        self.assertEqual((self.b / "f").read_text(), "oldb")
+        for way, later, text in (("a", b"x", "aldb"), ("w", b"", "b")):
+            (self.a / "f").write_text("old")
+            file = os.open(self.a / "f", os.O_RDWR)
+            os.write(file, b"a")
+            os.close(os.dup(file))
+            with open(self.b / "f", way) as other:
+                other.write("b")
+            os.write(file, later)
+            with failing_with(self, errno.ESTALE):
+                os.close(file)
+            self.assertEqual((self.b / "f").read_text(), text)
 
     def test_a_rename_before_the_close_never_shows_the_temporary_names_old_version(self):
         for left, flags, text in (("", os.O_TRUNC, "old"), ("", 0, "old"), ("stale", os.O_TRUNC, "old"),

@@ -158,6 +158,26 @@ class SavesTest(MountTest):
         os.close(first)
         self.assertEqual((self.b / "f").read_text(), "a.")
 
+    def test_an_edit_that_was_closed_while_a_child_keeps_it_open_goes_before_later_changes(self):
+        # The top-level directories are in different groups.
+        far = [f"../{self._testMethodName}-{number}" for number in range(2)]
+        shell('mkdir "$@"', self.a, *far)
+        changes = [("printf + >> f", "f", "new+"), ("mv f moved", "moved", "new"), ("ln f twin", "twin", "new"),
+                   *((f"mv f {folder}", f"{folder}/f", "new") for folder in far)]
+        for change, name, text in changes:
+            for closes_again in (False, True):
+                shell(f"rm -f f {name}; printf old > f", self.a)
+                file = os.open(self.a / "f", os.O_RDWR)
+                with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file]):
+                    os.write(file, b"new")
+                    os.close(os.dup(file) if closes_again else file)
+                    self.assertEqual((self.b / "f").read_text(), "old")
+                    shell(change, self.b)
+                    if closes_again:
+                        os.close(file)
+                self.assertEqual([(top / name).read_text() for top in (self.a, self.b)], [text] * 2, change)
+                self.assertEqual((self.b / "f").exists(), not change.startswith("mv"))
+
     def test_appends_through_descriptors_that_also_read_stay_whole(self):
         done = threading.Event()
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/names/name_calls.h"
+#include "protocol/claim.wick.h"
 #include "protocol/safety_times.h"
 
 namespace wick {
@@ -45,6 +46,7 @@ Result<Entry> PendingVersion::send(const NameChange& change, proto::NameEdit edi
 Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options) {
   if (!claim_) {
     claim_ = std::make_unique<Claim>(client_, Claim::Handlers{[this](const proto::RecallRequest&) {
+                                       safe_until_ = {};
                                        if (on_recall_) on_recall_();
                                        return Claim::answer(proto::RecallReply::KEPT);
                                      }});
@@ -69,6 +71,15 @@ Result<std::optional<Entry>> PendingVersion::named_by_servers() {
   Result<Entry> current = Names(client_).lookup({directory_, {name_}});
   if (!current && current.error().code != Code::not_found) return fail(current.error());
   return current && is_ours(*current) ? std::optional(*std::move(current)) : std::nullopt;
+}
+
+Result<bool> PendingVersion::has_gone_first() {
+  if (!claim_ || !saved_ || !saved_with_.rewrite || !saved_with_.rewrite->goes_first) return false;
+  proto::ClaimIds request;
+  request.add_ids(claim_->id());
+  const proto::Confirmation reply = WICK_TRY(
+      proto::ClaimsStub(client_.session.kernel()).confirm({directory_.port}, request, {client_.deadline()}));
+  return !reply.lost().empty();
 }
 
 // Finds out what became of the version after its claim ended. The name may have changed since, and naming the

@@ -38,6 +38,8 @@ class PendingVersion {
   Result<void> withdraw();
   // The name's entry, if the servers have made it from what was last saved. Asks only if they have had time.
   Result<std::optional<Entry>> named_by_servers();
+  // For one that `goes_first`: whether the servers have dealt with it, so that `publish` only tells its fate.
+  Result<bool> has_gone_first();
 
  private:
   Result<Entry> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk);
@@ -53,7 +55,7 @@ class PendingVersion {
   bool lapses_ = false;
   std::optional<Entry> saved_;
   NameOptions saved_with_;
-  Instant safe_until_ = {};  // The servers do not name the version before this time.
+  Instant safe_until_ = {};  // The servers do not name the version before this time or a recall.
   google::protobuf::RepeatedField<uint64_t> saved_under_;  // The locks that were in use.
   std::unique_ptr<Claim> claim_;  // From the first save until it is published or withdrawn.
 };

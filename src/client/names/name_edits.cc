@@ -52,6 +52,7 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     rewrite.set_new_serial(options.rewrite->new_serial);
     rewrite.set_keeps_mode(options.rewrite->keeps_mode);
     rewrite.set_yields(options.rewrite->yields);
+    rewrite.set_goes_first(options.rewrite->goes_first);
   }
   std::visit(ActionWriter{edit, bulk}, change.action);
 }

@@ -309,8 +309,10 @@ Result<void> Drafts::save_closed(Inode& inode) {
   writing.heed_lost_lock();
   if (writing.writers.is_log() || !writing.draft || writing.lost_lock) return finish(inode);
   // Only a close can tell the writer that the name has changed, or a lock been lost, since an earlier one.
-  if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending))
+  if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending)) {
+    if (writing.pending_version->has_gone_first().value_or(false)) return finish(inode);
     writing.become(DraftState::changed);
+  }
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
   Result<void> saved = publisher_.save_as_pending(
       inode, [this, file = inode.weak_from_this()] { recalled(file); }, behind_ != nullptr);

@@ -171,8 +171,11 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   for (Race race(client_);;) {
     const Upload upload = WICK_TRY(writing.draft->upload());
     stamp(inode, committer_.wall_time());
-    Result<File> saved =
-        writing.pending_version->save(upload, options_for(client_.session.loop(), inode, true));
+    NameOptions options = options_for(client_.session.loop(), inode, true);
+    // Appends and edits under range locks are merged instead, and an isolated job fails if its edit is refused.
+    if (options.rewrite && options.rewrite->yields && !isolated)
+      options.rewrite->goes_first = writing.origin == Origin::edited && !writing.edits && inode.entry.size > 0;
+    Result<File> saved = writing.pending_version->save(upload, options);
     if (saved) {
       writing.draft->saved_as(*saved);
       writing.become(DraftState::pending);

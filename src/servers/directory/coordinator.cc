@@ -2,6 +2,7 @@
 
 #include "client/claims/claimant.h"
 #include "replica/leases/lease_table.h"
+#include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -82,6 +83,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
       parts.push_back(index);
     } else {
       WICK_TRY(names_.recalls().make_way(plan.steps[index]));
+      WICK_TRY(name_closed_edits(names_, plan.steps[index]));
     }
   }
 

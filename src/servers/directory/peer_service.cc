@@ -1,6 +1,7 @@
 #include "servers/directory/peer_service.h"
 
 #include "servers/directory/ancestry.h"
+#include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -17,6 +18,7 @@ Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::Pr
   // Claims are recalled first only for a step that removes a directory. Any other step would wait for a
   // claim, but this one would be refused.
   if (request.part().step().has_retire()) WICK_TRY(names_.recalls().make_way(request.part().step()));
+  WICK_TRY(name_closed_edits(names_, request.part().step()));
   stored::DirectoryCommand command;
   *command.mutable_prepare()->mutable_part() = request.part();
   if (request.origin().has_fence()) *command.mutable_prepare()->mutable_fence() = request.origin().fence();

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "servers/directory/keys.h"
+#include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
 
@@ -119,6 +120,8 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   if (step.put().has_pending() && !has_claim(step, step.put().pending(), stored::Claim::PENDING_VERSION))
     return fail(Code::not_found, "the version is not pending any more");
   WICK_TRY(check_condition(step, subject.entry));
+  // One may have been saved since the others were named.
+  if (!closed_edits_before(names_.claims(), step).empty()) return held_up();
 
   if (step.has_put()) return check_put(step, subject);
   if (claims_name(step)) {
