@@ -53,6 +53,8 @@ struct NameOptions {
   // The time of a change that a program was told had succeeded before it was sent. The servers ignore a time
   // that is far from their own.
   std::optional<int64_t> changed = std::nullopt;
+  // Unless it is 0, the name must have some version of the file with this serial, and that no other name.
+  uint64_t if_serial = 0;
 
   // The rest are for saves and links.
   bool unfinished = false;  // It goes only into the name's history, and the name stays as it is.

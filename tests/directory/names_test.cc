@@ -43,6 +43,17 @@ TEST(Names, AConditionalChangeNeedsThePresentVersion) {
   });
 }
 
+TEST(Names, AChangeCanNeedTheSameFileAtAnyVersion) {
+  with_names([](SimCluster&, NameSpace& names) {
+    EXPECT_OK(names.put("/x", "1", {.serial = 7}));
+    EXPECT_OK(names.put("/x", "2", {.serial = 7}));
+    EXPECT_OK(names.set_attributes(names.at("/x"), {.mode = 0600, .if_serial = 7}));
+    EXPECT_OK(names.put("/x", "3", {.serial = 8}));
+    EXPECT_CODE(names.set_attributes(names.at("/x"), {.mode = 0777, .if_serial = 7}), Code::version_conflict);
+    EXPECT_EQ(names.get("/x").mode, 0600);
+  });
+}
+
 TEST(Names, TheTopLevelsSpreadAndDeeperOnesStay) {
   with_names([](SimCluster&, NameSpace& names) {
     std::set<GroupId> groups;

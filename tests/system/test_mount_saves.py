@@ -6,6 +6,7 @@ import mmap
 import os
 import stat
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -162,8 +163,9 @@ class SavesTest(MountTest):
         # The top-level directories are in different groups.
         far = [f"../{self._testMethodName}-{number}" for number in range(2)]
         shell('mkdir "$@"', self.a, *far)
-        changes = [("printf + >> f", "f", "new+"), ("mv f moved", "moved", "new"), ("ln f twin", "twin", "new"),
-                   *((f"mv f {folder}", f"{folder}/f", "new") for folder in far)]
+        changes = [("printf + >> f", "f", "new+"), ("mv f moved", "moved", "new"),
+                   ("ln f twin", "twin", "new")]
+        changes += [(f"mv f {folder}", f"{folder}/f", "new") for folder in far]
         for change, name, text in changes:
             for closes_again in (False, True):
                 shell(f"rm -f f {name}; printf old > f", self.a)
@@ -246,7 +248,7 @@ class SavesTest(MountTest):
             (self.a / way).touch()
             with subprocess.Popen([self.cluster.scratch / "bursts", self.a / way, way]) as writer:
                 try:
-                    # Each burst is two pages of lines, and the writer is never far ahead of what is published.
+                    # Each burst is two pages, and the writer is never far ahead of what is published.
                     seen = 0
                     while seen < 12 * 8192:
                         written = (self.a / way).stat().st_size
@@ -280,6 +282,32 @@ class SavesTest(MountTest):
                 os.pwrite(second.fileno(), b"BBBB", 4)
             os.pwrite(first.fileno(), b"AAAA", 0)
         self.assertEqual((self.b / "f").read_text(), "AAAABBBB")
+
+    def test_a_writer_that_truncates_it_later_replaces_again(self):
+        (self.a / "f").write_text("..")
+        with open(self.a / "f", "r+b", buffering=0) as first:
+            fcntl.lockf(first, fcntl.LOCK_EX)
+            first.write(b"a")
+            fcntl.lockf(first, fcntl.LOCK_UN)
+            with open(self.a / "f", "wb", buffering=0) as later:
+                later.write(b"one ")
+                os.fsync(later.fileno())
+                (self.b / "f").write_text("other")
+                later.write(b"two")
+        self.assertEqual((self.b / "f").read_text(), "one two")
+
+    def test_another_program_that_renames_a_file_does_not_publish_half_an_edit(self):
+        program = ("import os, sys; file = os.open('take', os.O_RDWR); os.write(file, b'ED')\n"
+                   "print(flush=True); input(); os.write(file, b'IT'); os.close(file)")
+        for is_killed, text in ((False, "EDIT"), (True, "take")):
+            shell("printf take > take; printf best > best", self.a)
+            with subprocess.Popen([sys.executable, "-c", program], cwd=self.a, stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE) as editor:
+                editor.stdout.readline()
+                shell("mv take best", self.a)
+                self.assertEqual((self.b / "best").read_text(), "take")
+                editor.kill() if is_killed else editor.communicate(b"\n")
+            self.assertEqual((os.listdir(self.b), (self.b / "best").read_text()), (["best"], text))
 
     def test_a_file_that_becomes_standard_error_after_its_first_write_is_a_log(self):
         shell("bash -c 'exec > log; echo header; exec 2>&1; echo trouble >&2; kill -9 $$' || true", self.a)
@@ -323,7 +351,12 @@ class SavesTest(MountTest):
                  "out/deep/frame")
         self.assertEqual((self.b / "out/deep/frame").read_text(), "new\n")
 
-    def test_so_it_does_if_it_has_only_emptied_that(self):
+    def test_an_outputs_directory_that_is_made_again_has_the_new_mode(self):
+        shell("mkdir -m 755 out; echo old > out/frame", self.a)
+        self.job("umask 077; rm -rf out; mkdir out; echo new > out/frame", "--output", "out/frame")
+        self.assertEqual(mode_of(self.b / "out"), 0o700)
+
+    def test_a_job_replaces_an_outputs_directory_that_it_has_only_emptied(self):
         shell("mkdir out; echo old > out/frame", self.a)
         self.job("mkdir new; echo new > new/frame; rm out/*; mv -T new out", "--output", "out/frame")
         self.assertEqual((self.b / "out/frame").read_text(), "new\n")
@@ -376,6 +409,24 @@ class FaultsTest(MountTest):
             finally:
                 writer.kill()
         self.assertEqual(mode_of(self.a / "status"), 0o604)
+
+    def test_such_a_chmod_never_reaches_a_file_that_has_taken_the_name(self):
+        self.cluster.run("fault", "net", "--delay", "2ms")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        with ThreadPoolExecutor(1) as pool:
+            for turn in range(30):
+                name = f"status{turn}"
+                shell("touch $1 $1.next; chmod 644 $1.next", self.b, name)
+                with open(self.a / name) as file:
+                    (self.b / name).write_text("busy")
+                    chmod = pool.submit(os.fchmod, file.fileno(), 0o600)
+                    # Over the turns, the rename falls before each of the chmod's tries.
+                    until = time.monotonic() + turn * 0.005
+                    while time.monotonic() < until:
+                        (self.b / name).write_text("busy")
+                    os.rename(self.b / f"{name}.next", self.b / name)
+                    chmod.exception()
+                self.assertEqual(mode_of(self.b / name), 0o644)
 
     def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")

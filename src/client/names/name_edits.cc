@@ -37,6 +37,7 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
   const NameOptions& options = change.options;
   edit.set_name(change.name);
   if (options.if_version) edit.set_if_version(*options.if_version);
+  edit.set_if_serial(options.if_serial);
   if (options.mode) edit.set_mode(*options.mode);
   if (options.modified) edit.set_modified(*options.modified);
   if (options.reservation != nullptr) edit.set_reservation(options.reservation->token());

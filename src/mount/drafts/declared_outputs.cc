@@ -44,7 +44,8 @@ Result<void> DeclaredOutputs::recognise(const Place& place) {
 }
 
 Result<void> DeclaredOutputs::recognise_hidden() {
-  for (const auto hidden = hidden_; const Place& place : hidden | std::views::values) WICK_TRY(recognise(place));
+  for (const auto hidden = hidden_; const Place& place : hidden | std::views::values)
+    WICK_TRY(recognise(place));
   return {};
 }
 

@@ -172,14 +172,7 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
   Draft* draft = WICK_TRY(begin_change(inode));
-  if (size == 0) {
-    writing.origin = Origin::truncated;
-    writing.has_saved_bytes = false;
-    writing.undecided = false;
-    writing.emptied_by = handle;
-  } else {
-    writing.changed_in_place(handle);
-  }
+  size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.edits.reset();
   return end_change(inode, draft->truncate(size));

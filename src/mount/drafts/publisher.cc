@@ -172,9 +172,11 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
     const Upload upload = WICK_TRY(writing.draft->upload());
     stamp(inode, committer_.wall_time());
     NameOptions options = options_for(client_.session.loop(), inode, true);
-    // Appends and edits under range locks are merged instead, and an isolated job fails if its edit is refused.
+    // Appends and edits under range locks are merged instead, and an isolated job fails if its edit is
+    // refused.
     if (options.rewrite && options.rewrite->yields && !isolated)
-      options.rewrite->goes_first = writing.origin == Origin::edited && !writing.edits && inode.entry.size > 0;
+      options.rewrite->goes_first =
+          writing.origin == Origin::edited && !writing.edits && inode.entry.size > 0;
     Result<File> saved = writing.pending_version->save(upload, options);
     if (saved) {
       writing.draft->saved_as(*saved);
@@ -464,11 +466,12 @@ Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) 
     const std::optional<Entry> current = WICK_TRY(committer_.current(target));
     if (!is_version_of(current, inode.entry)) return set_attributes_if_renamed(inode, parent, options);
     if (current->links > 1) return changed_elsewhere();
-    if (!options.if_version) return fail(Code::timeout, "other machines kept changing it");
+    if (tries > kMostConditionalTries) return fail(Code::timeout, "other machines kept changing it");
     // A file that is rewritten faster than it can be looked up is changed at whatever version it has.
-    const bool is_last = tries == kMostConditionalTries;
-    is_current = is_current && !is_last && same_file(current, inode.entry);
-    options.if_version = is_last ? std::nullopt : std::optional(current->version);
+    const bool at_any_version = tries == kMostConditionalTries && current->serial != 0;
+    is_current = is_current && !at_any_version && same_file(current, inode.entry);
+    options.if_version = at_any_version ? std::nullopt : std::optional(current->version);
+    options.if_serial = at_any_version ? current->serial : 0;
   }
   return {};
 }

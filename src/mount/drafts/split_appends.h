@@ -1,8 +1,8 @@
 // Keeps an append whole that Linux sends as two writes.
 //
-// A write through Linux's pages is cut at the end of its first page, unless Linux has that page. If a save came
-// between the halves, another machine's line would go there. So an append that ends with its first page keeps
-// the inode's turn and hands it to the next write, and whoever else wants the turn comes after both.
+// A write through Linux's pages is cut at the end of its first page, unless Linux has that page. If a save
+// came between the halves, another machine's line would go there. So an append that ends with its first page
+// keeps the inode's turn and hands it to the next write, and whoever else wants the turn comes after both.
 #pragma once
 
 #include <map>

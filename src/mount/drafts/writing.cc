@@ -11,11 +11,20 @@ void Writing::become(DraftState next) {
   WICK_CHECK(!is(DraftState::saved) || (!reservation && !pending_version && !hides_entry));
 }
 
+void Writing::emptied(uint64_t handle) {
+  origin = Origin::truncated;
+  has_saved_bytes = false;
+  undecided = false;
+  emptied_by = handle;
+  if (handle != 0) first_unshared = std::min(first_unshared, handle);
+}
+
 void Writing::changed_in_place(uint64_t handle) {
   if (origin == Origin::truncated) return;
-  shared_by_locks |= edits.has_value();
+  if (edits) first_unshared = UINT64_MAX;
   const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by);
-  origin = has_truncated && !shared_by_locks && origin != Origin::merged ? Origin::truncated : Origin::edited;
+  origin = has_truncated && handle >= first_unshared && origin != Origin::merged ? Origin::truncated
+                                                                                 : Origin::edited;
 }
 
 void Writing::withdraw_pending() {
@@ -41,7 +50,7 @@ void Writing::start_from(uint64_t size) {
   edits.reset();
   has_saved_bytes = true;
   origin = Origin::appended;
-  shared_by_locks = true;
+  first_unshared = UINT64_MAX;
   appended_from = size;
   interim_version = 0;
 }

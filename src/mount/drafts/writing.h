@@ -55,7 +55,9 @@ struct Writing {
     return origin == Origin::truncated || (origin != Origin::merged && appended_from == 0);
   }
 
-  // For any change but an append.
+  // For a truncation to no bytes.
+  void emptied(uint64_t handle);
+  // For any other change but an append.
   void changed_in_place(uint64_t handle);
   // Checks that the change is allowed, and the invariants of the new state.
   void become(DraftState next);
@@ -87,7 +89,7 @@ struct Writing {
   Writers writers;
   bool was_log = false;    // Whether it was a log when it was queued.
   bool undecided = false;  // Linux did not tell how its writer ended, so the job's outcome decides.
-  bool save_due = false;  // It is a log, and a thread is on its way to publish it.
+  bool save_due = false;   // It is a log, and a thread is on its way to publish it.
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
   std::shared_ptr<Draft> draft;
@@ -96,7 +98,9 @@ struct Writing {
   std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
 
   Origin origin = Origin::appended;  // Each save starts it afresh, unless it is `merged`.
-  bool shared_by_locks = false;      // Other machines' writes are to be kept, whoever has truncated it.
+  // Locks have shared it with other machines since the handles below this one were opened. So those machines'
+  // writes are kept, even if one of those handles once truncated it.
+  uint64_t first_unshared = 0;
   uint64_t emptied_by = 0;        // The handle that truncated it, whose edits go on replacing other versions.
   uint64_t appended_from;         // The size when it was last published, while `only_appended`.
   uint64_t interim_version = 0;   // The version that was last published of a growing log.

@@ -142,6 +142,15 @@ bool moves_without_entry(const Inode& draft, bool replaces) {
   return !writing.writers.is_log() && writing.is_all_new() && (replaces || writing.appended_from == 0);
 }
 
+// A writer that renames its own file over another, or has `mv` do so, says that it is ready. Anybody else
+// means the file that was last saved, and knows nothing of the edit.
+bool is_moved_under_editor(const Tree& tree, const Request& request, const Inode& draft) {
+  const Writing& writing = *draft.writing;
+  if (request.thread() == 0 || writing.close_covered || writing.writers.is_log()) return false;
+  const pid_t mover = tree.processes.process_of(request.thread());
+  return !writing.writers.includes(mover) && !writing.writers.includes(tree.processes.parent_of(mover));
+}
+
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
 Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
                           bool replace) {
@@ -171,9 +180,11 @@ Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
   return {};
 }
 
-// A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are removed now.
+// A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are removed
+// now.
 Result<void> remove_hidden_at(Tree& tree, const Place& place, const LockedInodes& there) {
-  if (!tree.outputs.hides(*place.parent, place.name) && !WICK_TRY(has_only_hidden_entries(tree, there))) return {};
+  if (!tree.outputs.hides(*place.parent, place.name) && !WICK_TRY(has_only_hidden_entries(tree, there)))
+    return {};
   return tree.outputs.remove_hidden(place.path());
 }
 
@@ -256,8 +267,10 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
     tree.drafts.wait_for_releases();
     if (tree.outputs.hides(*place.parent, place.name)) {
       // The job has removed the directory of its outputs, and now makes it again.
-      const std::optional<Entry> old = WICK_TRY(tree.committer.current(place.target()));
+      std::optional<Entry> old = WICK_TRY(tree.committer.current(place.target()));
       if (old && old->kind != EntryKind::directory) return fail(Code::exists);
+      if (old && old->mode != mode)
+        old = WICK_TRY(tree.committer.change(place.target(), NameChange::SetAttributes{}, {.mode = mode}));
       tree.outputs.show(place);
       if (old) return tree.inodes.add(place.parent, *old);
     }
@@ -364,7 +377,8 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     const bool replaces = flags == 0 && !replaced.inodes.empty();
     const bool moves_alone = source.draft && (declared || moves_without_entry(*source.draft, replaces));
     // The servers' outdated version of the source must not take a good file's place.
-    if (source.draft && !moves_alone && replaces) WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
+    if (source.draft && !moves_alone && replaces && !is_moved_under_editor(tree, request, *source.draft))
+      WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
     if (!moves_alone) WICK_TRY(remove_hidden_at(tree, to, replaced));
     if (moves_alone) {
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));

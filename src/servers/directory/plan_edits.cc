@@ -148,6 +148,7 @@ Step& Planner::add_step(const NameEdit& edit) {
   step.set_generation(call_.generation);
   step.set_name(edit.name());
   if (edit.has_if_version()) step.set_if_version(edit.if_version());
+  step.set_if_serial(edit.if_serial());
   return step;
 }
 

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "servers/directory/keys.h"
 #include "servers/directory/claims/closed_edits.h"
+#include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
 
@@ -18,6 +18,8 @@ std::unexpected<Error> already_exists(std::string_view name) {
 }
 
 Result<void> check_condition(const Step& step, const std::optional<stored::Entry>& entry) {
+  if (step.if_serial() != 0 && (!entry || entry->serial() != step.if_serial() || entry->links() > 1))
+    return fail(Code::version_conflict, quoted_name(step.name()) + " stands for another file");
   const uint64_t version = entry ? entry->version() : 0;
   if (!step.has_if_version() || step.if_version() == version) return {};
   const uint64_t base = step.put().rewrite().base();

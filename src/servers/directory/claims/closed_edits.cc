@@ -18,7 +18,8 @@ std::vector<uint64_t> closed_edits_before(const ClaimTable& claims, const stored
   std::vector<uint64_t> ids;
   if (step.name().empty() || !builds_on_entry(step)) return ids;
   for (const stored::Claim* claim : claims.in_directory(step.object(), step.name())) {
-    if (claim->pending().put().rewrite().goes_first() && !claim->lapsed() && claim->claimant() != step.claimant())
+    if (claim->pending().put().rewrite().goes_first() && !claim->lapsed() &&
+        claim->claimant() != step.claimant())
       ids.push_back(claim->id());
   }
   return ids;
