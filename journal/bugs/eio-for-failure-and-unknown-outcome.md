@@ -6,9 +6,13 @@
 
 **Cause.** Every failure to reach the servers maps to one number.
 
-**Open.** No fix was tried. Most such calls fail in the lookup before the change, so every read in an outage would need
-another number too. The manual of 0.1.0 promises `EIO` there, and the fault checks accept nothing else. Taking `EIO` as
-"may have happened" is always safe.
+**Open.** `ETIMEDOUT` for `timeout` and `unavailable` was tried, and undone. It mends the expected failure, but fails
+`test_a_cut_off_mount_fails_by_its_deadline_and_heals`. That test holds the mount to the manual of 0.1.0, which promises `EIO`
+for every call in an outage, so a program that tries again on `EIO` would now stop.
+
+No narrower change helps. Most changes fail in Linux's lookup before them, which does not say what call it serves, so `mkdir`
+cannot get a number without `stat`. The fault checks accept only `EIO` from changes too. A new number for the unknown outcome
+instead would make today's programs take it for a definite failure. Taking `EIO` as "may have happened" is always safe.
 
 **Cost.** None.
 

@@ -15,3 +15,4 @@ still stands is the creator's only condition.
 
 **Test.** `tests/system/test_mount_saves.py`, and `tests/system/test_mount_behind.py` for claims. A test there made a
 close fail by means of this bug. It now puts a directory at the name, and asserts the same.
+`tests/system/test_mount_claimed_names.py` has a `put` beside a job's exclusive file.

@@ -54,6 +54,17 @@ class ClaimedNamesTest(MountTest):
         # No job can claim the directory while another machine is creating a file in it.
         self.addCleanup(os.close, os.open(self.a / "open", os.O_WRONLY | os.O_CREAT | os.O_EXCL))
 
+    def test_a_put_beside_a_jobs_exclusive_file_fails_neither(self) -> None:
+        job = Job(self, "file = open('f', 'xb', 0); file.write(b'mine'); pause('opened'); file.close()")
+        job.run_until("opened")
+        self.cluster.run("put", "-", f"{self.name}/f", input=b"theirs")
+        self.assertEqual((self.b / "f").read_text(), "theirs")
+        self.assertRaises(FileExistsError, open, self.b / "f", "x")
+        self.assertEqual(job.finish(), (0, ""))
+        self.assertEqual((self.b / "f").read_text(), "mine")
+        past = self.cluster.json("history", f"{self.name}/f")
+        self.assertIn(len("theirs"), [version["size"] for version in past])
+
     def test_another_machine_sees_each_close_and_rename_at_once(self):
         (self.a / "old").write_text("0")
         job = Job(self, """write("new", "1"); pause("a"); write("old", "2"); pause("b")

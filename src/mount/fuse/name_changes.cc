@@ -42,7 +42,7 @@ Result<void> change_names(Tree& tree, Request& request, const Place& first, cons
 // `make` gives the new name's inode.
 template <typename Make>
 Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make make) {
-  if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request);
+  if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request, place);
   return change_names(tree, request, place, place, [&]() -> Result<bool> {
     const InodeRef inode = WICK_TRY(make());
     tree.kernel_cache.changed(place.parent, place.name);
@@ -226,7 +226,7 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal,
 // Linux moves a name's timeout along with it, to where no lease covers it. ESTALE makes it look the name up
 // again first, which is the chance to take that timeout away.
 bool must_look_up_again(Tree& tree, const Request& request, const Place& from, const Place& to) {
-  if (tree.retries.is_retry(request) || !tree.kernel_cache.holds(*from.parent, from.name)) return false;
+  if (!tree.kernel_cache.holds(*from.parent, from.name)) return false;
   // A claim covers the new name as well as a lease would.
   const ClaimedRef own = tree.claimed.find_open(to.parent->entry.capability);
   if (own && tree.claimed.fresh_until(*own) >= from.parent->directory->cached_names.at(from.name).until) {
@@ -240,11 +240,19 @@ bool must_look_up_again(Tree& tree, const Request& request, const Place& from, c
   return true;
 }
 
+// A repeat that comes late has had the name with a timeout again, and cannot be sent back a second time.
+void outwait_new_timeout(Tree& tree, const Place& from) {
+  KernelCache& cache = tree.kernel_cache;
+  if (!cache.holds(*from.parent, from.name) || cache.expects_change(*from.parent, from.name, false)) return;
+  cache.expect_change(*from.parent, from.name);
+  tree.loop.sleep_until(from.parent->directory->cached_names.at(from.name).until);
+}
+
 // Removing a directory outdates the names that Linux has from it, which cannot be dropped while Linux holds
 // its lock for the removal. The lookup that follows ESTALE can drop them, which saves waiting for their
 // lease.
 bool must_clear_first(Tree& tree, const Request& request, const Place& place) {
-  if (tree.retries.is_retry(request)) return false;
+  if (tree.retries.is_retry(request, place)) return false;
   bool must = false;
   for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) {
     if (inode->directory && KernelCache::holds_any_until(*inode) > tree.loop.now())
@@ -258,7 +266,7 @@ bool must_clear_first(Tree& tree, const Request& request, const Place& place) {
 bool must_forget_absence(Tree& tree, const Request& request, const Place& place) {
   if (tree.claimed.find_open(place.parent->entry.capability)) return false;
   place.parent->directory->creating_until = tree.loop.now() + kChangingFor;
-  return !tree.retries.is_retry(request) && tree.kernel_cache.holds(*place.parent, place.name);
+  return !tree.retries.is_retry(request, place) && tree.kernel_cache.holds(*place.parent, place.name);
 }
 
 Result<void> make_directory(Tree& tree, Request& request, const Place& place, uint32_t mode) {
@@ -322,7 +330,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
   if (tree.walks.is_past_link(request.thread(), *place.parent)) return request.refuse(EPERM);
   if (removal == Removal::only_directory && must_clear_first(tree, request, place))
-    return tree.retries.ask_for(request);
+    return tree.retries.ask_for(request, place);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
     if (tree.behind.remove(place, removal)) {
@@ -341,9 +349,11 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
 
 Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
-  if (must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request);
+  const bool is_repeat = tree.retries.is_retry(request, from);
+  if (!is_repeat && must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request, from);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
+    if (is_repeat) outwait_new_timeout(tree, from);
     // Linux sends this for two paths to one directory, or if the name changed between its two lookups. It
     // must then forget what they found.
     if (directory_of(from).same_object(directory_of(to)) && from.name == to.name) {

@@ -205,7 +205,7 @@ Result<void> create_file(Tree& tree, Request& request, const Place& place, uint3
   if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
     return request.refuse(refusal);
   if ((flags & O_EXCL) != 0 && must_forget_absence(tree, request, place))
-    return tree.retries.ask_for(request);
+    return tree.retries.ask_for(request, place);
   const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, flags));
   tree.behind.expect_close(inode);
   struct {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
+#include <optional>
 
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
@@ -14,23 +15,26 @@ class Retries {
  public:
   Retries(Loop& loop, Duration timeout) : loop_(loop), timeout_(timeout) {}
 
-  // `file` is for a writer that is sent to look for the file's next inode.
-  Result<void> ask_for(Request& request, const Inode* file = nullptr) {
-    std::erase_if(due_, [&](const auto& item) {
-      return item.second.by + timeout_ < loop_.now() || (item.first == request.thread() && item.first != 0);
-    });
-    due_.emplace(request.thread(), Due{loop_.now() + timeout_, file != nullptr ? file->serial : 0,
-                                       file != nullptr ? file->entry.name : std::string()});
-    ++loop_.counter("mount_retries_total");
-    return request.refuse(ESTALE);
+  // For an open, which is sent to look for the file's next inode.
+  Result<void> ask_for(Request& request, const Inode* file) {
+    return ask(request, {.name = name_of(request, {file->parent, file->entry.name}), .serial = file->serial});
+  }
+  // For a change of a name.
+  Result<void> ask_for(Request& request, const Place& place) {
+    return ask(request, {.name = name_of(request, place)});
   }
 
   // Whether this is that one repeat. Ask once for each request.
-  // The repeat may never have come, so an open must also be of the same name.
-  bool is_retry(const Request& request, const Inode* file = nullptr) {
-    const auto due = due_.extract(request.thread());
-    return due && due.mapped().by >= loop_.now() &&
-           (file == nullptr || due.mapped().name == file->entry.name);
+  // The repeat may never have come, and a later open must not pass for it.
+  bool is_retry(const Request& request, const Inode* file) {
+    const std::optional<Due> due = take(request, {file->parent, file->entry.name});
+    return due && due->serial && due->by >= loop_.now();
+  }
+  // Linux may queue this repeat behind others' calls for any time. A later change that passes for it is only
+  // slower.
+  bool is_retry(const Request& request, const Place& place) {
+    const std::optional<Due> due = take(request, place);
+    return due && !due->serial;
   }
 
   // The lookups before a repeat may wait for the servers, and that time does not count.
@@ -46,11 +50,44 @@ class Retries {
   }
 
  private:
+  using Name = std::pair<uint64_t, std::string>;
   struct Due {
-    Instant by;
-    uint64_t serial = 0;
-    std::string name;
+    Name name;
+    std::optional<uint64_t> serial = std::nullopt;  // Only for an open.
+    Instant by = {};
   };
+
+  // Repeats that are long overdue are forgotten once there are this many.
+  static constexpr size_t kMany = 128;
+
+  // Threads that all show as 0 are told apart by directory too. Another's repeat may find a new one at its
+  // path.
+  static Name name_of(const Request& request, const Place& place) {
+    return {request.thread() == 0 && place.parent ? place.parent->entry.capability.object : 0, place.name};
+  }
+
+  Result<void> ask(Request& request, Due due) {
+    if (request.thread() != 0) due_.erase(request.thread());
+    if (due_.size() >= kMany)
+      std::erase_if(due_, [&](const auto& item) { return item.second.by + timeout_ < loop_.now(); });
+    due.by = loop_.now() + timeout_;
+    due_.emplace(request.thread(), std::move(due));
+    ++loop_.counter("mount_retries_total");
+    return request.refuse(ESTALE);
+  }
+
+  // Of several, the latest is the likeliest still to be coming.
+  std::optional<Due> take(const Request& request, const Place& place) {
+    const Name name = name_of(request, place);
+    const auto [first, last] = due_.equal_range(request.thread());
+    auto found = last;
+    for (auto each = first; each != last; ++each) {
+      if (each->second.name == name) found = each;
+    }
+    if (found != last) return std::move(due_.extract(found).mapped());
+    if (request.thread() != 0) due_.erase(first, last);
+    return std::nullopt;
+  }
 
   Loop& loop_;
   Duration timeout_;
