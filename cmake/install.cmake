@@ -40,7 +40,7 @@ install(PROGRAMS packaging/wick-sleep DESTINATION lib/systemd/system-sleep)
 install(FILES packaging/60-wick.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME wick)
 install(FILES ${CMAKE_BINARY_DIR}/wick.1.gz DESTINATION share/man/man1)
-install(FILES packaging/copyright DESTINATION share/doc/wick)
+install(FILES packaging/copyright CHANGELOG.md README.md DESTINATION share/doc/wick)
 install(DIRECTORY docs/ examples DESTINATION share/doc/wick USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

@@ -73,6 +73,10 @@ class Packages(unittest.TestCase):
         join = f"{become} wick join - --dir desk --no-start --address 127.0.0.1:17447"
         self.assertIn("desk is a workstation", self.as_root("sh", "-c", f'echo "$T" | {join}', T=ticket))
 
+    def test_the_manual_has_the_upgrade_steps_and_the_known_issues(self) -> None:
+        self.assertIn("Upgrading from", self.as_user("cat", "usr/share/doc/wick/CHANGELOG.md"))
+        self.assertIn("Known issues", self.as_user("cat", "usr/share/doc/wick/README.md"))
+
     def test_the_man_page_and_completion(self) -> None:
         page = self.as_user("man", "-l", "usr/share/man/man1/wick.1.gz")
         self.assertRegex(page, r"(?s)wick fault net.*--loss N\s+percent of packets")
