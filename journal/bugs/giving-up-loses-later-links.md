@@ -10,11 +10,23 @@ had gone back.
 
 **Fix.** A debt's index includes the numbers that its group [has skipped](giving-up-reuses-object-numbers.md).
 
-**Still open.** If it is the file's group that goes back, it can lose the count of a link from before the loss, while
-the link survives. That count was on the lost servers alone. `wick fsck` names such links, and the manual says to run it.
-Mending it would need every group to declare its links again while renames move them, which was not attempted.
+Earlier links were miscounted too. The file's group may forget a link, a removed name may come back, and a renamed one may end up in
+two groups with one reference between them. Now each group reports its skips when debts are called in, and a change in their total
+makes every older file *doubted*. Before a doubted file is reclaimed, all groups are searched for entries that name it, and the
+references of those that are found are added. So `wick fsck` no longer reports a doubted file's count.
 
-**Cost.** None.
+**Why it is safe.** The search can only spare a file. A leader applies its skip before it answers a call for debts, so no group that has
+gone back is missed. All groups note renames of the wanted files before any is read, prepared steps are read before live entries and
+those before history, and a change of leader fails the search. So an entry that exists throughout is found. A link that is made
+meanwhile restarts the file's grace, as before.
 
-**Test.** `test_later_links_between_groups_are_counted` in `tests/system/test_giving_up.py`. The one for earlier links is
-expected to fail.
+Having every group declare its links again was passed over. It cannot part two entries that share a reference without rewriting both.
+
+**Still open.** A file that was saved while the survivors of its group were behind is among the changes that are given up, but a link to
+it in another group stays. Reading it fails as for a destroyed file, and `wick fsck` names it. A link that is lost leaves its count, so
+that file stays until it is destroyed.
+
+**Cost.** After `--give-up-on`, reclaiming older files reads the whole name space, once or twice for up to 16,384 files.
+
+**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_giving_up.py`, where the open case is expected
+to fail.

@@ -86,14 +86,17 @@ class GoingBack(ClusterTest):
             self.assertGreater(number_of(join(4)), number_of(lost))
             system.save("/late", os.urandom(100_000))
 
-    def lose_some_links(self) -> Cluster:
+    def lose_some_links(self, files_too: bool = False) -> Cluster:
         """Every folder gets links to every other's file, and then some of the groups go back to before."""
         cluster = self.new_cluster().up(servers=4)
         with wick.connect(cluster.dir) as system:
             for folder in FOLDERS:
                 system.mkdir(folder)
+            if files_too:
+                cluster.run("node", "stop", "s2")
             files = {folder: system.save(f"{folder}/file", b"").capability for folder in FOLDERS}
-            cluster.run("node", "stop", "s2")
+            if not files_too:
+                cluster.run("node", "stop", "s2")
             for _, (one, other) in itertools.product(range(5), PAIRS):
                 system.link(f"{other}/link-{one[1:]}", files[one])
         # It has every debt paid that it comes across.
@@ -101,9 +104,12 @@ class GoingBack(ClusterTest):
         self.give_up(cluster, "s2", "s3")
         return cluster
 
-    @known_bug("after giving up on servers, a link can outlive the count that keeps its file")
     def test_earlier_links_between_groups_are_counted(self) -> None:
         self.assertNotIn("link-", self.lose_some_links().text("fsck", status=None))
+
+    @known_bug("after giving up on servers, a link can outlive a file that only they had a record of")
+    def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
+        self.assertNotIn("link-", self.lose_some_links(files_too=True).text("fsck", status=None))
 
     def test_later_links_between_groups_are_counted(self) -> None:
         cluster = self.lose_some_links()

@@ -2,6 +2,7 @@
 //
 // Keys, numbers big-endian. Values are messages of records.proto, or empty.
 //   n                      the last sequence number used (8)
+//   nd                     Doubt
 //   o FILE                 FileRecord
 //   p SERVER BLOB FILE     the server should hold the blob, for that file
 //   q INDEX FILE           the file lost its last reference at that log index
@@ -25,6 +26,7 @@
 namespace wick::files {
 
 inline constexpr std::string_view kSequenceKey = "n";
+inline constexpr std::string_view kDoubtKey = "nd";
 inline constexpr std::string_view kHorizonKeys = "t";
 inline constexpr std::string_view kRunKeys = "v";
 inline constexpr std::string_view kDeparturesKey = "vd";

@@ -1,6 +1,7 @@
 #include "servers/catalogue/catalogue_services.h"
 
 #include "client/leases/permits.h"
+#include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
@@ -133,14 +134,18 @@ Result<proto::Nothing> Ledger::pay(Call& /*call*/, const proto::Debts& request) 
   return commit_to_catalogue(group_, command);
 }
 
-Result<proto::Nothing> Ledger::collect(Call& /*call*/, const proto::Collection& request) {
+Result<proto::Collected> Ledger::collect(Call& /*call*/, const proto::Collection& request) {
   if (request.has_creditor()) {
     proto::CatalogueCommand command;
     command.set_call_in(request.creditor());
     WICK_TRY(commit_to_catalogue(group_, command));
   }
   WICK_TRY(debts_.pay());
-  return proto::Nothing();
+  return group_.query([](View& view) -> Result<proto::Collected> {
+    proto::Collected collected;
+    collected.set_skipped(skipped_numbers(view));
+    return collected;
+  });
 }
 
 Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::NewRun& request) {

@@ -47,7 +47,7 @@ class Ledger : public proto::LedgerService {
   Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
   Result<proto::FileDescription> claim(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> pay(Call& call, const proto::Debts& request) override;
-  Result<proto::Nothing> collect(Call& call, const proto::Collection& request) override;
+  Result<proto::Collected> collect(Call& call, const proto::Collection& request) override;
   Result<proto::Nothing> start_run(Call& call, const proto::NewRun& request) override;
   Result<proto::Nothing> drop_reference(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;

@@ -54,14 +54,18 @@ void erase_debts(Transaction& transaction, const proto::Debts& paid) {
   for (const auto& debt : paid.debts()) transaction.erase(debt_key(debt.index(), debt.file(), debt.number()));
 }
 
-Result<void> collect_debts(ServerContext& context, std::optional<GroupId> creditor) {
+Result<uint64_t> collect_debts(ServerContext& context, std::optional<GroupId> creditor) {
   proto::Collection request;
   if (creditor) request.set_creditor(*creditor);
-  return for_each_name_group(context, [&](GroupId group) -> Result<void> {
+  uint64_t skipped = 0;
+  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
     const Via via = context.to_group(group, context.loop().now() + kCollectionTime);
-    WICK_TRY(proto::LedgerStub(context.kernel()).collect(context.keys.server_pass(), request, via));
+    const proto::Collected collected =
+        WICK_TRY(proto::LedgerStub(context.kernel()).collect(context.keys.server_pass(), request, via));
+    skipped += collected.skipped();
     return {};
-  });
+  }));
+  return skipped;
 }
 
 Result<void> Debts::incur(Transaction& transaction, uint64_t file, uint64_t number, uint64_t planned_at) {

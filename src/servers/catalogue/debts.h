@@ -22,7 +22,8 @@ void note_calling_in(Transaction& transaction, GroupId creditor);
 void erase_debts(Transaction& transaction, const proto::Debts& paid);
 
 // Blocks until every debt from before now has been paid. With a creditor, that group calls its own in.
-Result<void> collect_debts(ServerContext& context, std::optional<GroupId> creditor);
+// Returns how many numbers the name groups have skipped between them.
+Result<uint64_t> collect_debts(ServerContext& context, std::optional<GroupId> creditor);
 
 class Debts {
  public:

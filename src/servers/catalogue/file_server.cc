@@ -9,6 +9,7 @@
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/permit_primer.h"
 #include "servers/catalogue/placer.h"
+#include "servers/catalogue/recount.h"
 #include "servers/common/growth.h"
 #include "servers/storage/compactor.h"
 #include "servers/storage/scrubber_service.h"
@@ -158,7 +159,8 @@ class HostedFiles : public FileServer, private Catalogue {
   Result<FileAudit> audit(View& view, uint64_t file, Reference reference) override {
     const proto::FileRecord record = WICK_TRY(files::read_record(view, file));
     return FileAudit{record.generation(), record.size(),
-                     record.bare() || files::has_reference(view, file, record, reference)};
+                     record.bare() || files::has_reference(view, file, record, reference) ||
+                         files::is_doubted(view, file)};
   }
 
   Result<CopiesLeft> check_copies(uint64_t file) override { return files::check_copies(context_, file); }
@@ -179,7 +181,10 @@ class HostedFiles : public FileServer, private Catalogue {
     return groups_.at(group - kFirstNameGroup)->debts.incur(transaction, file, reference.number, planned_at);
   }
 
-  Result<void> collect_references() override { return files::collect_debts(context_, std::nullopt); }
+  Result<void> collect_references() override {
+    WICK_TRY(files::collect_debts(context_, std::nullopt));
+    return {};
+  }
 
   Result<void> drop_reference(uint64_t file, Reference reference, Instant deadline) override {
     const Via home = context_.to_group(WICK_TRY(home_of(file)), deadline);

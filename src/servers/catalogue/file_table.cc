@@ -7,6 +7,7 @@
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/reclaimer.h"
+#include "servers/catalogue/recount.h"
 
 namespace wick::files {
 namespace {
@@ -165,6 +166,13 @@ void settle(Transaction& transaction, const proto::Settlement::File& settled) {
 
 void reclaim(Transaction& transaction, const proto::Reclaim& command) {
   record_grace(transaction, command);
+  for (const proto::FoundReference& found : command.found()) {
+    const Reference reference{group_of(found.file()), found.number()};
+    Result<proto::FileRecord> record = read_record(transaction, found.file());
+    if (!record || has_reference(transaction, found.file(), *record, reference)) continue;
+    attach(transaction, found.file(), *record, reference);
+    write_record(transaction, found.file(), *record);
+  }
   for (const uint64_t file : command.files()) {
     const auto record = read_record(transaction, file);
     if (record && record->orphaned_at() != 0 && record->orphaned_at() <= command.orphaned_by()) {
@@ -308,6 +316,9 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       return "";
     case Command::kDepartures:
       record_departures(transaction, command.departures());
+      return "";
+    case Command::kDoubt:
+      record_doubt(transaction, command.doubt());
       return "";
     case Command::kCallIn:
       note_calling_in(transaction, command.call_in());

@@ -5,6 +5,7 @@
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/recount.h"
 
 namespace wick::files {
 namespace {
@@ -13,6 +14,7 @@ constexpr Duration kStep = 5s;
 constexpr int kMarksKept = kHoldGrace / kStep + 1;
 constexpr int kMarksKeptByFirstRelease = 8;
 constexpr size_t kFilesPerCommand = 128;
+constexpr size_t kFilesPerSearch = 16384;
 static_assert(kHoldGrace % kStep == 0s);
 
 proto::Marks read_marks(View& view) { return parse_record<proto::Marks>(view.get(kMarksKey).value_or("")); }
@@ -23,6 +25,11 @@ uint64_t ripe_through(const proto::Marks& marks, int kept) {
 }
 
 uint64_t held_at(View& view, uint64_t file) { return number_at(view, hold_key(file)); }
+
+std::vector<uint64_t> without_held(View& view, std::vector<uint64_t> files) {
+  std::erase_if(files, [&](uint64_t file) { return held_at(view, file) != 0; });
+  return files;
+}
 
 proto::Marks add_mark(Transaction& transaction, int kept) {
   proto::Marks marks = read_marks(transaction);
@@ -87,24 +94,73 @@ Result<void> Reclaimer::reclaim() {
       [](View& view) -> Result<uint64_t> { return ripe_through(read_marks(view), kMarksKept); }));
   WICK_TRY(end_lapsed_holds(ripe));
   bool collected = false;
+  std::vector<uint64_t> doubted;
   std::string cursor;
   do {
-    proto::CatalogueCommand command;
-    proto::Reclaim& reclaim = *command.mutable_reclaim();
-    reclaim.set_orphaned_by(ripe);
-    WICK_TRY(group_.read([&](View& view) -> Result<void> {
-      for (const uint64_t file : orphans(view, ripe, cursor, kFilesPerCommand)) {
-        if (held_at(view, file) == 0) reclaim.add_files(file);
-      }
-      return {};
+    std::vector<uint64_t> files = WICK_TRY(group_.query([&](View& view) -> Result<std::vector<uint64_t>> {
+      return without_held(view, orphans(view, ripe, cursor, kFilesPerCommand));
     }));
     loop_.yield();
-    if (reclaim.files().empty()) continue;
+    if (files.empty()) continue;
     // If collecting the debts gives a file a reference, it is no longer an orphan, and the command spares it.
-    if (!std::exchange(collected, true)) WICK_TRY(collect_debts(context_, group_.id()));
+    if (!std::exchange(collected, true)) {
+      const uint64_t skipped = WICK_TRY(collect_debts(context_, group_.id()));
+      WICK_TRY(raise_doubt(group_, skipped));
+    }
+    WICK_TRY(group_.read([&](View& view) -> Result<void> {
+      const auto rest =
+          std::ranges::stable_partition(files, [&](uint64_t file) { return !is_doubted(view, file); });
+      doubted.insert(doubted.end(), rest.begin(), rest.end());
+      files.erase(rest.begin(), rest.end());
+      return {};
+    }));
+    WICK_TRY(destroy(std::move(files), ripe));
+  } while (!cursor.empty() && doubted.size() < kFilesPerSearch);
+  return recount(std::move(doubted), ripe);
+}
+
+Result<void> Reclaimer::destroy(std::vector<uint64_t> files, uint64_t ripe) {
+  files = WICK_TRY(group_.query(
+      [&](View& view) -> Result<std::vector<uint64_t>> { return without_held(view, std::move(files)); }));
+  if (files.empty()) return {};
+  proto::CatalogueCommand command;
+  command.mutable_reclaim()->set_orphaned_by(ripe);
+  command.mutable_reclaim()->mutable_files()->Add(files.begin(), files.end());
+  WICK_TRY(commit_to_catalogue(group_, command));
+  loop_.counter("files_reclaimed_total") += std::ssize(files);
+  return {};
+}
+
+Result<void> Reclaimer::recount(std::vector<uint64_t> files, uint64_t ripe) {
+  const References found = WICK_TRY(search_names(context_, files));
+  std::vector<uint64_t> named;
+  proto::CatalogueCommand adding;
+  for (size_t left = found.size(); const auto& [file, number] : found) {
+    if (named.empty() || named.back() != file) named.push_back(file);
+    proto::FoundReference& reference = *adding.mutable_reclaim()->add_found();
+    reference.set_file(file);
+    reference.set_number(number);
+    if (--left % kFilesPerCommand != 0) continue;
+    WICK_TRY(commit_to_catalogue(group_, adding));
+    adding.Clear();
+  }
+  loop_.counter("files_recounted_total") += std::ssize(named);
+  std::erase_if(files, [&](uint64_t file) { return std::ranges::binary_search(named, file); });
+  for (size_t first = 0; first < files.size(); first += kFilesPerCommand) {
+    const auto page = std::span(files).subspan(first, std::min(kFilesPerCommand, files.size() - first));
+    WICK_TRY(destroy({page.begin(), page.end()}, ripe));
+  }
+
+  // An entry that ended before its reference was added has not dropped it.
+  const References still_there = WICK_TRY(search_names(context_, named));
+  for (const auto& reference : found) {
+    if (still_there.contains(reference)) continue;
+    proto::CatalogueCommand command;
+    command.mutable_drop_reference()->set_file(reference.first);
+    command.mutable_drop_reference()->set_group(group_.id());
+    command.mutable_drop_reference()->set_number(reference.second);
     WICK_TRY(commit_to_catalogue(group_, command));
-    loop_.counter("files_reclaimed_total") += reclaim.files_size();
-  } while (!cursor.empty());
+  }
   return {};
 }
 

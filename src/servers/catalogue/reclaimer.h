@@ -27,6 +27,8 @@ class Reclaimer {
  private:
   Result<void> mark();
   Result<void> reclaim();
+  Result<void> destroy(std::vector<uint64_t> files, uint64_t ripe);
+  Result<void> recount(std::vector<uint64_t> files, uint64_t ripe);
   Result<void> end_lapsed_holds(uint64_t ripe);
 
   ServerContext& context_;

@@ -7,6 +7,7 @@
 #include "servers/directory/directory_service.h"
 #include "servers/directory/machine.h"
 #include "servers/directory/peer_service.h"
+#include "servers/directory/search_service.h"
 #include "servers/directory/sweeper.h"
 
 namespace wick {
@@ -21,11 +22,13 @@ struct HostedGroup {
     group.add_service(peers);
     group.add_service(cache);
     group.add_service(claims);
+    group.add_service(search);
     group.while_leading([this] { names.recalls().recall_contested(); });
     group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });
     group.while_leading([this] { coordinator.release_strays(); });
     group.while_leading([this] { sweep(names); });
+    group.while_leading([this] { search.keep_searches(); });
   }
 
   NameGroup names;
@@ -35,6 +38,7 @@ struct HostedGroup {
   PeerService peers{names};
   CacheService cache{names};
   ClaimService claims{names};
+  SearchService search{names};
 };
 
 struct DirectoryServer : Hosted {

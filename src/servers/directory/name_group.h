@@ -15,6 +15,7 @@
 #include "servers/directory/listings.h"
 #include "servers/directory/peers.wick.h"
 #include "servers/directory/records.pb.h"
+#include "servers/directory/searches.h"
 
 namespace wick::directory {
 
@@ -41,6 +42,7 @@ class NameGroup {
   ClaimTable& claims() { return claims_; }
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
+  Searches& searches() { return searches_; }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -148,6 +150,7 @@ class NameGroup {
   bool sweep_wanted_ = false;
   Signal sweep_signal_{loop()};
   ClaimTable claims_;
+  Searches searches_;
   Courtesies courtesies_{loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};

@@ -317,7 +317,9 @@ bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
 
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
-  if (!step.remove().moves()) {
+  if (step.remove().moves()) {
+    names_.searches().note_rename(*subject.entry);
+  } else {
     record_history(transaction_, format_, step.object(), step.name(), *subject.entry,
                    step.remove().narrows() ? Ending::narrowed : Ending::removed);
   }

@@ -1,0 +1,72 @@
+#include "servers/catalogue/recount.h"
+
+#include <map>
+
+#include "replica/skipped_numbers.h"
+#include "servers/catalogue/catalogue_keys.h"
+#include "servers/catalogue/file_table.h"
+#include "servers/common/growth.h"
+#include "servers/common/name_search.wick.h"
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kCallTime = 5s;
+constexpr Duration kPagePause = 5ms;  // The pause gives callers priority.
+
+proto::Doubt read_doubt(View& view) { return parse_record<proto::Doubt>(view.get(kDoubtKey).value_or("")); }
+
+}  // namespace
+
+Result<void> raise_doubt(Group& group, uint64_t skipped) {
+  const auto known = [](View& view) -> Result<uint64_t> { return read_doubt(view).skipped(); };
+  if (WICK_TRY(group.query(known)) == skipped) return {};
+  proto::CatalogueCommand command;
+  command.set_doubt(skipped);
+  WICK_TRY(commit_to_catalogue(group, command));
+  return {};
+}
+
+void record_doubt(Transaction& transaction, uint64_t skipped) {
+  proto::Doubt doubt;
+  doubt.set_skipped(skipped);
+  doubt.set_through(number_at(transaction, kSequenceKey) + skipped_numbers(transaction));
+  transaction.put(kDoubtKey, doubt.SerializeAsString());
+}
+
+// The group's own skips are known at once, and those of others when it next reclaims anything.
+bool is_doubted(View& view, uint64_t file) {
+  return sequence_of(file) <= std::max(read_doubt(view).through(), skipped_numbers(view));
+}
+
+Result<References> search_names(ServerContext& context, std::span<const uint64_t> files) {
+  References found;
+  if (files.empty()) return found;
+  ++context.loop().counter("files_searches_total");
+  const proto::NameSearchStub stub(context.kernel());
+  const auto to = [&](GroupId group) { return context.to_group(group, context.loop().now() + kCallTime); };
+  proto::WantedFiles wanted;
+  wanted.set_group(group_of(files.front()));
+  wanted.mutable_files()->Add(files.begin(), files.end());
+
+  // All groups must be noting renames before any is read.
+  std::map<GroupId, proto::SearchCursor> cursors;
+  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
+    proto::SearchCursor cursor = WICK_TRY(stub.begin(context.keys.server_pass(), wanted, to(group)));
+    cursors[group] = std::move(cursor);
+    return {};
+  }));
+  WICK_TRY(for_each_name_group(context, [&](GroupId group) -> Result<void> {
+    if (!cursors.contains(group)) return fail(Code::busy, "a group has been added meanwhile");
+    for (proto::SearchCursor cursor = cursors[group]; !cursor.from().empty();
+         context.loop().sleep_for(kPagePause)) {
+      const proto::SearchPage page = WICK_TRY(stub.advance(context.keys.server_pass(), cursor, to(group)));
+      for (const proto::FoundReference& each : page.found()) found.emplace(each.file(), each.number());
+      cursor = page.next();
+    }
+    return {};
+  }));
+  return found;
+}
+
+}  // namespace wick::files

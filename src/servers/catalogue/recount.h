@@ -1,0 +1,28 @@
+// When some name groups go back in time and others do not, a file's count of references can be too low. Its
+// group may have forgotten a link, a removed name may have come back, or a renamed one may now be in two
+// places.
+//
+// So a file that is older than the latest such event is *doubted*. When its count reaches 0, every group is
+// searched for entries that name it, and it is reclaimed only if there are none.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "replica/group.h"
+#include "servers/common/context.h"
+
+namespace wick::files {
+
+// `skipped` is the total of all name groups, which changes whenever one of them may have gone back.
+Result<void> raise_doubt(Group& group, uint64_t skipped);
+// Within a command.
+void record_doubt(Transaction& transaction, uint64_t skipped);
+bool is_doubted(View& view, uint64_t file);
+
+// Pairs of a file and the number of a reference.
+using References = std::set<std::pair<uint64_t, uint64_t>>;
+// For files of one group. It finds every entry that exists throughout the search, however it is renamed.
+Result<References> search_names(ServerContext& context, std::span<const uint64_t> files);
+
+}  // namespace wick::files

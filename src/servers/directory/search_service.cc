@@ -1,0 +1,73 @@
+#include "servers/directory/search_service.h"
+
+#include "servers/directory/keys.h"
+
+namespace wick::directory {
+namespace {
+
+constexpr size_t kPageSize = 512;
+static_assert(key::kParts < key::kEntries && key::kEntries < key::kHistory);
+
+stored::Entry entry_in(std::string_view key, std::string_view value) {
+  if (key.starts_with(key::kParts)) return parse_record<stored::PreparedPart>(value).step().put().entry();
+  if (key.starts_with(key::kEntries)) return parse_record<stored::Entry>(value);
+  if (key.starts_with(key::kHistory)) return parse_record<stored::PastEntry>(value).entry();
+  return {};
+}
+
+void add_found(proto::SearchPage& page, uint64_t file, uint64_t reference) {
+  proto::FoundReference& found = *page.add_found();
+  found.set_file(file);
+  found.set_number(reference);
+}
+
+}  // namespace
+
+void SearchService::keep_searches() {
+  const Finally forget([&] { names_.searches().by_group.clear(); });
+  names_.loop().sleep_until(kNever);
+}
+
+Result<proto::SearchCursor> SearchService::begin(Call& /*call*/, const proto::WantedFiles& request) {
+  if (request.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+  proto::SearchCursor cursor;
+  cursor.set_group(request.group());
+  cursor.set_search(names_.loop().random_below(UINT64_MAX));
+  cursor.set_from(std::string(key::kParts));
+  // It begins within a read, so that no command is half applied.
+  WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
+    names_.searches().by_group[request.group()] = {cursor.search(),
+                                                   {request.files().begin(), request.files().end()}};
+    return {};
+  }));
+  return cursor;
+}
+
+Result<proto::SearchPage> SearchService::advance(Call& /*call*/, const proto::SearchCursor& cursor) {
+  return names_.group().query([&](View& view) -> Result<proto::SearchPage> {
+    proto::SearchPage page;
+    *page.mutable_next() = cursor;
+    page.mutable_next()->clear_from();
+    std::vector<stored::Entry> entries;
+    view.scan(cursor.from(), prefix_end(key::kHistory), [&](std::string_view key, std::string_view value) {
+      if (entries.size() < kPageSize) {
+        entries.push_back(entry_in(key, value));
+      } else {
+        page.mutable_next()->set_from(std::string(key));
+      }
+      return page.next().from().empty();
+    });
+    // The search is looked up only now, since the scan may have blocked.
+    const auto found = names_.searches().by_group.find(cursor.group());
+    if (found == names_.searches().by_group.end() || found->second.id != cursor.search())
+      return fail(Code::not_found, "the search has been given up");
+    for (const stored::Entry& entry : entries) {
+      if (found->second.files.contains(entry.object())) add_found(page, entry.object(), entry.reference());
+    }
+    if (!page.next().from().empty()) return page;
+    for (const auto& [file, reference] : found->second.renamed) add_found(page, file, reference);
+    return page;
+  });
+}
+
+}  // namespace wick::directory
