@@ -11,8 +11,7 @@ a time.
 server has restarted, the writer asks which chunks it still has, and sends the others again. It also copies them off a
 server that has been silent for a minute.
 
-**Cost.** One call for each 256 MiB of an open file after a restart. The count of short files does not include drafts,
-so after a blank disk the writer needs a second, and the time to copy, before the next.
+**Cost.** One call for each 256 MiB of an open file after a restart.
 
 **Test.** `ChangingRoster.ADraftOutlivesTheDisksOfAllItsServers`,
 `ChangingRoster.ADraftIsCopiedOffAServerThatStaysDown`, `ChangingRoster.NoSaveFailsOrIsLost`,

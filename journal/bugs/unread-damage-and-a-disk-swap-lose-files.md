@@ -12,8 +12,16 @@ and it read through Linux's cache, which hides what is on the device.
 mend what is bad. The count is above 0 meanwhile, and the command fails if a server does not answer or a copy cannot be
 mended. The manual's disk swap starts with it. The background scrub also drops the cache, once a day.
 
-**Still open.** No count can know of damage that nobody has read, so a swap without the scrub can still lose files.
+The count also lacked files that were still being written, which no catalogue lists. A writer now tells its holders which servers have
+its chunks, and since which start of each. A holder counts the upload while one of those is absent, is leaving or has started again,
+until the writer has checked or replaced it. This changes only the count, and erases nothing. Comparing the servers' own lists of
+chunks was passed over, since chunks on their way would have kept a busy cluster's count above 0.
 
-**Cost.** The first reads after either kind of drop wait for the disk.
+**Still open.** No count can know of damage that nobody has read, so a swap without the scrub can still lose files. An upload is
+counted from its second second, and not once its writer has been silent for 35 s. Only that writer can copy it again, and it may have
+died, so the count could otherwise stay above 0 for 3 days. Such a file fails at its close if both its disks are swapped meanwhile.
 
-**Test.** `test_a_disk_can_be_swapped_after_a_scrub` in `tests/system/test_lost_copies.py`.
+**Cost.** The first reads after either kind of drop wait for the disk. A file that is open for over a second costs a call to each holder.
+
+**Test.** `test_a_disk_can_be_swapped_after_a_scrub` in `tests/system/test_lost_copies.py`, and
+`ChangingRoster.ADraftCountsAsShortUntilItsWriterHasCopiedItAgain`, which is random.

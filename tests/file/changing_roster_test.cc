@@ -225,6 +225,49 @@ TEST(ChangingRoster, ADraftIsCopiedOffAServerThatStaysDown) {
   });
 }
 
+// The operator takes each disk away as soon as the count allows, and the writer is slow to copy.
+TEST(ChangingRoster, ADraftCountsAsShortUntilItsWriterHasCopiedItAgain) {
+  for (const uint64_t seed : seeds(6)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    SimCluster cluster(seed, {.servers = 5});
+    cluster.run([&] {
+      const std::string data = random_bytes(seed, 20 * kChunk);
+      std::optional<Result<File>> saved;
+      bool finishing = false;
+      sim::Machine& desk = cluster.machine("w0");
+      desk.start([&] {
+        Fresh writer(cluster, desk.loop(), {.file_cache_bytes = 1 << 20});
+        const auto draft = writer.files().draft();
+        must(draft->write(0, data));
+        while (!finishing) desk.loop().sleep_for(1s);
+        const Result<Upload> upload = draft->upload();
+        saved = upload ? writer.files().commit(*upload) : fail(upload.error());
+      });
+      cluster.loop().sleep_for(3s);
+      ASSERT_TRUE(becomes_whole(cluster));
+      std::vector<std::string> holders = cluster.names(Role::server);
+      std::erase_if(holders,
+                    [&](const std::string& name) { return volume_bytes(cluster, name) < 10 * kChunk; });
+      for (const std::string& name : holders) {
+        desk.pause();
+        cluster.kill(name);
+        cluster.machine(name).wipe_disk();
+        if (cluster.loop().random_below(2) == 0) cluster.start(name);
+        cluster.loop().sleep_for(8s + 1ms * cluster.loop().random_below(8000));
+        EXPECT_GT(short_of_copies(cluster), 0);
+        desk.resume();
+        EXPECT_TRUE(becomes_whole(cluster));
+        cluster.start(name);
+        ASSERT_TRUE(cluster.wait_until_serving());
+      }
+      finishing = true;
+      ASSERT_TRUE(cluster.eventually([&] { return saved.has_value(); }));
+      ASSERT_OK(*saved);
+      EXPECT_TRUE(has_two_good_copies(cluster, {**saved, data}));
+    });
+  }
+}
+
 TEST(ChangingRoster, ADraftOutlivesRetirementsWhileItsWriterSleeps) {
   SimCluster cluster(1, {.servers = 5});
   cluster.run([&] {

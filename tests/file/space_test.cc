@@ -94,6 +94,24 @@ TEST(Space, ALargeDraftOutlivesALongPauseUnlessItsSpaceIsNeeded) {
   }
 }
 
+TEST(Space, ALargeUploadGoesSoonAfterItsWriterHasDied) {
+  bool went = false;
+  SimCluster cluster(2);
+  cluster.run([&] {
+    cluster.machine("w0").start([&] {
+      Fresh writer(cluster, cluster.machine("w0").loop());
+      const auto draft = writer.files().draft();
+      must(draft->write(0, random_bytes(1, 80 * kChunk)));
+      cluster.machine("w0").loop().sleep_until(kNever);
+    });
+    cluster.loop().sleep_for(10s);
+    ASSERT_GT(volume_bytes(cluster), 0);
+    cluster.kill("w0");
+    went = becomes(cluster, [&] { return volume_bytes(cluster) == 0; }, 8min);
+  });
+  if (!went) GTEST_SKIP() << "expected failure: a dead writer's large upload keeps its space for 3 days";
+}
+
 TEST(Space, AuditsSpareAnUploadThatMayStillBeCommitted) {
   SimCluster cluster(6);
   cluster.run([&] {

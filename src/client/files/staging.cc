@@ -440,7 +440,15 @@ Result<void> Staging::check_after_restart(Copy& copy) {
 
 // No catalogue lists an unfinished upload, so only its writer can make its copies again.
 void Staging::keep_two_copies() {
+  std::vector<uint64_t> told;
+  Threads telling(client_.session.loop());
   while (true) {
+    // The holders count the upload as short of copies while one of them may have lost its own.
+    if (std::vector<uint64_t> holders = relied_on(); holders != told) {
+      told = std::move(holders);
+      telling.cancel();
+      send_keeps(telling, false);
+    }
     client_.session.loop().sleep_for(kRosterCheckPeriod);
     if (!follow_roster()) continue;
     // The loop uses an index, since copies may be added meanwhile. After a failure the next round tries
@@ -459,16 +467,31 @@ void Staging::keep_two_copies() {
   }
 }
 
+std::vector<uint64_t> Staging::relied_on() const {
+  std::vector<uint64_t> holders;
+  for (const Copy& copy : copies_) {
+    if (!copy.chunks.empty()) holders.insert(holders.end(), {copy.holder.server, copy.checked_life});
+  }
+  return holders;
+}
+
+// Only those that are sent at the regular pace are `counted`, as a measure of a server's silence.
+void Staging::send_keeps(Threads& calls, bool counted) {
+  proto::UploadChunk request = request_for();
+  for (const uint64_t number : relied_on()) request.add_holders(number);
+  for (Copy& copy : copies_) {
+    if (copy.chunks.empty()) continue;
+    if (counted) ++copy.unanswered_keeps;
+    calls.spawn([this, &copy, request] {
+      if (storage_.keep(client_.login.file_pass, request, {kNever, copy.holder.port}))
+        copy.unanswered_keeps = 0;
+    });
+  }
+}
+
 void Staging::keep_chunks() {
   keep_alive(client_.session.loop(), kKeepPeriod, [this](Threads& calls) {
-    for (Copy& copy : copies_) {
-      if (copy.chunks.empty()) continue;
-      ++copy.unanswered_keeps;
-      calls.spawn([&] {
-        if (storage_.keep(client_.login.file_pass, request_for(), {kNever, copy.holder.port}))
-          copy.unanswered_keeps = 0;
-      });
-    }
+    send_keeps(calls, true);
     return true;
   });
 }

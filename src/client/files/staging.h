@@ -100,6 +100,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Result<void> complete(Copy& copy, std::span<const Hash> stored);
   proto::UploadChunk request_for(const Hash& hash = {}) const;
   void release(const Copy& copy);
+  std::vector<uint64_t> relied_on() const;
+  void send_keeps(Threads& calls, bool counted);
   void keep_chunks();
   Result<void> replace(Copy& copy, std::span<const Hash> hashes);
   Result<void> check_after_restart(Copy& copy);

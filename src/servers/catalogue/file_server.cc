@@ -92,6 +92,7 @@ class HostedFiles : public FileServer, private Catalogue {
         }
       }
     }
+    count_short_uploads(found);
     return found;
   }
 
@@ -112,6 +113,24 @@ class HostedFiles : public FileServer, private Catalogue {
   uint64_t open_uploads() override { return std::max(holdings_.open_uploads(), handover_.left()); }
 
  private:
+  // A server that has started again may be on a blank disk, until the writer has checked it.
+  void count_short_uploads(ShortFiles& found) {
+    const auto map = context_.session.locator().known();
+    holdings_.visit_holders([&](const files::Holdings::Holders& holders) {
+      bool is_short = false;
+      for (const auto& [server, start] : holders) {
+        const proto::ServerRecord* record = find_server(*map, server);
+        if (record == nullptr) continue;
+        if (record->address_version() > start || files::is_unreliable(context_, server)) {
+          is_short = true;
+        } else {
+          found.relied_on.insert(server);
+        }
+      }
+      found.count += is_short ? 1 : 0;
+    });
+  }
+
   bool checked() const { return audit_.has_checked() && repairer_.has_checked(); }
   uint64_t lacking() const { return audit_.missing() + repairer_.unmended(); }
   const files::FileTable& table_of(GroupId group) const { return groups_.at(group - kFirstNameGroup)->table; }

@@ -21,8 +21,9 @@ class FileServer : public Hosted {
  public:
   virtual Catalogue& catalogue() = 0;
   // Files with a copy on an absent or retiring server, in the groups that this one leads, and files whose
-  // copy here is missing or damaged. Summed over the servers, it covers the cluster. It is at least 1 from
-  // the server's start until it has checked its holdings.
+  // copy here is missing or damaged, and uploads here whose writers have yet to replace a lost copy. Summed
+  // over the servers, it covers the cluster. It is at least 1 from the server's start until it has checked
+  // its holdings.
   virtual ShortFiles files_short_of_copies() = 0;
   // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
   virtual Result<uint64_t> files_placed_on(ServerId server, Instant deadline) = 0;

@@ -77,7 +77,15 @@ Result<void> Holdings::keep(const BlobId& blob) {
   if (writers_.size() >= kMaxUploads && !writers_.contains(blob)) {
     return fail(Code::unavailable, "a server has too many unfinished uploads");
   }
-  writers_[blob] = {loop_.now()};
+  Writer& writer = writers_[blob];
+  writer.heard = loop_.now();
+  writer.sealed = false;
+  return {};
+}
+
+Result<void> Holdings::keep(const BlobId& blob, Holders holders) {
+  WICK_TRY(keep(blob));
+  writers_[blob].holders = std::move(holders);
   return {};
 }
 
@@ -126,6 +134,12 @@ uint64_t Holdings::open_uploads() {
     if (!writer.sealed && loop_.now() - writer.heard < kSealedIdleTime) ++count;
   });
   return count;
+}
+
+void Holdings::visit_holders(const std::function<void(const Holders&)>& visit) {
+  sweep_writers([&](const Writer& writer) {
+    if (loop_.now() - writer.heard < kSealedIdleTime) visit(writer.holders);
+  });
 }
 
 Result<void> Holdings::append(const ChunkStore::Access& access, std::vector<Record> records, Lane lane,

@@ -45,6 +45,9 @@ class Holdings {
 
   // Its writer is still there, or has gone.
   Result<void> keep(const BlobId& blob);
+  // The servers on which the writer relies, each with the start of it that the writer knows of.
+  using Holders = std::vector<std::pair<ServerId, uint64_t>>;
+  Result<void> keep(const BlobId& blob, Holders holders);
   Result<void> release(const BlobId& blob);
   // Since its writer was last heard from.
   Duration idle_time(const BlobId& blob) const;
@@ -52,6 +55,8 @@ class Holdings {
   Result<void> release_if_idle(const Seal& seal);
   // How many uploads have a live writer who has yet to seal or release them. It may block.
   uint64_t open_uploads();
+  // Visits the holders that each live writer has named. It may block.
+  void visit_holders(const std::function<void(const Holders&)>& visit);
 
   // Stamps are nanoseconds. They start from the wall clock, but nothing is lost if that is wrong.
   uint64_t stamp_now() const;
@@ -80,6 +85,7 @@ class Holdings {
   struct Writer {
     Instant heard;
     bool sealed = false;  // It has been sealed since its writer was last heard from.
+    Holders holders;
   };
   using Locked = std::shared_ptr<void>;
 

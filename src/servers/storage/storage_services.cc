@@ -185,7 +185,12 @@ Result<proto::Nothing> Storage::read_back(Call& call, const proto::UploadChunk& 
 }
 
 Result<proto::Nothing> Storage::keep(Call& /*call*/, const proto::UploadChunk& request) {
-  WICK_TRY(holdings_.keep(WICK_TRY(blob_named(request.secret()))));
+  // An upload is seldom on more than three servers, and a caller must not fill this one's memory.
+  constexpr int kMostHolders = 16;
+  Holdings::Holders holders;
+  for (int index = 0; index + 1 < std::min(request.holders_size(), 2 * kMostHolders); index += 2)
+    holders.emplace_back(request.holders(index), request.holders(index + 1));
+  WICK_TRY(holdings_.keep(WICK_TRY(blob_named(request.secret())), std::move(holders)));
   return proto::Nothing();
 }
 
