@@ -26,6 +26,23 @@ Result<Admin> admin_by_secret(Session& session, const Secret& secret, Duration t
   return Admin(session, pass, timeout);
 }
 
+// A new server gets a new number, so it would refuse this data, and stay in the roster without ever starting.
+Result<void> require_no_earlier_data(const Folder& folder, const std::string& name) {
+  const Path data = folder.data(name);
+  std::error_code error;
+  for (std::filesystem::directory_iterator at(data, error), end; !error && at != end; at.increment(error)) {
+    std::error_code ignored;
+    // The data folder may be a file system of its own.
+    if (at->path().filename() == "lost+found" || !at->is_directory(ignored) ||
+        std::filesystem::is_empty(at->path(), ignored))
+      continue;
+    return fail(Code::exists,
+                fmt::format("{} holds an earlier server's data; a server must join with an empty data folder",
+                            data.string()));
+  }
+  return {};
+}
+
 // The key is stored before the roster hears of it, so that a join which was cut short finds its own record.
 Result<void> enter_roster(Session& session, const Folder& folder, NodeConfig& config, Duration timeout) {
   Admin admin = WICK_TRY(admin_by_secret(session, config.cluster_secret, timeout));
@@ -39,6 +56,7 @@ Result<void> enter_roster(Session& session, const Folder& folder, NodeConfig& co
     config.id = listed->id();
   } else {
     if (WICK_TRY(has_processor(admin, config.name))) return name_taken(config.name);
+    WICK_TRY(require_no_earlier_data(folder, config.name));
     // The earlier join's call may yet arrive, but the key of a server that has gone is never used again.
     if (earlier && !is_present(folder.expelled_mark(config.name))) config.secret = earlier->secret;
     WICK_TRY(write_identity(folder, config));

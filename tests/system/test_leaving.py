@@ -1,6 +1,7 @@
 """Retiring and expelling: which node is meant, what it does afterwards, and what is left in its folder."""
 
 import os
+import shutil
 import signal
 import subprocess
 import unittest
@@ -45,6 +46,19 @@ class Leaving(MachinesTest):
         self.first.run("node", "expel", "b")
         self.join("workstation", "desk", folder=self.machines["b"])
         self.assertIn("desk is running already", self.machines["b"].error("node", "run"))
+
+    def test_a_join_on_a_retired_servers_data_leaves_the_roster_alone(self) -> None:
+        self.join("server", "b", "c", "d")
+        self.first.run("server", "retire", "d", "--timeout", 120)
+        self.await_stop("d")
+        machine, ticket, address = self.machines["d"], self.ticket("server", "d"), self.next_address()
+        refusal = machine.error("join", ticket, "--address", address)
+        self.assertEqual(self.servers(), {"a", "b", "c"})
+        self.assertIn("empty data folder", refusal)
+        shutil.rmtree(machine.data("d"))
+        (machine.data("d") / "lost+found/kept").mkdir(parents=True)
+        machine.run("join", ticket, "--address", address)
+        self.assertEqual(self.servers(), {"a", "b", "c", "d"})
 
     def test_a_name_that_two_nodes_share_needs_a_role(self) -> None:
         self.join("workstation", "d")
