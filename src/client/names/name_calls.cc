@@ -147,7 +147,7 @@ Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched
   return client.session.name_cache().change(client, touched, [&](uint64_t changer) {
     proto::ChangeOrigin origin = origin_of(client);
     origin.set_changer(changer);
-    return client.claimant ? client.claimant->send_change(std::move(origin), send) : send(origin);
+    return client.claimant ? client.claimant->send_change(origin, send) : send(origin);
   });
 }
 
