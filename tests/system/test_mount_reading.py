@@ -1,6 +1,7 @@
 """Programs that keep a file or a directory open while it changes, and what the mount keeps for them."""
 
 import ctypes
+import fcntl
 import os
 import re
 import stat
@@ -62,8 +63,49 @@ class ReadingTest(MountTest):
                 open(self.a / "log").close()
                 self.assertTrue(os.pread(follower.fileno(), 2_000_000, 0) == start + b"more\n" * 3)
 
-    @known_bug("tail -F stops once a log's writer on its own mount has had its lines merged with others'")
-    def test_so_does_one_beside_a_writer_of_a_shared_log(self):
+    def follow(self, log):
+        """Starts `tail -F`, and gives a function that waits for it to print a line."""
+        printed = self.cluster.scratch / f"{self._testMethodName}-{log.name}"
+        with open(printed, "wb") as output:
+            tail = subprocess.Popen(["tail", "-F", "-s", "0.05", log], stdout=output, stderr=subprocess.DEVNULL)
+        self.addCleanup(tail.wait)
+        self.addCleanup(tail.kill)
+        return lambda line: eventually(lambda: line in printed.read_text().split(), what=f"the line {line}")
+
+    def test_tail_follows_a_log_that_is_started_afresh(self):
+        (self.b / "log").write_text("first\n")
+        wait_for = self.follow(self.a / "log")
+        wait_for("first")
+        for line, folder in (("2nd", self.b), ("the-longer-third", self.b), ("4th", self.a)):
+            with subprocess.Popen(["sh", "-c", "exec cat > log 2>&1"], cwd=folder, stdin=subprocess.PIPE,
+                                  bufsize=0) as writer:
+                for text in (line, f"after-{line}"):
+                    writer.stdin.write(f"{text}\n".encode())
+                    wait_for(text)
+
+    def test_tail_follows_a_log_that_its_own_machine_and_another_write(self):
+        (self.b / "log").write_text("first\n")
+        wait_for = self.follow(self.a / "log")
+        wait_for("first")
+        with open(self.a / "log", "ab", buffering=0) as own:
+            for turn in range(3):
+                shell(f"echo other-{turn} >> log", self.b)
+                own.write(f"own-{turn}\n".encode())
+                wait_for(f"own-{turn}")
+                wait_for(f"other-{turn}")
+
+    def test_a_rewritten_file_keeps_its_inode_number_for_everybody_else(self):
+        for name, locks in (("read", False), ("locked", True)):
+            (self.b / name).write_text("old")
+            with open(self.a / name) as held:
+                if locks:
+                    fcntl.flock(held, fcntl.LOCK_SH)
+                (self.b / name).write_text("new")
+                (self.a / name).read_text() if locks else shell(f"cat {name}", self.a)
+                self.assertEqual((self.a / name).stat().st_ino, os.fstat(held.fileno()).st_ino)
+
+    @known_bug("a descriptor that a log's writer on its own mount shares never shows other machines' lines")
+    def test_a_follower_beside_a_writer_of_a_shared_log_reads_on_through_its_old_descriptor(self):
         (self.a / "log").touch()
         with open(self.a / "log", "rb", buffering=0) as follower:
             shell('exec 3>> log; echo a >> "$1/log"; echo b >&3; echo c >> "$1/log"', self.a, self.b)

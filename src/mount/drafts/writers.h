@@ -35,6 +35,7 @@ class Writers {
   Close closed_by(pid_t thread, bool empty);
   // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
   void ask_opener();
+  void renumber(uint64_t inode_number) { number_ = inode_number; }
   // For when Linux has released the file.
   void clear();
 

@@ -2,6 +2,7 @@
 
 #include "client/files/file_cache.h"
 #include "client/files/open_file.h"
+#include "mount/fuse/open_files.h"
 
 namespace wick::mount {
 namespace {
@@ -28,8 +29,6 @@ bool may_follow(const Inode& older, const Entry& newer) {
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 
-}  // namespace
-
 void extend_older_versions(Tree& tree, const Inode& opened) {
   if (!opened.parent || opened.unpublished()) return;
   const Entry newer = opened.entry;
@@ -49,6 +48,32 @@ void extend_older_versions(Tree& tree, const Inode& opened) {
     older->shown_size.reset();
     tree.kernel_cache.drop_attributes(*older);
   }
+}
+
+// A file that is locked keeps its number, by which its programs know that they have locked the right one.
+bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
+  if (!opened.parent || opened.superseded || thread == 0) return false;
+  const std::vector<InodeRef> versions = tree.inodes.at_name(*opened.parent, opened.entry.name);
+  const auto is_stuck = [&](const InodeRef& older) {
+    const bool is_merged = older->writing && older->writing->origin == Origin::merged;
+    const bool differs =
+        is_merged || opened.unpublished() || !older->entry.capability.same_object(opened.entry.capability);
+    return older->id < opened.id && older->number == opened.number && differs &&
+           std::ranges::count(older->readers, thread, opener_in) > 0;
+  };
+  return std::ranges::any_of(versions, is_stuck) && std::ranges::none_of(versions, &Inode::was_locked);
+}
+
+}  // namespace
+
+void let_follow(Tree& tree, pid_t thread, Inode& opened) {
+  extend_older_versions(tree, opened);
+  if (!is_left_behind(tree, thread, opened)) return;
+  tree.index.will_change(opened);
+  opened.number = Inodes::new_serial(tree.loop);
+  tree.inodes.give_serial(opened, opened.serial);
+  if (opened.writing) opened.writing->writers.renumber(opened.number);
+  tree.kernel_cache.drop_attributes(opened);
 }
 
 }  // namespace wick::mount

@@ -1,14 +1,15 @@
 // Lets a program that has a log open follow it as other machines add to it.
 //
 // `tail -F` opens the name again, but keeps its old descriptor if `st_ino` is the same. So the old inode
-// grows into the new version, provided that this leaves every byte that it had as it was.
+// grows into the new version, provided that this leaves every byte that it had as it was. Otherwise the
+// program has two different files, and the newer gets another `st_ino` on this mount.
 #pragma once
 
 #include "mount/tree.h"
 
 namespace wick::mount {
 
-// For a saved version that is being opened. Blocks.
-void extend_older_versions(Tree& tree, const Inode& opened);
+// For a file that the thread is opening to read. Blocks.
+void let_follow(Tree& tree, pid_t thread, Inode& opened);
 
 }  // namespace wick::mount

@@ -15,6 +15,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -77,6 +78,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<Directory> directory;
 
   uint32_t handles = 0;
+  std::set<uint64_t> readers;  // The handles that only read.
+  bool was_locked = false;
   bool may_have_pages = false;  // In Linux's cache.
   bool pages_pushed = false;
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.

@@ -197,8 +197,10 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) tree.behind.expect_close(inode);
-  if (access == Access::read) extend_older_versions(tree, *inode);
-  return request.answer_with(handle) ? Result<void>() : undo_open(tree, inode, access);
+  if (access == Access::read) let_follow(tree, request.thread(), *inode);
+  if (!request.answer_with(handle)) return undo_open(tree, inode, access);
+  if (access == Access::read) inode->readers.insert(handle.fh);
+  return {};
 }
 
 Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {

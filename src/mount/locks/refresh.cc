@@ -105,6 +105,7 @@ Result<void> join_merged_file(Tree& tree, Inode& inode) {
 }  // namespace
 
 Result<void> refresh(Tree& tree, Inode& inode) {
+  inode.was_locked = true;
   WICK_TRY(notice_displacement(tree, inode));
   return bring_up_to_date(tree, inode);
 }
