@@ -10,7 +10,8 @@ did everything, if the writer's clock was slow.
 **Partly fixed.** One that replaces another gets the time of its close. A mount that is more than 20 ms from the
 servers' clock uses theirs. A declared output keeps the time of its last write. Giving it the time of its task's end was
 tried and undone: it then looked newer than a source that was edited while the task ran, which is the same bug the other
-way round.
+way round. No one time can be right: if a source is edited after the output's last write, and something is then built from
+the old output, the new one must be older than the first and newer than the second. The task's mount sees neither event.
 
 **Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes
 at its close.

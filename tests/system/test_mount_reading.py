@@ -67,7 +67,7 @@ class ReadingTest(MountTest):
         """Starts `tail -F`, and gives a function that waits for it to print a line."""
         printed = self.cluster.scratch / f"{self._testMethodName}-{log.name}"
         with open(printed, "wb") as output:
-            tail = subprocess.Popen(["tail", "-F", "-s", "0.05", log], stdout=output, stderr=subprocess.DEVNULL)
+            tail = subprocess.Popen(["tail", "-F", "-s", "0.05", log], stdout=output, stderr=output)
         self.addCleanup(tail.wait)
         self.addCleanup(tail.kill)
         return lambda line: eventually(lambda: line in printed.read_text().split(), what=f"the line {line}")

@@ -213,15 +213,56 @@ bool Publisher::has_upload(const Inode& inode) const {
 
 Result<void> Publisher::publish_together(std::span<const InodeRef> inodes) {
   const auto is_with_first = [&](const InodeRef& inode) { return inode->parent == inodes.front()->parent; };
-  std::vector<Entry> entries =
-      WICK_TRY(std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
-                                                          : name_in_several_directories(inodes));
+  const auto name_all = [&] {
+    return std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
+                                                      : name_in_several_directories(inodes);
+  };
+  Result<std::vector<Entry>> named = name_all();
+  // A version that another machine has appended to is soon reclaimed.
+  for (Race race(client_); !named && (lost_race(named.error()) || named.error().code == Code::not_found);) {
+    const std::optional<uint64_t> newest = WICK_TRY(move_appends_onto_current(inodes));
+    if (!newest) break;
+    named = name_all();
+    if (!named && lost_race(named.error())) WICK_TRY(race.pause(*newest));
+  }
+  std::vector<Entry> entries = WICK_TRY(std::move(named));
   if (entries.size() != inodes.size()) return fail(Code::outcome_unknown, "the reply is malformed");
   for (size_t index = 0; index < inodes.size(); ++index) {
     take_entry(*inodes[index], std::move(entries[index]));
     published(*inodes[index]);
   }
   return {};
+}
+
+// Gives the newest version that a draft has been moved onto, or nothing if none has been.
+Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<const InodeRef> inodes) {
+  std::optional<uint64_t> newest;
+  for (const InodeRef& inode : inodes) {
+    Writing& writing = *inode->writing;
+    if (!writing.can_follow_others()) continue;
+    const std::optional<Entry> current = WICK_TRY(committer_.current(inode->target()));
+    if (!current || current->kind != EntryKind::file || current->links > 1 || is_unchanged(current, *inode))
+      continue;
+    writing.draft = WICK_TRY(with_appends(*inode, current->file()));
+    writing.upload.reset();
+    writing.appended_from = current->size;
+    writing.go_on_from(*current, inode->entry);
+    inode->entry.serial = current->serial;
+    inode->entry.size = writing.draft->size();
+    newest = std::max(newest.value_or(0), current->version);
+  }
+  return newest;
+}
+
+// A new draft, of the base and then the lines that the inode has not saved.
+Result<std::unique_ptr<Draft>> Publisher::with_appends(const Inode& inode, const std::optional<File>& base) {
+  const Writing& writing = *inode.writing;
+  std::unique_ptr<Draft> merged = Files(client_).draft(base ? &*base : nullptr);
+  for (uint64_t offset = writing.appended_from; offset < inode.entry.size; offset += kCopyStep) {
+    const Bytes bytes = WICK_TRY(writing.draft->read(offset, kCopyStep));
+    WICK_TRY(merged->write(merged->size(), bytes.view()));
+  }
+  return merged;
 }
 
 Result<std::vector<Entry>> Publisher::name_in_one_directory(std::span<const InodeRef> inodes) {
@@ -364,11 +405,7 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
     return {};
 
   const std::optional<File> base = current ? std::optional(current->file()) : std::nullopt;
-  const std::unique_ptr<Draft> merged = Files(client_).draft(base ? &*base : nullptr);
-  for (uint64_t offset = writing.appended_from; offset < inode.entry.size; offset += kCopyStep) {
-    const Bytes bytes = WICK_TRY(writing.draft->read(offset, kCopyStep));
-    WICK_TRY(merged->write(merged->size(), bytes.view()));
-  }
+  const std::unique_ptr<Draft> merged = WICK_TRY(with_appends(inode, base));
   const Upload upload = WICK_TRY(merged->upload());
   const uint64_t serial = current ? current->serial : Inodes::new_serial(client_.session.loop());
   const NameOptions options = {.if_version = version_of(current),

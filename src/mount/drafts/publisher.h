@@ -48,6 +48,8 @@ class Publisher {
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
+  Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
+  Result<std::unique_ptr<Draft>> with_appends(const Inode& inode, const std::optional<File>& base);
   Result<void> resolve_doubt(Inode& inode);
   Result<void> resolve_unheard(Inode& inode, const std::optional<Entry>& current);
   Result<void> notice_naming(Inode& inode);

@@ -54,7 +54,11 @@ Result<void> Settlement::publish_held() {
   for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
   // What is still hidden has been moved from its declared path along with its directory.
   WICK_TRY(tree_.outputs.remove_hidden(""));
-  if (tree_.behind.enabled() && tree_.behind.queued().save_outputs(inodes)) tree_.drafts.forget_held();
+  // A batch gets only one try.
+  const auto may_merge = [](const InodeRef& inode) { return inode->writing->can_follow_others(); };
+  if (tree_.behind.enabled() && std::ranges::none_of(inodes, may_merge) &&
+      tree_.behind.queued().save_outputs(inodes))
+    tree_.drafts.forget_held();
   WICK_TRY(finish_behind());
   if (Result<void> published = publish_in_steps(tree_.drafts.held_files()); !published) {
     for (const InodeRef& inode : inodes) {

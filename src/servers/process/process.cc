@@ -31,6 +31,10 @@ std::string reason_with(const Ending& ending, const std::string& more) {
                                           : more;
 }
 
+bool is_retry(const Order& order) {
+  return order.login.fence && std::ranges::count(order.plan.environment(), "WICK_ATTEMPT=1") == 0;
+}
+
 }  // namespace
 
 Process::Process(Session& session, Sandboxes& sandboxes, Order order)
@@ -337,6 +341,12 @@ std::string Process::judge_files(Ending& ending) {
   return files.unfinished;
 }
 
+template <typename Read>
+auto Process::patiently(Read read, Instant deadline) const {
+  return retry({loop_, kLookupPause}, read,
+               [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
+}
+
 Result<void> Process::check_outputs(const HeldOutputs& held) const {
   const Instant deadline = loop_.now() + kPatienceWithOutputs;
   return parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) -> Result<void> {
@@ -349,7 +359,21 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
     if (!found->entry) return missing(held.contains(found->path) ? "was removed" : "was not written");
     if (found->entry->kind != EntryKind::file) return missing("is not a file");
     if (found->entry->size == 0) return missing("is empty");
+    if (held.contains(found->path) || !is_retry(order_)) return {};
+    // A stamp that the failed attempt left may have told this one that the output was made.
+    const Result<bool> dropped = has_dropped_version(*found, deadline);
+    if (!dropped) return missing("could not be checked: " + dropped.error().message);
+    if (*dropped) return missing("was written by an attempt that failed, and not again by this one");
     return {};
+  });
+}
+
+Result<bool> Process::has_dropped_version(const FollowedPath& output, Instant deadline) const {
+  Names names({client_.session, client_.login, kLookupTimeout});
+  const Target target = WICK_TRY(names.target(output.path));
+  const std::vector<PastEntry> history = WICK_TRY(patiently([&] { return names.history(target); }, deadline));
+  return std::ranges::any_of(history, [&](const PastEntry& past) {
+    return past.unfinished && past.entry.version > output.entry->version;
   });
 }
 
@@ -360,9 +384,7 @@ Result<FollowedPath> Process::follow(const std::string& path, const HeldOutputs&
     loop_.yield();  // A cached answer does not block, and a path can take thousands.
     if (killed_) return fail(Code::unavailable, "the command has been killed");
     const Target target = WICK_TRY(names.target(whole));
-    return retry(
-        {loop_, kLookupPause}, [&] { return names.lookup(target); },
-        [&](const Error& error) { return is_outage(error) && !killed_ && loop_.now() <= deadline; });
+    return patiently([&] { return names.lookup(target); }, deadline);
   });
 }
 

@@ -1,0 +1,54 @@
+"""Declared outputs that more than one attempt writes."""
+
+from cluster import ClusterTest, eventually, known_bug
+
+STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
+
+
+class SharedOutputs(ClusterTest):
+    shape = {"processors": 2}
+
+    def setUp(self):
+        self.top = f"/{self._testMethodName}"
+        self.cluster.run("mkdir", "-p", f"{self.top}/other")
+        self.cluster.run("put", "-", f"{self.top}/out", input=b"old\n")
+
+    def job(self, script, *flags, verb="run", **options):
+        return self.cluster.run(verb, "--cwd", self.top, *flags, "--", "sh", "-ec", script, **options)
+
+    def text(self, path):
+        return self.cluster.text("cat", f"{self.top}/{path}")
+
+    def test_frames_that_append_to_one_output_keep_the_lines_of_those_that_succeed(self):
+        together = ("touch $0.{frame}; until [ -e $0.1 -a -e $0.2 -a -e $0.3 ]; do sleep .05; done; "
+                    "[ {frame} != 3 ] || exit 9")
+        for turn, logs in enumerate((["out"], ["new"], ["out", "other/new"])):
+            before = {log: self.text(log).split() if log == "out" else [] for log in logs}
+            script = "".join(f"echo {{frame}} >> {log}; " for log in logs)
+            script += together.replace("$0", f"at{turn}")
+            self.job(script, "--frames", "1-3", *(f"--output={log}" for log in logs), status=9)
+            for log in logs:
+                self.assertCountEqual(self.text(log).split(), [*before[log], "1", "2"])
+
+    def test_a_retry_fails_if_it_skips_an_output_that_was_dropped(self):
+        done = self.job(STAMPED + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out", status=125)
+        self.assertIn(b"an attempt that failed", done.stderr)
+
+    def test_it_succeeds_if_it_writes_the_output_again_or_none_did(self):
+        for script, text in (("", "old"), ("echo new > out; ", "new"), ("", "new")):
+            self.job(script + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
+            self.assertEqual(self.text("out"), text)
+
+
+class LostAttempt(ClusterTest):
+    shape = {"processors": 2}
+
+    @known_bug("a retry succeeds with the old output if a lost attempt left a stamp")
+    def test_a_retry_does_not_succeed_without_an_output_that_was_lost_with_its_processor(self):
+        self.cluster.run("put", "-", "/out", input=b"old\n")
+        script = STAMPED + "[ $WICK_ATTEMPT != 1 ] || { printenv WICK_NODE > node; exec sleep 600; }"
+        job = self.cluster.text("submit", "--retries", "1", "--output", "/out", "--", "sh", "-ec", script)
+        eventually(lambda: self.cluster.run("cat", "/node", status=None).stdout)
+        self.cluster.run("fault", "kill", self.cluster.text("cat", "/node"))
+        succeeded = self.cluster.run("wait", job, status=None).returncode == 0
+        self.assertEqual(self.cluster.text("cat", "/out"), "new" if succeeded else "old")
