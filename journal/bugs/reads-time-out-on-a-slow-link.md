@@ -6,8 +6,13 @@
 
 **Cause.** A reader asks for up to 64 chunks at once, and each one's timeout runs while it waits behind the others.
 
-**Fix.** Open. A read's deadline should follow the arrival of chunks, as an upload's now follows their delivery.
+**Fix.** `CallOptions::stretch_until` now covers replies too: a read's deadline counts from the last piece of a reply on its
+channel. Replies to much later calls do not count, or a busy channel would keep a stuck call alive. A thread that wants a chunk
+which another is fetching waits for that fetch to end, and each later step counts from the last chunk that arrived.
 
-**Cost.** None.
+**Wrong guess.** Trying again after a timeout would keep cutting off the chunk that is being sent.
 
-**Test.** `SlowLink.SoMayTheChunksOfARead`, which is expected to fail.
+**Cost.** While other chunks arrive, a read from holders that are both stuck can take a few timeouts to fail. Links of several
+Mbit/s still carry many chunks twice, since a late holder's chunk is also asked of the other.
+
+**Test.** tests/file/slow_link_test.cc.

@@ -27,13 +27,53 @@ TEST_P(SlowLink, ChunksMayWaitLongerThanTheTimeoutBehindEachOther) {
 
 TEST_P(SlowLink, SoMayTheChunksOfARead) {
   SimCluster cluster(GetParam(), {.servers = 2});
-  bool succeeded = false;
   cluster.run([&] {
     const Saved saved = save(cluster.client(), 1, 20 << 20);
     narrow(cluster);
-    succeeded = reads_as(Fresh(cluster).client(), saved.file, saved.data);
+    EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
   });
-  if (!succeeded) GTEST_SKIP() << "expected failure: a read times out on a slow link while it makes progress";
+}
+
+// As a mount reads. Each chunk has been asked for in advance, by another thread.
+TEST_P(SlowLink, SoMayThoseThatWereReadAhead) {
+  SimCluster cluster(GetParam(), {.servers = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 20 << 20);
+    narrow(cluster);
+    Fresh reader(cluster);
+    reader.client().timeout = 5s;
+    for (size_t offset = 0; offset < saved.data.size(); offset += kChunk) {
+      const Result<Bytes> part = Files(reader.client()).read(saved.file, offset, kChunk);
+      ASSERT_OK(part) << offset;
+      ASSERT_TRUE(part->view() == saved.data.substr(offset, kChunk));
+    }
+  });
+}
+
+TEST_P(SlowLink, AReadThatStopsMakingProgressTimesOut) {
+  SimCluster cluster(GetParam(), {.servers = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 20 << 20);
+    narrow(cluster);
+    Fresh reader(cluster);
+    Threads reading(cluster.loop());
+    reading.spawn([&] { EXPECT_FALSE(Files(reader.client()).read(saved.file, 0, saved.data.size())); });
+    ASSERT_FALSE(reading.join(cluster.loop().now() + 40s));
+    cluster.partition({"s0", "s1"});
+    EXPECT_TRUE(reading.join(cluster.loop().now() + reader.client().timeout + 1s));
+  });
+}
+
+TEST_P(SlowLink, AReadKeepsToTheDeadlineOfItsWholeOperation) {
+  SimCluster cluster(GetParam(), {.servers = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 20 << 20);
+    narrow(cluster);
+    Fresh reader(cluster);
+    const Client brief = reader.client().briefly();
+    EXPECT_FALSE(Files(brief).read(saved.file, 0, saved.data.size()));
+    EXPECT_LE(cluster.loop().now(), brief.finish_by + 100ms);
+  });
 }
 
 TEST_P(SlowLink, AnUploadThatStopsMakingProgressTimesOut) {

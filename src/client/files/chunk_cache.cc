@@ -35,7 +35,8 @@ struct ChunkCache::SharedBuffer {
 size_t ChunkCache::Entry::memory() const { return slice_of ? kOverhead : memory_for(bytes); }
 
 struct ChunkCache::Flight {
-  Flight(ChunkCache& cache, const ChunkKey& key) : cache(cache), key(key), landed(cache.loop_) {
+  Flight(ChunkCache& cache, const ChunkKey& key, Duration timeout)
+      : cache(cache), key(key), timeout(timeout), landed(cache.loop_) {
     cache.flights_[key] = this;
   }
   ~Flight() {
@@ -46,6 +47,7 @@ struct ChunkCache::Flight {
 
   ChunkCache& cache;
   ChunkKey key;
+  Duration timeout;
   Signal landed;
 };
 
@@ -79,9 +81,14 @@ std::optional<Bytes> ChunkCache::await(const ChunkKey& key, Instant deadline) {
   }
 }
 
-ChunkCache::Claim ChunkCache::claim(const ChunkKey& key) {
+ChunkCache::Claim ChunkCache::claim(const ChunkKey& key, Duration timeout) {
   planned_.erase(key);
-  return std::make_shared<Flight>(*this, key);
+  return std::make_shared<Flight>(*this, key, timeout);
+}
+
+void ChunkCache::outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline) {
+  const auto flight = flights_.find(key);
+  if (flight != flights_.end() && flight->second->timeout <= timeout) flight->second->landed.wait(deadline);
 }
 
 std::shared_ptr<ChunkCache::SharedBuffer> ChunkCache::share(const Bytes& buffer) {

@@ -55,7 +55,10 @@ class ChunkCache {
   // False if the chunk has been claimed meanwhile, whether or not it is still here.
   bool end_plan(const ChunkKey& key) { return planned_.erase(key) > 0 && !has_or_expects(key); }
 
-  Claim claim(const ChunkKey& key);
+  // The claimant gives up once it has made no progress for `timeout`.
+  Claim claim(const ChunkKey& key, Duration timeout);
+  // Waits for the chunk's present claim to end, if that has no longer a timeout than this.
+  void outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline);
   // For chunks that are slices of one buffer, which counts in full for as long as any of them is kept.
   std::shared_ptr<SharedBuffer> share(const Bytes& buffer);
   void put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of = nullptr);

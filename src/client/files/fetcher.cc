@@ -14,7 +14,8 @@ struct Fetcher::Wanted {
   const OpenFile& file;
   Position position;
   Duration timeout;
-  Instant deadline;
+  Instant asked;
+  Instant finish_by = kNever;
   proto::ReadRequest request = {};
   proto::ReadReply referral = {};
   std::optional<Bytes> bytes = std::nullopt;
@@ -34,11 +35,19 @@ Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher&
       peers_(session.options().serve_peers ? std::make_unique<Peers>(session, chunks) : nullptr),
       background_(loop_) {}
 
-Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration timeout) {
-  const Instant deadline = loop_.now() + timeout;
-  if (auto bytes = chunks_.await(file.key(position), deadline)) return std::move(*bytes);
-  const ChunkCache::Claim claim = chunks_.claim(file.key(position));
-  return fetch(file, position, deadline - loop_.now());
+Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration timeout, Instant finish_by) {
+  const ChunkKey key = file.key(position);
+  if (auto bytes = chunks_.find(key)) return std::move(*bytes);
+  Wanted wanted{file, position, timeout, loop_.now(), finish_by};
+  chunks_.outwait_claim(key, timeout, finish_by);
+  if (auto bytes = chunks_.await(key, deadline_of(wanted))) return std::move(*bytes);
+  const ChunkCache::Claim claim = chunks_.claim(key, timeout);
+  return fetch(std::move(wanted));
+}
+
+// For a step that begins now. The steps before it may rightly have outlasted the timeout.
+Instant Fetcher::deadline_of(const Wanted& wanted) const {
+  return std::min(std::max(wanted.asked, last_arrival_) + wanted.timeout, wanted.finish_by);
 }
 
 void Fetcher::get_soon(const OpenFile& file, Position position, Duration timeout) {
@@ -46,24 +55,26 @@ void Fetcher::get_soon(const OpenFile& file, Position position, Duration timeout
   const size_t charge = ChunkCache::charge_for(file.shape().size_at(position));
   if (position.level == 0 && bytes_on_the_way_ + charge > chunks_.window()) return;
   bytes_on_the_way_ += charge;
-  background_.spawn([this, file, position, timeout, charge, claim = chunks_.claim(file.key(position))] {
+  ChunkCache::Claim claim = chunks_.claim(file.key(position), timeout);
+  background_.spawn([this, file, position, timeout, charge, claim = std::move(claim)] {
     // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
-    std::ignore = fetch(file, position, timeout);
+    std::ignore = fetch({file, position, timeout, loop_.now()});
     bytes_on_the_way_ -= charge;
   });
 }
 
-Result<Bytes> Fetcher::fetch(const OpenFile& file, Position position, Duration timeout) {
-  Wanted wanted{file, position, timeout, loop_.now() + timeout};
+Result<Bytes> Fetcher::fetch(Wanted wanted) {
+  const OpenFile& file = wanted.file;
+  const Position position = wanted.position;
   const bool is_root = position == file.shape().root();
-  if (!is_root) get_soon(file, position.parent(), timeout);
+  if (!is_root) get_soon(file, position.parent(), wanted.timeout);
   const Position named = is_root ? position : position.parent();
   wanted.request.set_is_short(wanted.size() <= kShortRead);
   proto::ChunkRequest& chunk = *wanted.request.add_chunks();
   if (is_root || chunks_.find(file.key(named))) {
-    chunk = file.request_for(WICK_TRY(hash_at(file, position, timeout)));
+    chunk = file.request_for(WICK_TRY(hash_above(wanted, position)));
   } else {
-    chunk = file.request_for(WICK_TRY(hash_at(file, named, timeout)));
+    chunk = file.request_for(WICK_TRY(hash_above(wanted, named)));
     chunk.set_child(position.slot());
   }
 
@@ -74,17 +85,24 @@ Result<Bytes> Fetcher::fetch(const OpenFile& file, Position position, Duration t
 }
 
 Result<Hash> Fetcher::hash_at(const OpenFile& file, Position position, Duration timeout) {
-  if (position == file.shape().root()) return file.content.root;
-  return child_hash(WICK_TRY(get(file, position.parent(), timeout)), position.slot());
+  return hash_above({file, position, timeout, loop_.now()}, position);
+}
+
+// A node is short, so it overtakes chunks, and is given no more time than remains.
+Result<Hash> Fetcher::hash_above(const Wanted& wanted, Position position) {
+  if (position == wanted.file.shape().root()) return wanted.file.content.root;
+  const Bytes node = WICK_TRY(get(wanted.file, position.parent(), wanted.timeout, deadline_of(wanted)));
+  return child_hash(node, position.slot());
 }
 
 Result<void> Fetcher::accept(Wanted& wanted, const Bytes& bytes) {
-  const Hash expected = WICK_TRY(hash_at(wanted.file, wanted.position, wanted.deadline - loop_.now()));
+  const Hash expected = WICK_TRY(hash_above(wanted, wanted.position));
   if (bytes.size() != wanted.size() || hasher_.hash(bytes) != expected) {
     ++loop_.counter("file_bad_chunks_received_total");
     return fail(Code::corrupt, "every copy of the file that can be reached is damaged");
   }
   wanted.bytes = bytes;
+  last_arrival_ = loop_.now();
   return {};
 }
 
@@ -111,9 +129,9 @@ std::optional<Candidate> Fetcher::first_holder(const OpenFile& file, Instant dea
 
 Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue) {
   const uint64_t turn = wanted.file.capability.object + wanted.position.index;
-  Race race{.candidates = WICK_TRY(holders_at(places, turn, wanted.deadline)),
+  Race race{.candidates = WICK_TRY(holders_at(places, turn, deadline_of(wanted))),
             .patience = holders_.read_patience().for_bytes(wanted.size()),
-            .retry_until = wanted.deadline,
+            .retry_until = deadline_of(wanted),
             .silence = Race::Silence::probed};
   // When many nodes read one file, every read is slow, and asking both holders would only double the load.
   if (crowd_.active()) race.patience = race.limit = crowd_.patience();
@@ -136,9 +154,9 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   const auto expecting = hasher_.expect(wanted.size());
   Bytes bytes;
   const Instant started = loop_.now();
-  proto::ReadReply reply =
-      WICK_TRY(stub_for(holder, copy + kCopies * stripe, wanted.size())
-                   .read({holder.port}, wanted.request, {.deadline = wanted.deadline, .reply_bulk = &bytes}));
+  const Via via{.deadline = deadline_of(wanted), .reply_bulk = &bytes, .stretch_until = wanted.finish_by};
+  proto::ReadReply reply = WICK_TRY(
+      stub_for(holder, copy + kCopies * stripe, wanted.size()).read({holder.port}, wanted.request, via));
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
   if (reply.has_company()) crowd_.note_company(wanted.file);
@@ -153,7 +171,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   }
   Result<void> accepted = accept(wanted, bytes);
   if (!accepted && accepted.error().code == Code::corrupt) {
-    background_.spawn([this, complaint = wanted.request, holder, deadline = wanted.deadline]() mutable {
+    background_.spawn([this, complaint = wanted.request, holder, deadline = deadline_of(wanted)]() mutable {
       complaint.set_complaint(true);
       std::ignore = storage_.read({holder.port}, complaint, {deadline});
     });
@@ -168,7 +186,7 @@ Result<Places> Fetcher::ask_catalogue(const Wanted& wanted, Bytes& carried) {
   const bool shared = wanted.file.size > kChunkSize;
   while (shared && questions_.contains(object)) {
     const std::shared_ptr<std::optional<Places>> answer = questions_.at(object);
-    if (!question_ended_.wait(wanted.deadline))
+    if (!question_ended_.wait(deadline_of(wanted)))
       return fail(Code::timeout, "the file's group did not answer in time");
     if (*answer) return **answer;
   }
@@ -181,7 +199,7 @@ Result<Places> Fetcher::ask_catalogue(const Wanted& wanted, Bytes& carried) {
   ++loop_.counter("file_places_asked_total");
   const auto now =
       WICK_TRY(proto::FileCatalogueStub(session_.kernel())
-                   .open(wanted.file.capability, {}, {.deadline = wanted.deadline, .reply_bulk = &carried}));
+                   .open(wanted.file.capability, {}, {.deadline = deadline_of(wanted), .reply_bulk = &carried}));
   return answer->emplace(WICK_TRY(Content::parse(now.content())).places);
 }
 
@@ -190,7 +208,7 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   Bytes carried;
   const Places places = WICK_TRY(ask_catalogue(wanted, carried));
   if (!carried.empty()) return accept(wanted, carried);
-  if (WICK_TRY(holders_at(places, 0, wanted.deadline)).empty())
+  if (WICK_TRY(holders_at(places, 0, deadline_of(wanted))).empty())
     return fail(Code::corrupt, "the servers that held the file have gone");
   // A carried file may have reached its holders since they were asked.
   if (places == tried && wanted.file.size > kMaxCarriedSize)
@@ -216,7 +234,7 @@ Result<void> Fetcher::as_peer(Wanted& wanted, const std::string& name) {
   request.set_name(name);
   request.set_index(wanted.position.index);
   return crowd_.fetch(
-      wanted.referral, request, wanted.deadline, [&](const Bytes& bytes) { return accept(wanted, bytes); },
+      wanted.referral, request, deadline_of(wanted), [&](const Bytes& bytes) { return accept(wanted, bytes); },
       from_holders);
 }
 

@@ -19,7 +19,8 @@ class Fetcher {
   Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher& hasher, Couriers& couriers);
 
   // From the cache if it is there or on its way, in which case no capability has been checked.
-  Result<Bytes> get(const OpenFile& file, Position position, Duration timeout);
+  // On a slow link a chunk waits behind others, so the timeout counts from the last progress.
+  Result<Bytes> get(const OpenFile& file, Position position, Duration timeout, Instant finish_by = kNever);
   // A chunk's hash, from the nodes above it.
   Result<Hash> hash_at(const OpenFile& file, Position position, Duration timeout);
   // Starts `get` in the background, unless too much is on its way already. Never blocks.
@@ -35,7 +36,9 @@ class Fetcher {
  private:
   struct Wanted;
 
-  Result<Bytes> fetch(const OpenFile& file, Position position, Duration timeout);
+  Instant deadline_of(const Wanted& wanted) const;
+  Result<Bytes> fetch(Wanted wanted);
+  Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
   Result<Places> ask_catalogue(const Wanted& wanted, Bytes& carried);
@@ -58,6 +61,7 @@ class Fetcher {
   std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
   Signal question_ended_{loop_};
   size_t bytes_on_the_way_ = 0;
+  Instant last_arrival_;  // Of any chunk.
   std::unique_ptr<Peers> peers_;
   Threads background_;
 };

@@ -49,8 +49,8 @@ Result<OpenFile> open_range(const Client& client, const File& saved, uint64_t of
 
 // From `offset` to `end`, or to the end of that chunk.
 Result<Bytes> get_part(const Client& client, const OpenFile& file, uint64_t offset, uint64_t end) {
-  const Duration timeout = client.deadline() - client.session.loop().now();
-  return WICK_TRY(client.session.file_cache().fetcher.get(file, {0, offset / kChunkSize}, timeout))
+  files::Fetcher& fetcher = client.session.file_cache().fetcher;
+  return WICK_TRY(fetcher.get(file, {0, offset / kChunkSize}, client.timeout, client.finish_by))
       .slice(offset % kChunkSize, end - offset);
 }
 

@@ -77,7 +77,7 @@ void Prefetcher::start_some() {
             [this, guess] { std::ignore = fetcher_.get(guess.file, guess.position, guess.timeout); });
       continue;
     }
-    guess.claim = chunks_.claim(guess.key());
+    guess.claim = chunks_.claim(guess.key(), guess.timeout);
     Batch& batch = batches[holder->server];
     batch.holder = *holder;
     batch.bytes += guess.size();

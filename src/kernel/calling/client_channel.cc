@@ -104,7 +104,9 @@ void ClientChannel::release(Instant now) {
 Instant ClientChannel::last_progress_of(const Exchange& exchange) const {
   const bool unsent = exchange.stage_ == Stage::held ||
                       (exchange.stage_ == Stage::entrusted && is_sending(exchange.ticket_.slot));
-  return unsent ? last_delivery() : Instant::min();
+  if (unsent) return last_delivery();
+  // Replies to much later calls do not count, or a stream of them would keep a call that is stuck alive.
+  return server_.last_chunks_call < exchange.first_deadline_ ? server_.last_chunk : Instant::min();
 }
 
 void ClientChannel::launch(Exchange& exchange, Instant now) {
@@ -208,6 +210,8 @@ void ClientChannel::on_frame(const Frame& frame) {
     case FrameType::last_chunk:
       if (frame.data.size() == frame.total) return on_reply(*exchange, frame.data, nullptr);
       move_to(*exchange, Stage::entrusted);
+      server_.last_chunk = last_heard();
+      server_.last_chunks_call = exchange->begun_;
       if (!exchange->assembly_) exchange->assembly_ = std::make_unique<Assembly>(frame.total);
       if (exchange->assembly_->add(frame)) {
         const Bytes whole = exchange->assembly_->bytes();

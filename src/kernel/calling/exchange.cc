@@ -10,7 +10,9 @@ Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, 
       operation_(operation),
       urgency_(urgency),
       request_(request),
+      begun_(now),
       deadline_(options.deadline),
+      first_deadline_(options.deadline),
       keep_alive_(options.keep_alive),
       ended_(ended) {
   channel_->begin(*this, now);

@@ -42,7 +42,7 @@ class Exchange : public ListHook {
   Urgency urgency() const { return urgency_; }
   Instant deadline() const { return deadline_; }
   void postpone(Instant deadline) { deadline_ = deadline; }
-  // When the channel last delivered bytes, if some of this request's have yet to arrive.
+  // When the channel last delivered bytes behind which this request, or its reply, may be waiting.
   Instant last_progress() const;
   std::optional<Duration> keep_alive() const { return keep_alive_; }
   bool is_bulk() const { return request_.size() > kMaxWholeMessage; }
@@ -54,7 +54,9 @@ class Exchange : public ListHook {
   Operation operation_;
   Urgency urgency_;
   Encoded request_;
+  Instant begun_;
   Instant deadline_;
+  Instant first_deadline_;  // As it was before any `postpone`.
   std::optional<Duration> keep_alive_;
   Signal& ended_;
   Stage stage_ = Stage::held;
