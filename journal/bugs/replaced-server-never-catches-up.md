@@ -7,10 +7,12 @@ three times as long, but did catch up.
 
 **Cause.** Leaders keep up to 384 MiB of log while a member copies a snapshot. If more is logged, it must start again.
 
-**Why it is open.** No buffer is enough if writes outrun the copy, so the only fix is to slow the writers. That lets one
-sick member throttle a healthy group, and must not hold back fences or revocations. The stall has been shown only in the
-simulator, with limits a hundred times smaller, so that risk was not taken.
+**Fix.** No buffer is enough if writes outrun the copy, so `WriteBrake` slows the writers. Each time that the leader logs more
+than it can keep for a member that is catching up, it halves the rate, and answers `busy` to clients beyond it. A sick member must
+not stop a healthy group, so the rate never falls below 1 MiB a second. Upkeep, such as fences, is counted but never refused.
 
-**Cost.** The group has one sound member fewer meanwhile.
+**Cost.** A group's writers are slowed while a member catches up, but only after 384 MiB have been logged meanwhile. The job queue
+commits in order, so at the lowest rate all of it may wait 2 s behind a very large order. A copy that takes longer than six minutes
+can still be outrun at that rate.
 
-**Test.** `CatchingUp.ABlankMemberDoesSoThoughWritesOutrunItsCopy` in `tests/replica`, expected to fail.
+**Test.** tests/replica/catching_up_test.cc.

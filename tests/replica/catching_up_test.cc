@@ -1,6 +1,7 @@
 // A member that must copy its group while the group is being written.
 #include <gtest/gtest.h>
 
+#include "replica/host/write_brake.h"
 #include "replica/rig.h"
 
 namespace wick::test {
@@ -8,7 +9,6 @@ namespace {
 
 TEST(CatchingUp, ABlankMemberDoesSoThoughWritesOutrunItsCopy) {
   constexpr GroupId kGroup = kFirstNameGroup;
-  bool caught_up = false;
   Rig rig(1, {.log_file_bytes = 1 << 20, .kept_log_bytes = 32 << 10});
   rig.run(3, [&](Rig::Client& client) {
     for (int count = 0; count < 2000; ++count) must(client.add(kGroup, 4000));
@@ -28,10 +28,28 @@ TEST(CatchingUp, ABlankMemberDoesSoThoughWritesOutrunItsCopy) {
       const Replicas* replicas = rig.node(server).replicas;
       return replicas == nullptr ? 0 : replicas->status(kGroup).applied;
     };
-    caught_up = rig.await([&] { return applied(victim) + 50 > applied(victim % 3 + 1); });
+    ASSERT_TRUE(rig.await([&] { return applied(victim) + 50 > applied(victim % 3 + 1); }));
+
+    // The writers get their speed back.
+    const auto refusals = [&] { return rig.world().total("replica_braked_total"); };
+    rig.loop().sleep_for(15s);
+    const int64_t before = refusals();
+    rig.loop().sleep_for(5s);
+    EXPECT_EQ(refusals(), before);
   });
-  if (!caught_up)
-    GTEST_SKIP() << "expected failure: a replaced server may never catch up under heavy writing";
+}
+
+TEST(CatchingUp, AMemberThatNeverDoesSoCannotStopTheWriters) {
+  constexpr uint64_t kUsual = 32 << 20;
+  constexpr size_t kChange = 64 << 10;
+  replica::WriteBrake brake(kUsual);
+  uint64_t in_last_minute = 0;
+  for (Instant now; now < Instant(2h); now += 1ms) {
+    if (!brake.admits(kChange, now)) continue;
+    brake.on_logged(kChange, 13 * kUsual, now);
+    if (now >= Instant(119min)) in_last_minute += kChange;
+  }
+  EXPECT_NEAR(in_last_minute / 60.0, 1 << 20, 1 << 15);
 }
 
 }  // namespace

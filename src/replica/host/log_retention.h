@@ -13,6 +13,7 @@ class LogRetention {
   // Sets the allowance afresh, and drops the applied entries that exceed it.
   void trim(uint64_t applied, Instant now);
   uint64_t allowance() const { return allowance_; }
+  uint64_t usual_allowance() const { return host_.limits.kept_log_bytes; }
   bool awaits_laggard(Instant now) const;
 
  private:

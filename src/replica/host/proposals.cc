@@ -35,6 +35,12 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
     ++loop_.counter("replica_busy_total");
     return fail(Code::busy, "the group has too many changes in progress");
   }
+  // Fences, leases and the servers' own work are never put off.
+  const bool can_wait = options.answers != nullptr && options.answers->urgency != Urgency::upkeep;
+  if (can_wait && !brake_.admits(command.body().size(), loop_.now())) {
+    ++loop_.counter("replica_braked_total");
+    return fail(Code::busy, "the group takes changes slowly while one of its servers catches up");
+  }
 
   last_proposed_ = tenure_.log_time();
   command.set_time(tenure_.log_time().count());
@@ -49,6 +55,7 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
   }
   const uint64_t term = tenure_.term();
   const uint64_t index = raft_.propose(std::exchange(command, {}).SerializeAsString());
+  brake_.on_logged(log.bytes_after(index - 1), retention_.allowance(), loop_.now());
   Waiter proposal{options.changer, Signal(loop_)};
   unapplied_.emplace_hint(unapplied_.end(), index, &proposal);
   ++unanswered_;

@@ -8,6 +8,7 @@
 #include "replica/host/group_state.h"
 #include "replica/host/log_retention.h"
 #include "replica/host/tenure.h"
+#include "replica/host/write_brake.h"
 
 namespace wick::replica {
 
@@ -54,6 +55,7 @@ class Proposals {
   const LogRetention& retention_;
   Tenure& tenure_;
   std::function<void()> advance_;
+  WriteBrake brake_{retention_.usual_allowance()};
   Intake intake_ = Intake::open;
   Duration last_proposed_{};
   std::map<uint64_t, Waiter*> unapplied_;  // By log index.
