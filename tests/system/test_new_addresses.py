@@ -135,6 +135,26 @@ class NewAddresses(MachinesTest):
         eventually(lambda: self.desk.nodes()["s1"]["address"] == "192.0.2.101:7447")
         self.assertNotIn("198.51.100", (machine.dir / "nodes/s1/log").read_text())
 
+    def test_servers_that_start_before_their_network_go_back_to_it(self):
+        self.desk.run("put", "-", "/note", input=b"hello")
+        servers = ["s0", "s1", "s2"]
+        for name in servers:
+            self.machines[name].run("down")
+            self.ip(self.networks[name], "link add other type veth peer name beyond", "link set other up",
+                    "address add 198.51.100.2/24 dev other", "link set beyond up",
+                    "route add default dev other", "address flush dev eth0")
+        for name in servers:
+            self.machines[name].run("node", "start", name, "--timeout", 1, status=None)
+            self.assertIn("198.51.100.2", (self.machines[name].dir / f"nodes/{name}/node.toml").read_text())
+        # One gets its address back, one gets another, and one is not running at the time.
+        self.machines["s2"].run("down")
+        for name, number in zip(servers, [1, 102, 3]):
+            self.renumber(name, number)
+        self.machines["s2"].run("node", "start", "s2", "--timeout", 1, status=None)
+        eventually(lambda: self.desk.run("cat", "/note", "--timeout", 1, status=None).stdout == b"hello")
+        eventually(lambda: [self.desk.nodes()[name]["address"] for name in servers]
+                   == ["192.0.2.1:7447", "192.0.2.102:7447", "192.0.2.3:7447"])
+
     def test_running_clients_find_servers_that_all_moved_at_once(self):
         self.desk.run("put", "-", "/note", input=b"hello")
         laptop = self.plug_in("laptop")

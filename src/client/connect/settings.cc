@@ -94,6 +94,7 @@ void describe(Fields& fields, NodeFile& file) {
   fields.required("address", file.address);
   fields.required("port", file.port);
   fields.optional("id", file.id);
+  fields.optional("former_addresses", file.former_addresses);
 }
 
 void describe(Fields& fields, Identity& identity) {

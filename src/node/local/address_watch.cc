@@ -1,7 +1,5 @@
 #include "node/local/address_watch.h"
 
-#include <arpa/inet.h>
-#include <ifaddrs.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -23,16 +21,9 @@ constexpr Duration kProbePatience = 2s;
 
 // Empty if no interface has the address.
 std::string interface_with(uint32_t ip) {
-  ifaddrs* all = nullptr;
-  if (::getifaddrs(&all) != 0) return {};
-  const Finally freeing([&] { ::freeifaddrs(all); });
-  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET &&
-        ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr) == ip) {
-      return each->ifa_name;
-    }
-  }
-  return {};
+  const std::vector<OwnAddress> all = own_addresses();
+  const auto own = std::ranges::find(all, ip, &OwnAddress::ip);
+  return own == all.end() ? "" : own->interface;
 }
 
 bool reaches_a_server(Loop& loop, uint32_t own_ip, const ClusterAddress& cluster) {
@@ -81,7 +72,12 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
   const std::string interface = interface_with(config.address.ip);
   const auto is_gone = [&] { return !check_free({config.address.ip}); };
   std::string complaint;
+  NodeFile file;
+  loop.offload([&] { file = read_node_file(folder, config.name).value_or(NodeFile()); });
   for (bool was_gone = false;; loop.sleep_for(kLookInterval)) {
+    // The next start makes the move.
+    if (const auto back = back_on_former_network(file); back && check_free(back->address))
+      start_afresh(folder, config.name);
     // It takes two looks, since renewing a DHCP lease may remove the address for a moment.
     if (!std::exchange(was_gone, is_gone()) || !was_gone) continue;
     const std::optional<uint32_t> ip = successor_of(node, config, interface);

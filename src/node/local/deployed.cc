@@ -22,6 +22,7 @@ namespace {
 
 constexpr Duration kHouseInterval = 250ms;
 constexpr uint64_t kRoundsForEachReport = 8;
+constexpr size_t kMostFormerAddresses = 8;
 
 // Runs `bind` or `connect` on a new UDP socket.
 Descriptor socket_after(int (*call)(int, const sockaddr*, socklen_t), Address address) {
@@ -32,13 +33,8 @@ Descriptor socket_after(int (*call)(int, const sockaddr*, socklen_t), Address ad
 }
 
 Result<uint32_t> first_outside_ip() {
-  ifaddrs* all = nullptr;
-  if (::getifaddrs(&all) != 0) return system_error("cannot list this machine's addresses");
-  const Finally freeing([&] { ::freeifaddrs(all); });
-  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    const uint32_t ip = ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr);
-    if ((each->ifa_flags & IFF_RUNNING) != 0 && !is_loopback(ip)) return ip;
+  for (const OwnAddress& own : own_addresses()) {
+    if (own.running && !is_loopback(own.ip)) return own.ip;
   }
   return fail(Code::unavailable, "this machine has no IPv4 address beyond loopback; name one with --address");
 }
@@ -108,9 +104,57 @@ Result<Address> choose_address(const std::optional<std::string>& given, std::spa
   return address;
 }
 
+std::vector<OwnAddress> own_addresses() {
+  ifaddrs* all = nullptr;
+  if (::getifaddrs(&all) != 0) return {};
+  const Finally freeing([&] { ::freeifaddrs(all); });
+  const auto ip_in = [](const sockaddr* raw) {
+    return ntohl(reinterpret_cast<const sockaddr_in*>(raw)->sin_addr.s_addr);
+  };
+  std::vector<OwnAddress> addresses;
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    addresses.push_back(
+        {each->ifa_name, ip_in(each->ifa_addr), ip_in(each->ifa_netmask), (each->ifa_flags & IFF_RUNNING) != 0});
+  }
+  return addresses;
+}
+
+std::optional<NodeFile> back_on_former_network(NodeFile file) {
+  if (!file.former_addresses) return std::nullopt;
+  const std::vector<OwnAddress> all = own_addresses();
+  std::vector<std::string>& formers = *file.former_addresses;
+  for (auto former = formers.begin(); former != formers.end(); ++former) {
+    const std::optional<Address> address = Address::parse(*former);
+    if (!address) continue;
+    auto own = std::ranges::find(all, address->ip, &OwnAddress::ip);
+    if (own == all.end())
+      own = std::ranges::find_if(all, [&](const OwnAddress& one) { return one.is_on_network_of(address->ip); });
+    if (own == all.end()) continue;
+    file.address.ip = own->ip;
+    formers.erase(former, formers.end());
+    if (formers.empty()) file.former_addresses.reset();
+    return file;
+  }
+  return std::nullopt;
+}
+
 Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
-  if (check_free({config.address.ip})) return {};
   NodeFile file = WICK_TRY(read_node_file(folder, config.name));
+  const auto move_to = [&](const NodeFile& moved) {
+    spdlog::info("moving from {} to {}", config.address.text(), moved.address.text());
+    config.address = moved.address;
+    return replace_file(folder.node_file(config.name), toml_text(moved), Access::everyone);
+  };
+  const bool is_gone = !check_free({config.address.ip});
+  if (is_gone) {
+    if (!file.former_addresses) file.former_addresses.emplace();
+    if (file.former_addresses->size() == kMostFormerAddresses)
+      file.former_addresses->erase(file.former_addresses->begin());
+    file.former_addresses->push_back(config.address.text());
+  }
+  if (const std::optional<NodeFile> back = back_on_former_network(file)) return move_to(*back);
+  if (!is_gone) return {};
   // The seeds' host names come first, since the addresses that the folder knows may all be on the old
   // network.
   std::vector<Address> servers =
@@ -124,9 +168,7 @@ Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
                             config.address.text(), folder.node_file(config.name).string()));
   }
   file.address.ip = *routed;
-  spdlog::info("moving from {} to {}", config.address.text(), file.address.text());
-  config.address = file.address;
-  return replace_file(folder.node_file(config.name), toml_text(file), Access::everyone);
+  return move_to(file);
 }
 
 void keep_house(Node& node, const Folder& folder) {

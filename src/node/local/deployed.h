@@ -4,8 +4,10 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "client/connect/folder.h"
+#include "client/connect/settings.h"
 #include "node/node.h"
 
 namespace wick {
@@ -27,7 +29,21 @@ Result<Route> route_to(Address address);
 // seeds, its first one beyond loopback. May wait for the name service.
 Result<Address> choose_address(const std::optional<std::string>& given, std::span<const Address> seeds);
 
-// If the machine no longer has the node's address, takes the one that it has now.
+struct OwnAddress {
+  std::string interface;
+  uint32_t ip = 0;
+  uint32_t mask = 0;
+  bool running = false;
+
+  bool is_on_network_of(uint32_t other) const { return (ip & mask) == (other & mask); }
+};
+std::vector<OwnAddress> own_addresses();
+
+// If the machine is again on a network that the node had to leave, the node's file as it should be there.
+std::optional<NodeFile> back_on_former_network(NodeFile file);
+
+// If the machine no longer has the node's address, takes the one that it has now. Its network may only be late,
+// so the node remembers the old address.
 Result<void> follow_machine(const Folder& folder, NodeConfig& config);
 
 // Never returns. Logs what the node waits for, and keeps the servers' addresses in servers.toml and in an

@@ -1,0 +1,17 @@
+# A node that starts before its network moves to another interface for good
+
+**Found by** the independent check of the core, with servers that have a second interface.
+
+**Symptom.** After a power cut, servers that started a few seconds before the cluster's network took the address of the
+interface with the default route. They stayed there, and the cluster was down until each `node.toml` was edited.
+
+**Cause.** At a start, a missing address was replaced by whichever one had a route to the servers, and forgotten.
+
+**Fix.** `node.toml` keeps the missing address under `former_addresses`. Whenever the machine is on that network again, at a start or
+while the node runs, the node goes back, also if DHCP has given it another address there.
+
+**Wrong guess.** Asking a server to answer first, as a running node does, cannot work when all the servers start together.
+
+**Cost.** Going back is a restart, so a processor's running jobs lose their attempts.
+
+**Test.** tests/system/test_new_addresses.py.
