@@ -42,7 +42,8 @@ struct NodeFile {
   Address address;
   Port port;
   std::optional<uint32_t> id;  // Only a server has an id.
-  // The addresses, oldest first, that were missing at a start. The node goes back to one whose network returns.
+  // The addresses, oldest first, that were missing at a start. The node goes back to one whose network
+  // returns.
   std::optional<std::vector<std::string>> former_addresses;
 };
 

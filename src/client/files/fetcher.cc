@@ -197,9 +197,9 @@ Result<Places> Fetcher::ask_catalogue(const Wanted& wanted, Bytes& carried) {
     question_ended_.notify_all();
   });
   ++loop_.counter("file_places_asked_total");
-  const auto now =
-      WICK_TRY(proto::FileCatalogueStub(session_.kernel())
-                   .open(wanted.file.capability, {}, {.deadline = deadline_of(wanted), .reply_bulk = &carried}));
+  const auto now = WICK_TRY(
+      proto::FileCatalogueStub(session_.kernel())
+          .open(wanted.file.capability, {}, {.deadline = deadline_of(wanted), .reply_bulk = &carried}));
   return answer->emplace(WICK_TRY(Content::parse(now.content())).places);
 }
 
@@ -234,8 +234,8 @@ Result<void> Fetcher::as_peer(Wanted& wanted, const std::string& name) {
   request.set_name(name);
   request.set_index(wanted.position.index);
   return crowd_.fetch(
-      wanted.referral, request, deadline_of(wanted), [&](const Bytes& bytes) { return accept(wanted, bytes); },
-      from_holders);
+      wanted.referral, request, deadline_of(wanted),
+      [&](const Bytes& bytes) { return accept(wanted, bytes); }, from_holders);
 }
 
 }  // namespace wick::files

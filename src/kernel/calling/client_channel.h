@@ -77,8 +77,8 @@ class ClientChannel final : public ChannelEnd {
     std::optional<uint8_t> other_version;
     TimeAtServer last_time_at_server;
     uint64_t answered_packet = 0;  // The newest packet that held a request which has had its reply.
-    Instant last_chunk;        // When part of a large reply last arrived.
-    Instant last_chunks_call;  // When the exchange that it answers began.
+    Instant last_chunk;            // When part of a large reply last arrived.
+    Instant last_chunks_call;      // When the exchange that it answers began.
     ServerClock clock;
   };
 

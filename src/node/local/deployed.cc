@@ -114,8 +114,8 @@ std::vector<OwnAddress> own_addresses() {
   std::vector<OwnAddress> addresses;
   for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
     if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    addresses.push_back(
-        {each->ifa_name, ip_in(each->ifa_addr), ip_in(each->ifa_netmask), (each->ifa_flags & IFF_RUNNING) != 0});
+    addresses.push_back({each->ifa_name, ip_in(each->ifa_addr), ip_in(each->ifa_netmask),
+                         (each->ifa_flags & IFF_RUNNING) != 0});
   }
   return addresses;
 }
@@ -129,7 +129,8 @@ std::optional<NodeFile> back_on_former_network(NodeFile file) {
     if (!address) continue;
     auto own = std::ranges::find(all, address->ip, &OwnAddress::ip);
     if (own == all.end())
-      own = std::ranges::find_if(all, [&](const OwnAddress& one) { return one.is_on_network_of(address->ip); });
+      own =
+          std::ranges::find_if(all, [&](const OwnAddress& one) { return one.is_on_network_of(address->ip); });
     if (own == all.end()) continue;
     file.address.ip = own->ip;
     formers.erase(former, formers.end());

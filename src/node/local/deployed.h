@@ -42,8 +42,8 @@ std::vector<OwnAddress> own_addresses();
 // If the machine is again on a network that the node had to leave, the node's file as it should be there.
 std::optional<NodeFile> back_on_former_network(NodeFile file);
 
-// If the machine no longer has the node's address, takes the one that it has now. Its network may only be late,
-// so the node remembers the old address.
+// If the machine no longer has the node's address, takes the one that it has now. Its network may only be
+// late, so the node remembers the old address.
 Result<void> follow_machine(const Folder& folder, NodeConfig& config);
 
 // Never returns. Logs what the node waits for, and keeps the servers' addresses in servers.toml and in an

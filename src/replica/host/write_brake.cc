@@ -41,7 +41,8 @@ void WriteBrake::on_logged(size_t bytes, uint64_t allowance, Instant now) {
   engaged_until_ = std::max(paid_at_, now) + kHoldTime;
   counted_bytes_ += bytes;
   if (counted_bytes_ <= allowance || now == counted_from_) return;
-  rate_ = std::max(static_cast<double>(counted_bytes_) / Seconds(now - counted_from_).count() / 2, least_rate_);
+  rate_ =
+      std::max(static_cast<double>(counted_bytes_) / Seconds(now - counted_from_).count() / 2, least_rate_);
   counted_bytes_ = 0;
   counted_from_ = now;
 }
