@@ -93,6 +93,16 @@ class Founder(ClusterTest):
             machines[0].run("mkdir", f"/meanwhile{number}")
         self.assert_recovers(machines)
 
+    def test_its_early_roster_gives_way_however_often_it_has_started_alone(self) -> None:
+        machines = self.go_back(".")
+        forget_memory(machines[0])
+        for number in range(12):
+            machines[0].run("node", "restart" if number else "start", "v0")
+        self.assert_recovers(machines)
+        for machine in machines:
+            machine.run("status", "--wait")
+            self.assertEqual(list(machine.nodes()), ["v0", "v1", "v2"])
+
     def test_it_serves_nothing_old_if_its_whole_folder_goes_back(self) -> None:
         machines = self.go_back(".")
         machines[0].run("node", "start", "v0", "--timeout", 2, status=None)

@@ -1,5 +1,6 @@
 #include "client/locate/cluster_map.h"
 
+#include <tuple>
 #include <utility>
 
 namespace wick {
@@ -22,11 +23,22 @@ bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other
   return changed;
 }
 
+// A server that runs alone on an old disk raises its old roster's version at each start. But rosters only
+// grow, so the longer is the later. That fails only once an operator has changed one that went back in time,
+// and its version has then skipped a billion or more.
+bool is_later_roster(const proto::ClusterMap& one, const proto::ClusterMap& other) {
+  constexpr int kBitsBelowASkip = 30;
+  const auto age = [](const proto::ClusterMap& map) {
+    return std::tuple(map.version() > 0, map.version() >> kBitsBelowASkip, map.servers_size(), map.version());
+  };
+  return one.version() > 0 && age(one) > age(other);
+}
+
 }  // namespace
 
 bool merge_map(proto::ClusterMap& map, const proto::ClusterMap& news) {
   bool changed = false;
-  if (news.version() > map.version() || (map.servers().empty() && !news.servers().empty())) {
+  if (is_later_roster(news, map) || (map.servers().empty() && !news.servers().empty())) {
     const proto::ClusterMap old = map;
     map.set_version(news.version());
     *map.mutable_servers() = news.servers();

@@ -113,8 +113,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void set_roster(const proto::ClusterMap& map) override {
     const std::vector<proto::ServerRecord> servers(map.servers().begin(), map.servers().end());
     for (const proto::ServerRecord& server : servers) peers_.learn(server);
-    if (map.version() < roster_version_) return;
+    // A longer roster with a lower version replaces one that this server made alone on an old disk.
+    if (map.version() < roster_version_ && (map.version() == 0 || servers.size() <= roster_size_)) return;
     roster_version_ = map.version();
+    roster_size_ = servers.size();
     host_.may_change_members = map.version() > 0;
     const GroupId groups = begun_groups(map);
     note_group(groups - 1);
@@ -282,6 +284,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::unique_ptr<LogWriter> writer_;
   bool running_ = false;
   uint64_t roster_version_ = 0;
+  size_t roster_size_ = 0;
   Instant last_tick_;
   Instant clock_due_;
   Threads threads_;

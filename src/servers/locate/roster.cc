@@ -45,7 +45,11 @@ proto::ClusterMap roster(View& view) {
 
 void record_addresses(Transaction& transaction, const proto::ClusterMap& news) {
   proto::ClusterMap map = roster(transaction);
-  if (merge_map(map, news)) store(transaction, map);
+  const uint64_t version = map.version();
+  if (!merge_map(map, news)) return;
+  // A longer roster may have a lower version.
+  map.set_version(std::max(map.version(), version));
+  store(transaction, map);
 }
 
 Result<ServerRecord> add_server(Transaction& transaction, ServerRecord server) {
