@@ -171,11 +171,8 @@ class Inquiry {
     return 0;
   }
 
-  // Returns the server that, by the catalogue, should hold all of the blobs that the catalogue lists,
-  // provided that many of them do not belong on this server. Otherwise returns 0.
   ServerId other_holder_of(const std::vector<files::BlobId>& blobs) {
-    std::map<ServerId, size_t> held;
-    size_t listed = 0;
+    std::vector<std::set<ServerId>> listed;
     for (const files::BlobId& blob : blobs) {
       std::set<ServerId> holders;
       for (const ServerId server : known_servers()) {
@@ -184,13 +181,9 @@ class Inquiry {
                       [&](std::string_view, const std::string&) { holders.insert(server); });
         }
       }
-      // One holder may be a server that joined later, which this one's settings do not name.
-      listed += holders.empty() ? 0 : 1;
-      for (const ServerId server : holders) ++held[server];
+      if (!holders.empty()) listed.push_back(std::move(holders));
     }
-    if (listed - held[config_.id] < std::max<size_t>(3, listed / 4)) return 0;
-    const auto whole = std::ranges::find_if(held, [&](const auto& entry) { return entry.second == listed; });
-    return whole == held.end() ? 0 : whole->first;
+    return owner_by_catalogue(listed, config_.id);
   }
 
   std::set<ServerId> known_servers() const {
@@ -229,6 +222,28 @@ class Inquiry {
 };
 
 }  // namespace
+
+ServerId owner_by_catalogue(std::span<const std::set<ServerId>> holders, ServerId self) {
+  // Fewer could all have the same holder by chance.
+  constexpr size_t kFewestBlobs = 12;
+  // A holder that this server's settings do not name counts as server 0.
+  std::map<ServerId, size_t> held{{self, 0}};
+  for (const std::set<ServerId>& each : holders) {
+    for (const ServerId server : each) ++held[server];
+    if (each.size() == 1) ++held[0];
+  }
+  const auto whole = std::ranges::find_if(held, [&](const auto& entry) {
+    return entry.first != 0 && entry.first != self && entry.second == holders.size();
+  });
+  if (whole == held.end()) return 0;
+  // Copies that were moved off this server stay in its volumes for a while, and then two others have them
+  // all.
+  const bool stands_out = std::ranges::all_of(held, [&](const auto& entry) {
+    return entry.first == whole->first ||
+           holders.size() - entry.second >= std::max(kFewestBlobs, holders.size() / 4);
+  });
+  return stands_out ? whole->first : 0;
+}
 
 bool is_part_of_first_release(std::string_view folder) {
   return folder == replica::kLogFolder || folder == replica::kStoreFolder || folder == files::kVolumeFolder ||

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "client/connect/node_config.h"
@@ -16,6 +17,10 @@ struct Foreign {
   std::string part;
   std::string why;  // Such as "belongs to another cluster".
 };
+
+// Given the holders that the catalogue lists for each of some volumes' blobs, returns the other server whose
+// volumes they must be, or 0.
+ServerId owner_by_catalogue(std::span<const std::set<ServerId>> holders, ServerId self);
 
 bool is_part_of_first_release(std::string_view folder);
 
