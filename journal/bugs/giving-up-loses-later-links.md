@@ -23,8 +23,7 @@ meanwhile restarts the file's grace, as before.
 Having every group declare its links again was passed over. It cannot part two entries that share a reference without rewriting both.
 
 **Still open.** A file that was saved while the survivors of its group were behind is among the changes that are given up, but a link to
-it in another group stays. Reading it fails as for a destroyed file, and `wick fsck` names it. A link that is lost leaves its count, so
-that file stays until it is destroyed.
+it in another group stays. Reading it fails as for a destroyed file, and `wick fsck` names it.
 
 **Cost.** After `--give-up-on`, reclaiming older files reads the whole name space, once or twice for up to 16,384 files.
 

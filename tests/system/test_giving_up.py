@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import tomllib
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
@@ -110,6 +111,40 @@ class GoingBack(ClusterTest):
     @known_bug("after giving up on servers, a link can outlive a file that only they had a record of")
     def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
         self.assertNotIn("link-", self.lose_some_links(files_too=True).text("fsck", status=None))
+
+    def lose_some_renames(self) -> Cluster:
+        """Every folder moves a file to every other, and then some of the groups go back to before."""
+        cluster = self.new_cluster().up(servers=4)
+        with wick.connect(cluster.dir) as system:
+            for folder in FOLDERS:
+                system.mkdir(folder)
+            for one, other in PAIRS:
+                system.save(f"{one}/to-{other[1:]}", b"")
+                system.save(f"{one}/to-{other[1:]}", b"")  # The first version has a name only in history.
+            cluster.run("node", "restart", "s2")
+            cluster.run("node", "stop", "s2")
+            for one, other in PAIRS:
+                system.rename(f"{one}/to-{other[1:]}", f"{other}/from-{one[1:]}")
+        self.give_up(cluster, "s2", "s3")
+        return cluster
+
+    def count_nameless(self, cluster: Cluster) -> int:
+        with wick.connect(cluster.dir) as system:
+            names = {f"{folder}/{entry.name}" for folder in FOLDERS for entry in system.list(folder)}
+        return sum(names.isdisjoint([f"{one}/to-{other[1:]}", f"{other}/from-{one[1:]}"])
+                   for one, other in PAIRS)
+
+    @known_bug("after giving up on servers, a file that was moved between groups can have neither name")
+    def test_a_moved_file_keeps_one_of_its_names(self) -> None:
+        self.assertEqual(self.count_nameless(self.lose_some_renames()), 0)
+
+    def test_fsck_gives_back_the_files_that_have_lost_both_names(self) -> None:
+        cluster = self.lose_some_renames()
+        found = re.findall(r"lost its name; link or destroy (\S+)", cluster.text("fsck", status=None))
+        self.assertEqual(len(found), self.count_nameless(cluster))
+        for number, capability in enumerate(found):
+            cluster.run("ln", capability, f"/found{number}")
+        cluster.run("fsck")
 
     def test_later_links_between_groups_are_counted(self) -> None:
         cluster = self.lose_some_links()

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <unordered_set>
 
 #include "client/locate/locator.h"
 #include "client/locate/name_groups.h"
 #include "client/names/name_calls.h"
 #include "client/names/tree_walk.h"
+#include "protocol/file.wick.h"
 
 namespace wick {
 namespace {
@@ -16,6 +18,8 @@ using proto::AuditReply;
 
 constexpr size_t kReadsAtOnce = 4;
 constexpr int kSuspectsInACall = 64;
+constexpr int kFilesInASearch = 8192;
+constexpr Duration kSearchTime = 10min;
 constexpr size_t kShownOfDeepPath = 256;
 
 class Checker {
@@ -89,6 +93,34 @@ class Checker {
     }
   }
 
+  Result<void> find_nameless(const Capability& admin_pass, GroupId group) {
+    const Port port = WICK_TRY(client_.session.locator().group_port(group, client_.deadline()));
+    const proto::FileCensusStub files(client_.session.kernel());
+    std::vector<uint64_t>& reached = files_reached_[group];
+    std::ranges::sort(reached);
+    proto::FileNumbers request;
+    proto::FileNumbers suspects;
+    do {
+      const auto page = WICK_TRY(files.list_doubted(admin_pass, request, {client_.deadline(), port}));
+      request.set_after(page.after());
+      for (const uint64_t file : page.files()) {
+        if (!std::ranges::binary_search(reached, file)) suspects.add_files(file);
+      }
+      if (suspects.files().empty() || (request.after() != 0 && suspects.files_size() < kFilesInASearch))
+        continue;
+      const Via via{client_.session.loop().now() + std::max<Duration>(client_.timeout, kSearchTime), port};
+      const auto nameless = WICK_TRY(files.find_nameless(admin_pass, std::exchange(suspects, {}), via));
+      for (int index = 0; index < nameless.files_size(); ++index) {
+        std::string what = "it has lost its name";
+        if (index < nameless.capabilities_size()) {
+          what += "; link or destroy " + WICK_TRY(Capability::from_wire(nameless.capabilities(index))).text();
+        }
+        problem(fmt::format("file {:016x}", nameless.files(index)), std::move(what));
+      }
+    } while (request.after() != 0);
+    return {};
+  }
+
   NameCensus census;
 
  private:
@@ -108,6 +140,7 @@ class Checker {
   void judge(const Entry& entry, int verdict, const std::string& path) {
     const bool is_file = entry.kind == EntryKind::file;
     census.files += is_file ? 1 : 0;
+    if (is_file) files_reached_[group_of(entry.capability.object)].push_back(entry.capability.object);
     census.bytes += is_file ? entry.size : 0;
     census.other_names += is_file || entry.home ? 0 : 1;
     const auto fault = [&](const char* what) { problem(path + '/' + entry.name, what); };
@@ -168,6 +201,7 @@ class Checker {
   proto::DirectoryStub stub_;
   TreeWalk walk_;
   std::unordered_set<uint64_t> reached_;
+  std::map<GroupId, std::vector<uint64_t>> files_reached_;
   std::vector<std::pair<Capability, std::string>> put_off_;  // With their paths.
 };
 
@@ -181,7 +215,10 @@ Result<NameCensus> check_names(const Client& client, const Target& top, const Na
   if (directory.object == kRootDirectory && client.login.admin_pass) {
     WICK_TRY(for_each_name_group(
         client.session, *client.login.admin_pass, [&] { return client.deadline(); },
-        [&](GroupId group) { return checker.find_detached(*client.login.admin_pass, group); }));
+        [&](GroupId group) -> Result<void> {
+          WICK_TRY(checker.find_detached(*client.login.admin_pass, group));
+          return checker.find_nameless(*client.login.admin_pass, group);
+        }));
   }
   return checker.census;
 }

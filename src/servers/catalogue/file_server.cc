@@ -7,6 +7,7 @@
 #include "servers/catalogue/catalogue_services.h"
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/departures.h"
+#include "servers/catalogue/file_census.h"
 #include "servers/catalogue/permit_primer.h"
 #include "servers/catalogue/placer.h"
 #include "servers/catalogue/recount.h"
@@ -30,10 +31,12 @@ struct GroupCatalogue {
         placer(context, group, survey),
         carrier(context, group, survey),
         objects(context, group, reclaimer, carrier),
-        ledger(context.keys, group, debts) {
+        ledger(context.keys, group, debts),
+        census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table);
     group.add_service(objects);
     group.add_service(ledger);
+    group.add_service(census);
     group.while_leading([this] { debts.run(); });
     group.while_leading([this] { reclaimer.run(); });
     group.while_leading([this] { placer.run(); });
@@ -48,6 +51,7 @@ struct GroupCatalogue {
   files::Carrier carrier;
   files::FileObjects objects;
   files::Ledger ledger;
+  files::FileCensus census;
 };
 
 proto::FileReference message_for(uint64_t file, Reference reference) {

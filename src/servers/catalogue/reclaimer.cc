@@ -5,7 +5,6 @@
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/file_table.h"
-#include "servers/catalogue/recount.h"
 
 namespace wick::files {
 namespace {
@@ -14,7 +13,6 @@ constexpr Duration kStep = 5s;
 constexpr int kMarksKept = kHoldGrace / kStep + 1;
 constexpr int kMarksKeptByFirstRelease = 8;
 constexpr size_t kFilesPerCommand = 128;
-constexpr size_t kFilesPerSearch = 16384;
 static_assert(kHoldGrace % kStep == 0s);
 
 proto::Marks read_marks(View& view) { return parse_record<proto::Marks>(view.get(kMarksKey).value_or("")); }
@@ -66,6 +64,12 @@ Result<void> Reclaimer::hold(const std::vector<uint64_t>& orphans) {
   command.mutable_reclaim()->mutable_held()->Add(orphans.begin(), orphans.end());
   WICK_TRY(commit_to_catalogue(group_, command));
   return {};
+}
+
+Result<References> Reclaimer::search(std::span<const uint64_t> files) {
+  if (files.empty()) return References();
+  const Semaphore::Held turn = searching_.acquire();
+  return search_names(context_, files);
 }
 
 // Steps are counted, not read from the clock, so that time spent paused is no part of the grace.
@@ -132,7 +136,7 @@ Result<void> Reclaimer::destroy(std::vector<uint64_t> files, uint64_t ripe) {
 }
 
 Result<void> Reclaimer::recount(std::vector<uint64_t> files, uint64_t ripe) {
-  const References found = WICK_TRY(search_names(context_, files));
+  const References found = WICK_TRY(search(files));
   std::vector<uint64_t> named;
   proto::CatalogueCommand adding;
   for (size_t left = found.size(); const auto& [file, number] : found) {
@@ -152,7 +156,7 @@ Result<void> Reclaimer::recount(std::vector<uint64_t> files, uint64_t ripe) {
   }
 
   // An entry that ended before its reference was added has not dropped it.
-  const References still_there = WICK_TRY(search_names(context_, named));
+  const References still_there = WICK_TRY(search(named));
   for (const auto& reference : found) {
     if (still_there.contains(reference)) continue;
     proto::CatalogueCommand command;

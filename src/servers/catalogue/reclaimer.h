@@ -7,6 +7,7 @@
 #pragma once
 
 #include "replica/group.h"
+#include "servers/catalogue/recount.h"
 #include "servers/common/context.h"
 #include "servers/storage/records.pb.h"
 
@@ -23,6 +24,8 @@ class Reclaimer {
   [[noreturn]] void run();
   // Blocks until the holds are committed.
   Result<void> hold(const std::vector<uint64_t>& orphans);
+  // As `search_names`. It waits its turn, since a new search would end the last.
+  Result<References> search(std::span<const uint64_t> files);
 
  private:
   Result<void> mark();
@@ -34,6 +37,7 @@ class Reclaimer {
   ServerContext& context_;
   Loop& loop_;
   Group& group_;
+  Semaphore searching_{loop_, 1};
 };
 
 }  // namespace wick::files

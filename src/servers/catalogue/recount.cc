@@ -41,7 +41,6 @@ bool is_doubted(View& view, uint64_t file) {
 
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files) {
   References found;
-  if (files.empty()) return found;
   ++context.loop().counter("files_searches_total");
   const proto::NameSearchStub stub(context.kernel());
   const auto to = [&](GroupId group) { return context.to_group(group, context.loop().now() + kCallTime); };

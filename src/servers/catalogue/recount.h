@@ -20,9 +20,12 @@ Result<void> raise_doubt(Group& group, uint64_t skipped);
 void record_doubt(Transaction& transaction, uint64_t skipped);
 bool is_doubted(View& view, uint64_t file);
 
+inline constexpr size_t kFilesPerSearch = 16384;
+
 // Pairs of a file and the number of a reference.
 using References = std::set<std::pair<uint64_t, uint64_t>>;
-// For files of one group. It finds every entry that exists throughout the search, however it is renamed.
+// For one or more files of one group. It finds every entry that exists throughout the search, however it is
+// renamed.
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files);
 
 }  // namespace wick::files

@@ -9,6 +9,7 @@ constexpr size_t kPageSize = 512;
 static_assert(key::kParts < key::kEntries && key::kEntries < key::kHistory);
 
 stored::Entry entry_in(std::string_view key, std::string_view value) {
+  if (key.starts_with(key::kClaims)) return parse_record<stored::Claim>(value).pending().put().entry();
   if (key.starts_with(key::kParts)) return parse_record<stored::PreparedPart>(value).step().put().entry();
   if (key.starts_with(key::kEntries)) return parse_record<stored::Entry>(value);
   if (key.starts_with(key::kHistory)) return parse_record<stored::PastEntry>(value).entry();
@@ -33,7 +34,7 @@ Result<proto::SearchCursor> SearchService::begin(Call& /*call*/, const proto::Wa
   proto::SearchCursor cursor;
   cursor.set_group(request.group());
   cursor.set_search(names_.loop().random_below(UINT64_MAX));
-  cursor.set_from(std::string(key::kParts));
+  cursor.set_from(std::string(key::kClaims));
   // It begins within a read, so that no command is half applied.
   WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
     names_.searches().by_group[request.group()] = {cursor.search(),
@@ -49,14 +50,17 @@ Result<proto::SearchPage> SearchService::advance(Call& /*call*/, const proto::Se
     *page.mutable_next() = cursor;
     page.mutable_next()->clear_from();
     std::vector<stored::Entry> entries;
-    view.scan(cursor.from(), prefix_end(key::kHistory), [&](std::string_view key, std::string_view value) {
-      if (entries.size() < kPageSize) {
-        entries.push_back(entry_in(key, value));
-      } else {
-        page.mutable_next()->set_from(std::string(key));
-      }
-      return page.next().from().empty();
-    });
+    const bool in_claims = cursor.from().starts_with(key::kClaims);
+    view.scan(cursor.from(), prefix_end(in_claims ? key::kClaims : key::kHistory),
+              [&](std::string_view key, std::string_view value) {
+                if (entries.size() < kPageSize) {
+                  entries.push_back(entry_in(key, value));
+                } else {
+                  page.mutable_next()->set_from(std::string(key));
+                }
+                return page.next().from().empty();
+              });
+    if (in_claims && page.next().from().empty()) page.mutable_next()->set_from(std::string(key::kParts));
     // The search is looked up only now, since the scan may have blocked.
     const auto found = names_.searches().by_group.find(cursor.group());
     if (found == names_.searches().by_group.end() || found->second.id != cursor.search())

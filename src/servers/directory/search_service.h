@@ -1,7 +1,7 @@
 // Finds the entries that name certain files, while names go on changing.
 //
-// An entry is in a prepared step, then live, then in history, and the keys are read in that order. So only a
-// rename can take one back behind the search, and the machine notes those.
+// An entry is a pending version or in a prepared step, then live, then in history, and the keys are read in
+// that order. So only a rename can take one back behind the search, and the machine notes those.
 #pragma once
 
 #include "servers/common/name_search.wick.h"
