@@ -362,3 +362,20 @@ class BehindTest(MountTest):
         self.job("rm -r t")
         self.assertEqual(os.listdir(self.b), [])
         self.assertLess(eventually(lambda: changes() - before), 90)
+
+    def test_a_tree_that_is_removed_as_soon_as_it_is_made_can_be_restored(self):
+        shell("mkdir -p source/{sub,empty}; echo a > source/a; seq 50000 > source/sub/b; : > source/c;"
+              "ln -s a source/link", self.a)
+        self.job("for i in 1 2 3; do cp -r source $i; rm -r $i; done; mkdir -p d/e; ln -s x d/l; rm -r d")
+        for name in "123d":
+            self.cluster.run("restore", "-r", f"{self.name}/{name}")
+        shell("for i in 1 2 3; do diff -r --no-dereference source $i; done", self.b)
+        self.assertEqual(sorted(os.listdir(self.b / "d")), ["e", "l"])
+
+    def test_a_file_that_is_replaced_as_soon_as_it_is_made_can_be_restored(self):
+        self.job("""mkdir d; cd d; echo good > rewritten; echo bad > rewritten
+                    echo good > renamed; echo bad > new; mv new renamed
+                    echo old > removed; sync removed; echo good > removed; rm removed""")
+        for name in ("rewritten", "renamed", "removed"):
+            self.cluster.run("restore", f"{self.name}/d/{name}")
+            self.assertEqual((self.b / "d" / name).read_text(), "good\n", name)

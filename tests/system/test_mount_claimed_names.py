@@ -102,12 +102,12 @@ os.write(file, b"half"); pause("writing"); os.kill(os.getpid(), 9)""")
         self.assertNotEqual(job.finish()[0], 0)
         self.assertEqual((self.b / "f").read_text(), "whole")
 
-    def test_temporary_files_are_not_committed(self):
+    def test_every_version_that_is_renamed_into_place_is_in_the_history(self):
         job = Job(self, """for number in range(20):
     write(f"{number}.tmp", "x"); os.rename(f"{number}.tmp", "f")""")
         self.assertEqual(job.finish(), (0, ""))
         self.assertEqual(os.listdir(self.b), ["f"])
-        self.assertLess(len(self.cluster.json("history", f"{self.name}/f")), 10)
+        self.assertEqual(len(self.cluster.json("history", f"{self.name}/f")), 19)
 
     def test_jobs_that_rename_onto_each_others_names_do_not_deadlock(self):
         jobs = [Job(self, f"""for _ in range(30):

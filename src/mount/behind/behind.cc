@@ -93,31 +93,13 @@ bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
       });
 }
 
-// A symlink or an empty directory that the open batch makes need never be committed.
-bool Behind::cancel_making(const Place& place, const ClaimedRef& directory) {
-  const Batch::Change* change = queue_.open_change(place);
-  if (change == nullptr) return false;
-  auto& parts = queue_.open()->parts;
-  const auto* edit = std::get_if<NameChange>(&change->what);
-  if (std::holds_alternative<Batch::MakeDirectory>(change->what) &&
-      parts.at(directory->object()).changes.empty()) {
-    parts.erase(directory->object());
-    tree_.claimed.end(directory);
-  } else if (edit == nullptr || !std::holds_alternative<NameChange::Symlink>(edit->action)) {
-    return false;
-  }
-  Batch::Part& part = parts.at(directory_of(place).object);
-  part.changes.erase(place.name);
-  part.claimed->entries.erase(place.name);
-  part.modified = part.claimed->modified = tree_.committer.wall_time();
-  ++place.parent->directory->changes;
-  return true;
-}
-
 bool Behind::remove(const Place& place, Removal removal) {
   if (!enabled_) return false;
   tree_.drafts.wait_for_releases_in_hand();
-  if (drafts_.subject_at(place).queued) return removal == Removal::not_directory && drafts_.remove(place);
+  if (drafts_.subject_at(place).queued) {
+    if (removal == Removal::not_directory && drafts_.remove_first_name(place)) return true;
+    queue_.flush();  // Only what has been committed can go into the history.
+  }
   const ClaimedRef parent = claimed_for_change(*place.parent, Change::other);
   const Subject there = parent ? drafts_.subject_at(place) : Subject{false};
   const Entry* entry = there.plain && !there.queued ? parent->find(place.name) : nullptr;
@@ -126,7 +108,6 @@ bool Behind::remove(const Place& place, Removal removal) {
   const ClaimedRef child =
       removal == Removal::only_directory ? tree_.claimed.find(entry->capability) : nullptr;
   if (removal == Removal::only_directory && !may_remove_directory(*entry, place)) return false;
-  if (cancel_making(place, child)) return true;
   // The servers judge each change by what was there before its batch, except that a directory may be emptied.
   if (queue_.open_change(place) != nullptr ||
       (child && queue_.open() != nullptr && !queue_.open()->only_empties(child->object())))
@@ -148,6 +129,7 @@ bool Behind::move(const Place& from, const Place& to, bool may_replace) {
   tree_.drafts.wait_for_releases_in_hand();
   if (tree_.outputs.covers(to)) return may_replace && drafts_.move_to_output(from, to);
   if (group_of(directory_of(from).object) != group_of(directory_of(to).object)) return false;
+  if (drafts_.subject_at(to).queued) queue_.flush();  // The file that is replaced goes into the history.
   if (!drafts_.subject_at(from).queued) {
     if (!claimed_for_change(*from.parent, Change::other)) return false;
   } else if (may_replace && !tree_.claimed.includes(directory_of(to).object)) {

@@ -2,7 +2,8 @@
 // rules.
 //
 // Each call here is a shortcut. One that gives false or null has changed nothing, and its caller then waits
-// for all that is behind and asks the servers. None blocks, except to take a claim or for room.
+// for all that is behind and asks the servers. None blocks, except to take a claim, for room, or to
+// commit a file that is about to go into the history.
 #pragma once
 
 #include "mount/behind/claimer.h"
@@ -41,7 +42,6 @@ class Behind {
   using Change = Claimer::Change;
   ClaimedRef claimed_for_change(const Inode& directory, Change change = Change::makes_name);
   bool may_remove_directory(const Entry& entry, const Place& place);
-  bool cancel_making(const Place& place, const ClaimedRef& directory);
   bool move_entry(const Place& from, const Place& to, bool may_replace);
   bool amend_entry(Inode& inode, const NameOptions& options);
 

@@ -191,29 +191,18 @@ bool QueuedDrafts::move_to_output(const Place& from, const Place& to) {
 bool QueuedDrafts::move(const Place& from, const InodeRef& draft, const Place& to, bool may_replace) {
   const Capability& directory = directory_of(to);
   const ClaimedRef claimed = tree_.claimed.find_open(directory);
-  const InodeRef replaced = subject_at(to).queued;
   const Entry* there = claimed ? claimed->find(to.name) : nullptr;
   const auto part = queue_.open()->parts.find(directory.object);
   const bool fits = (part == queue_.open()->parts.end() || part->second.claimed == claimed) &&
-                    (queue_.open_change(to) == nullptr || replaced || is_removal(queue_.open_change(to)));
+                    (queue_.open_change(to) == nullptr || is_removal(queue_.open_change(to)));
   if (!fits || !may_take_out(from) || !directory.allows(kRead | kWrite)) return false;
   if (claimed
           ? there != nullptr && there->kind == EntryKind::directory
           : tree_.claimed.includes(directory.object) || !tree_.claimed_names.find_open(directory, to.name))
     return false;
-  if (!may_replace && (!claimed || there != nullptr || replaced)) return false;
+  if (!may_replace && (!claimed || there != nullptr)) return false;
 
   take_out(from, *draft);
-  if (replaced) {
-    Batch::Change& change = *queue_.open_change(to);
-    if (claimed && std::get<Batch::Save>(change.what).replaces) {
-      change = {NameChange{to.name, Removal::not_directory}};
-    } else {
-      part->second.changes.erase(to.name);
-    }
-    queue_.release_later(to.name, std::move(replaced->writing->reservation));
-    replaced->writing->become(DraftState::changed);
-  }
   draft->entry.version = 0;
   draft->writing->hides_entry = true;
   draft->writing->interim_version = 0;
@@ -249,6 +238,7 @@ std::unique_ptr<Draft> QueuedDrafts::copy_queued(Inode& inode, size_t size) {
 }
 
 bool QueuedDrafts::set_aside(Inode& inode, bool emptied) {
+  if (emptied && inode.entry.size > 0) return false;  // Its bytes must go into the history.
   std::unique_ptr<Draft> draft = copy_queued(inode, emptied ? 0 : inode.entry.size);
   if (!draft || inode.handles > 0 || inode.writing->reservation) return false;
   const Place place = {inode.parent, inode.entry.name};
@@ -299,30 +289,23 @@ InodeRef QueuedDrafts::link(Inode& inode, const Place& place, const ClaimedRef& 
   return twin;
 }
 
-bool QueuedDrafts::remove(const Place& place) {
-  undo_link(place);
-  const Subject there = subject_at(place);
-  if (!there.plain || !may_take_out(place)) return false;
-  take_out(place, *there.queued);
-  there.queued->writing->become(DraftState::changed);
-  ++tree_.loop.counter("mount_files_never_committed_total");
-  return true;
-}
-
-// For the first name of a file that was linked in the open batch, when that name is about to be taken out.
-void QueuedDrafts::undo_link(const Place& place) {
+bool QueuedDrafts::remove_first_name(const Place& place) {
   const Batch::Save& save = save_at(place);
-  if (save.other_name.empty() || !may_take_out(place)) return;
-  Inode& source = *save.inode;
+  if (save.other_name.empty() || !may_take_out(place)) return false;
+  const InodeRef source = save.inode;
   Inode& twin = *save_at({place.parent, save.other_name}).inode;
-  source.entry.links = 1;
+  source->entry.links = 1;
   if (!subject_at(place).plain) {
-    source.entry.links = 2;
-    return;
+    source->entry.links = 2;
+    return false;
   }
   twin.entry.links = 1;
   twin.entry.changed = tree_.committer.wall_time();
   tree_.kernel_cache.drop_attributes(twin);
+  take_out(place, *source);
+  source->writing->become(DraftState::changed);
+  ++tree_.loop.counter("mount_files_never_committed_total");
+  return true;
 }
 
 }  // namespace wick::mount

@@ -1,5 +1,6 @@
 // A job's closed files, while they wait in the open batch. Each stays a draft, which stands for its name on
-// this mount, so it can still be moved, removed or written again without ever being committed.
+// this mount, so it can still be moved or added to before it is committed. Its bytes are never dropped, since
+// the history must have whatever is removed or replaced.
 //
 // As in `Behind`, a call that gives false or null has changed nothing.
 #pragma once
@@ -33,8 +34,9 @@ class QueuedDrafts {
   // a new draft, which is empty or else a copy. The caller must then open it without blocking.
   bool set_aside(Inode& inode, bool emptied);
 
-  // These two are for a name whose subject is queued. The caller moves or unlinks the inodes.
-  bool remove(const Place& place);
+  // These three are for a name whose subject is queued. The caller moves or unlinks the inodes.
+  // The first is only for a file that has been linked to another name in the open batch.
+  bool remove_first_name(const Place& place);
   bool move(const Place& from, const InodeRef& draft, const Place& to, bool may_replace);
   bool move_to_output(const Place& from, const Place& to);
   // Gives the inode of the new name, which is in the same directory.
@@ -49,7 +51,6 @@ class QueuedDrafts {
   void take_out(const Place& place, Inode& draft);
   std::unique_ptr<Draft> copy_queued(Inode& inode, size_t size);
   void give_draft(Inode& inode, std::unique_ptr<Draft> draft);
-  void undo_link(const Place& place);
 
   Tree& tree_;
   CommitQueue& queue_;
