@@ -28,6 +28,21 @@ Result<void> check_user_name(const std::string& name) {
 // can.
 bool is_user(const proto::Account& account) { return check_user_name(account.name()).has_value(); }
 
+// A root that is a link to a shared tree, or that is another user's root too, is not this user's to lose.
+Result<void> revoke_own_root(const Client& client, const std::string& name,
+                             const std::vector<proto::Account>& accounts) {
+  Names names(client);
+  const Entry root = WICK_TRY(names.lookup(home_of(client, name)));
+  bool shared = !root.home;
+  WICK_TRY(names.list({client.login.root, {"users"}}, [&](const Entry& other) {
+    shared |= other.name != name && other.capability.same_object(root.capability) &&
+              std::ranges::count(accounts, other.name, &proto::Account::name) > 0;
+    return Result<void>();
+  }));
+  if (!shared) WICK_TRY(names.revoke(home_of(client, name)));
+  return {};
+}
+
 }  // namespace
 
 Result<void> user_add_command(Command& command) {
@@ -85,7 +100,7 @@ Result<void> user_remove_command(Command& command) {
     }
     // Revoking the user's root ends others' links to it. That comes before the removal, so that a failure can
     // be retried.
-    const auto revoked = Names(client).revoke(home_of(client, name));
+    const Result<void> revoked = revoke_own_root(client, name, accounts);
     if (!revoked && is_outage(revoked.error())) return fail(revoked.error());
     WICK_TRY(admin.remove_account(name));
     if (revoked || revoked.error().code != Code::bad_capability) return {};

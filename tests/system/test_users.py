@@ -89,3 +89,17 @@ class Users(ClusterTest):
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):
             self.assertIn("name", self.cluster.error("user", "add", "--", name))
+
+    def test_removing_a_user_spares_a_root_that_is_shared(self):
+        cluster = self.cluster
+        cluster.run("mkdir", "-p", "/studio/shots")
+        self.add("owner")
+        for source, name in (("/studio", "ada"), ("/studio", "bea"), ("/", "td"), ("/users/owner", "guest")):
+            cluster.run("ln", source, f"/users/{name}")
+        logins = {name: self.add(name) for name in ("ada", "bea", "td", "guest")}
+        for name in ("bea", "td", "owner"):
+            cluster.run("user", "remove", name)
+        self.assertEqual(cluster.text("ls", "/studio"), cluster.text("ls", "/", env=logins["ada"]))
+        cluster.run("mkdir", "/mine", env=logins["guest"])
+        for name in ("bea", "td"):
+            cluster.error("ls", "/", env=logins[name])
