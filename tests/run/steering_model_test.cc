@@ -68,11 +68,10 @@ class Model {
         const Progress next = due(job, task);
         const bool has_run =
             task.state == proto::RUNNING || task.state == proto::SUCCEEDED || task.state == proto::FAILED;
-        if (stale && next == proto::WAITING && (has_run || task.state == proto::CANCELLED)) task.state = next;
-        if (index == redone ? is_open(task) && overlap(task.frames, frames)
-                            : stale && task.state == proto::WAITING && next != proto::CANCELLED) {
+        if (stale && next != proto::RUNNING && (has_run || task.state == proto::CANCELLED)) task.state = next;
+        const bool is_to_run = is_open(task) || task.state == proto::CANCELLED;
+        if (is_to_run && (index == redone ? overlap(task.frames, frames) : stale))
           reached.emplace(index, task.frames);
-        }
         if (task.state != proto::WAITING && task.state != proto::CANCELLED) continue;
         task.state = next;
         if (next == proto::RUNNING) ++task.attempts;

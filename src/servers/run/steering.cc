@@ -147,7 +147,8 @@ Result<void> Steering::find_stale(const Job& job, const Pass& pass, StaleTasks& 
     const Span slice = rest.take(kSlice);
     journal_.charge(slice.end - slice.first);
     for (uint32_t task = slice.first; task < slice.end; ++task) {
-      if (pass.names(job, task) && !has_ended(job.tasks[task].state)) stale.add(job, task);
+      const Progress state = job.tasks[task].state;
+      if (pass.names(job, task) && (!has_ended(state) || state == proto::CANCELLED)) stale.add(job, task);
     }
   }
   return {};
@@ -180,7 +181,11 @@ Result<void> Steering::review_descendant(Job& job, const Order& order, StaleTask
     jobs_.amend(job, parents, [&] {
       const uint32_t first = rest.first;
       journal_.charge(review_slice(job, rest));
-      if (order.dependants()) follow_stale(job, {first, rest.first}, redo, stale);
+      if (!order.dependants()) return;
+      Span slice{first, rest.first};
+      follow_stale(job, slice, redo, stale);
+      // A task that has just been queued again is cancelled if another of its parents has failed.
+      while (!slice.empty()) journal_.charge(review_slice(job, slice));
     });
     attempts_.dispatch();
   }
@@ -193,8 +198,8 @@ void Steering::follow_stale(Job& job, Span slice, bool redo, StaleTasks& stale) 
   for (const uint32_t task : prerequisites.made_from(stale, slice)) {
     const Progress state = job.tasks[task].state;
     const bool has_run = state == proto::RUNNING || state == proto::SUCCEEDED || state == proto::FAILED;
-    const bool again = redo && has_run && prerequisites.of(task).verdict == Verdict::pending;
-    if (again || state == proto::WAITING) stale.add(job, task);
+    const bool again = redo && has_run && prerequisites.of(task).verdict != Verdict::done;
+    if (again || state == proto::WAITING || state == proto::CANCELLED) stale.add(job, task);
     if (!again) continue;
     if (state != proto::RUNNING) {
       queue_again(job, task);
