@@ -43,6 +43,9 @@ enum class Resend : uint8_t {
   // The request carries a `CallId`, by which a listener with durable replies recognises it. It is also
   // resent when that listener answers `outcome_unknown`. To any other listener this means `never`.
   durable,
+  // It is resent as a harmless one is, but it changes something. So once a copy may have run, the call ends
+  // in success or in `outcome_unknown`.
+  repeatable,
 };
 
 struct CallOptions {

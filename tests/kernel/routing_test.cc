@@ -120,6 +120,26 @@ TEST(Routing, ADurableCallIsResentWithTheSameIdAndThenNeverRefusedForCertain) {
   for (const CallId& id : ids) EXPECT_EQ(id.floor, id.sequence);
 }
 
+TEST(Routing, ARepeatableCallThatMayHaveRunIsNeverRefusedForCertain) {
+  Rig rig;
+  Group group(rig);
+  int copies = 0;
+  Result<Message> second_answer = Message{"stored"};
+  group.leader = [&](const Request&) -> Result<Message> {
+    return copies++ == 0 ? fail(Code::outcome_unknown, "its process ended") : second_answer;
+  };
+  rig.add_client(group.addresses, [&](Client& client) {
+    EXPECT_EQ(client.call("x", Resend::repeatable)->body, "stored");
+    for (const Code code : {Code::busy, Code::not_here, Code::exists}) {
+      copies = 0;
+      second_answer = fail(code);
+      EXPECT_EQ(code_of(client.call("x", Resend::repeatable, 1s)), Code::outcome_unknown);
+    }
+    EXPECT_EQ(code_of(client.call("x", Resend::repeatable, 1s)), Code::exists);
+  });
+  rig.run();
+}
+
 TEST(Routing, AForgottenFirstCopyIsMadeAfreshWithANewStamp) {
   Rig rig;
   Serving serving{[](Loop&, Listener& listener, const Request& request) -> Result<Message> {

@@ -95,7 +95,7 @@ Instant Transaction::watch_for_successor(Instant now) {
   const ClientChannel& own = copies_[0].exchange->channel();
   // A port with durable replies has several servers at once, so finding another does not show that this one
   // has gone.
-  if (options_.resend == Resend::harmless || !own.suspect() || own.stamp() != kNotDurable) return kNever;
+  if (goes_anywhere() || !own.suspect() || own.stamp() != kNotDurable) return kNever;
   const std::shared_ptr<ClientChannel>* other = route_.channel(now);
   if (other != nullptr && own.silence() >= endpoint_.tuning().superseded_after)
     copies_[0].exchange->abandon();
@@ -110,13 +110,17 @@ bool Transaction::needs_another_copy(Instant now) const {
   });
 }
 
+bool Transaction::goes_anywhere() const {
+  return options_.resend == Resend::harmless || options_.resend == Resend::repeatable;
+}
+
 bool Transaction::may_send_again(const ClientChannel& earlier) const {
-  return options_.resend == Resend::harmless ||
+  return goes_anywhere() ||
          (options_.resend == Resend::durable && (earlier.stamp() != kNotDurable || id_->resent));
 }
 
 bool Transaction::is_fresh_enough(const ClientChannel& channel, Instant now) const {
-  if (options_.resend == Resend::harmless) return true;
+  if (goes_anywhere()) return true;
   // A copy that is lost with a dead channel fixes the call's stamp, so it is sent blind only with a good one.
   const bool durable = options_.resend == Resend::durable && channel.stamp() != kNotDurable;
   if (durable && route_.served_stamp(now) != kNotDurable) return true;
@@ -170,15 +174,17 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
       return std::nullopt;
     case Code::outcome_unknown:
       if (!may_send_again(*channel)) return result;
-      if (options_.resend == Resend::durable) doubt_ = std::move(result).error();
+      if (options_.resend != Resend::harmless) doubt_ = std::move(result).error();
       route_.on_refused(*channel, std::nullopt);
       return std::nullopt;
     default:
       route_.on_served(*channel);
-      if (!others_may_run || copy.marked_resent) {
+      if (!others_may_run || copy.marked_resent || (result && options_.resend == Resend::repeatable)) {
         answered_ = channel->last_heard();
         return result;
       }
+      if (options_.resend == Resend::repeatable)
+        return fail(Code::outcome_unknown, result.error().message + ", but an earlier copy may have run");
       // This copy was not marked as resent, so the server has not made sure that the other gets the same
       // answer.
       doubt_ =

@@ -1,7 +1,7 @@
 // One call of `trans`, from its first copy to its outcome. All the kernel's retry policy is here.
 //
-// The invariant: a second copy is sent while an earlier one may have run only if the call is harmless or
-// durable, and a definite error is returned only if no copy that matters has run or still can.
+// The invariant: a second copy is sent while an earlier one may have run only if the call is harmless,
+// repeatable or durable, and a definite error is returned only if no copy that matters has run or still can.
 #pragma once
 
 #include <array>
@@ -32,6 +32,7 @@ class Transaction {
   Instant advance(Instant now);
   Instant watch_for_successor(Instant now);
   bool needs_another_copy(Instant now) const;
+  bool goes_anywhere() const;
   bool may_send_again(const ClientChannel& earlier) const;
   bool is_fresh_enough(const ClientChannel& channel, Instant now) const;
   void send_copy(const std::shared_ptr<ClientChannel>& channel, Instant now);

@@ -88,8 +88,10 @@ uint32_t rights_bits(const pb::MethodDescriptor& method, const wick::OperationOp
   return bits;
 }
 
-std::string_view resend_class(const wick::OperationOptions& options) {
+// Wick's own idempotent operations do no harm if they run late. That is not known of a user's.
+std::string_view resend_class(const wick::OperationOptions& options, uint32_t service) {
   if (options.durable()) return "durable";
+  if (options.idempotent() && service >= kDefaultServiceNumber) return "repeatable";
   return options.read_only() || options.idempotent() ? "harmless" : "never";
 }
 
@@ -116,7 +118,7 @@ std::string service_code(const pb::ServiceDescriptor& service) {
                          fmt::arg("output", pb::compiler::cpp::QualifiedClassName(method.output_type())),
                          fmt::arg("operation", number << 16 | options.number()),
                          fmt::arg("rights", rights_bits(method, options)),
-                         fmt::arg("resend", resend_class(options)));
+                         fmt::arg("resend", resend_class(options, number)));
     };
     calls += expand(kCallTemplate);
     handlers += expand(kHandlerTemplate);
