@@ -1,19 +1,19 @@
-# A job reaches the node's own program
+# A job reached the node's own program
 
 **Found by** reading, while the `--cwd` symlink was mended.
 
-**Symptom.** `wick run -- /proc/self/exe` runs the processor's `wick` inside the sandbox. By reading, if that file
-belongs to the user whom jobs run as, the job can then change its mode and times. It cannot write it, since the node is
-executing it. The package's file belongs to root, and a root node's jobs have a user of their own, so this leaves `wick
-up` by a plain user, and programs that were copied by hand.
+**Symptom.** `wick run -- /proc/self/exe` ran the processor's `wick` inside the sandbox. By reading, if that file
+belonged to the user whom jobs run as, the job could then change its mode and times.
 
-**Cause.** The command's process is a copy of the node until its `exec`, and `/proc/self/exe` leads to the machine's own
+**Cause.** The command's process is a copy of the node until its `exec`, and `/proc/self/exe` led to the machine's own
 mount.
 
-**Fix.** Open. A check of the command's path would miss interpreters and races. Linux replaces a process's `exe` only
-once the old one is unmapped. The launcher could execute itself again from a read-only mount, which needs an entry point
-of its own.
+**Fix.** The launcher sets its `exe` to an empty file of mode 0. Linux allows that only once the old one is unmapped,
+but takes the same file on another mount for another file. So the launcher maps its code again through a copy of the
+mount, and copies its data.
 
-**Cost.** None.
+**Cost.** Each launcher has its own copy of the program's constants, a few megabytes.
 
-**Test.** `test_no_path_leads_to_the_nodes_program` in tests/system/test_job_folders.py, which is expected to fail.
+**Test.** `test_no_path_leads_to_the_nodes_program` in tests/system/test_job_folders.py.
+
+**Wrong guesses.** A check of the command's path would miss interpreters and races.

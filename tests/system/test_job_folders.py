@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from cluster import WICK, known_bug
+from cluster import WICK
 from mounts import Mount, MountTest
 
 import wick
@@ -45,7 +45,6 @@ class Folders(MountTest):
             through = f"/proc/self/fd/{number}/1/root/bin/true"
             self.assertIn(connection.spawn("p0", [through]).wait().status, (126, 127), through)
 
-    @known_bug("a job can execute the node's own program, and so reach that file")
     def test_no_path_leads_to_the_nodes_program(self):
         done = self.cluster.run("run", "--", "/proc/self/exe", "--version", status=None)
         self.assertIn(done.returncode, (126, 127))

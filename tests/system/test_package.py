@@ -63,6 +63,9 @@ class Packages(unittest.TestCase):
         said = self.as_user("python3", "-c", CLIENT, PYTHONPATH="usr/lib/python3/dist-packages")
         self.assertIn("rendered", said)
 
+    def test_a_plain_users_job_cannot_reach_the_nodes_program(self) -> None:
+        self.assertEqual(self.as_user("sh", "-c", "wick run -- /proc/self/exe --version; echo $?"), "126\n")
+
     def test_the_dashboard_starts(self) -> None:
         script = "timeout --preserve-status 5 wick web --port 0"
         self.assertRegex(self.as_user("sh", "-c", script), r"^http://127.0.0.1:\d+/#token=")

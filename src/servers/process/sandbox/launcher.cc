@@ -19,6 +19,7 @@
 #include "platform/linux/read_file.h"
 #include "servers/process/sandbox/keeper.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/own_program.h"
 #include "servers/process/sandbox/template.h"
 
 namespace wick::process {
@@ -108,13 +109,20 @@ void tell_edition(Template& shared, const LauncherOptions& options, const std::v
   for (const Descriptor& socket : askers) std::ignore = send_note(socket.get(), answer);
 }
 
+// Otherwise they could only read and execute it, so a machine that cannot hide it may still run jobs.
+bool jobs_own_program() {
+  struct stat program{};
+  return geteuid() != 0 && stat("/proc/self/exe", &program) == 0 && program.st_uid == geteuid();
+}
+
 bool has_request() {
   pollfd node{kNodeSocket, POLLIN, 0};
   return poll(&node, 1, 0) > 0;
 }
 
-Result<void> serve_node(const LauncherOptions& options, bool own_users) {
+Result<void> serve_node(const LauncherOptions& options, bool own_users, bool must_disown) {
   if (own_users) WICK_TRY(ask_for_identity());
+  if (Result<void> disowned = disown_program(); !disowned && must_disown) return disowned;
   signal(SIGCHLD, SIG_IGN);
   Template shared = WICK_TRY(Template::build(options));
   WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready}, {shared.root.segments.get()}));
@@ -159,12 +167,13 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
     if (!taken) spdlog::warn("jobs get no cgroups: {}", taken.error().message);
   }
   DescriptorPair sockets = WICK_TRY(make_note_sockets());
+  const bool must_disown = jobs_own_program();
   pid_t pid = fork_into(kLauncherNamespaces);
   const bool own_users = pid < 0 && errno == EPERM;
   if (own_users) pid = fork_into(kLauncherNamespaces | CLONE_NEWUSER);
   if (pid == 0) {
     forget_the_node(sockets[1].get());
-    const Result<void> served = serve_node(options, own_users);
+    const Result<void> served = serve_node(options, own_users, must_disown);
     if (!served) std::ignore = send_note(kNodeSocket, Note::failure(served.error().message));
     _exit(0);
   }
