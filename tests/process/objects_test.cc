@@ -88,6 +88,7 @@ TEST_F(ObjectsTest, ASegmentIsFoundFromAnyNodeUntilItsProcessorRestarts) {
     });
     cluster_.restart("p0");
     EXPECT_FALSE(processes().read(segment, 0, 1));
+    EXPECT_CODE(processes().spawn("p0", {{"true"}}, {{"s", segment}}), Code::not_found);
   });
 }
 

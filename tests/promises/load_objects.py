@@ -159,7 +159,7 @@ def segments(log: Recorder, door: Python) -> Steps:
             try:
                 process = door.spawn(node, ["cat", "/segments/s"], segments={"s": segment})
             except Failed as failure:
-                if failure.args[0] == "invalid":  # As after a restart of its processor, so it needs a fault.
+                if failure.args[0] == "not_found":  # After a restart of its processor, so it needs a fault.
                     raise Failed("unavailable", failure.args[1]) from None
                 raise
             made.append(process.capability)

@@ -4,7 +4,9 @@
 #include "client/jobs/jobs_calls.h"
 #include "client/jobs/stops.h"
 #include "protocol/descriptor.h"
+#include "protocol/locate.wick.h"
 #include "protocol/process.wick.h"
+#include "wick/names.h"
 #include "wick/processes.h"
 
 namespace wick {
@@ -22,6 +24,16 @@ proto::SegmentRange range(uint64_t offset, uint64_t size) {
   range.set_offset(offset);
   range.set_size(size);
   return range;
+}
+
+// A processor has a new port after each start.
+Result<bool> has_gone(const Client& client, const Port& port, Instant deadline) {
+  proto::PortQuery query;
+  query.set_port(port.wire());
+  const auto found =
+      proto::LocateStub(client.session.kernel()).look_up(client.login.run_pass, query, {deadline});
+  if (!found && found.error().code != Code::not_found) return fail(found.error());
+  return !found;
 }
 
 Result<void> set_paused(const Client& client, const Capability& process, bool paused) {
@@ -60,8 +72,15 @@ Result<Capability> Processes::spawn(std::string_view processor, const Command& c
   }
   const Instant deadline = client_.deadline();
   const Capability spawner = WICK_TRY(process_server(processor));
-  return Capability::from_wire(
-      WICK_TRY(server(client_).create_process(spawner, request, {deadline})).capability());
+  const auto made = server(client_).create_process(spawner, request, {deadline});
+  if (made) return Capability::from_wire(made->capability());
+  // The processor cannot tell a segment of its last start from another processor's.
+  for (const auto& [name, segment] : segments) {
+    if (made.error().code == Code::invalid && segment.port != spawner.port &&
+        WICK_TRY(has_gone(client_, segment.port, deadline)))
+      return fail(Code::not_found, "segment " + quoted_name(name) + " has gone with its processor's restart");
+  }
+  return fail(made.error());
 }
 
 Result<JobResult> Processes::wait(const Capability& process, Instant deadline) {
