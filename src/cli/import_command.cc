@@ -14,6 +14,7 @@
 
 #include "cli/file_transfer.h"
 #include "cli/output.h"
+#include "cli/signals.h"
 #include "cli/tar.h"
 #include "cli/with_target.h"
 #include "client/names/scaffold.h"
@@ -44,15 +45,18 @@ Result<void> check_place(const Place& place) {
   return {};
 }
 
+constexpr Duration kPatienceWithStream = 10s;
+
 NameOptions attributes_of(const TarEntry& entry) { return {.mode = entry.mode, .modified = entry.modified}; }
 
 class Importer {
  public:
-  Importer(const Client& client, Target top, TarReader& tar)
-      : client_(client), top_(std::move(top)), tar_(tar) {}
+  Importer(LinuxLoop& loop, const Client& client, Target top, TarReader& tar)
+      : loop_(loop), client_(client), top_(std::move(top)), tar_(tar) {}
 
   Result<void> import() {
     read_all();
+    reading_ = false;
     savers_.join();
     if (outcome_ && directories_.empty()) outcome_ = open({}, top_, nullptr, false);
     // Directories are finished last and from the bottom up, since changing a name changes its directory's
@@ -85,7 +89,7 @@ class Importer {
     while (outcome_) {
       auto entry = offloaded(loop_, [&] { return tar_.next(); });
       if (!entry) stop({}, entry.error());
-      if (!entry || !*entry) return;
+      if (!outcome_ || !*entry) return;
       const Place place = place_of((*entry)->path);
       if (std::ranges::count(place, "..") != 0)
         return stop((*entry)->path, {Code::invalid, "it would lie outside the target"});
@@ -97,6 +101,15 @@ class Importer {
 
   void stop(const std::string& path, const Error& error) {
     if (outcome_) outcome_ = fail(error.code, path.empty() ? error.message : path + ": " + error.message);
+  }
+
+  // Stopping like this removes the unfinished copy of a sealed tree. A stream that has stalled would keep it
+  // from stopping for ever, so that is given only a moment.
+  void stop_at_signal() {
+    wait_for_ending_signal(loop_);
+    stop({}, {Code::io, "it was interrupted"});
+    loop_.sleep_for(kPatienceWithStream);
+    if (reading_) die_of(SIGTERM);
   }
 
   void settle(const std::string& path, const Result<void>& result) {
@@ -152,6 +165,7 @@ class Importer {
       if (!found) {
         const Target above{target.start, {target.names.begin(), target.names.end() - 1}};
         const Capability parent = WICK_TRY(walk_.note(names_.mkdir_with_parents(above))).capability;
+        if (!std::exchange(watching_, true)) watcher_.spawn([this] { stop_at_signal(); });
         target = directory.scaffold.emplace(client_, parent, target.names.back()).place();
         directory.to_be_sealed = true;
         return directory.scaffold->make(std::nullopt);
@@ -288,10 +302,10 @@ class Importer {
     return {};
   }
 
+  LinuxLoop& loop_;
   const Client& client_;
   Target top_;
   TarReader& tar_;
-  Loop& loop_ = client_.session.loop();
   Names names_{client_};
   std::map<Place, Directory> directories_;
   std::set<Place> saving_;
@@ -300,7 +314,10 @@ class Importer {
   Result<void> outcome_;
   TreeProgress walk_{print_error};
   Progress progress_{loop_};
+  bool reading_ = true;
+  bool watching_ = false;
   Threads savers_{loop_};
+  Threads watcher_{loop_};
 };
 
 }  // namespace
@@ -315,7 +332,7 @@ Result<void> import_command(Command& command) {
   if (!input) return system_error("cannot read " + path);
   TarReader tar = WICK_TRY(TarReader::open(input.get()));
   return with_target(command, text, [&](Client& client, Names&, const Target& target) {
-    return Importer(client, target, tar).import();
+    return Importer(command.loop(), client, target, tar).import();
   });
 }
 

@@ -1,7 +1,9 @@
 // Signals as something that the loop can wait for.
 #pragma once
 
+#include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <vector>
@@ -20,6 +22,22 @@ inline Descriptor catch_signals(const std::vector<int>& numbers) {
   for (const int number : numbers) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+}
+
+// A shell shows a death by a signal as this plus the signal's number.
+inline constexpr int kSignalled = 128;
+
+// Shells, `make` and the mount all tell such a death from an exit with the same status.
+[[noreturn]] inline void die_of(int number) {
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  signal(number, SIG_DFL);
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, number);
+  pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
+  raise(number);
+  _exit(kSignalled + number);  // The first process of a container ignores it.
 }
 
 // Ctrl-C and its like, as far as they would end the process.

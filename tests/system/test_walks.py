@@ -289,6 +289,18 @@ class Faults(ClusterTest):
     def test_an_interrupted_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGTERM), ["kit"])
 
+    def test_so_does_an_interrupted_import_of_a_sealed_tree(self):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
+        cluster.run("seal", "/kit", "/sealed")
+        (cluster.scratch / "kit.tar").write_bytes(cluster.run("export", "/sealed").stdout)
+        cluster.run("fault", "net", "--delay", "20ms")
+        with cluster.start("import", "kit.tar", "/copy", stderr=subprocess.DEVNULL) as run:
+            eventually(lambda: ".sealing-" in cluster.text("ls", "/"), what="a part of the copy")
+            run.terminate()
+        self.assertEqual([name for name in cluster.text("ls", "/").split() if name != "copy"],
+                         ["kit", "sealed"])
+
     @known_bug("a seal that gets SIGKILL leaves its unfinished copy")
     def test_a_killed_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGKILL), ["kit"])
