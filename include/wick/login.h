@@ -37,6 +37,9 @@ struct Login {
   Capability run_pass;
   std::optional<Capability> admin_pass = std::nullopt;
   std::optional<Fence> fence = std::nullopt;  // Set for a job.
+  // The id of the job that keeps this service running, or 0. A job whose port has been taken from it cannot
+  // take it back.
+  uint64_t service_job = 0;
 };
 
 }  // namespace wick

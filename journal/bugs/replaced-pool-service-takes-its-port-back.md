@@ -1,16 +1,21 @@
-# A pool service that was replaced takes its port back
+# A pool service that was replaced took its port back
 
-**Found by** the independent check of jobs.
+**Found by** the independent checks of jobs and of clients.
 
 **Symptom.** After a service was started elsewhere with the same key, the pool started the old program again, which
-ended the new instance.
+ended the new instance. With a login of its own, the two took turns for ever.
 
-**Cause.** The ending did not say that the port had been taken, so it looked like a service that had ended by itself.
+**Cause.** The servers did not record which job held a port, so each new start of the old job counted as the newest
+instance.
 
-**Fix.** The gateway marks the ending, and the job ends as killed, with the reason. The servers do not record which job
-holds a port. So the old job is still started again if its processor is lost before it reports.
+**Fix.** A port's record has its job, and the last 256 jobs from which it was taken. Those are refused. The gateway
+knows its job, and a program with its own login has it from `WICK_SERVICE_JOB`. The gateway also marks the ending, so
+that the job ends as killed.
 
-**Cost.** None.
+**Cost.** Two more fields in a port's record. A replaced job cannot be revived by `wick retry`, and must be submitted
+again.
 
-**Test.** `test_gateway.Gateway.test_a_service_that_was_replaced_is_not_started_again`. What is still open has an
-expected failure beside it.
+**Test.** The three tests of replaced services in tests/system/test_gateway.py.
+
+**Wrong guesses.** Marking the ending was the first fix. It missed a processor that is lost before it reports, and
+programs that do not use the gateway.

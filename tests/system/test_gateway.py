@@ -5,7 +5,7 @@ import shutil
 import threading
 import unittest
 
-from cluster import BUILD, SANITIZED, ClusterTest, eventually, known_bug
+from cluster import BUILD, SANITIZED, ClusterTest, eventually
 
 import wick
 
@@ -19,15 +19,17 @@ service.serve(lambda *_: b"old")
 """
 
 LINGER = """
-import time, wick
+import os, time, wick
 service = wick.Service(wick.connect(), "lingering/key")
 print(service.capability())
 try:
     service.serve(lambda *_: b"old")
 except wick.Error:
-    print("replaced")
+    print("replaced in attempt", os.environ["WICK_ATTEMPT"])
 time.sleep(600)
 """
+
+OWN_LOGIN = SERVE.replace('"key"', '"own/key"')
 
 # Raw connections hold their calls open, in the order in which they were made.
 CROWD = """
@@ -84,20 +86,33 @@ class Gateway(ClusterTest):
         self.assertEqual(old.tasks()[0].attempts, 1)
         self.assertEqual(self.w.call(capability, 1), b"new")
 
-    @known_bug("a replaced service is started again if its processor is lost before its program has exited")
-    def test_a_replaced_service_that_lingers_is_not_started_again_after_a_loss(self):
+    def test_a_replaced_service_that_lingers_does_not_take_its_port_back_after_a_loss(self):
         self.w.mkdir("/software/lingering")
         old = self.w.submit([PYTHON, "-Buc", LINGER], "/software", service=True)
         self.addCleanup(old.kill)
         self.assertEqual(self.w.call(eventually(old.logs).split()[0].decode(), 1), b"old")
         (self.cluster.scratch / "lingering").touch(0o600)
         (self.cluster.scratch / "lingering").write_bytes(self.w.read("/software/lingering/key"))
-        self.serve("lingering", lambda *_: b"new")
+        capability = self.serve("lingering", lambda *_: b"new")
         eventually(lambda: b"replaced" in old.logs())
         self.cluster.run("fault", "kill", "p0")
         self.cluster.run("node", "start", "p0")
-        eventually(lambda: old.tasks()[0].attempts > 1 or old.status().state == "killed")
-        self.assertEqual(old.tasks()[0].attempts, 1)
+        eventually(lambda: b"replaced in attempt 2" in old.logs())
+        self.assertEqual(self.w.call(capability, 1), b"new")
+
+    def test_nor_does_one_that_has_a_login_of_its_own(self):
+        self.cluster.configure(jobs_may_use_network=True)
+        self.w.mkdir("/software/own")
+        self.cluster.run("put", self.cluster.dir / "login.toml", "/software/own/login.toml")
+        old = self.w.submit([PYTHON, "-Buc", OWN_LOGIN], "/software", service=True, network=True,
+                            env={"WICK_LOGIN": "own/login.toml"})
+        self.addCleanup(old.kill)
+        self.assertEqual(self.w.call(eventually(old.logs).split()[0].decode(), 1), b"old")
+        (self.cluster.scratch / "own").touch(0o600)
+        (self.cluster.scratch / "own").write_bytes(self.w.read("/software/own/key"))
+        capability = self.serve("own", lambda *_: b"new")
+        eventually(lambda: old.tasks()[0].attempts > 2)
+        self.assertEqual(self.w.call(capability, 1), b"new")
 
     def test_a_call_behind_many_others_keeps_to_its_timeout(self):
         released, ran = threading.Event(), []

@@ -7,6 +7,7 @@
 #include "client/connect/machine_memory.h"
 #include "client/connect/seeds.h"
 #include "client/connect/settings.h"
+#include "client/connect/text.h"
 
 namespace wick {
 namespace {
@@ -48,7 +49,10 @@ Result<ClientSettings> read_client_settings(const Folder& folder, const std::opt
   ClientSettings client{.seed_names = only_login ? file.seeds : settings.seeds, .login = file.login};
   client.cluster =
       WICK_TRY(find_cluster(file.cluster, only_login ? Folder{kSystemFolder} : folder, client.seed_names));
-  client.node = node.value_or(environment("WICK_NODE").value_or(usual_node(folder, settings)));
+  if (const auto job = environment("WICK_SERVICE_JOB")) WICK_TRY(read_number(*job, client.login.service_job));
+  // A job has its processor's name in that variable, but no folder that describes the node.
+  const std::optional<std::string> named = only_login ? std::nullopt : environment("WICK_NODE");
+  client.node = node.value_or(named.value_or(usual_node(folder, settings)));
   const uint32_t ip = client.node.empty() ? 0 : WICK_TRY(read_node_file(folder, client.node)).address.ip;
   // Only a node of a one-machine cluster must send from its own address. Any other uses whichever address it
   // has now.

@@ -28,6 +28,7 @@ PortTenure::PortTenure(const Client& client, proto::PortProof proof)
 Result<proto::TenureState> PortTenure::enlist() {
   proto::Registration registration;
   *registration.mutable_proof() = tenure_.proof();
+  registration.set_job(client_.login.service_job);
   const Instant deadline = client_.deadline();
   if (!client_.login.fence) return locate_.enlist(client_.login.run_pass, registration, {deadline});
   Loop& loop = client_.session.loop();

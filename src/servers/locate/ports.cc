@@ -1,6 +1,8 @@
 // Where each registered port is, which instance holds it, and its objects' generations.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "platform/encoding.h"
 #include "servers/locate/table.h"
 
@@ -9,6 +11,7 @@ namespace {
 
 // The number is bounded because an instance loads all of its service's generations before it serves.
 constexpr uint32_t kMaxGenerations = 1'000'000;
+constexpr int kMaxReplacedJobs = 256;
 
 std::string port_key(std::string_view port) { return "p" + std::string(port); }
 
@@ -18,12 +21,24 @@ std::string generation_key(std::string_view port, uint64_t object) {
   return "g" + std::string(port) + big_endian(object);
 }
 
+std::unexpected<Error> replaced() {
+  return fail(Code::version_conflict, "a newer instance of the service has taken its port");
+}
+
 Result<PortRecord> held_at(View& view, std::string_view port, uint64_t epoch) {
   const auto record = get_record<PortRecord>(view, port_key(port));
-  if (!record || record->epoch() != epoch || record->address() == 0) {
-    return fail(Code::version_conflict, "a newer instance of the service has taken its port");
-  }
+  if (!record || record->epoch() != epoch || record->address() == 0) return replaced();
   return *record;
+}
+
+// The pool starts a job's program again and again, and none of those starts is a newer instance.
+Result<void> pass_to_job(PortRecord& record, uint64_t job) {
+  auto& earlier = *record.mutable_replaced_jobs();
+  if (std::ranges::count(earlier, job) > 0) return replaced();
+  if (record.job() != 0 && record.job() != job) earlier.Add(record.job());
+  if (earlier.size() > kMaxReplacedJobs) earlier.erase(earlier.begin());
+  record.set_job(job);
+  return {};
 }
 
 proto::TenureState state_of(const PortRecord& record) {
@@ -63,14 +78,16 @@ bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command) 
   return view.get(port_key(command.port())) || view.get(boot_key(account, command.node_name()));
 }
 
-proto::TenureState enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command) {
+Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account,
+                                  const Command::Enlist& command) {
+  PortRecord record = get_record<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
+  WICK_TRY(pass_to_job(record, command.job()));
   if (!command.node_name().empty()) {
     const std::string key = boot_key(account, command.node_name());
     const std::optional<std::string> last_boot = transaction.get(key);
     if (last_boot && *last_boot != command.port()) transaction.erase(port_key(*last_boot));
     transaction.put(key, command.port());
   }
-  PortRecord record = get_record<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
   record.set_address(command.address());
   record.set_epoch(record.epoch() + 1);
   transaction.put(port_key(command.port()), record.SerializeAsString());

@@ -12,7 +12,7 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
   }
   switch (command.change_case()) {
     case Command::kEnlist:
-      return enlist(transaction, sequence_of(pass), command.enlist()).SerializeAsString();
+      return WICK_TRY(enlist(transaction, sequence_of(pass), command.enlist())).SerializeAsString();
     case Command::kMove:
       return WICK_TRY(move_port(transaction, command.move())).SerializeAsString();
     case Command::kRelease:

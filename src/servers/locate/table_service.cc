@@ -80,6 +80,7 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
   command.mutable_enlist()->set_port(WICK_TRY(proven(registration.proof())));
   command.mutable_enlist()->set_address(call.from.packed());
   command.mutable_enlist()->set_node_name(registration.node_name());
+  command.mutable_enlist()->set_job(registration.job());
   // An existing record may be replaced even when the disks are full, because a service that moves or a node
   // that restarts must be found again.
   WICK_TRY(group_.read([&](View& view) -> Result<void> {

@@ -179,6 +179,7 @@ Result<void> Objects::add_gateway(const proto::Descriptor& descriptor, Order& or
   for (const std::string& service : descriptor.callable())
     callable.push_back(WICK_TRY(Capability::from_wire(service)).port);
   Client client{session_, {.file_pass = order.login.file_pass, .fence = order.login.fence}};
+  client.login.service_job = descriptor.service_job();
   if (!descriptor.run_pass().empty())
     client.login.run_pass = WICK_TRY(Capability::from_wire(descriptor.run_pass()));
   proto::Plan::Segment& shown = *order.plan.add_segments();

@@ -20,6 +20,7 @@ void add_environment(const proto::Descriptor& descriptor, const std::string& nod
     values[setting.substr(0, equals)] = setting.substr(equals + 1);
   }
   values["WICK_NODE"] = node;
+  if (descriptor.service_job() != 0) values["WICK_SERVICE_JOB"] = std::to_string(descriptor.service_job());
   for (const auto& [name, value] : values) plan.add_environment()->append(name).append("=").append(value);
 }
 
@@ -54,6 +55,7 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   }
   order.plan.set_intended_program(descriptor.intended_program());
   order.plan.set_umask(descriptor.has_umask() ? descriptor.umask() : kUsualUmask);
+  order.plan.set_one_stream(descriptor.one_stream());
   order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());
   order.plan.set_memory(descriptor.memory());

@@ -221,6 +221,7 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   process.set_memory(attempt.need.memory);
   if (job.record.has_time_limit_ms()) process.set_time_limit_ms(job.record.time_limit_ms());
   if (job.record.service()) process.set_run_pass(job.record.run_pass());
+  process.set_service_job(job.record.service() ? job.id() : 0);
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());
