@@ -11,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -23,6 +24,7 @@
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
+#include "servers/process/sandbox/stragglers.h"
 #include "servers/process/sandbox/temporary_folders.h"
 
 namespace wick::process {
@@ -31,6 +33,7 @@ namespace {
 // Memory is measured this often. A process can touch a few GB of new memory a second, so it can overshoot by
 // tens of MB.
 constexpr int kMeterMilliseconds = 20;
+constexpr int kStragglerMilliseconds = 2;
 
 Result<DescriptorPair> make_pipe(Identity owner) {
   std::array<int, 2> ends{};
@@ -38,6 +41,12 @@ Result<DescriptorPair> make_pipe(Identity owner) {
   // Opening /dev/stdout checks the pipe's owner.
   WICK_TRY(must(fchown(ends[0], owner.uid, owner.gid), "give a pipe to the job"));
   return DescriptorPair{Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+uint64_t inode_of(const DescriptorPair& pipe) {
+  struct stat status{};
+  fstat(pipe[0].get(), &status);
+  return status.st_ino;
 }
 
 // Enters a new network namespace, and returns a handle on it.
@@ -131,6 +140,7 @@ class Keeper {
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
     const DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
     const DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
+    outputs_ = {inode_of(out), inode_of(err)};
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
     const Descriptor gate(eventfd(0, EFD_CLOEXEC));
@@ -158,7 +168,8 @@ class Keeper {
   Result<void> watch() {
     std::array<pollfd, 2> sources{{{socket_, POLLIN}, {child_signals_.get(), POLLIN}}};
     while (!reap()) {
-      poll(sources.data(), sources.size(), meter_ ? kMeterMilliseconds : -1);
+      const int usual = meter_ ? kMeterMilliseconds : -1;
+      poll(sources.data(), sources.size(), stragglers_ ? kStragglerMilliseconds : usual);
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
@@ -257,8 +268,8 @@ class Keeper {
                 "make /segments read-only");
   }
 
-  // True once the command has exited. After a SIGTERM the others count too: a shell dies of it at once, while
-  // the program that it started is still saving its state.
+  // True once the command has exited and, unless it died, the others are at rest. After a SIGTERM they must
+  // all exit: a shell dies of it at once, while the program that it started is still saving its state.
   bool reap() {
     signalfd_siginfo ignored;
     std::ignore = read(child_signals_.get(), &ignored, sizeof ignored);
@@ -266,7 +277,11 @@ class Keeper {
     for (int status = 0; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
       if (pid == command_ && !status_) status_ = status;
     }
-    return status_ && (!terminating_ || pid < 0);
+    if (!status_ || pid < 0) return status_.has_value();
+    if (terminating_) return false;
+    if (!WIFEXITED(*status_)) return true;
+    if (!stragglers_) stragglers_.emplace(outputs_);
+    return stragglers_->may_be_killed();
   }
 
   Result<void> sweep_up() {
@@ -295,6 +310,8 @@ class Keeper {
   pid_t command_ = 0;
   std::optional<int> status_;
   bool terminating_ = false;
+  std::array<uint64_t, 2> outputs_{};
+  std::optional<Stragglers> stragglers_;
   std::optional<MemoryMeter> meter_;
   InputWatch input_watch_;
   uint64_t peak_memory_ = 0;
