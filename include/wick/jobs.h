@@ -45,6 +45,7 @@ struct Command {
   // Set this if the caller will `follow` the job with `whole`. Past the log's limit, the command then waits
   // for that reader.
   bool whole_output = false;
+  bool one_stream = false;  // Its standard error is its standard output, so that their order is kept.
   std::vector<MountedFolder> mounts = {};  // It starts in the first that shows `cwd`.
   uint32_t umask = 022;
   // The program's path on the submitter's machine. A processor that lacks it says so in the log.

@@ -26,7 +26,12 @@ struct Process : Handle {};
 // A keyword's value, as the command line would have it.
 std::string option_text(const py::handle& value) {
   if (py::isinstance<Job>(value)) return value.cast<const Job&>().capability.text();
-  if (py::isinstance<py::float_>(value)) return text_from(py::str("{:f}").format(value));
+  if (py::isinstance<py::float_>(value)) {
+    // This keeps every digit and has no exponent, which a time may not have.
+    const py::object exact =
+        py::module_::import("decimal").attr("Decimal")(py::str(py::float_(value.cast<double>())));
+    return text_from(py::str("{:f}").format(exact));
+  }
   return text_from(py::isinstance<py::int_>(value) ? py::str(value) : value);
 }
 

@@ -29,7 +29,10 @@ bool is_complete(mode_t type) {
   return type == S_IFREG || poll(&input, 1, 0) == 1;
 }
 
-int bytes_waiting() {
+// For a file, FIONREAD would give only the low 32 bits.
+off_t bytes_waiting() {
+  if (struct stat status{}; fstat(STDIN_FILENO, &status) == 0 && S_ISREG(status.st_mode))
+    return status.st_size - lseek(STDIN_FILENO, 0, SEEK_CUR);
   int count = -1;
   ioctl(STDIN_FILENO, FIONREAD, &count);
   return count;

@@ -1,6 +1,7 @@
 // `wick run`: a job that stands in for a local command, with its input, output, signals and exit status.
 #include <poll.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -16,7 +17,6 @@
 namespace wick::cli {
 namespace {
 
-constexpr int kSignalled = 128;
 constexpr Duration kHurry = 2s;
 
 // A signal that was ignored when this process started, as under `nohup`, stays ignored.
@@ -35,6 +35,13 @@ bool output_is_unread() {
   return poll(outputs.data(), outputs.size(), 0) > 0;
 }
 
+bool outputs_are_one_file() {
+  struct stat out{};
+  struct stat err{};
+  return fstat(STDOUT_FILENO, &out) == 0 && fstat(STDERR_FILENO, &err) == 0 && out.st_dev == err.st_dev &&
+         out.st_ino == err.st_ino;
+}
+
 class Foreground {
  public:
   Foreground(Command& command, const Client& client, const JobRequest& request, int signals)
@@ -43,6 +50,8 @@ class Foreground {
   }
 
   Result<void> run();
+  // The signal of which the command died, or 0.
+  int fatal_signal() const { return fatal_signal_; }
 
  private:
   bool one_attempt() const { return request_.options.frames.empty() && request_.options.retries == 0; }
@@ -58,6 +67,7 @@ class Foreground {
   int signals_;
   std::optional<Capability> job_;
   int signalled_ = 0;
+  int fatal_signal_ = 0;
   std::string out_;
   std::string err_;
   Signal submitted_{loop_};
@@ -75,8 +85,7 @@ int Foreground::next_signal(Instant deadline) {
 // The command may handle the first signal itself. A second kills the job, and a third just leaves.
 void Foreground::pass_signals_on() {
   signalled_ = next_signal(kNever);
-  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kHurry))
-    _exit(kSignalled + signalled_);
+  if (!submitted_.wait_for([&] { return job_.has_value(); }, loop_.now() + kHurry)) die_of(signalled_);
   Client hurried = client_;
   hurried.timeout = kHurry;
   const auto running = Jobs(hurried).processes(*job_);
@@ -86,7 +95,7 @@ void Foreground::pass_signals_on() {
     next_signal(typed ? kNever : loop_.now() + request_.process.grace);
     std::ignore = Processes(hurried).signal(running->front(), SIGKILL);
   }
-  threads_.spawn([this] { _exit(kSignalled + next_signal(kNever)); });
+  threads_.spawn([this] { die_of(next_signal(kNever)); });
   std::ignore = Jobs(client_).kill(*job_);
 }
 
@@ -126,7 +135,7 @@ Result<JobResult> Foreground::follow(const wick::Command& process, JobInput& inp
   if (failed_here) {
     std::ignore = Jobs(client_).kill(*job_);
     if (output_is_unread()) return JobResult{proto::Ending::SIGNALLED, kSignalled + SIGPIPE};
-    return result;
+    return fail(Code::outcome_unknown, result.error().message + "; any change that the job made stands");
   }
   return fail(Code::outcome_unknown, result.error().message + "; it may still run: `wick wait " +
                                          std::to_string(sequence_of(job_->object)) + "`");
@@ -139,6 +148,8 @@ Result<void> Foreground::run() {
   process.input = input.start();
   process.input_open = !input.ended();
   process.whole_output = !command_.json();
+  // With retries the two streams are passed on at different times.
+  process.one_stream = process.whole_output && request_.options.retries == 0 && outputs_are_one_file();
   job_ = WICK_TRY(Jobs(client_).submit(process, request_.options));
   submitted_.notify_all();
 
@@ -149,6 +160,9 @@ Result<void> Foreground::run() {
     result.status = kSignalled + signalled_;
     result.reason = result.unfinished;
   }
+  // A report in JSON is whole, and a death would keep a mount from publishing it.
+  if (result.cause != proto::Ending::EXITED && result.status > kSignalled && !command_.json())
+    fatal_signal_ = result.status - kSignalled;
   result.out = std::move(out_);
   result.err = std::move(err_);
   return report(command_, result, true);
@@ -161,11 +175,16 @@ Result<void> run_command(Command& command) {
   request.options.foreground = true;
   command.fail_with(kExitJobError);
   const Descriptor signals = catch_signals(signals_to_pass_on());
-  return command.with_client([&](Client& client) -> Result<void> {
+  int fatal_signal = 0;
+  WICK_TRY(command.with_client([&](Client& client) -> Result<void> {
     Foreground foreground(command, client, request, signals.get());
     WICK_TRY(request.resolve(client));
-    return foreground.run();
-  });
+    WICK_TRY(foreground.run());
+    fatal_signal = foreground.fatal_signal();
+    return {};
+  }));
+  if (fatal_signal != 0) die_of(fatal_signal);
+  return {};
 }
 
 }  // namespace wick::cli

@@ -104,12 +104,12 @@ class Running(ClusterTest):
 
     def test_a_job_does_not_outlive_a_terminated_or_unread_run(self) -> None:
         script = 'trap "" TERM; while :; do echo more; sleep 0.05; done'
-        for status in (128 + signal.SIGTERM, 128 + signal.SIGPIPE):
+        for status in (-signal.SIGTERM, -signal.SIGPIPE):
             with self.cluster.start("run", "--grace", "1s", "--", "sh", "-c", script,
                                     stdin=subprocess.DEVNULL, stdout=subprocess.PIPE) as run:
                 assert run.stdout
                 run.stdout.readline()
-                if status == 128 + signal.SIGTERM:
+                if status == -signal.SIGTERM:
                     run.terminate()
                 else:
                     run.stdout.close()

@@ -72,6 +72,7 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_input(input);
   process.set_input_open(input_open);
   process.set_whole_output(whole_output);
+  process.set_one_stream(one_stream);
   process.set_umask(umask);
   process.set_intended_program(intended_program);
   if (origin) {

@@ -140,6 +140,7 @@ void await_command(const Template& shared, const CommandDescriptors& descriptors
   }
   if (const std::optional<Note> refusal = enter_directory(plan)) give_up(descriptors.node, *refusal);
   umask(plan.umask());
+  if (plan.one_stream()) dup2(STDOUT_FILENO, STDERR_FILENO);
   eventfd_t raised = 0;
   if (eventfd_read(descriptors.gate, &raised) != 0) _exit(kCannotRun);
   if (!send_note(descriptors.node, {.kind = Note::Kind::executing})) _exit(kCannotRun);
