@@ -10,6 +10,7 @@
 #include "client/connect/seeds.h"
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
+#include "node/local/node_folders.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
 
@@ -59,6 +60,7 @@ Result<void> user_add_command(Command& command) {
   if (const auto earlier = read_toml<LoginFile>(path); earlier && earlier->login.admin_pass)
     return fail(Code::exists, path.string() + " is an administrator's login; name another file with --login");
   const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
+  if (!login_file) WICK_TRY(require_owner(command.folder()));
   WICK_TRY(make_folders(path.parent_path()));
 
   return command.with_client([&](Client& client) -> Result<void> {

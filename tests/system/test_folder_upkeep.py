@@ -43,7 +43,8 @@ class FolderUpkeep(ClusterTest):
         cluster = self.new_cluster().up()
         before = cluster.nodes()["s0"]["pid"]
         os.chown(cluster.dir / "nodes", 65534, 65534)
-        for command in (["node", "restart", "s0"], ["node", "start", "s0"], ["node", "run", "s0"], ["up"]):
+        for command in (["node", "restart", "s0"], ["node", "start", "s0"], ["node", "run", "s0"], ["up"],
+                        ["user", "add", "ann"]):
             self.assertIn("belongs to user 65534", cluster.error(*command))
         self.assertEqual(cluster.nodes()["s0"]["pid"], before)
 
