@@ -21,9 +21,12 @@ its data folder, and to its peers, which record it and pass it on. A disk that i
 
 **Why it is safe.** The evidence only ever takes trust away, which is the same as a blank disk, so a wrong or missing record
 cannot make a member vote sooner. A count leaves only after its frame is synced, so no crash makes a sound disk look old. The
-count jumps ahead in the frame that saves the distrust, so the evidence is neither lost by a restart nor used twice. It stands
-still until some member has its answers, so an old disk cannot overtake the evidence while it waits. Inquiries and answers carry
+count stands still until some member has its answers, so an old disk cannot overtake the evidence while it waits. It then jumps
+ahead, no sooner than the distrust is saved, so the evidence is neither lost by a restart nor used twice. Inquiries and answers carry
 all counts, so what one peer says in the first round reaches the old disk before its answer in the second.
+
+The first version jumped at once, as the independent check of the core found. Two servers that had started without their disks then
+took the right ones for old.
 
 A whole cluster that is put back on purpose now stalls as well, so it needed a way out: the file `accept-old-data`. The next leader
 then skips numbers, as after `--give-up-on`.

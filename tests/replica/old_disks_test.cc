@@ -242,6 +242,31 @@ TEST(OldDisks, SnapshotsOfRunningServersStallTheGroupIfAnythingKnowsOfLaterWrite
   }
 }
 
+TEST(OldDisks, StartsOnBlankDisksDoNotMakeTheRightOnesLookOld) {
+  for (const uint64_t seed : seeds(4)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(seed % 2 == 0 ? 3 : 5, [&](Rig::Client& client) {
+      add_to_all(client, 1);
+      stop_all(rig);
+      const ServerId most = rig.nodes().size() / 2 + 1;
+      for (ServerId server = 1; server <= most; ++server) {
+        rig.machine(server).remember_disk();
+        rig.machine(server).wipe_disk();
+      }
+      for (uint64_t starts = 1 + random.below(3); starts > 0; --starts) {
+        start_all(rig);
+        rig.loop().sleep_for(1ms * random.below(3000));
+        for (const auto& node : rig.nodes()) rig.kill(node.id);
+      }
+      for (ServerId server = 1; server <= most; ++server) rig.machine(server).roll_back_disk();
+      start_all(rig);
+      expect_all_at(rig, client, 1);
+    });
+  }
+}
+
 TEST(OldDisks, ADiskThatHasRecoveredIsNotTakenForOldAgain) {
   for (const uint64_t seed : seeds(8)) {
     SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));

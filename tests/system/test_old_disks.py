@@ -209,6 +209,29 @@ class TwoBadDisks(ClusterTest):
         # The lost changes may have used any of the next numbers.
         self.assertGreater(cluster.json("submit", "--", "true")["id"], 1 << 30)
 
+    def test_the_right_data_is_trusted_after_a_start_on_blank_or_old_disks(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("down")
+        for name in HOLDERS:
+            shutil.copytree(cluster.data(name), cluster.root / f"old-{name}")
+        cluster.run("up")
+        for wrong in ("blank", "old"):
+            cluster.run("mkdir", f"/{wrong}")
+            cluster.run("down")
+            for name in HOLDERS:
+                cluster.data(name).rename(cluster.root / name)
+                if wrong == "old":
+                    shutil.copytree(cluster.root / f"old-{name}", cluster.data(name))
+            cluster.run("node", "start", "s0", "s1", "s2", "--timeout", 3, status=None)
+            eventually(lambda: all("lost it" in node["waiting_for"]
+                                   for name, node in cluster.nodes().items() if name in HOLDERS))
+            cluster.run("down")
+            for name in HOLDERS:
+                shutil.rmtree(cluster.data(name))
+                (cluster.root / name).rename(cluster.data(name))
+            cluster.run("up")
+            cluster.run("stat", f"/{wrong}")
+
     @known_bug("two whole machines that go back to after the third was last heard look like a power cut")
     def test_two_whole_machines_that_nothing_outlived_stall_the_groups(self) -> None:
         self.assert_not_denied(self.put_back_two_snapshots("", reboot=True))

@@ -33,17 +33,10 @@ Witness::Witness(Loop& loop, ServerId self, WitnessRecord record)
 
 bool Witness::begin_at(uint64_t progress) {
   progress_ = progress;
-  return pass_what_is_known();
+  return falls_behind();
 }
 
-// The jump is saved in the same frame as the members' distrust. So the evidence is used once, and a disk that
-// has since recovered is not taken for old again.
-bool Witness::pass_what_is_known() {
-  if (known_.progress[self_] <= progress_) return false;
-  progress_ = known_.progress[self_] + kJump;
-  jumped_ = true;
-  return true;
-}
+bool Witness::falls_behind() { return known_.progress[self_] > progress_ && !std::exchange(behind_, true); }
 
 bool Witness::hear(const Envelope& envelope) {
   for (int i = 0; i + 1 < envelope.progress_size(); i += 2) {
@@ -52,7 +45,7 @@ bool Witness::hear(const Envelope& envelope) {
     known = envelope.progress(i + 1);
     learned_.notify_one();
   }
-  return pass_what_is_known();
+  return falls_behind();
 }
 
 void Witness::tell(Envelope& envelope, bool of_all_servers) const {
@@ -63,9 +56,12 @@ void Witness::tell(Envelope& envelope, bool of_all_servers) const {
   }
 }
 
+// The jump is saved with the members' distrust, or after it. So the evidence is not lost, and a disk that has
+// since recovered is not taken for old again.
 uint64_t Witness::begin_frame(bool counts) {
-  jumped_ = false;
-  return counts ? ++progress_ : progress_;
+  if (!counts) return progress_;
+  if (std::exchange(behind_, false)) progress_ = known_.progress[self_] + kJump;
+  return ++progress_;
 }
 
 void Witness::end_frame(uint64_t progress, const Witnessed::Ranks& ranks) {

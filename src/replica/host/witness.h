@@ -48,16 +48,16 @@ class Witness {
   bool old_data_accepted() const { return record_.old_data_accepted; }
   const Witnessed::Ranks& ranks() const { return known_.ranks; }
 
-  // The progress has jumped, so a frame is due even if no group has anything to save.
-  bool needs_frame() const { return jumped_; }
-  // The progress to write in the next frame.
+  // The disk is old, and its progress will jump past what is known at the next frame that counts.
+  bool is_behind() const { return behind_; }
+  // The progress to write in the next frame. It `counts` if the server may be promising anything.
   uint64_t begin_frame(bool counts);
   // Call it once the frame is synced, and before anything in it is acknowledged. It blocks if a rank rose.
   void end_frame(uint64_t progress, const Witnessed::Ranks& ranks);
   [[noreturn]] void keep_saving();
 
  private:
-  bool pass_what_is_known();
+  bool falls_behind();
   void save();
 
   Loop& loop_;
@@ -66,7 +66,7 @@ class Witness {
   Witnessed known_;
   Witnessed saved_;
   uint64_t progress_ = 0;  // That of the latest frame, which may not be synced or even begun yet.
-  bool jumped_ = false;
+  bool behind_ = false;
   bool failing_ = false;
   Semaphore saving_;
   Signal learned_;

@@ -37,8 +37,15 @@ void LogWriter::stop() {
   flusher_.cancel();
 }
 
+// Until then the progress stands still. An old disk must not overtake the evidence against it, and a start on
+// a wrong disk must not make the right one look old.
+bool LogWriter::may_promise() const {
+  return std::ranges::any_of(
+      in_use(), [](const auto& member) { return member->raft().phase() > Raft::Phase::announcing; });
+}
+
 bool LogWriter::has_work() const {
-  return witness_.needs_frame() ||
+  return (witness_.is_behind() && may_promise()) ||
          std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().needs_save(); });
 }
 
@@ -65,9 +72,7 @@ void LogWriter::write_frame() {
     saving.push_back(member.get());
     ranks[member->id()] = std::max(ranks[member->id()], member->raft().lineage_rank());
   }
-  // Otherwise an old disk could overtake the evidence against it, while it waits to hear that.
-  const auto is_past_asking = [](Member* member) { return member->raft().phase() > Raft::Phase::announcing; };
-  const uint64_t progress = witness_.begin_frame(std::ranges::any_of(saving, is_past_asking));
+  const uint64_t progress = witness_.begin_frame(may_promise());
   frame.set_progress(progress);
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());

@@ -30,6 +30,7 @@ class LogWriter {
 
  private:
   std::span<const std::unique_ptr<Member>> in_use() const { return std::span(members_).first(host_.groups); }
+  bool may_promise() const;
   bool has_work() const;
   void write_frame();
   void flush_after_turns();
