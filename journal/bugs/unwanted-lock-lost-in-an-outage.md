@@ -7,11 +7,12 @@
 **Cause.** A change with an unknown outcome may yet take effect, so it must be fenced before the lock goes to another. That
 was done at once.
 
-**Fix.** It is done only once the holder has given up a part, and somebody is about to be given a lock on that file.
+**Fix.** The change is fenced, and not the lock. Each change under a lock carries a random mark. Before a range that was given
+up is taken again, the holder has every group refuse the marks of its changes in doubt.
 
-**Cost.** None.
+**Cost.** That lock call waits for a commit in every name group, which keeps a small key for good.
 
 **Test.** `tests/system/test_mount_lock_files.py` and `tests/directory/locks_test.cc`.
 
-**Wrong guesses.** The first fix did it whenever anybody asked. So a `flock -n` that would have been refused, or a lock on
-another range, still fenced a holder that was answering.
+**Wrong guesses.** Two fixes only put the revocation off, until somebody asked or until a part had been given up. SQLite gives
+up parts all the time, so the independent check of the clients still saw it die of SIGBUS long after the outage.

@@ -166,7 +166,7 @@ TEST(Locks, AFencedOperationFailsAtOnceAndLeavesOtherLocksAlone) {
   });
 }
 
-TEST(Locks, AChangeWhoseOutcomeIsUnknownIsFencedOnlyWhenItsRangeGoesToAnother) {
+TEST(Locks, AChangeWhoseOutcomeIsUnknownIsCalledOffBeforeItsRangeIsTakenAgain) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");
     const Client client = Claimant::for_client(cluster.client());
@@ -180,17 +180,17 @@ TEST(Locks, AChangeWhoseOutcomeIsUnknownIsFencedOnlyWhenItsRangeGoesToAnother) {
       *late.mutable_origin() = origin;
       return fail(Code::outcome_unknown);
     };
-    EXPECT_CODE(client.claimant->send_change(name_calls::origin_of(client), delay), Code::outcome_unknown);
-
-    EXPECT_TRUE(gets(held, exclusive(20, 30), 3));
-    EXPECT_TRUE(gets(rival, exclusive(30, 40)));
-    EXPECT_FALSE(gets(rival, exclusive(0, 1)));
-    held.limit(2, {});
-    EXPECT_FALSE(gets(rival, exclusive(0, 1)));
-    EXPECT_FALSE(held.held_by(1).empty());
-    EXPECT_TRUE(gets(rival, exclusive(10, 20)));
-    EXPECT_CODE(proto::DirectoryStub(client.session.kernel()).change(top, late, {client.deadline()}),
-                Code::fenced);
+    for (FileLock* taker : {&held, &rival}) {
+      EXPECT_CODE(client.claimant->send_change(name_calls::origin_of(client), delay), Code::outcome_unknown);
+      EXPECT_TRUE(gets(rival, exclusive(30, 40)));
+      EXPECT_FALSE(gets(rival, exclusive(0, 1)));
+      held.limit(2, {});
+      EXPECT_TRUE(gets(*taker, exclusive(10, 20), 2));
+      EXPECT_CODE(proto::DirectoryStub(client.session.kernel()).change(top, late, {client.deadline()}),
+                  Code::fenced);
+      EXPECT_FALSE(held.held_by(1).empty());
+      EXPECT_OK(NameSpace(client).put("/top/y", "still under the lock"));
+    }
   });
 }
 

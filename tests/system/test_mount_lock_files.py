@@ -217,3 +217,18 @@ class LostLocks(MountTest):
         with open(self.b / "lock") as rival:
             self.assertEqual(holder("lock.close()"), "ok")
             fcntl.flock(rival, fcntl.LOCK_EX)
+
+    def test_so_does_one_whose_other_ranges_come_and_go_afterwards(self) -> None:
+        holder, bystander = self.hold_lock("--timeout", "3s")
+        self.assertEqual(bystander("os.mkdir('one')"), "ok")
+        self.assertEqual(holder("f = open('lock', 'r+'); fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
+        self.assertEqual(bystander("d = os.open('one', os.O_RDONLY); os.utime(d)"), "ok")
+        self.cluster.run("fault", "partition", "s0,s1,s2", "--one-way")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(bystander("os.utime(d)"), "EIO")
+        self.cluster.run("fault", "heal")
+        eventually(lambda: bystander("os.listdir()") == "ok")
+        for _ in range(2):
+            for how in ("LOCK_EX", "LOCK_UN"):
+                self.assertEqual(holder(f"fcntl.lockf(f, fcntl.{how}, 1, 9)"), "ok")
+        self.assertEqual(holder("os.mkdir('result')"), "ok")

@@ -68,15 +68,33 @@ Result<void> Claimant::send_under(const std::set<uint64_t>& locks, proto::Change
                                   const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
   if (locks.empty()) return send(origin);
   origin.mutable_locks()->Assign(locks.begin(), locks.end());
+  origin.set_mark(random_claim_id(loop_));
   const auto sending = sending_.emplace(++changes_, locks).first;
   Result<void> outcome = fail(Code::outcome_unknown);
   const Finally end([&] {
-    if (!outcome && outcome.error().code == Code::outcome_unknown) in_doubt_.merge(sending->second);
+    if (!outcome && outcome.error().code == Code::outcome_unknown) {
+      for (const uint64_t claim : sending->second) in_doubt_[claim].insert(origin.mark());
+    }
     sending_.erase(sending);
     change_ended_.notify_all();
   });
   outcome = send(origin);
   return Result<void>(outcome);
+}
+
+Result<void> Claimant::call_off_changes(uint64_t claim,
+                                        const std::function<Result<void>(const proto::ClaimIds&)>& send) {
+  constexpr size_t kMostAtOnce = 1024;
+  while (in_doubt_.contains(claim)) {
+    proto::ClaimIds marks;
+    for (const uint64_t mark : in_doubt_[claim] | std::views::take(kMostAtOnce)) marks.add_ids(mark);
+    WICK_TRY(send(marks));
+    for (auto& [unused, left] : in_doubt_) {
+      for (const uint64_t mark : marks.ids()) left.erase(mark);
+    }
+    std::erase_if(in_doubt_, [](const auto& each) { return each.second.empty(); });
+  }
+  return {};
 }
 
 void Claimant::wait_for_changes() {

@@ -43,7 +43,7 @@ class Claimant {
 
   // A copy of the client that belongs to a new claimant.
   static Client for_client(Client client);
-  explicit Claimant(Loop& loop) : id_(random_claim_id(loop)), change_ended_(loop) {}
+  explicit Claimant(Loop& loop) : loop_(loop), id_(random_claim_id(loop)), change_ended_(loop) {}
 
   uint64_t id() const { return id_; }
 
@@ -58,8 +58,12 @@ class Claimant {
   bool is_sending_under(uint64_t claim) const;
   // Whether a change was refused because this claim had been revoked.
   bool was_refused_under(uint64_t claim) const { return refused_.contains(claim); }
-  // The same, or a change under it has an unknown outcome. Nobody else may have the lock until it is revoked.
+  // The same, or a change under it has an unknown outcome. Nobody else may have the lock until that change
+  // has been called off, or the claim revoked.
   bool is_in_doubt(uint64_t claim) const { return in_doubt_.contains(claim) || was_refused_under(claim); }
+  // Has the servers refuse, from now on, changes under this claim whose outcome is unknown. `send` asks them.
+  Result<void> call_off_changes(uint64_t claim,
+                                const std::function<Result<void>(const proto::ClaimIds&)>& send);
   // `notice` has the locks that were refused give themselves up. It must not block.
   void on_refusal(std::function<void()> notice) { notice_refusal_ = std::move(notice); }
 
@@ -74,9 +78,10 @@ class Claimant {
   Result<void> send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
                           const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
 
+  Loop& loop_;
   uint64_t id_;
   std::set<uint64_t> locks_in_use_;
-  std::set<uint64_t> in_doubt_;
+  std::map<uint64_t, std::set<uint64_t>> in_doubt_;  // By lock: the marks of the changes in doubt.
   std::set<uint64_t> refused_;
   std::function<void()> notice_refusal_;
   std::map<uint64_t, std::set<uint64_t>> sending_;  // The locks of each change, by its number.

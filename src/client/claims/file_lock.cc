@@ -55,15 +55,21 @@ void FileLock::lose() {
 }
 
 // A change whose outcome is unknown may yet take effect. That does no harm while all that it rested on is
-// still locked, but nobody may have such a range again until the claim has been revoked.
-bool FileLock::needs_revoking() const {
+// still locked, but nobody may have such a range again until the change can no longer happen.
+bool FileLock::is_unsettled() const {
   return client_.claimant->is_in_doubt(claim_->id()) && (unlocked_in_doubt_ || !in_use());
 }
 
-void FileLock::settle_doubt() {
-  if (!needs_revoking()) return;
-  lose();
-  take_new_claim();
+Result<void> FileLock::call_off_changes(Instant deadline) {
+  WICK_TRY(
+      client_.claimant->call_off_changes(claim_->id(), [&](const proto::ClaimIds& marks) -> Result<void> {
+        const Port port = WICK_TRY(client_.session.locator().group_port(lock_group(serial_), deadline));
+        WICK_TRY(proto::ClaimsStub(client_.session.kernel())
+                     .call_off(client_.login.file_pass, marks, {deadline, port}));
+        return {};
+      }));
+  unlocked_in_doubt_ &= client_.claimant->is_in_doubt(claim_->id());
+  return {};
 }
 
 void FileLock::check() {
@@ -103,6 +109,10 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
   check();
   hooks_.finish_unlocks();
   Loop& loop = client_.session.loop();
+  // A blocking request goes on waiting while the servers are out of reach.
+  const auto patiently = [&](const auto& call) {
+    return retry({loop, kRetryPause}, call, [&](const Error& error) { return wait && is_outage(error); });
+  };
   bool just_granted = false;
   for (uint64_t place = 0;;) {
     const LockRange needed = whole_ ? kWholeFile : range;
@@ -110,12 +120,12 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
       if (!wait) return obstacle;
       changed_.wait();
       just_granted = false;
-    } else if (settle_doubt(); !granted_.covers(needed)) {
-      // A blocking request goes on waiting while the servers are out of reach.
-      const proto::LockReply reply = WICK_TRY(retry(
-          {loop, kRetryPause},
-          [&] { return ask(needed, wait ? LockRequest::WAIT : LockRequest::TRY, place); },
-          [&](const Error& error) { return wait && is_outage(error); }));
+    } else if (check(); is_unsettled()) {
+      WICK_TRY(patiently([&] { return call_off_changes(client_.deadline()); }));
+      just_granted = false;
+    } else if (!granted_.covers(needed)) {
+      const proto::LockReply reply = WICK_TRY(
+          patiently([&] { return ask(needed, wait ? LockRequest::WAIT : LockRequest::TRY, place); }));
       if (reply.has_obstacle() && !wait) return Obstacle{LockRange::from_wire(reply.obstacle())};
       place = reply.place();
       just_granted = !reply.granted().empty();
@@ -209,13 +219,16 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
     hooks_.finish_unlocks();
     changed_.wait_for(give_back, request.waits() ? latest : Instant::min());
   }
-  // The claim need not be revoked for an asker who is refused anyway, but it can then give up no range.
-  if (client_.claimant->was_refused_under(claim_->id()) || (needs_revoking() && give_back())) {
+  if (is_unsettled()) std::ignore = call_off_changes(client_.session.loop().now() + kClaimSilence);
+  // If that failed, no range can go without a revocation, which is needless while the asker is refused
+  // anyway.
+  const bool is_free = give_back();
+  if (client_.claimant->was_refused_under(claim_->id()) || (is_unsettled() && is_free)) {
     lose();
     return Claim::answer(proto::RecallReply::UNKNOWN);
   }
   proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
-  *reply.mutable_ranges() = (needs_revoking() ? LockRanges(kWholeFile) : granted_).wire();
+  *reply.mutable_ranges() = (is_unsettled() ? LockRanges(kWholeFile) : granted_).wire();
   return reply;
 }
 

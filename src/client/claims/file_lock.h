@@ -63,8 +63,8 @@ class FileLock {
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
   void lose();
-  bool needs_revoking() const;
-  void settle_doubt();
+  bool is_unsettled() const;
+  Result<void> call_off_changes(Instant deadline);
 
   Client client_;
   uint64_t serial_;

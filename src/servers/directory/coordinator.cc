@@ -99,6 +99,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     }
     if (origin.has_fence()) *perform.mutable_fence() = origin.fence();
     *perform.mutable_locks() = origin.locks();
+    if (origin.mark() != 0) perform.add_locks(origin.mark());
     *perform.mutable_directories() = origin.directories();
     perform.mutable_releases()->Assign(plan.releases.begin(), plan.releases.end());
     if (plan.reply) perform.set_reply(std::move(*plan.reply));

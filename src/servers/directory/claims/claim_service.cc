@@ -18,7 +18,7 @@ constexpr Duration kLongestWait = 3s;
 }  // namespace
 
 Result<void> ClaimService::verify(Call& call) {
-  if (call.operation != kLockCall) return {};
+  if (call.operation != kLockCall && call.operation != kCallOffCall) return {};
   return busy_if_silent(names_.context().session.permits().check(call.capability, ObjectKind::file_pass, 0,
                                                                  names_.loop().now() + kPeerTimeout));
 }
@@ -141,6 +141,12 @@ Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::Claim
     reply.set_good_for(names_.recalls().good_for(request.claimant()).count());
     return reply;
   });
+}
+
+Result<proto::Nothing> ClaimService::call_off(Call& /*call*/, const proto::ClaimIds& request) {
+  if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many changes are called off at once");
+  WICK_TRY(names_.recalls().fence_everywhere(request));
+  return proto::Nothing();
 }
 
 }  // namespace wick::directory

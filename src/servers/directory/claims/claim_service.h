@@ -27,6 +27,7 @@ class ClaimService : public proto::ClaimsService {
   Result<proto::LockReply> lock(Call& call, const proto::LockRequest& request) override;
   Result<proto::Nothing> release(Call& call, const proto::ClaimIds& request) override;
   Result<proto::Confirmation> confirm(Call& call, const proto::ClaimIds& request) override;
+  Result<proto::Nothing> call_off(Call& call, const proto::ClaimIds& request) override;
 
   Result<proto::LockReply> wait_in_turn(const stored::Claim& claim, const proto::LockRequest& request);
   Result<proto::LockReply> try_lock(const stored::Claim& claim, const proto::LockRequest& request);

@@ -157,15 +157,17 @@ Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
     if (is_lock(*names_.claims().find(id))) locks.add_ids(id);
   }
   // A lock guards changes in any directory, so every group must refuse those before it goes to another.
-  if (!locks.ids().empty()) {
-    WICK_TRY(names_.for_each_group([&](GroupId group) -> Result<void> {
-      WICK_TRY(names_.ask(group, &proto::DirectoryPeersStub::fence_locks, locks));
-      return {};
-    }));
-  }
+  if (!locks.ids().empty()) WICK_TRY(fence_everywhere(locks));
   WICK_TRY(names_.commit(std::move(command)));
   names_.loop().counter("claims_revoked_total") += std::ssize(ids);
   return {};
+}
+
+Result<void> Recalls::fence_everywhere(const proto::ClaimIds& ids) {
+  return names_.for_each_group([&](GroupId group) -> Result<void> {
+    WICK_TRY(names_.ask(group, &proto::DirectoryPeersStub::fence_locks, ids));
+    return {};
+  });
 }
 
 void Recalls::heard_from(const stored::Claim& claim, Address address) {

@@ -27,6 +27,9 @@ class Recalls {
   // caller commits the rest.
   Result<proto::RecallReply> ask(const stored::Claim& claim, proto::RecallRequest request);
 
+  // Blocks until every group refuses the changes that carry one of these locks or marks.
+  Result<void> fence_everywhere(const proto::ClaimIds& ids);
+
   // The claim's holder has called from there, so that is where it is recalled. Never blocks.
   void heard_from(const stored::Claim& claim, Address address);
   // For how long none of this claimant's present claims can be revoked.
