@@ -12,3 +12,6 @@ again.
 **Cost.** Such outputs do not share a commit with the job's last batch.
 
 **Test.** `tests/system/test_shared_outputs.py`.
+
+**Wrong guesses.** The first fix lost lines, as the independent check of the clients found. An early upload of the draft could end
+after the draft had been moved, and was then named over the newer version. An upload is now kept only for the draft that it is of.

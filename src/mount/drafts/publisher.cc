@@ -197,8 +197,11 @@ void Publisher::upload_ahead(Inode& inode) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing->draft || writing->origin == Origin::merged) return;
   // A failure can be ignored here, since publishing the draft meets it again.
-  Result<Upload> upload = std::shared_ptr(writing->draft)->upload();
-  if (upload && inode.writing == writing && inode.unpublished()) keep_upload(inode, *std::move(upload));
+  const std::shared_ptr<Draft> draft = writing->draft;
+  Result<Upload> upload = draft->upload();
+  // The draft may have been moved onto another machine's version meanwhile, whose bytes this upload lacks.
+  if (upload && inode.writing == writing && writing->draft == draft && inode.unpublished())
+    keep_upload(inode, *std::move(upload));
 }
 
 void Publisher::keep_upload(Inode& inode, Upload upload) {
