@@ -178,6 +178,11 @@ TEST_F(Rules, FilesGiveTheirBytesOrAnErrorThatPasses) {
   expect_last_breaks(kFiles, "other bytes");
   add({.kind = Kind::read, .subject = "f"}, Code::not_found);
   expect_last_breaks(kFiles, "lost");
+  add({.kind = Kind::read, .subject = "f"}, Code::no_space);
+  expect_last_breaks(kFiles, "lost");
+  add({.kind = Kind::output, .subject = "j"}, Code::unavailable);
+  add({.kind = Kind::output, .subject = "j"}, Code::corrupt);
+  expect_last_breaks(kFiles, "lost");
   add({.kind = Kind::read, .subject = "f", .last = true}, Code::timeout);
   expect_last_breaks(kFiles, "lost");
 }

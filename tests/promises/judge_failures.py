@@ -9,7 +9,8 @@ from record import REACH_SECONDS, Event, only
 
 FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable",
             "incomplete"}
-NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call"}
+NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call",
+              "destroy"}
 ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
                  "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
                  "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts"}
@@ -40,7 +41,8 @@ def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
         return True
     if on_processors(call):
         return len(servers) > 1 or any(name[0] == "p" for name in harmed)
-    if call["op"] not in NAMES_ONLY:
+    # A group's majority is two servers or more, and a new file that is sent at once can go to any two.
+    if call["op"] not in NAMES_ONLY and not call.get("sent_at_once"):
         return len(servers) > 1  # They may hold both copies of a file.
     return any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"])
 

@@ -12,6 +12,7 @@ from doors import Command, Python
 from record import TIMEOUT, Event, Failed, Recorder, Steps, digest
 
 SIZES = [0, 1, 900, 900, 900, 32_768, 32_769, 100_000, 262_145, 3_000_000]
+LARGEST_SINGLE_CALL = 2 << 20
 KEPT_FILES = 120
 MARK_START = 'echo > ran.$WICK_ATTEMPT.$(head -c8 /dev/urandom | od -An -tx8 | tr -d " ") || exit 9; '
 JOB = MARK_START + 'sleep "$0"; echo $WICK_ATTEMPT > out; echo $WICK_ATTEMPT'
@@ -30,7 +31,8 @@ def files(log: Recorder, writer: Python, node: str) -> Steps:
     try:
         while True:
             data = random.randbytes(random.choice(SIZES))
-            with log.call("create", value=digest(data), mark=data[100:124].hex()) as event:
+            with log.call("create", value=digest(data), mark=data[100:124].hex(),
+                          sent_at_once=len(data) <= LARGEST_SINGLE_CALL) as event:
                 event["file"] = str(writer.create(data))
                 kept.append(event["file"])
             if kept:

@@ -251,6 +251,11 @@ class Excuses(unittest.TestCase):
             self.assertFalse(self.excused(borne, op), op)
             self.assertTrue(self.excused(too_much, op), op)
 
+    def test_a_small_new_file_and_a_destruction_need_only_a_majority(self) -> None:
+        for op, facts in [("create", {"sent_at_once": True}), ("destroy", {})]:
+            self.assertFalse(self.excused("s0 s1", op, **facts), op)
+            self.assertTrue(self.excused("s0 s1 s2", op, **facts), op)
+
     def test_an_exclusive_create_loses_its_name_only_if_its_mount_was_cut_off_or_frozen(self) -> None:
         for harmed, excused in [("addresses w0", True), ("python", True), ("s0 s1 s2 space", False)]:
             self.assertEqual(self.excused(harmed, "claim", outcome="stale"), excused, harmed)

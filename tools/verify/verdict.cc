@@ -15,6 +15,11 @@ namespace {
 constexpr size_t kViolationsKept = 3;
 constexpr Duration kTimeToFollowAMove = 5s;
 
+// A full disk stops no read.
+bool is_lost(const Event& read) {
+  return !read.ok() && (read.last || !is_excusable(read) || read.error == Code::no_space);
+}
+
 auto of_kind(const Events& events, Kind kind) {
   return events | std::views::filter([kind](const Event& event) { return event.kind == kind; });
 }
@@ -41,9 +46,7 @@ void judge_files(const Events& events, Verdict& verdict) {
     if (read.ok() && (save == nullptr || read.seen != save->value)) {
       verdict.violate(kFiles, "a read gave other bytes than were saved", {save, &read});
     }
-    if (!read.ok() && (read.last || !is_excusable(read))) {
-      verdict.violate(kFiles, "a saved file is lost", {save, &read});
-    }
+    if (is_lost(read)) verdict.violate(kFiles, "a saved file is lost", {save, &read});
   }
 }
 
@@ -126,7 +129,7 @@ void judge_outputs(const Events& events, Verdict& verdict) {
   for (const Event& output : of_kind(events, Kind::output)) {
     const Event* result = results[output.subject];
     verdict.count(kFiles);
-    if (!output.ok() && output.last) verdict.violate(kFiles, "a job's output is lost", {result, &output});
+    if (is_lost(output)) verdict.violate(kFiles, "a job's output is lost", {result, &output});
     if (!output.ok() || result == nullptr) continue;
     const Event* first = first_outputs.emplace(output.subject, &output).first->second;
     if (result->version != 0 && output.seen == 0) {
