@@ -29,7 +29,9 @@ The first version jumped at once, as the independent check of the core found. Tw
 took the right ones for old.
 
 A whole cluster that is put back on purpose now stalls as well, so it needed a way out: the file `accept-old-data`. The next leader
-then skips numbers, as after `--give-up-on`.
+then skips numbers, as after `--give-up-on`. At first a bare majority went on from it, and the same check found that a fifth server with
+newer data, started late, had the same terms and indexes for other entries. So until a leader has committed, the acceptance is saved and
+passed on in answers, and recovery needs every voter, or a majority of the others that have recovered. The newest log and term then win.
 
 **Still open, and cannot be told.** Let a majority go back as whole machines, or as whole folders and then reboot, to a moment
 after the rest last recorded hearing from them. Every byte on every server is then what a power cut at that moment would have left.

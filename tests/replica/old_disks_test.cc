@@ -242,6 +242,50 @@ TEST(OldDisks, SnapshotsOfRunningServersStallTheGroupIfAnythingKnowsOfLaterWrite
   }
 }
 
+// Most go back, each to a moment of its own, and the one that kept its data starts late.
+TEST(OldDisks, NothingIsLostThatIsAcknowledgedAfterOldDataWasAccepted) {
+  for (const uint64_t seed : seeds(12)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(5, [&](Rig::Client& client) {
+      for (ServerId server = 1; server <= 4; ++server) {
+        if (server == 1 || random.chance(0.3)) add_to_all(client, 1);
+        rig.machine(server).remember_disk();
+      }
+      stop_all(rig);
+      start_all(rig);
+      add_to_all(client, 3);
+      for (const auto& node : rig.nodes()) rig.kill(node.id);
+      for (ServerId server = 1; server <= 4; ++server) {
+        rig.machine(server).roll_back_disk();
+        rig.node(server).accepts_old_data = true;
+        rig.start(server);
+      }
+      std::array<uint64_t, kFoundedGroups> acknowledged{};
+      const auto try_all = [&] {
+        for (GroupId group = 0; group < kFoundedGroups; ++group)
+          acknowledged[group] = client.add(group, {}, 500ms).value_or(acknowledged[group]);
+      };
+      for (uint64_t rounds = 1 + random.below(3); rounds > 0; --rounds) try_all();
+      rig.node(5).accepts_old_data = random.chance(0.5);
+      rig.start(5);
+      ASSERT_TRUE(rig.await_settled()) << rig.describe();
+      // Every server has a turn as the one that answers.
+      for (const auto& node : rig.nodes()) {
+        for (GroupId group = 0; group < kFoundedGroups; ++group) {
+          const uint64_t tally = must(client.add(group));
+          EXPECT_GT(tally, std::exchange(acknowledged[group], tally));
+        }
+        rig.kill(node.id);
+        try_all();
+        rig.start(node.id);
+        ASSERT_TRUE(rig.await_settled()) << rig.describe();
+      }
+    });
+  }
+}
+
 TEST(OldDisks, StartsOnBlankDisksDoNotMakeTheRightOnesLookOld) {
   for (const uint64_t seed : seeds(4)) {
     SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));

@@ -133,12 +133,8 @@ void Raft::lead(Instant now) {
   count_acks();
 }
 
-bool Raft::is_fresh_from_old_data() const {
-  return gone_back_ && log_.term_at(commit_) <= recovered_in_term_;
-}
-
 bool Raft::may_have_gone_back() const {
-  return is_fresh_from_old_data() || std::ranges::any_of(given_up_, [&](ServerId server) {
+  return gone_back_ || std::ranges::any_of(given_up_, [&](ServerId server) {
            return among(log_.members().voters(), server) ||
                   (changing_members() && among(log_.earlier_members().voters(), server));
          });

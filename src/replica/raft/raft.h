@@ -175,7 +175,6 @@ class Raft {
   void count_votes(Instant now);
   void lead(Instant now);
   bool may_have_gone_back() const;
-  bool is_fresh_from_old_data() const;
 
   // replication.cc
   void track_members();
@@ -227,6 +226,7 @@ class Raft {
   std::map<ServerId, uint32_t> lives_;
   bool trusted_;
   bool outdated_;
+  bool gone_back_;  // As in `Answer`.
   Position left_at_;
   uint64_t commit_;
   Log log_;
@@ -279,8 +279,6 @@ class Raft {
   bool has_recovered_ = false;  // At any time since this start.
   uint32_t witnessed_rank_;
   bool old_data_accepted_;
-  bool gone_back_;  // Old data was accepted here, or by a member that answered.
-  uint64_t recovered_in_term_ = UINT64_MAX;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

@@ -11,6 +11,7 @@
 // Members answer from their disks while they recover themselves, but the answer of one whose disk is blank,
 // or is known to be old, does not count. A member with no state is dormant until another writes to it.
 #include <tuple>
+#include <utility>
 
 #include "replica/raft/raft.h"
 
@@ -69,7 +70,7 @@ Answer Raft::own_answer() const {
   Answer answer;
   answer.set_trusted(trusted_);
   answer.set_recovered(phase_ == Phase::recovered);
-  answer.set_gone_back(is_fresh_from_old_data());
+  answer.set_gone_back(gone_back_);
   answer.set_last_term(log_.last().term);
   answer.set_last_index(log_.last().index);
   answer.set_commit(commit_);
@@ -80,7 +81,7 @@ Answer Raft::own_answer() const {
 
 void Raft::on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now) {
   answers_[from] = Answered{answer, life};
-  gone_back_ |= answer.gone_back();
+  if (answer.gone_back() && !std::exchange(gone_back_, true)) state_changed_ = true;
   for (const ServerId voter : answer.members().voters()) meet(voter, now);
   count_answers(now);
 }
@@ -105,6 +106,8 @@ bool Raft::heard_from_most(const Members& members) const {
 
 // With this disk bad, one more that is old could hide an entry from a bare majority. A member that has
 // recovered is not old, and otherwise only hearing from all the others is sure to reach a sound holder.
+// The same goes once old data has been accepted, or a member that comes late could have entries that collide
+// with new ones. So a trusted member then waits even for those that must first recover.
 bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
   int others = 0;
   int heard = 0;
@@ -115,7 +118,7 @@ bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
     const auto found = answers_.find(voter);
     if (found == answers_.end() || !found->second) continue;
     const Answer& answer = found->second->answer;
-    heard += counts(voter) || !answer.trusted() ? 1 : 0;
+    heard += counts(voter) || (!trusted_ && !answer.trusted()) ? 1 : 0;
     recovered += counts(voter) && answer.recovered() ? 1 : 0;
   }
   return heard == others || recovered > others / 2;
@@ -144,7 +147,7 @@ void Raft::count_answers(Instant now) {
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
-  if (!trusted_ && !heard_enough_for_a_bad_disk(best.members())) return;
+  if ((!trusted_ || gone_back_) && !heard_enough_for_a_bad_disk(best.members())) return;
 
   // When this member left, it erased what it had promised. So it must never rejoin the group as it was before
   // then.
@@ -195,7 +198,6 @@ void Raft::finish_if_caught_up(Instant now) {
   observe_("recoveries");
   phase_ = Phase::recovered;
   has_recovered_ = true;
-  recovered_in_term_ = term_;
   answers_.clear();
   voted_for_ = self_;
   if (!trusted_) state_changed_ = true;
