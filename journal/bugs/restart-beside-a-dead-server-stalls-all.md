@@ -11,11 +11,14 @@ and B's disk is current, as if B and C committed while A was cut off and B's dis
 counter in the folder and file times are all copied with a snapshot. Dropping a silent voter would stall the majority
 whenever a partition changed sides.
 
-What could work is a record of the log's end in memory that outlives the process, such as a file under `/run`, advanced
-before each acknowledgement. It would cover a restart but not a reboot, and would add a second rule of recovery with
-smaller quorums, which the model does not cover. It was not built, since a mistake there loses data and the stall does
-not. Five servers do not have the stall.
+[The record in memory](old-disk-and-a-second-bad-one-lose-changes.md) that recognises old disks could also vouch for a current one, after a
+restart though not a reboot. But today a record that is missing or behind is harmless, and writing it may fail. To vouch, it would have to be
+exact, and recovery would need a second rule with smaller quorums, which the model does not cover. That was not built, since a mistake
+there loses data and the stall does not.
 
-**Cost.** Availability, with two faults among three servers.
+Five servers stall after a power cut if one is dead and another is blank. The four cannot rule out that a change is on the dead one, the
+blank one, and a third whose disk is an unrecognised snapshot.
 
-**Test.** `test_one_restarts_beside_a_dead_one` in `tests/system/test_known_stalls.py`, expected to fail.
+**Cost.** Availability, with two faults among three servers, or three among five.
+
+**Test.** `ThreeServers` and `FiveServers` in `tests/system/test_known_stalls.py`, expected to fail.

@@ -1,5 +1,7 @@
 """Stalls that are the price of safety. journal/bugs has the argument for each."""
 
+import shutil
+
 from cluster import ClusterTest, eventually, known_bug
 from failing_disks import SERVERS, FailingDiskTest, spoil
 
@@ -10,6 +12,17 @@ class ThreeServers(ClusterTest):
         self.cluster.run("fault", "kill", "s2")
         self.cluster.run("node", "stop", "s1")
         self.cluster.run("node", "start", "s1", "--timeout", 3, status=None)
+        self.cluster.run("mkdir", "/made", "--timeout", 3)
+
+
+class FiveServers(ClusterTest):
+    shape = {"servers": 5}
+
+    @known_bug("after a power cut, five servers stall if one is dead and another is blank")
+    def test_four_start_together_and_one_of_them_is_blank(self) -> None:
+        self.cluster.run("down")
+        shutil.rmtree(self.cluster.data("s0"))
+        self.cluster.run("node", "start", "s0", "s1", "s2", "s3", "--timeout", 3, status=None)
         self.cluster.run("mkdir", "/made", "--timeout", 3)
 
 
