@@ -192,6 +192,28 @@ class LostLocks(MountTest):
         self.assertEqual(neighbour("os.mkdir('d')"), "ok")
         self.assertEqual([name for name in names if is_free(self.enterContext(open(self.b / name)))], [])
 
+    def check_that_a_failed_unlock_spares_a_bystanders_log(self, is_wanted: bool, *options: str) -> None:
+        holder, bystander = self.hold_lock(*options)
+        self.assertEqual(bystander("log = open('log', 'ab', 0); os.fsync(log.fileno())"), "ok")
+        self.cluster.run("fault", "partition", "w0")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.assertEqual(bystander("log.write(b'one ')"), "ok")
+        holder.begin("fcntl.flock(lock, fcntl.LOCK_UN)")
+        if is_wanted:
+            self.take_lock_elsewhere()
+            self.cluster.run("fault", "heal")
+        self.assertEqual(holder.answer(), "EIO")
+        self.cluster.run("fault", "heal")
+        eventually(lambda: bystander("os.listdir()") == "ok")
+        self.assertEqual(bystander("log.write(b'two'); log.close()"), "ok")
+        self.assertEqual((self.b / "log").read_text(), "one two")
+
+    def test_an_unlock_that_times_out_spares_a_bystanders_log(self) -> None:
+        self.check_that_a_failed_unlock_spares_a_bystanders_log(False, "--timeout", "3s")
+
+    def test_so_does_one_whose_lock_is_lost_meanwhile(self) -> None:
+        self.check_that_a_failed_unlock_spares_a_bystanders_log(True)
+
     def test_an_append_under_a_lost_lock_goes_only_into_the_history(self):
         (self.a / "ledger").touch()
         holder, _ = self.hold_lock("--timeout", "3s")

@@ -21,6 +21,7 @@ constexpr Duration kKeptIdle = 10s;
 constexpr Duration kUpkeepPeriod = 2s;
 constexpr size_t kMostKeptIdle = 256;
 constexpr Duration kCheckPeriod = 100ms;
+constexpr size_t kLogsAtOnce = 16;
 constexpr int kMostAncestors = 64;
 
 Error lock_lost(const Inode& inode) {
@@ -166,13 +167,12 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
     if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
     // A reader's lock says nothing of the files that it is still writing.
-    return tree_.drafts.publish_all([&](const Inode& each) {
-      const Writers& writers = each.writing->writers;
+    WICK_TRY(tree_.drafts.publish_all([&](const Inode& each) {
       if (!was_writer || !open.contains(each.writing)) return false;
       keep_from_late_naming(each);
-      return each.serial == inode.serial || writers.is_log() ||
-             std::ranges::any_of(processes, [&](pid_t process) { return writers.includes(process); });
-    });
+      return each.serial == inode.serial || is_written_by(*each.writing, processes);
+    }));
+    return was_writer ? publish_logs(open) : Result<void>();
   };
   Result<void> published = publish();
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
@@ -185,6 +185,39 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();
   return published;
+}
+
+// For a log, their children count too.
+bool Locks::is_written_by(const Writing& writing, const std::set<pid_t>& processes) const {
+  const Writers& writers = writing.writers;
+  const auto is_child = [&](pid_t writer) {
+    return is_or_descends_from(writer, [&](pid_t each) { return processes.contains(each); });
+  };
+  return std::ranges::any_of(processes, [&](pid_t process) { return writers.includes(process); }) ||
+         (writers.is_log() && std::ranges::any_of(writers.processes(), is_child));
+}
+
+// Any log may have lines from a child of the holder that has ended. But it may be a stranger's, so an outage
+// only puts its save off.
+Result<void> Locks::publish_logs(const OpenDrafts& open) {
+  std::vector<InodeRef> logs = tree_.drafts.open_files();
+  std::erase_if(logs, [&](const InodeRef& each) {
+    return !open.contains(each->writing) || !each->unpublished() || !each->writing->writers.is_log();
+  });
+  if (logs.empty()) return {};
+  // The holder's own thread may be fenced meanwhile, and that must not refuse these saves.
+  Result<void> outcome;
+  Threads saving(tree_.loop);
+  saving.spawn([&] {
+    outcome = parallel_for(tree_.loop, logs.size(), kLogsAtOnce, [&](size_t index) -> Result<void> {
+      const std::shared_ptr<Writing> writing = logs[index]->writing;
+      WICK_TRY(tree_.drafts.publish_so_far(logs[index]));
+      if (writing && writing->spoiled()) return fail(*writing->failure);
+      return {};
+    });
+  });
+  saving.join();
+  return outcome;
 }
 
 Locks::OpenDrafts Locks::open_now() const {

@@ -71,6 +71,8 @@ class Locks {
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
                        const OpenDrafts& open, Pages pages);
+  bool is_written_by(const Writing& writing, const std::set<pid_t>& processes) const;
+  Result<void> publish_logs(const OpenDrafts& open);
   OpenDrafts open_now() const;
   void keep_from_late_naming(const Inode& inode) const;
   std::set<pid_t> processes_of(const Holder& holder) const;
