@@ -232,6 +232,33 @@ class TwoBadDisks(ClusterTest):
             cluster.run("up")
             cluster.run("stat", f"/{wrong}")
 
+    def give_back_data_that_some_groups_went_on_without(self) -> Cluster:
+        """Leaves four servers stopped. Groups that have only one of s0 and s1 have run on its blank disk."""
+        cluster = self.new_cluster().up(servers=4)
+        cluster.run("put", "-", "/file", input=b"kept")
+        cluster.run("down")
+        for name in HOLDERS:
+            cluster.data(name).rename(cluster.root / name)
+        cluster.run("up", "--timeout", 3, status=None)
+        for number, name in enumerate(HOLDERS, 1):
+            eventually(lambda: progress(cluster.dir / "nodes" / name).get(number, 0) > 1 << 36)
+        cluster.run("down")
+        for name in HOLDERS:
+            shutil.rmtree(cluster.data(name))
+            (cluster.root / name).rename(cluster.data(name))
+        return cluster
+
+    @known_bug("a server's data counts as old in all groups once any has gone on without it")
+    def test_groups_that_waited_trust_the_data_that_is_given_back(self) -> None:
+        self.give_back_data_that_some_groups_went_on_without().run("up", "--timeout", 5)
+
+    def test_accepting_the_data_that_is_given_back_loses_nothing(self) -> None:
+        cluster = self.give_back_data_that_some_groups_went_on_without()
+        for name in HOLDERS:
+            (cluster.dir / "nodes" / name / "accept-old-data").touch()
+        cluster.run("up")
+        self.assertEqual(cluster.text("cat", "/file"), "kept")
+
     @known_bug("two whole machines that go back to after the third was last heard look like a power cut")
     def test_two_whole_machines_that_nothing_outlived_stall_the_groups(self) -> None:
         self.assert_not_denied(self.put_back_two_snapshots("", reboot=True))
