@@ -41,6 +41,9 @@ struct Rewrite {
   bool yields = false;      // It loses the race to another's pending version that depends on the present one.
   // As a pending version, it is named before another's change that would add to the present one or move it.
   bool goes_first = false;
+  // Unless they are 0, the entry remembers these for a while, so that a saver who hears no answer can ask.
+  uint64_t appender = 0;
+  uint64_t append_number = 0;
 };
 
 struct NameOptions {

@@ -6,6 +6,7 @@
 
 #include "client/names/fences.h"
 #include "directory/name_space.h"
+#include "protocol/directory.wick.h"
 
 namespace wick::test {
 namespace {
@@ -51,6 +52,34 @@ TEST(Names, AChangeCanNeedTheSameFileAtAnyVersion) {
     EXPECT_OK(names.put("/x", "3", {.serial = 8}));
     EXPECT_CODE(names.set_attributes(names.at("/x"), {.mode = 0777, .if_serial = 7}), Code::version_conflict);
     EXPECT_EQ(names.get("/x").mode, 0600);
+  });
+}
+
+TEST(Names, ALogRemembersItsLatestAppendersAndSaysFromWhen) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability top = names.make("/top");
+    const auto append = [&](uint64_t appender, uint64_t number) {
+      const Rewrite rewrite = {.new_serial = 7, .appender = appender, .append_number = number};
+      return must(names.write(names.at("/top/log"), "line", {.rewrite = rewrite})).version;
+    };
+    const auto ask = [&](uint64_t appender) {
+      proto::LookupRequest request;
+      request.add_names("log");
+      request.set_appender(appender);
+      proto::LookupReply reply;
+      cluster.on("w0", [&](Client& client) {
+        reply = must(proto::DirectoryStub(client.session.kernel()).lookup(top, request, {client.deadline()}));
+      });
+      return std::pair(reply.last_append(), reply.remembers_from());
+    };
+    append(1, 5);
+    const uint64_t version = append(1, 6);
+    EXPECT_OK(names.write(names.at("/top/log"), "edited", {.serial = 7}));
+    EXPECT_THAT(ask(1), testing::Pair(6, 0));
+    EXPECT_THAT(ask(2), testing::Pair(0, 0));
+    for (uint64_t other = 2; other <= 65; ++other) append(other, 9);
+    EXPECT_THAT(ask(1), testing::Pair(0, testing::Gt(version)));
+    EXPECT_EQ(ask(2).first, 9);
   });
 }
 

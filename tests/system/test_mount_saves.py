@@ -443,3 +443,40 @@ class FaultsTest(MountTest):
             eventually(lambda: shell("cat log || true", folder))
             log.write(b"a3 ")
         self.assertEqual(sorted((self.b / "log").read_text().split()), ["a1", "a2", "a3", "b1"])
+
+
+class UnansweredSavesTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def check_an_unanswered_line(self, cut, meanwhile=lambda: None):
+        mount, folder = self.new_mount("w0", "--timeout", "3s")
+        with open(folder / "log", "ab", buffering=0) as log:
+            log.write(b"start ")
+            os.fsync(log.fileno())
+            log.write(b"done ")
+            # The save is due as the mount wakes, so it is sent before the servers are known to be silent.
+            # One shell does it all, since a child of this process could not close the log meanwhile.
+            paused = ["sh", "-c", 'kill -STOP $0; "$@"; sleep 1; kill -CONT $0', str(mount.process.pid)]
+            self.assertEqual(self.cluster.start("fault", "partition", *cut, wrapper=paused).wait(), 0)
+            try:
+                time.sleep(4)
+                append(self.b / "log", "done ")
+                meanwhile()
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("cat log || true", folder))
+        self.assertEqual((self.b / "log").read_text().replace("other ", ""), "start done done ")
+
+    def test_a_line_that_never_arrived_is_not_taken_for_the_same_one_from_another_machine(self):
+        self.check_an_unanswered_line(["w0"])
+
+    def test_one_that_did_arrive_is_not_added_again(self):
+        self.check_an_unanswered_line(["s0,s1,s2,w1", "--one-way"])
+
+    @known_bug("once a log has forgotten its appenders, another's line can be taken for an unanswered one")
+    def test_a_line_that_never_arrived_is_added_after_many_others_have_appended(self):
+        def crowd():
+            for _ in range(64):
+                self.job("exec 3>> log; printf 'other ' >&3; sync log", node="w1")
+
+        self.check_an_unanswered_line(["w0"], crowd)

@@ -130,7 +130,8 @@ Result<void> Publisher::resolve_unheard(Inode& inode, const std::optional<Entry>
   Writing& writing = *inode.writing;
   if (!writing.only_appended()) writing.unheard.reset();
   if (!writing.unheard || writing.unheard->may_arrive(current)) return {};
-  writing.appended_from = WICK_TRY(writing.unheard->added_through(client_, current, *writing.draft));
+  writing.appended_from =
+      WICK_TRY(writing.unheard->added_through(client_, inode.target(), current, *writing.draft));
   if (writing.appended_from != writing.unheard->from) writing.reservation = nullptr;
   writing.unheard.reset();
   return {};
@@ -384,15 +385,22 @@ Result<void> Publisher::save(Inode& inode) {
   }
 }
 
+void Publisher::number_append(Rewrite& rewrite) {
+  if (appender_ == 0) appender_ = Inodes::new_serial(client_.session.loop());
+  rewrite.appender = appender_;
+  rewrite.append_number = ++appends_;
+}
+
 Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
   Writing& writing = *inode.writing;
   NameOptions options = options_for(client_.session.loop(), inode, race.yields());
   options.interim = writing.writers.is_log();
+  if (options.rewrite && writing.only_appended()) number_append(*options.rewrite);
   Result<Entry> saved = name(inode, options);
   if (!saved && saved.error().code == Code::outcome_unknown) {
     std::optional<File> base;
     if (inode.entry.version != 0) base = {inode.entry.capability, writing.appended_from, inode.entry.content};
-    writing.note_unheard(std::move(base), inode.entry.serial, inode.entry.size);
+    writing.note_unheard(std::move(base), options, inode.entry.serial, inode.entry.size);
   }
   if (saved) writing.interim_version = options.interim ? saved->version : 0;
   take_entry(inode, WICK_TRY(std::move(saved)));
@@ -411,19 +419,20 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   const std::unique_ptr<Draft> merged = WICK_TRY(with_appends(inode, base));
   const Upload upload = WICK_TRY(merged->upload());
   const uint64_t serial = current ? current->serial : Inodes::new_serial(client_.session.loop());
-  const NameOptions options = {.if_version = version_of(current),
-                               .mode = current && !inode.mode_set ? current->mode : inode.entry.mode,
-                               .reservation = writing.reservation.get(),
-                               .serial = serial,
-                               .interim = writing.writers.is_log(),
-                               .outgrows = version_of(current),
-                               .rewrite = Rewrite{.base = current ? current->capability.object : 0,
-                                                  .new_serial = serial,
-                                                  .keeps_mode = !inode.mode_set,
-                                                  .yields = race.yields() && !writing.reservation}};
+  NameOptions options = {.if_version = version_of(current),
+                         .mode = current && !inode.mode_set ? current->mode : inode.entry.mode,
+                         .reservation = writing.reservation.get(),
+                         .serial = serial,
+                         .interim = writing.writers.is_log(),
+                         .outgrows = version_of(current),
+                         .rewrite = Rewrite{.base = current ? current->capability.object : 0,
+                                            .new_serial = serial,
+                                            .keeps_mode = !inode.mode_set,
+                                            .yields = race.yields() && !writing.reservation}};
+  number_append(*options.rewrite);
   const Result<Entry> saved = committer_.change(inode.target(), upload, options);
   if (!saved && saved.error().code == Code::outcome_unknown)
-    writing.note_unheard(base, *options.serial, inode.entry.size);
+    writing.note_unheard(base, options, serial, inode.entry.size);
   merged->saved_as(WICK_TRY(saved).file());
   inode.entry.serial = saved->serial;
   ++client_.session.loop().counter("mount_appends_merged_total");

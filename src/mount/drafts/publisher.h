@@ -56,6 +56,7 @@ class Publisher {
   Result<NameChange::Action> action_for(Inode& inode);
   Result<Entry> name(Inode& inode, NameOptions options);
   Result<void> save(Inode& inode);
+  void number_append(Rewrite& rewrite);
   Result<void> save_whole(Inode& inode, const Race& race);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
@@ -68,6 +69,8 @@ class Publisher {
   Committer& committer_;
   KernelCache& kernel_cache_;
   bool for_job_;
+  uint64_t appender_ = 0;
+  uint64_t appends_ = 0;
 };
 
 }  // namespace wick::mount

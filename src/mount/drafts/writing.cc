@@ -32,10 +32,13 @@ void Writing::withdraw_pending() {
   if (const auto version = std::move(pending_version)) std::ignore = version->withdraw();
 }
 
-void Writing::note_unheard(std::optional<File> base, uint64_t serial, uint64_t end) {
-  if (!only_appended() || replaces() || !draft) return;
-  if (!unheard) unheard = {std::move(base), serial, appended_from};
-  unheard->ends.insert(end);
+void Writing::note_unheard(std::optional<File> base, const NameOptions& options, uint64_t serial,
+                           uint64_t end) {
+  if (!only_appended() || replaces() || !draft || !options.rewrite) return;
+  if (!unheard)
+    unheard = {std::move(base), options.if_version.value_or(0), serial, options.rewrite->appender,
+               appended_from};
+  unheard->ends[options.rewrite->append_number] = end;
 }
 
 void Writing::start_from(uint64_t size) {

@@ -69,7 +69,7 @@ struct Writing {
   // A living process has been given this error. Only `EIO` leaves open whether the save may yet happen.
   void was_refused(const Error& error) { may_be_named_late = may_be_named_late && is_outage(error); }
   // For a save of the draft up to `end` on top of `base`, whose outcome is unknown.
-  void note_unheard(std::optional<File> base, uint64_t serial, uint64_t end);
+  void note_unheard(std::optional<File> base, const NameOptions& options, uint64_t serial, uint64_t end);
   void heed_lost_lock() {
     if (passed_over && !lost_lock) lost_lock = lost_while_pending;
   }

@@ -6,6 +6,7 @@
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
 #include "servers/common/callers.h"
+#include "servers/directory/appends.h"
 #include "servers/directory/audit.h"
 #include "servers/directory/claims/batch_planner.h"
 #include "servers/directory/keys.h"
@@ -102,6 +103,7 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
       proto::LookupReply reply;
       reply.set_walked(walked);
       export_entry(names_.keys(), directory, current.rights, name, *entry, *reply.mutable_entry());
+      if (request.appender() != 0) tell_last_append(*entry, request.appender(), reply);
       return reply;
     }
     current.object = entry->object();
