@@ -6,7 +6,7 @@ STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
 
 
 class SharedOutputs(ClusterTest):
-    shape = {"processors": 2}
+    shape = {"processors": 3}
 
     def setUp(self):
         self.top = f"/{self._testMethodName}"
@@ -29,6 +29,17 @@ class SharedOutputs(ClusterTest):
             self.job(script, "--frames", "1-3", *(f"--output={log}" for log in logs), status=9)
             for log in logs:
                 self.assertCountEqual(self.text(log).split(), [*before[log], "1", "2"])
+
+    def test_many_frames_that_append_to_outputs_in_two_folders_lose_no_line(self):
+        # With this many saves in progress, a small draft's early upload can overlap a merge.
+        self.cluster.run("mkdir", f"{self.top}/frames")
+        script = ("echo {frame} >> out; echo {frame} $(seq $(({frame} * 997 % 5000))) >> other/log; "
+                  "echo x > frames/{frame}")
+        outputs = ("--output=out", "--output=other/log", "--output=frames/{frame}")
+        self.job(script, "--frames", "1-300", *outputs)
+        for log in ("out", "other/log"):
+            firsts = [line.split()[0] for line in self.text(log).splitlines() if line != "old"]
+            self.assertEqual(sorted(map(int, firsts)), list(range(1, 301)))
 
     def test_a_retry_fails_if_it_skips_an_output_that_was_dropped(self):
         done = self.job(STAMPED + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out", status=125)
