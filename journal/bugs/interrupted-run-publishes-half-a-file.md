@@ -13,3 +13,5 @@ publishes what it had passed on, as any program that fails does.
 **Cost.** A caller that is no shell sees a signal where it saw a status.
 
 **Test.** The tests of a crash and of Ctrl-C in tests/system/test_run_in_place.py.
+
+**Wrong guesses.** Dying for a time limit too, and for one frame of many, held back a whole batch's results and stopped `xargs`.

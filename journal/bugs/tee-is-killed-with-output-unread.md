@@ -19,3 +19,6 @@ later.
 
 **Wrong guesses.** Waiting for the end of the output would make every job with a background server wait out the limit.
 Waiting for readers of closed pipes misses `sort`, which closes its input before it works.
+
+The first fix let the time limit fail a command that had exited, took the reader of a named pipe for a worker, and never
+ended for `yes &` with a slow reader. Now only a stall of over a second stops their time, and a cut is reported.

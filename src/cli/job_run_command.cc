@@ -160,8 +160,11 @@ Result<void> Foreground::run() {
     result.status = kSignalled + signalled_;
     result.reason = result.unfinished;
   }
-  // A report in JSON is whole, and a death would keep a mount from publishing it.
-  if (result.cause != proto::Ending::EXITED && result.status > kSignalled && !command_.json())
+  // A death keeps a mount from publishing the output, which is wrong for a report in JSON and for the good
+  // frames beside a bad one. A time limit gives a plain status, as `timeout` does.
+  const bool died = request_.options.frames.empty() && result.cause != proto::Ending::EXITED &&
+                    result.cause != proto::Ending::TIME_LIMIT && result.status > kSignalled;
+  if ((died || (signalled_ != 0 && interrupted)) && !command_.json())
     fatal_signal_ = result.status - kSignalled;
   result.out = std::move(out_);
   result.err = std::move(err_);

@@ -162,7 +162,7 @@ class Surroundings(ClusterTest):
 
     def test_the_grace_ends_in_time_or_with_its_owner(self):
         stubborn = ("--", "sh", "-c", "trap '' TERM; echo began; sleep 600")
-        self.cluster.run("run", "--time-limit", "1s", "--grace", "200ms", *stubborn, status=-9, seconds=60)
+        self.cluster.run("run", "--time-limit", "1s", "--grace", "200ms", *stubborn, status=137, seconds=60)
         login = {"WICK_LOGIN": self.cluster.text("user", "add", "ann")}
         job = self.cluster.text("submit", "--grace", "10m", *stubborn, env=login)
         eventually(lambda: self.cluster.text("logs", job))

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 from mounts import MountTest
 
@@ -58,8 +59,30 @@ class InPlace(MountTest):
         self.assertTrue((self.b / "log").read_bytes() == expected)
 
     def test_other_processes_do_not_keep_the_job_going(self):
-        for other in ("sleep 1000", "sleep 1000 | cat", "while :; do sleep 0.1; done", "while :; do :; done"):
-            self.assertEqual(self.job(f"{other} & echo done").stdout, b"done\n")
+        for other in ("sleep 1000", "sleep 1000 | cat", "while :; do sleep 1; done",
+                      "mkfifo /tmp/f; cat /tmp/f"):
+            done = self.job(f"({other}) & echo done")
+            self.assertEqual(done.stdout, b"done\n")
+            self.assertNotIn(b"left behind", done.stderr)
+
+    def test_they_do_not_fail_its_time_limit(self):
+        done = self.job("while :; do :; done & echo good > out", "--time-limit", "8s", "--output", "out")
+        self.assertIn(b"left behind", done.stderr)
+        self.assertEqual((self.b / "out").read_text(), "good\n")
+
+    def test_one_that_prints_for_ever_is_killed_although_the_reader_is_slow(self):
+        shell = self.start_shell("wick run -- sh -c 'yes & sleep 0.1'")
+        deadline = time.monotonic() + 120
+        while shell.stdout.read(500000):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        self.assertEqual(shell.wait(), 0)
+
+    def test_a_time_limit_or_a_bad_frame_does_not_hold_back_other_results(self):
+        shell = self.start_shell("""{ echo first; wick run --time-limit 0.1s -- sleep 100; } > limited
+            wick run --frames 1-2 -- sh -c 'test {frame} = 2 || kill -SEGV $$; echo {frame}' > frames""")
+        self.assertEqual(shell.wait(60), 139)
+        self.assertEqual([(self.b / name).read_text() for name in ("limited", "frames")], ["first\n", "2\n"])
 
     def test_the_size_of_a_large_input_does_not_wrap(self):
         with open(self.cluster.scratch / "image", "w+b") as image:

@@ -11,7 +11,6 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -41,12 +40,6 @@ Result<DescriptorPair> make_pipe(Identity owner) {
   // Opening /dev/stdout checks the pipe's owner.
   WICK_TRY(must(fchown(ends[0], owner.uid, owner.gid), "give a pipe to the job"));
   return DescriptorPair{Descriptor(ends[0]), Descriptor(ends[1])};
-}
-
-uint64_t inode_of(const DescriptorPair& pipe) {
-  struct stat status{};
-  fstat(pipe[0].get(), &status);
-  return status.st_ino;
 }
 
 // Enters a new network namespace, and returns a handle on it.
@@ -138,9 +131,9 @@ class Keeper {
     WICK_TRY(make_read_only("/segments"));
 
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
-    const DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
-    const DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
-    outputs_ = {inode_of(out), inode_of(err)};
+    DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
+    DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
+    outputs_ = {std::move(out[0]), std::move(err[0])};
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
     const Descriptor gate(eventfd(0, EFD_CLOEXEC));
@@ -161,7 +154,7 @@ class Keeper {
                      {Note::Kind::ready, static_cast<int32_t>(shared_.outside().uid), shared_.outside().gid,
                       shared_.edition},
                      {fuse.get(), lister.get(), proc.get(), plan_.get(), gate.get(), input[1].get(),
-                      input[0].get(), out[0].get(), err[0].get(), empty_network.get()});
+                      input[0].get(), outputs_[0].get(), outputs_[1].get(), empty_network.get()});
   }
 
   // Returns once every process has gone.
@@ -280,7 +273,10 @@ class Keeper {
     if (!status_ || pid < 0) return status_.has_value();
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return true;
-    if (!stragglers_) stragglers_.emplace(outputs_);
+    if (!stragglers_) {
+      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()});
+      std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
+    }
     return stragglers_->may_be_killed();
   }
 
@@ -297,6 +293,7 @@ class Keeper {
                 .value = *status_,
                 .cpu_us = microseconds(usage.ru_utime) + microseconds(usage.ru_stime),
                 .peak_memory = std::max(meter_ ? meter_->peak() : peak_memory_, largest_process)};
+    exited.cut_off = stragglers_ && stragglers_->ran_out_of_time();
     find_leftover().copy(exited.text.data(), exited.text.size() - 1);
     return send_note(socket_, exited);
   }
@@ -310,7 +307,7 @@ class Keeper {
   pid_t command_ = 0;
   std::optional<int> status_;
   bool terminating_ = false;
-  std::array<uint64_t, 2> outputs_{};
+  DescriptorPair outputs_;
   std::optional<Stragglers> stragglers_;
   std::optional<MemoryMeter> meter_;
   InputWatch input_watch_;

@@ -11,6 +11,7 @@
 #include "protocol/process_objects.h"
 #include "servers/process/endings.h"
 #include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/stragglers.h"
 #include "servers/process/sandbox/system.h"
 #include "wick/entry.h"
 #include "wick/threads.h"
@@ -183,6 +184,8 @@ class LinuxSandbox final : public Sandbox {
     return awaited_input_ > loop_.now() - 2 * kInputPulse;
   }
 
+  bool command_has_exited() const override { return command_exited_; }
+
   void hold_output(bool held) override {
     if (std::exchange(held_, held) == held) return;
     for (OutputPipe* pipe : pipes_) pipe->hold(held);
@@ -292,6 +295,10 @@ class LinuxSandbox final : public Sandbox {
         awaited_input_ = loop_.now();
         continue;
       }
+      if (note.kind == Note::Kind::command_exited) {
+        command_exited_ = true;
+        continue;
+      }
       if (note.kind == Note::Kind::executing) {
         executing = true;
         continue;
@@ -322,6 +329,10 @@ class LinuxSandbox final : public Sandbox {
                       "the name space",
                       quoted_name(exited.text.data())));
     }
+    if (exited.cut_off && ending.reason().empty()) {
+      ending.set_reason(fmt::format("processes that it left behind were killed after working for {} s more",
+                                    Stragglers::kPatience.count()));
+    }
     emptied_ = true;
     return ending;
   }
@@ -347,6 +358,7 @@ class LinuxSandbox final : public Sandbox {
   bool signalled_ = false;
   bool terminated_ = false;
   bool killed_ = false;
+  bool command_exited_ = false;
   bool emptied_ = false;
   bool succeeded_ = false;
   Signal built_;

@@ -1,7 +1,7 @@
 #include "servers/process/sandbox/stragglers.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -17,7 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::chrono::seconds kPatience(10);
+// Once the reader of the job's output has held them up for this long, their time stops running.
+constexpr std::chrono::seconds kCountedStall(1);
 
 // The calls in which a thread waits for a time, or for another process.
 constexpr std::array kWaits = {
@@ -27,55 +28,53 @@ constexpr std::array kWaits = {
     SYS_epoll_pwait, SYS_epoll_pwait2,    SYS_accept, SYS_accept4,       SYS_recvfrom,
     SYS_recvmsg,     SYS_recvmmsg,        SYS_msgrcv, SYS_semop,         SYS_semtimedop,
     SYS_flock,       SYS_mq_timedreceive};
-constexpr std::array kWrites = {SYS_write, SYS_writev};
-constexpr std::array kReads = {SYS_read, SYS_readv, SYS_splice};
+constexpr std::array kTransfers = {SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_splice};
 
-// A thread is `held` while the reader of the job's output is behind.
-enum class Activity : uint8_t { resting, held, working };
-
-Activity activity_of(const fs::path& thread, const std::string& status, std::array<uint64_t, 2> outputs) {
-  if (status.contains("\nState:\tZ") || status.contains("\nState:\tT")) return Activity::resting;
+bool is_resting(const fs::path& thread, const std::string& status) {
+  if (status.contains("\nState:\tZ") || status.contains("\nState:\tT")) return true;
   std::istringstream call(read_file(AT_FDCWD, thread / "syscall"));
   long number = -1;
   uint64_t descriptor = 0;
   // A process that has made itself undumpable shows no call.
-  if (call.view().empty() && status.contains("\nState:\tS")) return Activity::resting;
-  if (!(call >> number >> std::hex >> descriptor)) return Activity::working;
-  if (std::ranges::count(kWaits, number) > 0) return Activity::resting;
-  const bool writes = std::ranges::count(kWrites, number) > 0;
-  if (!writes && std::ranges::count(kReads, number) == 0) return Activity::working;
+  if (call.view().empty()) return status.contains("\nState:\tS");
+  if (!(call >> number >> std::hex >> descriptor)) return false;
+  if (std::ranges::count(kWaits, number) > 0) return true;
+  // A named pipe looks like a file, except for where in Linux its user sleeps.
+  const std::string place = read_file(AT_FDCWD, thread / "wchan");
+  if (place.contains("pipe_") || place.contains("fifo_") || place.contains("wait_for_partner")) return true;
+  if (std::ranges::count(kTransfers, number) == 0) return false;
   // This avoids `stat`, which on a file of the name space may wait for the servers.
   std::error_code error;
   const std::string file = fs::read_symlink(thread / "fd" / std::to_string(descriptor), error);
-  const auto is_it = [&](uint64_t pipe) { return file == fmt::format("pipe:[{}]", pipe); };
-  if (writes && std::ranges::any_of(outputs, is_it)) return Activity::held;
-  const bool is_stored = error || (file.starts_with('/') && !file.starts_with("/dev/"));
-  return is_stored ? Activity::working : Activity::resting;
+  return !error && (!file.starts_with('/') || file.starts_with("/dev/"));
+}
+
+bool has_unread(int pipe) {
+  int bytes = 0;
+  return ioctl(pipe, FIONREAD, &bytes) == 0 && bytes > 0;
 }
 
 }  // namespace
 
 bool Stragglers::may_be_killed() {
-  Activity busiest = Activity::resting;
+  // This comes first, since taking bytes from the pipe wakes its writer, which the look then shows.
+  const bool held_up = std::ranges::any_of(outputs_, has_unread);
   uint64_t switches = 0;
-  any_numbered_in("/proc", [&](const fs::path& process) {
+  const bool working = any_numbered_in("/proc", [&](const fs::path& process) {
     return process.filename() != "1" && any_numbered_in(process / "task", [&](const fs::path& thread) {
              const std::string status = read_file(AT_FDCWD, thread / "status");
              switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
-             busiest = std::max(busiest, activity_of(thread, status, outputs_));
-             return busiest == Activity::working;
+             return !is_resting(thread, status);
            });
   });
-  const Clock::time_point before = std::exchange(last_look_, Clock::now());
-  if (busiest != Activity::resting) {
-    switches_at_rest_.reset();
-    if (busiest == Activity::working) worked_ += last_look_ - before;
-    return worked_ > kPatience;
-  }
   // One thread may have woken another during the look, so it takes two between which none has run.
-  if (std::exchange(switches_at_rest_, switches) == switches) return true;
-  worked_ += last_look_ - before;
-  return worked_ > kPatience;
+  const bool still = !working && switches_at_rest_ == switches;
+  switches_at_rest_ = working ? std::nullopt : std::optional(switches);
+  if (still && !held_up) return true;
+  const Clock::time_point before = std::exchange(last_look_, Clock::now());
+  if (!still) last_stirred_ = last_look_;
+  if (last_look_ < last_stirred_ + kCountedStall) worked_ += last_look_ - before;
+  return ran_out_of_time();
 }
 
 }  // namespace wick::process
