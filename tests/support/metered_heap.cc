@@ -7,8 +7,15 @@
 
 #include "platform/sim/work_meter.h"
 
+namespace {
+
+thread_local int64_t blocks = 0;
+
+}  // namespace
+
 void* operator new(size_t size, const std::nothrow_t& /*tag*/) noexcept {
   ++wick::sim::work_done;
+  ++blocks;
   return std::malloc(size == 0 ? 1 : size);
 }
 
@@ -20,12 +27,15 @@ void* operator new(size_t size) {
 
 void operator delete(void* memory) noexcept {
   ++wick::sim::work_done;
+  if (memory != nullptr) --blocks;
   std::free(memory);
 }
 
 void operator delete(void* memory, size_t /*size*/) noexcept { operator delete(memory); }
 
 namespace wick::test {
+
+int64_t blocks_in_use() { return blocks; }
 
 void expect_short_turns(const sim::Machine& machine) {
   constexpr uint64_t kMostWorkInTurn = 300'000;

@@ -6,6 +6,10 @@
 
 namespace wick::test {
 
+// How many blocks this system thread has allocated and not released. That covers a simulated world, with its
+// disks.
+int64_t blocks_in_use();
+
 // Fails the test if one of the machine's turns would have held a real loop for tens of milliseconds.
 void expect_short_turns(const sim::Machine& machine);
 

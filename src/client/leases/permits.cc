@@ -22,6 +22,10 @@ class LeasedPermits final : public Permits, public LeasedCache {
     leases_.add_cache(*this);
   }
 
+  ~LeasedPermits() override {
+    for (const OfGroup& group : groups_) cached_ -= std::ssize(group.valid);
+  }
+
   Result<void> check(const Capability& capability, ObjectKind kind, Rights needed,
                      Instant deadline) override {
     const GroupId group = group_of(capability.object);
@@ -60,16 +64,21 @@ class LeasedPermits final : public Permits, public LeasedCache {
   void remember(const Capability& capability) {
     if (known(capability)) return;
     auto& valid = groups_[group_of(capability.object)].valid;
-    if (valid.size() >= kMaxCachedForEachGroup) valid.clear();
+    if (valid.size() >= kMaxCachedForEachGroup) forget_group(group_of(capability.object));
     valid.emplace(capability.object, capability);
+    ++cached_;
   }
 
   void forget(uint64_t object, std::string_view name) override {
     if (kind_of(object) == ObjectKind::removed_account) return removed.add(sequence_of(object));
-    if (name.empty() && group_of(object) < kMostGroups) groups_[group_of(object)].valid.erase(object);
+    if (name.empty() && group_of(object) < kMostGroups)
+      cached_ -= static_cast<int64_t>(groups_[group_of(object)].valid.erase(object));
   }
 
-  void forget_group(GroupId group) override { groups_[group].valid.clear(); }
+  void forget_group(GroupId group) override {
+    cached_ -= std::ssize(groups_[group].valid);
+    groups_[group].valid.clear();
+  }
 
  private:
   struct Batch {
@@ -177,6 +186,7 @@ class LeasedPermits final : public Permits, public LeasedCache {
 
   Session& session_;
   Leases& leases_;
+  int64_t& cached_ = session_.loop().counter("permits_cached");
   std::array<OfGroup, kMostGroups> groups_;
 };
 

@@ -26,6 +26,7 @@ class KeyCache {
   void clear();
   void prefetch(uint64_t hash) const { __builtin_prefetch(&sets_[hash & (sets_.size() - 1)]); }
   size_t bytes() const { return bytes_; }
+  size_t keys() const { return keys_; }
 
  private:
   struct Slot {

@@ -163,6 +163,7 @@ void SharedStore::write_behind() {
     writing_.clear();
     written_ = held;
     loop_.counter("replica_key_cache_bytes") = static_cast<int64_t>(cache_.bytes());
+    loop_.counter("replica_key_cache_keys") = static_cast<int64_t>(cache_.keys());
     progress_.notify_all();
   }
 }

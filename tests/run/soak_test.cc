@@ -1,0 +1,81 @@
+// A cluster that is used for hours, but is left with no more to keep, must come to rest at the same size.
+#include <fmt/format.h>
+
+#include "directory/name_space.h"
+#include "replica/storage/batch.h"
+#include "servers/storage/chunk_index.h"
+#include "support/metered_heap.h"
+#include "wick/jobs.h"
+
+namespace wick::test {
+namespace {
+
+// Everything is new: the session, its address, the names, the file and the job.
+void visit(SimCluster& cluster, int number, bool with_job) {
+  const auto session =
+      must(Session::open(cluster.loop(), cluster.address(), {.pass = cluster.login().file_pass}));
+  Client client{*session, cluster.login()};
+  NameSpace names(client);
+  const std::string folder = fmt::format("/shot-{}", number);
+  names.make(folder + "/frames");
+  must(names.write(names.at(folder + "/draft"), std::string(number % 8 == 0 ? 100'000 : 100, 'x')));
+  must(names.rename(names.at(folder + "/draft"), names.at(folder + "/frames/final")));
+  must(names.read(names.at(folder + "/frames/final")));
+  must(names.reserve(names.at(folder + "/lock")));
+  EXPECT_CODE(names.lookup(names.at(folder + "/missing")), Code::not_found);
+  Jobs jobs(client);
+  if (with_job) must(jobs.result(must(jobs.submit({.arguments = {"render", folder}}))));
+  must(names.remove_tree(names.at(folder)));
+  // The others vanish with their leases and channels open.
+  if (number % 2 == 0) session->leave();
+}
+
+// A simulated store keeps what it needs to undo its unflushed writes.
+void flush_stores(SimCluster& cluster) {
+  for (const std::string& server : cluster.names(Role::server)) {
+    for (const std::string_view store : {replica::kStoreFolder, std::string_view(files::ChunkIndex::kName)})
+      must(must(cluster.machine(server).disk().open_store(store))->flush());
+  }
+}
+
+// Its cache of finished jobs is bounded, but would take 30,000 of them to fill.
+void change_run_leader(SimCluster& cluster) {
+  sim::Machine& leader = cluster.machine(cluster.leader(kRunGroup));
+  leader.pause();
+  cluster.loop().sleep_for(2s);
+  leader.resume();
+  cluster.loop().sleep_for(10s);
+}
+
+class Soak : public testing::TestWithParam<bool> {};
+
+TEST_P(Soak, MemoryAndTablesLevelOff) {
+  constexpr int kVisits = 2400;
+  const bool with_jobs = GetParam();
+  SimCluster cluster(
+      1, {.processors = 1, .workstations = 0, .settings = {.retention = 1min, .job_memory = 1min}});
+  cluster.commands()["render"] = [](process::FakeProcess& /*process*/) { return 0; };
+  cluster.run(
+      [&] {
+        int visits = 0;
+        const auto blocks_after = [&](int more) {
+          for (int count = 0; count < more; ++count) visit(cluster, ++visits, with_jobs);
+          // Idle channels last longest.
+          cluster.loop().sleep_for(KernelLimits().channel_idle_life + 3min);
+          if (with_jobs) change_run_leader(cluster);
+          flush_stores(cluster);
+          // The caches of keys and of verdicts are bounded too, and have one block for each entry.
+          return blocks_in_use() - cluster.world().total("replica_key_cache_keys") -
+                 cluster.world().total("permits_cached");
+        };
+        const int64_t first = blocks_after(kVisits / 10);
+        // A leak would be at least one block for each visit. The rest is channels, which come and go.
+        EXPECT_LT(blocks_after(kVisits) - first, kVisits * 2 / 3);
+      },
+      24h);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutJobs, Soak, testing::Bool());
+
+}  // namespace
+}  // namespace wick::test
