@@ -10,7 +10,11 @@ although every group had a leader and a majority.
 **Fix.** Each member tells its leader how many servers it has not heard for a second. A leader hands over to one that has
 heard more for 2 s, and never gives way to a preferred leader that hears fewer. Only the choice of a successor changes.
 
-**Cost.** Calls wait about 4 s after the cut, and the cut's two ends lead nothing while it lasts. If several links are cut
-so that no member of a group reaches everybody, calls may still fail.
+**Cost.** Calls wait about 4 s after the cut, and the cut's two ends lead nothing while it lasts.
 
-**Test.** tests/locate/cut_links_test.cc.
+**Still open.** If several links are cut so that no member of a group reaches everybody, calls may fail. With seven servers that each
+lose a link, 4 saves of 30 timed out. Groups have different members, so in general no choice of leaders lets them all reach each
+other, and a third server would have to pass calls on. That was not built. Most such calls ask for leases, and the check for
+[a stopped clock](../stopped-clocks.md) needs packets straight from the server that granted them.
+
+**Test.** tests/locate/cut_links_test.cc. `SeveralCutLinks.SavesGoOn` is expected to fail.

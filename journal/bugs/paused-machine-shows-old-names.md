@@ -13,4 +13,5 @@ the servers for each.
 
 **Cost.** A job that may have read an old name ends as lost.
 
-**Test.** `tests/run/stopped_clock_test.cc`. The mount's window has none, since it needs a real virtual machine.
+**Test.** `tests/run/stopped_clock_test.cc`. `AWorkstationShowsNoOldNameBeforeItsFirstPacket` shows the window in Wick's own
+cache of names, and is expected to fail. Linux's cache would need a real virtual machine.

@@ -12,4 +12,4 @@ before any of Wick's code has run, and gives no warning of a pause. `wick-sleep 
 
 **Cost.** A job that may have read an outdated name ends as lost.
 
-**Test.** `tests/run/stopped_clock_test.cc`. What is left needs a virtual machine, and has no test.
+**Test.** `tests/run/stopped_clock_test.cc`. What is left for a workstation has a test there that is expected to fail.

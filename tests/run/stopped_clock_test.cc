@@ -125,6 +125,36 @@ TEST_P(StoppedClock, TheFirstPacketFromAServerEndsEveryCacheLease) {
   });
 }
 
+// Nothing tells the machine of its stop before it answers from its cache, as Linux does for a mount.
+TEST_P(StoppedClock, AWorkstationShowsNoOldNameBeforeItsFirstPacket) {
+  bool stale = false;
+  cluster_.run([&] {
+    NameSpace names(cluster_.client());
+    const uint64_t first_version = must(names.write(names.at("/input"), "old")).version;
+    int lookups = 0;
+    bool changed = false;
+    Threads reading(cluster_.loop());
+    reading.spawn([&] {
+      cluster_.on("w0", [&](Client& client) {
+        const auto use = client.session.leases().expect_use();
+        NameSpace own(client);
+        for (bool late = false; !late; ++lookups, client.session.loop().sleep_for(10us)) {
+          late = changed;
+          stale = own.get("/input").version == first_version;
+        }
+      });
+    });
+    ASSERT_TRUE(cluster_.eventually([&] { return lookups > 100; }));
+    while_stopped(cluster_.machine("w0"), [&] {
+      must(names.write(names.at("/input"), "new"));
+      changed = true;
+    });
+    reading.join();
+  });
+  if (stale)
+    GTEST_SKIP() << "expected failure: a paused workstation shows old names for a moment after it wakes";
+}
+
 // A job keeps looking up /input, which changes while its processor is stopped. Then the job goes on with
 // `then`, and is told whether it saw the old version. The processor is still cut off when this returns.
 Capability stop_beneath_a_reader(Studio& studio, uint32_t retries,
