@@ -7,10 +7,11 @@ interface with the default route. They stayed there, and the cluster was down un
 
 **Cause.** At a start, a missing address was replaced by whichever one had a route to the servers, and forgotten.
 
-**Fix.** `node.toml` keeps the missing address under `former_addresses`. Whenever the machine is on that network again, at a start or
-while the node runs, the node goes back, also if DHCP has given it another address there.
+**Fix.** `node.toml` keeps the missing address under `former_addresses`. Whenever the machine has it again, at a start or
+while the node runs, the node goes back. It also goes to another address on that network, if the map has a server there.
 
 **Wrong guess.** Asking a server to answer first, as a running node does, cannot work when all the servers start together.
+The first fix took any address in the old range. The same check then showed that a bridge for containers drew sound servers away.
 
 **Cost.** Going back is a restart, so a processor's running jobs lose their attempts.
 

@@ -54,10 +54,11 @@ std::optional<uint32_t> successor_of(Node& node, const NodeConfig& config, const
   return std::nullopt;
 }
 
-Result<void> record_address(const Folder& folder, const std::string& name, Address address) {
-  WICK_TRY(check_free(address));
+Result<void> record_move(const Folder& folder, const std::string& name, const NodeFile& moved) {
+  WICK_TRY(check_free(moved.address));
   NodeFile file = WICK_TRY(read_node_file(folder, name));
-  file.address = address;
+  file.address = moved.address;
+  file.former_addresses = moved.former_addresses;
   return replace_file(folder.node_file(name), toml_text(file), Access::everyone);
 }
 
@@ -74,19 +75,21 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
   std::string complaint;
   NodeFile file;
   loop.offload([&] { file = read_node_file(folder, config.name).value_or(NodeFile()); });
+  file.address = config.address;
   for (bool was_gone = false;; loop.sleep_for(kLookInterval)) {
-    // The next start makes the move.
-    if (const auto back = back_on_former_network(file); back && check_free(back->address))
-      start_afresh(folder, config.name);
-    // It takes two looks, since renewing a DHCP lease may remove the address for a moment.
-    if (!std::exchange(was_gone, is_gone()) || !was_gone) continue;
-    const std::optional<uint32_t> ip = successor_of(node, config, interface);
-    if (!ip || !is_gone()) continue;
-    const Address address{*ip, config.address.udp_port};
+    std::optional<NodeFile> moved =
+        back_on_former_network(file, server_addresses(*node.session().locator().known()));
+    if (!moved) {
+      // It takes two looks, since renewing a DHCP lease may remove the address for a moment.
+      if (!std::exchange(was_gone, is_gone()) || !was_gone) continue;
+      const std::optional<uint32_t> ip = successor_of(node, config, interface);
+      if (!ip || !is_gone()) continue;
+      moved.emplace(file).address.ip = *ip;
+    }
     Result<void> recorded;
-    loop.offload([&] { recorded = record_address(folder, config.name, address); });
+    loop.offload([&] { recorded = record_move(folder, config.name, *moved); });
     if (recorded) {
-      spdlog::info("moving from {} to {}", config.address.text(), address.text());
+      spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
       start_afresh(folder, config.name);
     }
     if (std::exchange(complaint, recorded.error().message) != recorded.error().message)

@@ -120,17 +120,26 @@ std::vector<OwnAddress> own_addresses() {
   return addresses;
 }
 
-std::optional<NodeFile> back_on_former_network(NodeFile file) {
+std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Address> servers) {
   if (!file.former_addresses) return std::nullopt;
-  const std::vector<OwnAddress> all = own_addresses();
+  std::vector<OwnAddress> all = own_addresses();
+  std::erase_if(all, [](const OwnAddress& own) { return !own.running; });
+  // Any bridge or tunnel may come to use the range, so another address in it counts only if a server is
+  // there.
+  const auto leads_to_a_server = [&](const OwnAddress& own) {
+    return !own.is_on_network_of(file.address.ip) &&
+           std::ranges::any_of(servers, [&](Address server) { return own.is_on_network_of(server.ip); });
+  };
   std::vector<std::string>& formers = *file.former_addresses;
   for (auto former = formers.begin(); former != formers.end(); ++former) {
     const std::optional<Address> address = Address::parse(*former);
     if (!address) continue;
     auto own = std::ranges::find(all, address->ip, &OwnAddress::ip);
-    if (own == all.end())
-      own =
-          std::ranges::find_if(all, [&](const OwnAddress& one) { return one.is_on_network_of(address->ip); });
+    if (own == all.end()) {
+      own = std::ranges::find_if(all, [&](const OwnAddress& one) {
+        return one.is_on_network_of(address->ip) && leads_to_a_server(one);
+      });
+    }
     if (own == all.end()) continue;
     file.address.ip = own->ip;
     formers.erase(former, formers.end());
@@ -154,7 +163,7 @@ Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
       file.former_addresses->erase(file.former_addresses->begin());
     file.former_addresses->push_back(config.address.text());
   }
-  if (const std::optional<NodeFile> back = back_on_former_network(file)) return move_to(*back);
+  if (const std::optional<NodeFile> back = back_on_former_network(file, {})) return move_to(*back);
   if (!is_gone) return {};
   // The seeds' host names come first, since the addresses that the folder knows may all be on the old
   // network.

@@ -40,7 +40,7 @@ struct OwnAddress {
 std::vector<OwnAddress> own_addresses();
 
 // If the machine is again on a network that the node had to leave, the node's file as it should be there.
-std::optional<NodeFile> back_on_former_network(NodeFile file);
+std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Address> servers);
 
 // If the machine no longer has the node's address, takes the one that it has now. Its network may only be
 // late, so the node remembers the old address.
