@@ -56,7 +56,7 @@ struct CallOptions {
   // How often to check on the server during a long wait. The default, under a second, notices a failover as
   // soon as it is over. A watch that may be slower to notice saves an idle node those packets.
   std::optional<Duration> keep_alive = std::nullopt;
-  // For a step of a long transfer. While the request waits for, or travels on, a channel that is delivering
+  // For a step of a long transfer. While the request or its reply is queued on a channel that is delivering
   // bytes, the deadline moves on with each delivery, but never beyond this.
   Instant stretch_until = Instant::min();
 };
@@ -123,6 +123,8 @@ class Resolver {
   virtual Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) = 0;
   // The port's server is silent or has restarted. Said again while calls wait, so it must not block.
   virtual void on_silence(const Port& /*port*/) {}
+  // Somebody at that address has called `Kernel::beckon`, or has forged its packet. It must not block.
+  virtual void on_beckoned(Address /*from*/, uint64_t /*token*/) {}
   // What calls to the port show as `Request::pass`; null for nothing. It must not block.
   virtual const Capability* pass_for(const Port& /*port*/) const { return nullptr; }
   // Whether the resolver itself finds which of the port's addresses serves it, and says so by `Kernel::hint`.
@@ -178,6 +180,8 @@ class Kernel {
   virtual void hint(const Port& port, Address address) = 0;
   // Starts opening a channel ahead of the first call, or pings one on which calls wait. Never blocks.
   virtual void warm(const Port& port) = 0;
+  // Sends one datagram, which needs no channel, for the resolver of the kernel at that address.
+  virtual void beckon(Address address, uint64_t token) = 0;
   // Names the few kernels that this one works with, in place of those named before. However many others
   // call, packets and calls from these do not wait behind theirs, and calls to these are never held back.
   virtual void favour(std::vector<Address> peers) = 0;

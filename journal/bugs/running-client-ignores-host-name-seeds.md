@@ -10,8 +10,7 @@ a running one, or its forked child, tried the old addresses for ever.
 **Fix.** A `ClusterAddress` has *sources*: one for each host name, and one for `servers.toml`. `SeedSearch` asks them
 again, at most once a second, while the session cannot find a server.
 
-**Still open.** A client on another machine whose seeds are all addresses has nothing to ask. Moved servers do not call
-the nodes that they knew, so `wick verify` still pauses between its moves.
+A client whose seeds are all addresses has nothing to ask, and needs [the servers to tell it](all-servers-move-and-tell-nobody.md).
 
 **Cost.** None while a server answers.
 

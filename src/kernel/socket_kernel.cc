@@ -62,6 +62,10 @@ bool SocketKernel::receive(Address from, std::span<uint8_t> datagram) {
   if (!prefix) return false;
   if (prefix->type == PacketType::to_server || prefix->type == PacketType::hello)
     return acceptor_.receive(from, *prefix, datagram);
+  if (prefix->type == PacketType::beckon && lookups_.resolver != nullptr) {
+    lookups_.resolver->on_beckoned(from, prefix->channel);
+    return true;
+  }
 
   const auto entry = client_.channels.find(prefix->channel);
   if (entry == client_.channels.end()) return false;

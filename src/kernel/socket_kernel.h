@@ -41,6 +41,9 @@ class SocketKernel final : public Kernel {
   void set_resolver(Resolver* resolver) override;
   void hint(const Port& port, Address address) override { route_to(port).hint(address); }
   void warm(const Port& port) override { route_to(port).warm(); }
+  void beckon(Address address, uint64_t token) override {
+    endpoint_.send_hint(address, PacketType::beckon, token);
+  }
   void favour(std::vector<Address> peers) override { endpoint_.favour(std::move(peers)); }
 
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override;

@@ -42,6 +42,7 @@ class LyingKernel final : public Kernel {
   void set_resolver(Resolver* resolver) override { real_->set_resolver(resolver); }
   void hint(const Port& port, Address address) override { real_->hint(port, address); }
   void warm(const Port& port) override { real_->warm(port); }
+  void beckon(Address address, uint64_t token) override { real_->beckon(address, token); }
   void favour(std::vector<Address> peers) override { real_->favour(std::move(peers)); }
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override {
     real_->rely_on_clock(witness, asked, until);

@@ -95,6 +95,65 @@ TEST_P(Moves, ServersFindEachOtherWithoutAMajority) {
   });
 }
 
+// With `seeded`, each server is told the new addresses of those that started before it.
+void move_all_at_once(SimCluster& cluster, bool seeded) {
+  const ClusterAddress old = cluster.address();
+  for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
+  for (const std::string& server : cluster.names(Role::server)) {
+    cluster.move(server);
+    if (!seeded) cluster.config(server).cluster = old;
+  }
+}
+
+void expect_reached_in_time(SimCluster& cluster) {
+  const Instant moved = cluster.loop().now();
+  for (const std::string& name : cluster.names(Role::workstation))
+    cluster.on(name, [](Client& client) { EXPECT_OK(ask_root(client)); });
+  EXPECT_LT(cluster.loop().now() - moved, 5s);
+}
+
+TEST_P(Moves, ServersThatAllMoveAtOnceAreFoundByTheirClientsAndEachOther) {
+  for (const bool seeded : {true, false}) {
+    SimCluster cluster(GetParam(), {.servers = GetParam() % 2 == 0 ? 3U : 7U, .workstations = 2});
+    cluster.run([&] {
+      cluster.world().network().loss = 0.02;
+      for (int round = 0; round < 2; ++round) {
+        cluster.loop().sleep_for(round == 1 && GetParam() == 2 ? 15min : 30s);
+        move_all_at_once(cluster, seeded);
+        expect_reached_in_time(cluster);
+        cluster.wait_until_serving();
+      }
+    });
+  }
+}
+
+TEST_P(Moves, AClientThatWasCutOffMeanwhileFindsThemThoughTheyHaveRestartedSince) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    cluster.loop().sleep_for(5s);
+    cluster.partition({"w0"});
+    move_all_at_once(cluster, true);
+    cluster.loop().sleep_for(1min);
+    for (const std::string& server : cluster.names(Role::server)) cluster.machine(server).lose_power();
+    for (const std::string& server : cluster.names(Role::server)) cluster.start(server);
+    cluster.loop().sleep_for(1min);
+    cluster.world().heal();
+    expect_reached_in_time(cluster);
+  });
+}
+
+TEST_P(Moves, SoDoesOneThatHadNotBegunToWatch) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    cluster.loop().sleep_for(5s);
+    EXPECT_OK(ask_root(cluster.client()));
+    cluster.loop().sleep_for(200ms);
+    move_all_at_once(cluster, true);
+    cluster.client().timeout = 5s;
+    EXPECT_OK(ask_root(cluster.client()));
+  });
+}
+
 constexpr size_t kClients = 700;
 
 void on_all(SimCluster& cluster, Threads& threads, const SimCluster::Program& program) {

@@ -110,7 +110,6 @@ def move_server(ground: Ground) -> Iterator[object]:
 def move_all_servers(ground: Ground) -> Iterator[object]:
     """One after another, until no address that a client started with is right. Then the clients are timed."""
     for name in ground.mortal(ground.servers):
-        time.sleep(1.5)
         ground.kill([name])
         ground.start([name], "--new-address")
     ground.log.note("servers_moved")

@@ -155,6 +155,19 @@ class NewAddresses(MachinesTest):
         eventually(lambda: [self.desk.nodes()[name]["address"] for name in servers]
                    == ["192.0.2.1:7447", "192.0.2.102:7447", "192.0.2.3:7447"])
 
+    def test_another_interface_in_a_former_range_does_not_draw_a_node_away(self):
+        machine = self.machines["s1"]
+        machine.run("down")
+        file = machine.dir / "nodes/s1/node.toml"
+        file.write_text(file.read_text() + 'former_addresses = ["198.51.100.2:7447"]\n')
+        self.ip(self.networks["s1"], "link add other type veth peer name beyond", "link set other up",
+                "address add 198.51.100.254/24 dev other", "link set beyond up")
+        machine.run("node", "start", "s1")
+        # It looks at its interfaces before it follows this change.
+        self.renumber("s1", 101)
+        eventually(lambda: self.desk.nodes()["s1"]["address"] == "192.0.2.101:7447")
+        self.assertNotIn("198.51.100", (machine.dir / "nodes/s1/log").read_text())
+
     def test_running_clients_find_servers_that_all_moved_at_once(self):
         self.desk.run("put", "-", "/note", input=b"hello")
         laptop = self.plug_in("laptop")
@@ -172,9 +185,24 @@ class NewAddresses(MachinesTest):
         self.move_all_servers()
         read()
 
-    @known_bug("servers that all move at once do not tell the other nodes")
     def test_a_node_whose_seeds_are_addresses_hears_of_servers_that_all_moved_at_once(self):
         self.move_all_servers()
+        eventually(lambda: self.desk.run("ls", "/", "--timeout", 1, status=None).returncode == 0, seconds=8)
+
+    def test_running_servers_that_are_all_renumbered_at_once_find_each_other(self):
+        self.copy_on_the_pool()
+        # Each server asks another for its watchers once a second, and nothing shows that it has.
+        time.sleep(10)
+        for number, name in enumerate(["s0", "s1", "s2"], 101):
+            self.renumber(name, number)
+        eventually(lambda: self.desk.run("ls", "/", "--timeout", 1, status=None).returncode == 0)
+        self.copy_on_the_pool()
+
+    @known_bug("a node that is off while every server moves needs a new seed")
+    def test_a_node_that_was_off_while_every_server_moved_finds_them(self):
+        self.desk.run("down")
+        self.move_all_servers()
+        self.desk.run("node", "start", "w0", "--timeout", 1, status=None)
         eventually(lambda: self.desk.run("ls", "/", "--timeout", 1, status=None).returncode == 0, seconds=8)
 
     def test_a_silent_name_server_holds_nothing_up(self):

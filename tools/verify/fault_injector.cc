@@ -15,8 +15,6 @@ constexpr Duration kTimeToRecover = 2min;
 constexpr Duration kTimeToScrub = 70s;
 // Long enough for a processor to be given up on, and its jobs to run elsewhere.
 constexpr Duration kLongFault = 14s;
-// A new session takes up to 0.6 s to start following the servers, and one of them must stay until then.
-constexpr Duration kTimeBetweenMoves = 500ms;
 // Enough to take three servers to five, where groups grow to five members.
 constexpr size_t kMostAddedServers = 2;
 
@@ -99,7 +97,6 @@ bool FaultInjector::move_servers() {
       for (const Act step : {Act::kill, Act::change_address, Act::start}) act(step, {server});
     });
     if (!await_serving()) return false;
-    testbed_.loop().sleep_for(kTimeBetweenMoves);
   }
   return true;
 }

@@ -109,6 +109,7 @@ class Couriers::Courier final : public Kernel {
   std::unique_ptr<Listener> listen(const PortKey& key) override { return own().listen(key); }
   void set_resolver(Resolver* resolver) override { own().set_resolver(resolver); }
   void warm(const Port& port) override { own().warm(port); }
+  void beckon(Address address, uint64_t token) override { own().beckon(address, token); }
   void favour(std::vector<Address> peers) override { own().favour(std::move(peers)); }
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override {
     own().rely_on_clock(witness, asked, until);

@@ -22,6 +22,9 @@ constexpr Duration kRefreshGap = 200ms;
 // This is longer than an election takes. After it any server's map will do, since there may be no majority.
 constexpr Duration kPatienceForFirstMap = 500ms;
 constexpr size_t kMostVacated = 64;
+constexpr size_t kMostBeckoners = 64;
+// A server that cannot answer yet goes on beckoning, and must not hold up the others.
+constexpr Duration kPatienceWithBeckoner = 500ms;
 
 class MapLocator final : public Locator {
  public:
@@ -33,10 +36,12 @@ class MapLocator final : public Locator {
         one_query_(loop_, 1),
         leaders_(kernel, *this, cluster_.port, std::bind_front(&MapLocator::instead_of_vacated, this)),
         search_(loop_, cluster_, [this] { ask_a_seed_off_the_map(); }),
-        watch_(kernel, *this, [this] {
-          look_for_seeds();
-          ask_a_seed_off_the_map();
-        }) {
+        watch_(kernel, *this,
+               [this] {
+                 look_for_seeds();
+                 ask_a_seed_off_the_map();
+               }),
+        heeding_(loop_) {
     kernel_.set_resolver(this);
   }
 
@@ -84,6 +89,8 @@ class MapLocator final : public Locator {
     if (found == group_ports_.end()) return std::nullopt;
     return static_cast<GroupId>(found - group_ports_.begin());
   }
+
+  uint64_t token() const override { return token_; }
 
   void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
   const Capability* pass_for(const Port& port) const override {
@@ -144,6 +151,13 @@ class MapLocator final : public Locator {
     if (const proto::ServerRecord* server = server_at(port)) watch_.on_silence(server->id());
   }
 
+  void on_beckoned(Address from, uint64_t token) override {
+    if (token != token_ || is_listed(from) || beckoners_.size() >= kMostBeckoners) return;
+    if (std::ranges::count(beckoners_, from) > 0) return;
+    beckoners_.push_back(from);
+    if (beckoners_.size() == 1) heeding_.spawn([this] { heed_beckoners(); });
+  }
+
   bool steers(const Port& port) const override { return group_at(port).has_value(); }
 
   std::optional<Address> standby(const Port& port) const override {
@@ -168,7 +182,8 @@ class MapLocator final : public Locator {
                                        (why.empty() ? "" : " (" + why + ")") + "; see `wick status`");
   }
 
-  Result<MapPointer> ask(const proto::MapQuery& query, Instant deadline) {
+  Result<MapPointer> ask(proto::MapQuery query, Instant deadline) {
+    query.set_token(token_);
     const Instant sent = loop_.now();
     ++queries_;
     const auto news = proto::FinderStub(kernel_).get_map({cluster_.port}, query, {deadline});
@@ -194,6 +209,21 @@ class MapLocator final : public Locator {
   }
 
   bool is_vacated(Address address) const { return std::ranges::count(vacated_, address) > 0; }
+
+  bool is_listed(Address address) const {
+    return std::ranges::count(map_->servers(), address.packed(), &proto::ServerRecord::address) > 0;
+  }
+
+  // Servers that have all moved know nothing of each other, so each is told of those that beckoned before it.
+  void heed_beckoners() {
+    for (; !beckoners_.empty(); beckoners_.pop_front()) {
+      if (is_listed(beckoners_.front())) continue;
+      proto::MapQuery query;
+      *query.mutable_rumours() = map_->servers();
+      kernel_.hint(cluster_.port, beckoners_.front());
+      std::ignore = ask(std::move(query), loop_.now() + kPatienceWithBeckoner);
+    }
+  }
 
   void look_for_seeds() {
     if (!watch_.is_in_touch()) search_.look_again();
@@ -256,10 +286,14 @@ class MapLocator final : public Locator {
   ServerId last_sought_ = 0;
   // The addresses that servers have moved away from, latest first.
   std::deque<Address> vacated_;
+  // Its first two bytes are 0, so that on a server the packet goes to the first loop.
+  uint64_t token_ = 1 + loop_.random_below((uint64_t{1} << 48) - 1);
+  std::deque<Address> beckoners_;  // The first is being asked.
   Semaphore one_query_;
   LeaderWatch leaders_;
   SeedSearch search_;
   MapWatch watch_;
+  Threads heeding_;
 };
 
 }  // namespace

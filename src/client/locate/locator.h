@@ -32,6 +32,9 @@ class Locator : public Resolver {
   // The group whose port this is; nothing for any other port, or before the first map.
   virtual std::optional<GroupId> group_at(const Port& port) const = 0;
 
+  // For `MapQuery::token`.
+  virtual uint64_t token() const = 0;
+
   // From now on every call shows this pass, as `SessionOptions::pass` says.
   virtual void present(const Capability& pass) = 0;
 

@@ -153,6 +153,7 @@ bool MapWatch::ask(Post& post) {
   if (server == nullptr) return false;
   proto::MapQuery query = summary_of(*map);
   query.set_wait_ms(kWatchWait.count());
+  query.set_token(locator_.token());
   query.mutable_leaders()->Add(post.leaders.begin(), post.leaders.begin() + open_groups(*map));
   ++watches_;
   const Via via{.deadline = loop_.now() + kWatchWait + kQueryPatience, .keep_alive = post.keep_alive};

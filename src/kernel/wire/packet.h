@@ -31,6 +31,8 @@ enum class PacketType : uint8_t {
   // A server that is flooded with hellos sends this. The client must send its hello again, followed by the
   // cookie.
   cookie = 8,
+  // A hint from a server that has moved. In place of a channel it has a token that the client gave it.
+  beckon = 9,
 };
 
 inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);

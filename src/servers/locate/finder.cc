@@ -1,6 +1,7 @@
 #include "servers/locate/finder.h"
 
 #include "client/locate/locator.h"
+#include "client/locate/map_watch.h"
 #include "replica/raft/succession.h"
 #include "servers/locate/table.h"
 
@@ -22,6 +23,7 @@ constexpr Duration kWaitForOtherGroups = 100ms;
 constexpr Duration kLookGap = 1ms;
 // Servers compare their maps several times within this.
 constexpr Duration kComparisonWorth = 5s;
+constexpr Duration kRumourLife = 30s;
 
 }  // namespace
 
@@ -92,8 +94,32 @@ bool Finder::has_new_leader(const proto::MapQuery& query) const {
   return false;
 }
 
-Result<proto::ClusterMap> Finder::get_map(Call& /*call*/, const proto::MapQuery& query) {
+void Finder::note_rumours(const proto::MapQuery& query) {
+  const auto map = context_.session.locator().known();
+  for (const proto::ServerRecord& server : map->servers()) {
+    const auto said = std::ranges::find(query.rumours(), server.id(), &proto::ServerRecord::id);
+    if (said == query.rumours().end() || said->address_version() <= server.address_version()) continue;
+    rumours_[server.id()] = {Address::unpack(said->address()), context_.loop().now() + kRumourLife};
+    try_rumour(server);
+  }
+}
+
+void Finder::try_rumour(const proto::ServerRecord& server) {
+  const auto rumour = rumours_.find(server.id());
+  if (rumour != rumours_.end() && context_.loop().now() < rumour->second.expires &&
+      context_.replicas.silence(server.id()) >= kFailedAfter)
+    context_.kernel().hint(port_of(server), rumour->second.address);
+}
+
+Result<proto::Acquaintances> Finder::introduce(Call& call, const proto::Nothing& /*nothing*/) {
+  WICK_TRY(context_.keys.require_server(call.capability));
+  return acquaintances_.sample();
+}
+
+Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& query) {
   ++requests_;
+  acquaintances_.on_query(call.from, query);
+  if (!query.rumours().empty()) note_rumours(query);
   const auto wait = std::min(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
   if (wait > 0ms) {
     map_changed_.wait_for(

@@ -5,15 +5,17 @@
 #include "protocol/locate.wick.h"
 #include "replica/host/placement.h"
 #include "servers/common/context.h"
+#include "servers/locate/acquaintances.h"
 
 namespace wick::locate {
 
 class Finder final : public proto::FinderService {
  public:
   // It notifies `map_changed` whenever it is told of a change.
-  Finder(const ServerContext& context, Signal& map_changed)
+  Finder(const ServerContext& context, Acquaintances& acquaintances, Signal& map_changed)
       : FinderService(context.keys.mint()),
         context_(context),
+        acquaintances_(acquaintances),
         map_changed_(map_changed),
         requests_(context.loop().counter("locate_requests_total")),
         leaders_changed_(context.loop()),
@@ -25,15 +27,24 @@ class Finder final : public proto::FinderService {
   void on_map_changed(const proto::ClusterMap& map);
   // Takes another server's map.
   void compare(const proto::ClusterMap& news);
+  // Has the kernel try the address that a session has lately given for that server, if it is silent.
+  void try_rumour(const proto::ServerRecord& server);
 
  private:
+  struct Rumour {
+    Address address;
+    Instant expires;
+  };
+
   Result<void> verify(Call& /*call*/) override { return {}; }
 
   Result<proto::ClusterMap> get_map(Call& call, const proto::MapQuery& query) override;
   Result<proto::PortAddress> find(Call& call, const proto::PortQuery& query) override;
   Result<proto::ClusterMap> announce(Call& call, const proto::ClusterMap& news) override;
   Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
+  Result<proto::Acquaintances> introduce(Call& call, const proto::Nothing& nothing) override;
 
+  void note_rumours(const proto::MapQuery& query);
   Result<void> require_place_in_roster() const;
   bool is_in_touch() const;
   proto::ClusterMap map_with_leaders() const;
@@ -44,8 +55,10 @@ class Finder final : public proto::FinderService {
   void look_at_leaders();
 
   const ServerContext& context_;
+  Acquaintances& acquaintances_;
   Signal& map_changed_;
   int64_t& requests_;
+  std::map<ServerId, Rumour> rumours_;
   uint64_t address_versions_ = 0;
   Instant last_compared_ = Instant::min();
   Instant last_return_;  // When a server, perhaps this one, was last heard to have started.

@@ -26,7 +26,8 @@ class LocateServer final : public Hosted {
         table_(context.keys, [this](const proto::ClusterMap& roster) { locator_.learn(roster); }),
         table_service_(context_),
         founder_(context_, map_changed_, [this] { return table_service_.tell_groups_of_removals(); }),
-        finder_(context_, map_changed_),
+        acquaintances_(context_),
+        finder_(context_, acquaintances_, map_changed_),
         cluster_port_(context.kernel(), context.keys.cluster_key()),
         threads_(context.loop()) {
     Group& group = context.replicas.group(kLocateGroup);
@@ -105,8 +106,10 @@ class LocateServer final : public Hosted {
       // The servers of the day that this one joined may all have gone, and then only its seeds can tell it.
       if (map->version() == 0) {
         std::ignore = locator_.refresh(loop.now() + kAnnouncePatience);
-      } else if (peer != servers.end()) {
-        std::ignore = compare_with(**peer, *map);
+      } else if (peer != servers.end() && compare_with(**peer, *map)) {
+        const Via via{loop.now() + kAnnouncePatience, port_of(**peer)};
+        const auto few = proto::FinderStub(context_.kernel()).introduce(context_.keys.server_pass(), {}, via);
+        if (few) acquaintances_.add(*few);
       }
     }
   }
@@ -118,6 +121,7 @@ class LocateServer final : public Hosted {
       const auto map = locator_.known();
       const proto::ServerRecord* peer = find_server(*map, id);
       if (peer == nullptr || peer->state() == proto::ServerRecord::GONE) break;
+      finder_.try_rumour(*peer);
       if (const auto news = compare_with(*peer, *map)) peer_has = summary_of(*news);
       if (is_ahead(*map, peer_has)) context_.loop().sleep_for(kRetryPause);
     }
@@ -151,6 +155,7 @@ class LocateServer final : public Hosted {
   locate::Table table_;
   locate::TableService table_service_;
   locate::GroupFounder founder_;
+  locate::Acquaintances acquaintances_;
   locate::Finder finder_;
   Server cluster_port_;
   Threads threads_;

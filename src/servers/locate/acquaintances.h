@@ -1,0 +1,47 @@
+// The sessions that have lately asked this server for the map. It keeps them on its disk, and beckons them
+// once it has started at a new address, since they may have no other server left to ask.
+//
+// The file is only a hint, so one that is missing, old or damaged costs nothing but that help.
+#pragma once
+
+#include <map>
+
+#include "protocol/locate.pb.h"
+#include "servers/common/context.h"
+
+namespace wick::locate {
+
+class Acquaintances {
+ public:
+  explicit Acquaintances(const ServerContext& context);
+
+  void on_query(Address from, const proto::MapQuery& query);
+  // A few of those that watch this server itself.
+  proto::Acquaintances sample() const;
+  // Takes another server's sample. Servers that all move find each other through the sessions that they
+  // share.
+  void add(const proto::Acquaintances& sample);
+
+ private:
+  struct Known {
+    proto::Acquaintance record;
+    Instant expires;
+    Instant watching_until = Instant::min();
+  };
+
+  Known* note(const proto::Acquaintance& record);
+  Result<void> load();
+  Result<void> save(bool sync);
+  void keep_saved();
+  void keep_beckoning();
+
+  const ServerContext& context_;
+  std::map<uint64_t, Known> known_;  // By token.
+  std::unique_ptr<DiskFile> file_;
+  bool unsaved_ = false;
+  bool has_new_watcher_ = false;
+  Signal changed_;
+  Threads threads_;
+};
+
+}  // namespace wick::locate
