@@ -11,6 +11,9 @@ version. The next opener rolled those into the old one. A `-wal` file did the sa
 lock keeps other machines out. Holding every file that is synced later was rejected: a dead processor would then take a
 task's checkpoints with it. Any other format's side files must be declared.
 
-**Cost.** A journal that was there before the task is removed just before the outputs change, not in the same step.
+A journal that was there before the task, and that the task removes, is emptied in the outputs' step and removed afterwards. At
+first it was removed just before that step, whose failure then left the old database without it.
+
+**Cost.** One more commit for such a journal.
 
 **Test.** `tests/system/test_mount_saves.py`.

@@ -15,3 +15,5 @@ again.
 
 **Wrong guesses.** The first fix lost lines, as the independent check of the clients found. An early upload of the draft could end
 after the draft had been moved, and was then named over the newer version. An upload is now kept only for the draft that it is of.
+It also merged lines that were written under a lock, whose holder had not seen the others'. A task that has taken any lock now
+fails instead, as all did before.

@@ -7,8 +7,8 @@ succeeded.
 
 **Cause.** The failed attempt's output was dropped, but its stamp was not, and the old output satisfied the check.
 
-**Partly fixed.** A retry that has not written an output fails if the history has an unfinished version that is newer. An attempt
-whose processor died leaves none, and a new job is not checked, since it may rightly leave the output alone. Holding back all
+**Partly fixed.** A retry that has not written an output fails if the history has an unfinished version that is newer, and was
+left since the job was submitted. At first any counted, so an earlier job's failed good retries. An attempt whose processor died leaves none, and a new job is not checked, since it may rightly leave the output alone. Holding back all
 that follows an output would lose a task's checkpoints. Failing every retry that writes no output would fail a `make` that had
 nothing to do.
 

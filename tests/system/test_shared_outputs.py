@@ -41,6 +41,35 @@ class SharedOutputs(ClusterTest):
             firsts = [line.split()[0] for line in self.text(log).splitlines() if line != "old"]
             self.assertEqual(sorted(map(int, firsts)), list(range(1, 301)))
 
+    def test_lines_that_were_written_under_a_lock_are_not_added_to_anothers(self):
+        script = ("flock lock sh -c 'echo after $(tail -1 out) >> out'; touch at.{frame}; "
+                  "until [ -e at.1 -a -e at.2 ]; do sleep .05; done")
+        self.job(script, "--frames", "1-2", "--output=out", status=125)
+        self.assertEqual(self.text("out"), "old\nafter old")
+
+    def test_a_journal_that_a_task_removes_goes_only_if_its_outputs_change(self):
+        script = ("echo new > out; rm out-wal; printf x 1<> $0; touch midway; "
+                  "until [ -e go ]; do sleep .05; done; rm go midway")
+        for status in ("status", "other/status"):
+            for conflicts in (True, False):
+                for name, text in (("out", b"old"), ("out-wal", b"rows"), (status, b"..")):
+                    self.cluster.run("put", "-", f"{self.top}/{name}", input=text)
+                job = self.job(script.replace("$0", status), "--output=out", f"--output={status}",
+                               verb="submit").stdout.strip()
+                eventually(lambda: "midway" in self.cluster.text("ls", self.top))
+                for name in [status] * conflicts + ["go"]:
+                    self.cluster.run("put", "-", f"{self.top}/{name}", input=b"other")
+                self.cluster.run("wait", job, status=125 if conflicts else 0)
+                self.assertEqual(self.text("out"), "old" if conflicts else "new")
+                if conflicts:
+                    self.assertEqual(self.text("out-wal"), "rows")
+                else:
+                    self.assertNotIn("out-wal", self.cluster.text("ls", self.top))
+
+    def test_a_retry_is_not_blamed_for_an_earlier_jobs_output(self):
+        self.job("echo junk > out; exit 1", "--output", "out", status=1)
+        self.job("[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
+
     def test_a_retry_fails_if_it_skips_an_output_that_was_dropped(self):
         done = self.job(STAMPED + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out", status=125)
         self.assertIn(b"an attempt that failed", done.stderr)

@@ -113,6 +113,16 @@ std::vector<std::string> DeclaredOutputs::hidden_paths() const {
   return found;
 }
 
+std::vector<Place> DeclaredOutputs::hidden_journals() const {
+  std::vector<Place> found;
+  for (const Place& place : hidden_ | std::views::values) {
+    const auto ends_name = [&](const char* ending) { return place.name.ends_with(ending); };
+    if (covers(place) && std::ranges::any_of(kEndings | std::views::drop(1), ends_name))
+      found.push_back(place);
+  }
+  return found;
+}
+
 Result<void> DeclaredOutputs::remove_hidden(std::string_view path) {
   // In this order a directory comes after what is in it.
   std::map<std::string, Place, std::greater<>> wanted;

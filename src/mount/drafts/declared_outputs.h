@@ -41,6 +41,8 @@ class DeclaredOutputs {
   void show(const Place& place);
   // The declared paths that lead to or through a hidden entry.
   std::vector<std::string> hidden_paths() const;
+  // The hidden entries that are the journals of outputs.
+  std::vector<Place> hidden_journals() const;
   // Removes the hidden entries at or below the path from the servers. Blocks.
   Result<void> remove_hidden(std::string_view path);
 

@@ -441,6 +441,13 @@ void Drafts::hold(Inode& inode) {
   if (behind_ != nullptr) behind_->queue().uploads().add(inode.shared_from_this());
 }
 
+void Drafts::hold_empty(Inode& inode) {
+  inode.writing = std::make_shared<Writing>(Writers(processes_, inode.number), 0);
+  inode.writing->hides_entry = true;
+  create(inode);
+  hold(inode);
+}
+
 void Drafts::adopt(Inode& inode) {
   if (inode.unpublished()) return;
   if (!inode.writing || inode.writing->spoiled())

@@ -88,6 +88,8 @@ class Drafts {
 
   // Has a closed draft wait for the job's outcome.
   void hold(Inode& inode);
+  // Makes it a closed, empty file that waits likewise, and replaces whatever its name has.
+  void hold_empty(Inode& inode);
   // For a queued draft whose commit has ended.
   void end_queued(Inode& inode, Result<void> outcome);
 

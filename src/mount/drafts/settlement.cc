@@ -46,7 +46,34 @@ Result<HeldOutputs> Settlement::held_outputs() const {
   return held;
 }
 
+// A removal cannot be part of the outputs' step, and an old database must not be left without its journal. So
+// that step empties the journal, which SQLite takes for none, and it is removed afterwards.
+std::vector<InodeRef> Settlement::empty_removed_journals() {
+  std::vector<InodeRef> journals;
+  for (const Place& place : tree_.outputs.hidden_journals()) {
+    const auto is_there = [&](const InodeRef& held) {
+      return held->entry.name == place.name &&
+             held->parent->entry.capability.same_object(place.parent->entry.capability);
+    };
+    if (std::ranges::any_of(tree_.drafts.held_files(), is_there)) continue;
+    Entry entry = {.name = place.name, .kind = EntryKind::file, .mode = 0644};
+    entry.modified = entry.changed = tree_.committer.wall_time();
+    entry.serial = Inodes::new_serial(tree_.loop);
+    tree_.drafts.hold_empty(*journals.emplace_back(tree_.inodes.add(place.parent, entry)));
+  }
+  return journals;
+}
+
+// The task has succeeded by now, and an empty journal that stays does no harm.
+void Settlement::remove_emptied(const Inode& journal) {
+  const Result<std::optional<Entry>> current = tree_.committer.current(journal.target());
+  if (current && *current && (*current)->serial == journal.serial && (*current)->size == 0)
+    std::ignore =
+        tree_.committer.change(journal.target(), Removal::not_directory, {.if_version = (*current)->version});
+}
+
 Result<void> Settlement::publish_held() {
+  const std::vector<InodeRef> journals = empty_removed_journals();
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
   // This commit decides whether the task has succeeded, so its answer is worth a long wait.
   constexpr Duration kPatienceWithOutputs = 10min;
@@ -66,6 +93,7 @@ Result<void> Settlement::publish_held() {
     }
     return published;
   }
+  for (const InodeRef& journal : journals) remove_emptied(*journal);
   return {};
 }
 

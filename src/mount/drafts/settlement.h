@@ -15,6 +15,8 @@ class Settlement {
  private:
   Result<void> publish(bool command_succeeded, const Verdict& verdict);
   Result<HeldOutputs> held_outputs() const;
+  std::vector<InodeRef> empty_removed_journals();
+  void remove_emptied(const Inode& journal);
   Result<void> publish_held();
   Result<void> publish_in_steps(std::vector<InodeRef> inodes);
   Result<void> finish_behind();

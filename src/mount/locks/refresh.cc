@@ -106,6 +106,7 @@ Result<void> join_merged_file(Tree& tree, Inode& inode) {
 
 Result<void> refresh(Tree& tree, Inode& inode) {
   inode.was_locked = true;
+  tree.publisher.note_lock();
   WICK_TRY(notice_displacement(tree, inode));
   return bring_up_to_date(tree, inode);
 }

@@ -31,10 +31,6 @@ std::string reason_with(const Ending& ending, const std::string& more) {
                                           : more;
 }
 
-bool is_retry(const Order& order) {
-  return order.login.fence && std::ranges::count(order.plan.environment(), "WICK_ATTEMPT=1") == 0;
-}
-
 }  // namespace
 
 Process::Process(Session& session, Sandboxes& sandboxes, Order order)
@@ -360,7 +356,7 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
     if (!found->entry) return missing(held.contains(found->path) ? "was removed" : "was not written");
     if (found->entry->kind != EntryKind::file) return missing("is not a file");
     if (found->entry->size == 0) return missing("is empty");
-    if (held.contains(found->path) || !is_retry(order_)) return {};
+    if (held.contains(found->path) || order_.retries_job_from == 0) return {};
     // A stamp that the failed attempt left may have told this one that the output was made.
     const Result<bool> dropped = has_dropped_version(*found, deadline);
     if (!dropped) return missing("could not be checked: " + dropped.error().message);
@@ -374,7 +370,8 @@ Result<bool> Process::has_dropped_version(const FollowedPath& output, Instant de
   const Target target = WICK_TRY(names.target(output.path));
   const std::vector<PastEntry> history = WICK_TRY(patiently([&] { return names.history(target); }, deadline));
   return std::ranges::any_of(history, [&](const PastEntry& past) {
-    return past.unfinished && past.entry.version > output.entry->version;
+    return past.unfinished && past.entry.version > output.entry->version &&
+           past.ended >= order_.retries_job_from;
   });
 }
 

@@ -69,7 +69,7 @@ class Process {
   // Returns the line that names the unfinished ones.
   std::string judge_files(proto::Ending& ending);
   Result<void> check_outputs(const HeldOutputs& held) const;
-  // Whether the history has an unfinished version that is newer than the output's.
+  // Whether the history has an unfinished version that is newer than the output's, and than the job.
   Result<bool> has_dropped_version(const FollowedPath& output, Instant deadline) const;
   template <typename Read>
   auto patiently(Read read, Instant deadline) const;
