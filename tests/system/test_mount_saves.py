@@ -467,6 +467,20 @@ class UnansweredSavesTest(MountTest):
             eventually(lambda: shell("cat log || true", folder))
         self.assertEqual((self.b / "log").read_text().replace("other ", ""), "start done done ")
 
+    def test_a_log_goes_on_after_a_write_that_timed_out(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        (self.b / "log").write_text("." * 100_000)
+        with open(folder / "log", "ab", buffering=0) as log:
+            self.cluster.run("fault", "partition", "w0")
+            try:
+                with failing_with(self, errno.EIO):
+                    log.write(b"during")
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("cat log || true", folder))
+            log.write(b"after")
+        self.assertEqual((self.b / "log").read_text().lstrip("."), "after")
+
     def test_a_line_that_never_arrived_is_not_taken_for_the_same_one_from_another_machine(self):
         self.check_an_unanswered_line(["w0"])
 

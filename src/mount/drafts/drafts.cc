@@ -154,6 +154,10 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   }
   if (offset < inode.entry.size) writing->interim_version = 0;
   Result<void> written = draft->write(offset, write.data);
+  // An append that added nothing leaves a sound log, which its program may write for days. A job fails
+  // instead.
+  if (!written && appends && !for_job_ && is_outage(written.error()) && draft->size() == offset)
+    return fail(std::move(written).error());
   // A program repeats a write that was interrupted, and only an append would then be there twice.
   const bool undone = written && appends && !request.see_through();
   if (undone) written = draft->truncate(offset);

@@ -1,0 +1,13 @@
+# One write that timed out ended a log for good
+
+**Found by** the independent check of the clients.
+
+**Symptom.** After an outage, every write through that descriptor still gave `EIO`.
+
+**Cause.** The first append after a save needs the file's last chunk. Any failed write spoiled its draft.
+
+**Fix.** On a workstation, an append that meets an outage and has added nothing only returns the error.
+
+**Cost.** None.
+
+**Test.** `tests/system/test_mount_saves.py`.
