@@ -6,8 +6,8 @@
 
 **Cause.** Only an error removed it.
 
-**Fix.** SIGINT, SIGTERM and SIGHUP stop the copying and remove it, and so they do in an `import` whose stream has not
-stalled. After SIGKILL or a crash it still stays: no server
+**Fix.** SIGINT, SIGTERM and SIGHUP stop the copying and remove it, and so they do in an `import`.
+After SIGKILL or a crash it still stays: no server
 can tell an abandoned copy from one whose builder is slow, and removing that would be worse.
 
 **Cost.** None.

@@ -22,3 +22,4 @@ Waiting for readers of closed pipes misses `sort`, which closes its input before
 
 The first fix let the time limit fail a command that had exited, took the reader of a named pipe for a worker, and never
 ended for `yes &` with a slow reader. Now only a stall of over a second stops their time, and a cut is reported.
+Under a node that is not root, a filter that has made itself undumpable shows no call, and counts as resting whenever it sleeps.

@@ -45,7 +45,7 @@ Result<void> check_place(const Place& place) {
   return {};
 }
 
-constexpr Duration kPatienceWithStream = 10s;
+constexpr Duration kPatienceWithStream = 3s;
 
 NameOptions attributes_of(const TarEntry& entry) { return {.mode = entry.mode, .modified = entry.modified}; }
 
@@ -104,12 +104,16 @@ class Importer {
   }
 
   // Stopping like this removes the unfinished copy of a sealed tree. A stream that has stalled would keep it
-  // from stopping for ever, so that is given only a moment.
+  // from stopping for ever, so then the copy is removed from here.
   void stop_at_signal() {
     wait_for_ending_signal(loop_);
     stop({}, {Code::io, "it was interrupted"});
     loop_.sleep_for(kPatienceWithStream);
-    if (reading_) die_of(SIGTERM);
+    if (!reading_) return;
+    for (Directory& directory : directories_ | std::views::values) {
+      if (directory.scaffold) print_error(directory.scaffold->abandon(outcome_.error()).message);
+    }
+    die_of(SIGTERM);
   }
 
   void settle(const std::string& path, const Result<void>& result) {

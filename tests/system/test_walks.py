@@ -301,6 +301,19 @@ class Faults(ClusterTest):
         self.assertEqual([name for name in cluster.text("ls", "/").split() if name != "copy"],
                          ["kit", "sealed"])
 
+    def test_so_does_one_whose_stream_has_stalled(self):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit/d")
+        cluster.run("put", "-", "/kit/large", input=bytes(4 << 20))
+        cluster.run("seal", "/kit", "/sealed")
+        with cluster.start("import", "-", "/copy", stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as run:
+            run.stdin.write(cluster.run("export", "/sealed").stdout[:2 << 20])
+            run.stdin.flush()
+            eventually(lambda: ".sealing-" in cluster.text("ls", "/"), what="a part of the copy")
+            run.terminate()
+            run.wait(60)
+        self.assertEqual(cluster.text("ls", "/").split(), ["kit", "sealed"])
+
     @known_bug("a seal that gets SIGKILL leaves its unfinished copy")
     def test_a_killed_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGKILL), ["kit"])
