@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 
+from cluster import known_bug
 from mounts import MountTest
 
 import wick
@@ -57,6 +58,10 @@ class InPlace(MountTest):
         expected = b"".join(b"%d\n" % number for number in range(1, 300001))
         self.assertTrue(done.stdout == expected)
         self.assertTrue((self.b / "log").read_bytes() == expected)
+
+    @known_bug("a filter that sleeps cannot be told from a process that would wait for ever")
+    def test_so_does_one_that_sleeps_first(self):
+        self.assertEqual(self.job("exec > >(sleep 5; cat); echo whole").stdout, b"whole\n")
 
     def test_other_processes_do_not_keep_the_job_going(self):
         for other in ("sleep 1000", "sleep 1000 | cat", "while :; do sleep 1; done",
