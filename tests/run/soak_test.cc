@@ -30,11 +30,12 @@ void visit(SimCluster& cluster, int number, bool with_job) {
   if (number % 2 == 0) session->leave();
 }
 
-// A simulated store keeps what it needs to undo its unflushed writes.
-void flush_stores(SimCluster& cluster) {
+// A simulated disk keeps what it needs to undo the writes that a power cut might lose.
+void flush_disks(SimCluster& cluster) {
   for (const std::string& server : cluster.names(Role::server)) {
     for (const std::string_view store : {replica::kStoreFolder, std::string_view(files::ChunkIndex::kName)})
       must(must(cluster.machine(server).disk().open_store(store))->flush());
+    must(must(cluster.machine(server).disk().open_file("acquaintances"))->sync());
   }
 }
 
@@ -63,7 +64,7 @@ TEST_P(Soak, MemoryAndTablesLevelOff) {
           // Idle channels last longest.
           cluster.loop().sleep_for(KernelLimits().channel_idle_life + 3min);
           if (with_jobs) change_run_leader(cluster);
-          flush_stores(cluster);
+          flush_disks(cluster);
           // The caches of keys and of verdicts are bounded too, and have one block for each entry.
           return blocks_in_use() - cluster.world().total("replica_key_cache_keys") -
                  cluster.world().total("permits_cached");
