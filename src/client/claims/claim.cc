@@ -44,10 +44,11 @@ void Claim::granted(Instant asked, Duration good_for) {
 void Claim::extend(Instant asked, Duration good_for) {
   Loop& loop = session_.loop();
   if (!group_ || !ClockStops::of(loop).ran_since(asked)) return;
-  safe_until_ = std::max(*safe_until_, asked + usable_part(good_for));
+  const Instant ends = asked + usable_part(good_for);
+  safe_until_ = std::max(*safe_until_, ends);
   // The map is known, so this does not block.
   if (const auto port = session_.locator().group_port(*group_, loop.now()))
-    session_.kernel().rely_on_clock(*port, asked, *safe_until_);
+    session_.kernel().rely_on_clock(*port, asked, ends);
 }
 
 void Claim::ended() {

@@ -75,7 +75,7 @@ void Leases::extend(const Ticket& ticket, Duration duration) {
   lease.last_asked = std::max(lease.last_asked, ticket.sent);
   // The map is known, so this does not block.
   if (const auto port = session_.locator().group_port(ticket.group, loop_.now())) {
-    session_.kernel().rely_on_clock(*port, ticket.sent, lease.ends);
+    session_.kernel().rely_on_clock(*port, ticket.sent, ticket.sent + duration);
   }
   for (LeasedCache* cache : caches_) cache->renewed(ticket.group, lease.ends);
 }
