@@ -7,9 +7,12 @@
 **Cause.** Only a plain file was written under a temporary name. Anything else was opened with `O_TRUNC` before the
 first read.
 
-**Fix.** `get` follows symlinks and replaces the file at their end. Those in `/proc`, such as `/dev/stdout`, are still
-written to.
+**Fix.** It is opened when the first bytes have come. A failure after that is `incomplete`, and says that the file has
+only a part.
 
-**Cost.** That file's folder must be writable, as it must if the file is named directly.
+**Cost.** None.
 
 **Test.** `tests/system/test_walks.py`.
+
+**Wrong guesses.** The first fix followed the symlink and replaced the file at its end. The check of that fix showed
+that the file lost its mode and its hard links, and that a folder which could not be written now failed.

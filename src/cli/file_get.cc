@@ -2,9 +2,7 @@
 // part of a file, and nothing in a tree is written through a symlink that was there before.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "cli/file_transfer.h"
@@ -123,18 +121,28 @@ Result<void> make_writable_folder(const Path& path, bool is_top) {
   return {};
 }
 
-// Follows symlinks, but not those in /proc, which stand for open descriptors.
-Path named_by(Path path) {
-  constexpr int kMostLinks = 40;
-  for (int links = 0; links < kMostLinks; ++links) {
-    std::error_code not_a_link;
-    const Path target = std::filesystem::read_symlink(path, not_a_link);
-    const Path folder = path.has_parent_path() ? path.parent_path() : ".";
-    struct statfs place = {};
-    if (not_a_link || statfs(folder.c_str(), &place) != 0 || place.f_type == PROC_SUPER_MAGIC) break;
-    path = folder / target;
-  }
-  return path;
+// For a device, a pipe or a symlink that the user named, which is written to as cp would. Opening a file
+// empties it, so that waits for the first bytes.
+Result<void> write_through(const Client& client, const Entry& entry, const Path& path, Progress& progress) {
+  Descriptor output;
+  const auto open_once = [&]() -> Result<void> {
+    if (!output)
+      output = Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, DEFFILEMODE));
+    return output ? Result<void>() : cannot_write(path);
+  };
+  const Result<void> copied =
+      copy_counted(client, entry, progress, [&](std::string_view bytes) -> Result<void> {
+        WICK_TRY(open_once());
+        return write_all(output.get(), bytes);
+      });
+  if (!copied && output)
+    return fail(Code::incomplete, path.string() + " has only a part of the file: " + copied.error().message);
+  WICK_TRY(copied);
+  ++progress.files;
+  return offloaded(client.session.loop(), [&]() -> Result<void> {
+    WICK_TRY(open_once());
+    return close_written(std::move(output), path.string());
+  });
 }
 
 class TreeFetcher {
@@ -243,19 +251,9 @@ Result<void> copy_out(const Client& client, const File& file, uint64_t offset, u
 
 Result<void> get_file(const Client& client, const Entry& entry, const Path& local, Progress& progress) {
   struct stat status = {};
-  const Path named = named_by(local);
-  if (lstat(named.c_str(), &status) != 0 || S_ISREG(status.st_mode))
-    return replace(client, entry, named, progress);
-  // A device, a pipe or an open descriptor is written to, as cp would.
-  Descriptor output = WICK_TRY(offloaded(client.session.loop(), [&]() -> Result<Descriptor> {
-    Descriptor opened(open(local.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, DEFFILEMODE));
-    if (!opened) return cannot_write(local);
-    return opened;
-  }));
-  ++progress.files;
-  WICK_TRY(copy_counted(client, entry, progress,
-                        [&](std::string_view bytes) { return write_all(output.get(), bytes); }));
-  return offloaded(client.session.loop(), [&] { return close_written(std::move(output), local.string()); });
+  if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
+    return replace(client, entry, local, progress);
+  return write_through(client, entry, local, progress);
 }
 
 Result<void> get_tree(const Client& client, const Entry& entry, const Path& local, Progress& progress) {

@@ -328,11 +328,13 @@ class Faults(ClusterTest):
         real, link = cluster.scratch / "real", cluster.scratch / "link"
         real.write_text("old")
         link.symlink_to("real")
+        twin = cluster.scratch / "twin"
+        twin.hardlink_to(real)
         with cluster.start("get", "/gone", "link", stderr=subprocess.DEVNULL) as run:
             self.assertEqual(run.wait(), 1)
         self.assertEqual(real.read_text(), "old")
         cluster.run("get", "/new", "link")
-        self.assertEqual((link.is_symlink(), real.read_text()), (True, "new"))
+        self.assertEqual((link.is_symlink(), twin.read_text()), (True, "new"))
         with open(real, "w+") as output:
             self.assertEqual(cluster.start("get", "/new", "/dev/stdout", stdout=output).wait(), 0)
             self.assertEqual(output.read(), "new")
