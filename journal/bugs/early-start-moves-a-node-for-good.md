@@ -13,6 +13,9 @@ while the node runs, the node goes back. It also goes to another address on that
 **Wrong guess.** Asking a server to answer first, as a running node does, cannot work when all the servers start together.
 The first fix took any address in the old range. The same check then showed that a bridge for containers drew sound servers away.
 
+**Still open.** A live interface with exactly the former address draws the node, though it may be unrelated. Staying whenever other
+servers answer would be wrong too, since they may all have started early and met on the management network.
+
 **Cost.** Going back is a restart, so a processor's running jobs lose their attempts.
 
-**Test.** tests/system/test_new_addresses.py.
+**Test.** tests/system/test_new_addresses.py, where that last case is expected to fail.

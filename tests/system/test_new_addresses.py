@@ -156,13 +156,21 @@ class NewAddresses(MachinesTest):
                    == ["192.0.2.1:7447", "192.0.2.102:7447", "192.0.2.3:7447"])
 
     def test_another_interface_in_a_former_range_does_not_draw_a_node_away(self):
+        self.expect_no_move_to("198.51.100.254")
+
+    @known_bug("a node goes back to a former address, even if that is now on an unrelated interface")
+    def test_nor_does_one_that_has_the_former_address_itself(self):
+        self.expect_no_move_to("198.51.100.2")
+
+    def expect_no_move_to(self, address):
         machine = self.machines["s1"]
         machine.run("down")
         file = machine.dir / "nodes/s1/node.toml"
         file.write_text(file.read_text() + 'former_addresses = ["198.51.100.2:7447"]\n')
         self.ip(self.networks["s1"], "link add other type veth peer name beyond", "link set other up",
-                "address add 198.51.100.254/24 dev other", "link set beyond up")
-        machine.run("node", "start", "s1")
+                f"address add {address}/24 dev other", "link set beyond up")
+        machine.run("node", "start", "s1", "--timeout", 5, status=None)
+        self.assertNotIn("198.51.100", (machine.dir / "nodes/s1/log").read_text())
         # It looks at its interfaces before it follows this change.
         self.renumber("s1", 101)
         eventually(lambda: self.desk.nodes()["s1"]["address"] == "192.0.2.101:7447")
