@@ -28,4 +28,4 @@ it in another group stays. Reading it fails as for a destroyed file, and `wick f
 **Cost.** After `--give-up-on`, reclaiming older files reads the whole name space, once or twice for up to 16,384 files.
 
 **Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_giving_up.py`, where the open case is expected
-to fail.
+to fail. Its test of earlier links reads each one after the file's first name has been forgotten and its grace has passed.

@@ -106,7 +106,22 @@ class GoingBack(ClusterTest):
         return cluster
 
     def test_earlier_links_between_groups_are_counted(self) -> None:
-        self.assertNotIn("link-", self.lose_some_links().text("fsck", status=None))
+        cluster = self.lose_some_links()
+        self.assertNotIn("link-", cluster.text("fsck", status=None))
+        with wick.connect(cluster.dir) as system:
+            links = [f"{folder}/{entry.name}" for folder in FOLDERS for entry in system.list(folder)
+                     if entry.name.startswith("link-")]
+            spares = [system.save(f"{folder}/spare", b"").capability for folder in FOLDERS]
+        self.assertTrue(links)
+        # The spares lose their names last, so once they are reclaimed the linked files have had their turn.
+        for name in ("file", "spare"):
+            for folder in FOLDERS:
+                cluster.run("rm", f"{folder}/{name}")
+                cluster.run("forget", f"{folder}/{name}")
+        for spare in spares:
+            eventually(lambda: cluster.run("stat", str(spare), status=None).returncode, seconds=180)
+        for link in links:
+            cluster.run("cat", link)
 
     @known_bug("after giving up on servers, a link can outlive a file that only they had a record of")
     def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
