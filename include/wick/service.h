@@ -115,8 +115,8 @@ class Server {
   void add(Service& service) { services_.push_back(&service); }
   // Surrounds every call too, within the wrapper.
   void set_gate(Wrapper gate);
-  // Only for a port whose answers rest on no lease. Its calls need not wait for `Kernel::settle_clock`.
-  void trust_no_lease() { trusts_leases_ = false; }
+  // Picks the calls whose answers rest on no lease. They need not wait for `Kernel::settle_clock`.
+  void trust_no_lease(std::function<bool(const Call&)> in_call) { needs_no_lease_ = std::move(in_call); }
   // Cancels the calls in progress and takes no more.
   void stop() { threads_.cancel(); }
 
@@ -134,7 +134,7 @@ class Server {
   Kernel& kernel_;
   Port port_;
   std::unique_ptr<Listener> listener_;
-  bool trusts_leases_ = true;
+  std::function<bool(const Call&)> needs_no_lease_;
   Wrapper wrapper_;
   Proceed route_;
   std::vector<Service*> services_;

@@ -32,7 +32,7 @@ void Server::work() {
       ++idle_workers_;
       threads_.spawn([this] { work(); });
     }
-    if (trusts_leases_) kernel_.settle_clock(call);
+    if (!needs_no_lease_ || !needs_no_lease_(call)) kernel_.settle_clock(call);
     Result<Message> reply = wrapper_ ? wrapper_(call, route_) : route_(call);
     if (!call.replied) listener_->put_reply(call, std::move(reply));
     if (idle_workers_ >= kSpareWorkers) return;

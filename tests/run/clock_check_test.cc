@@ -1,7 +1,7 @@
 // How long a machine waits to know that its clock has not stopped.
 #include "client/leases/leases.h"
 #include "protocol/safety_times.h"
-#include "support/sim_cluster.h"
+#include "run/studio.h"
 #include "wick/names.h"
 
 namespace wick::test {
@@ -32,6 +32,28 @@ TEST_P(ClockChecks, AGrantThatCameLateDoesNotLengthenTheWaitAfterARestart) {
       must(Names(client).mkdir({client.login.root, {"e"}}));
       EXPECT_TRUE(kernel.verify_clock(loop.now() + 5s));
     });
+  });
+}
+
+TEST_P(ClockChecks, AServiceStaysWhileItsProcessorWaitsForNewServersAsWitnesses) {
+  Studio::test(GetParam(), {.processors = 2}, [](Studio& studio) {
+    SimCluster& cluster = studio.cluster;
+    std::string node;
+    const Capability service = studio.submit(
+        [&](Execution& run) {
+          node = run.node;
+          return run.exit_after(1h);
+        },
+        {.service = true});
+    ASSERT_TRUE(cluster.eventually([&] { return !node.empty(); }));
+    cluster.on(std::string(node), [&](Client& client) {
+      // With a claim's 2 s the wait only just outlasts the run service's patience, and only at times.
+      Loop& loop = client.session.loop();
+      client.session.kernel().rely_on_clock(cluster.login().root.port, loop.now(), loop.now() + 5s);
+      for (const std::string& server : cluster.names(Role::server)) cluster.restart(server);
+      loop.sleep_for(15s);
+    });
+    EXPECT_EQ(studio.executions(service), 1);
   });
 }
 

@@ -322,6 +322,7 @@ class BehindTest(MountTest):
             made = int(count.read_text())
         finally:
             self.cluster.run("fault", "resume", "p0", "p1")
+        self.assertLessEqual(len(seen), 2)
         if made <= max(map(int, seen), default=0):
             job.terminate()
             job.wait(60)

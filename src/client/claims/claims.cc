@@ -68,7 +68,7 @@ const Port& Claims::port() {
     server_->add(*this);
     // Recalls are answered without a check of the clock. Its only witness may be a leader that is cut off,
     // and that leader's successor must not find this holder silent.
-    server_->trust_no_lease();
+    server_->trust_no_lease([](const Call&) { return true; });
   }
   return server_->port();
 }

@@ -46,6 +46,9 @@ class Processor final : public ProcessServer, private proto::ProcessService {
         server_(session.kernel(), key_) {
     keep_generations_in(&objects_);
     server_.add(*this);
+    // A sign of life that waited for new servers to vouch for the clock would come too late for a service.
+    server_.trust_no_lease(
+        [](const Call& call) { return call.operation == kPrepareCall && call.message.body.empty(); });
   }
 
   std::string waiting_for() const override { return pool_.waiting_for(); }
