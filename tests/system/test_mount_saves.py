@@ -1,5 +1,6 @@
 """A save changes only what its writer changed, and whatever `close` confirmed is saved once."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -480,6 +481,22 @@ class UnansweredSavesTest(MountTest):
             eventually(lambda: shell("cat log || true", folder))
             log.write(b"after")
         self.assertEqual((self.b / "log").read_text().lstrip("."), "after")
+
+    @known_bug("a log fails for good if a copy of its descriptor is closed in an outage")
+    def test_so_it_does_after_a_close_that_timed_out(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        (self.b / "log").write_text("." * 100_000)
+        log = os.open(folder / "log", os.O_WRONLY | os.O_APPEND)
+        self.cluster.run("fault", "partition", "w0")
+        try:
+            subprocess.run(["bash", "-c", "echo during"], stdout=log, stderr=subprocess.DEVNULL)
+        finally:
+            self.cluster.run("fault", "heal")
+        eventually(lambda: shell("cat log || true", folder))
+        after = subprocess.run(["bash", "-c", "echo after"], stdout=log, stderr=subprocess.DEVNULL)
+        with contextlib.suppress(OSError):
+            os.close(log)
+        self.assertEqual(after.returncode, 0)
 
     def test_a_line_that_never_arrived_is_not_taken_for_the_same_one_from_another_machine(self):
         self.check_an_unanswered_line(["w0"])
