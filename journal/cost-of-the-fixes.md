@@ -13,7 +13,7 @@ failed in any run. The first pair ran on memory that had not been touched yet.
 | Fourth | 68.1 | 207 | 67.9 | 184 |
 
 The median rose by about 4 ms, and the p99 stayed within the earlier range. The fixes were measured only together, so the causes
-below come from reading.
+below are likely but not confirmed.
 
 - The step `queue` rose from 6.3–7.5 to 9.3–9.8 ms. `wick run` now waits for its result to be committed.
 - The step `start` rose from 0 to 0.9 ms. A job's directory is now checked before it starts.

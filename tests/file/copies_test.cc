@@ -113,9 +113,15 @@ TEST(Copies, SpaceComesBackWhileAnotherGroupIsDown) {
   SimCluster cluster(4, {.servers = 7});
   cluster.run([&] {
     const Client& client = cluster.client();
-    const Saved saved = save(client, 1, 40 * kChunk);
+    Saved saved = save(client, 1, 40 * kChunk);
+    // A file's group and holders are drawn at random, and not every draw leaves three such servers.
+    for (int tries = 0; tries < 50 && bystanders(cluster, saved.file).empty(); ++tries) {
+      ASSERT_OK(object::destroy(client.session.kernel(), saved.file.capability, client.deadline()));
+      saved = save(client, 1, 40 * kChunk);
+    }
     cluster.loop().sleep_for(35s);
     const std::string holder = holders_of(cluster, saved.file).front();
+    ASSERT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster, holder) < 2 * saved.data.size(); }));
     const std::vector<std::string> dead = bystanders(cluster, saved.file);
     ASSERT_EQ(dead.size(), 3);
     for (const std::string& name : dead) cluster.kill(name);
