@@ -1,6 +1,8 @@
 """Machines whose addresses change, as by DHCP, under running programs."""
 
 import fcntl
+import ipaddress
+import struct
 import subprocess
 import sys
 import time
@@ -194,6 +196,11 @@ class NewAddresses(MachinesTest):
         read()
 
     def test_a_node_whose_seeds_are_addresses_hears_of_servers_that_all_moved_at_once(self):
+        # A node first calls the servers some time after its start, and until then it might as well be off.
+        ip, port = self.desk.nodes()["w0"]["address"].split(":")
+        address = struct.pack("<Q", int(ipaddress.ip_address(ip)) << 16 | int(port))
+        files = [self.machines[name].data(name) / "acquaintances" for name in ("s0", "s1", "s2")]
+        eventually(lambda: any(file.exists() and address in file.read_bytes() for file in files))
         self.move_all_servers()
         eventually(lambda: self.desk.run("ls", "/", "--timeout", 1, status=None).returncode == 0, seconds=8)
 

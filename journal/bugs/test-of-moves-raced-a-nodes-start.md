@@ -1,0 +1,18 @@
+# The test of servers that all move raced a node's start
+
+**Found by** CI.
+
+**Symptom.** The workstation never found the servers.
+
+**Cause.** An idle node first calls the servers 0.3 to 0.6 s after its start. The test stopped them as soon as the node
+had joined, so on an idle machine none of them had heard of it. With all three stopped at once, 32 runs of 32 failed,
+and none failed once a server knew the node.
+
+**Fix.** The test waits until a server has recorded the node. Its limit is unchanged. The window itself remains, as a
+case of a node that is off while every server moves, and is a known issue.
+
+**Cost.** None.
+
+**Test.** `tests/system/test_new_addresses.py`.
+
+**Wrong guesses.** That the record had been lost in the 100 ms between saves.
