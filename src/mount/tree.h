@@ -49,7 +49,7 @@ struct Tree {
   IndexFeeder index;
   Inputs inputs;
   Waits waits;
-  TreeWalks walks;
+  TreeWalks walks{processes};
   Locks locks{*this};
   Behind behind{*this};
 };

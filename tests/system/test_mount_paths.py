@@ -47,10 +47,19 @@ class PathsTest(MountTest):
         shell("find assets -name a -delete", self.a / "shot")
         self.assertEqual(shell("find assets -name a; find assets -name z | wc -l", self.b), "8\n")
 
-    @known_bug("rm -r of a link itself, on a mount, empties the directory that it links to")
-    def test_so_does_removing_the_link_itself(self):
+    def test_rm_leaves_the_directory_behind_a_link_that_it_is_given(self):
         before = self.link_assets()
-        shell("rm -rf shot/assets || true", self.a)
+        for command in ("! rm -rf shot/assets", "! rm -rf shot/*", "cd shot; ! rm -r assets/"):
+            shell(command, self.a)
+            self.job(command)
+            self.assertEqual(shell("find assets", self.b), before)
+        shell("rm -r shot/assets/*", self.a)
+        self.assertEqual(os.listdir(self.b / "assets"), [])
+
+    @known_bug("a program other than rm that removes a link as a tree empties the directory behind it")
+    def test_so_do_other_programs(self):
+        before = self.link_assets()
+        shutil.rmtree(self.a / "shot/assets", ignore_errors=True)
         self.assertEqual(shell("find assets", self.b), before)
 
     @known_bug("after another machine moves a directory, `..` inside it stays the old parent")

@@ -90,6 +90,10 @@ Closer Processes::closer(pid_t thread) const {
 
 bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
 
+bool Processes::is_named(pid_t thread, std::string_view program) const {
+  return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));
+}
+
 bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {
   return writes_through(*folder_, thread, descriptor, inode_number);
 }

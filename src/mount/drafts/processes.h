@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string_view>
 
 #include "wick/linux_loop.h"
 
@@ -39,6 +40,7 @@ class Processes {
   pid_t parent_of(pid_t process) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
+  bool is_named(pid_t thread, std::string_view program) const;
   bool for_job() const { return for_job_; }
   bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }
 
