@@ -10,7 +10,7 @@ lacked their end.
 **Fix.** It waits until every thread is blocked in a wait for time or for another process, on two looks between which
 none has run. A thread that computes, uses files or writes to the job's output keeps the job going. They may work for 10
 s, which does not count time spent waiting for the output's reader. A filter that needs longer, or that sleeps before it
-writes, is still killed.
+writes, was still killed, until [filters were told apart](slow-filter-is-cut-with-status-0.md).
 
 **Cost.** A job that leaves a busy process behind ends 10 s later, and one that leaves an idle one a few milliseconds
 later.

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import time
 
-from cluster import known_bug
 from mounts import MountTest
 
 import wick
@@ -59,13 +58,45 @@ class InPlace(MountTest):
         self.assertTrue(done.stdout == expected)
         self.assertTrue((self.b / "log").read_bytes() == expected)
 
-    @known_bug("a filter that sleeps cannot be told from a process that would wait for ever")
     def test_so_does_one_that_sleeps_first(self):
         self.assertEqual(self.job("exec > >(sleep 5; cat); echo whole").stdout, b"whole\n")
 
+    def test_so_do_other_kinds_of_filter(self):
+        late = "python3 -c 'import ctypes, os, sys, time; %s; time.sleep(1); print(text, end=\"\")'"
+        for start in ("exec > >(read line; sleep 1; echo $line)",
+                      "exec > >(cat | (sleep 1; cat))",
+                      "exec > >(exec %s)" % (late % "text = sys.stdin.read(); os.close(0)"),
+                      "exec > >(exec %s)" % (late % "ctypes.CDLL(None).prctl(4, 0); text = sys.stdin.read()"),
+                      "mkfifo /tmp/f; (sleep 1; cat) < /tmp/f & exec > /tmp/f",
+                      "exec > >(sort) 2> >(sort >&2); sleep 1000 & :"):
+            with self.subTest(start):
+                self.assertEqual(self.job(f"{start}; echo whole").stdout, b"whole\n")
+        self.job("exec > >(exec &> /dev/null; sleep 1; cat > log); echo whole")
+        self.assertEqual((self.b / "log").read_text(), "whole\n")
+
+    def test_so_does_one_that_works_for_long(self):
+        done = self.job("exec > >(while ((SECONDS < 13)); do :; done; cat); echo whole")
+        self.assertEqual((done.stdout, done.stderr), (b"whole\n", b""))
+
+    def test_a_filter_that_does_not_finish_fails_the_job(self):
+        (self.a / "out").write_text("old")
+        script = "exec > >(sleep 1000; cat); echo new | tee out"
+        self.assertIn(b"output may be missing", self.job(script, "--output", "out", status=125).stderr)
+        limited = self.job(script, "--output", "out", "--time-limit=2s", status=137)
+        self.assertIn(b"time limit", limited.stderr)
+        self.assertEqual((self.b / "out").read_text(), "old")
+
+    def test_the_end_of_a_background_pipeline_is_not_left_to_finish_half_a_file(self):
+        script = "{ echo half; sleep 1000; } | cat > out & until [ -s out ]; do sleep .05; done"
+        self.assertIn(b"wick restore", self.job(script, status=125).stderr)
+        script = "exec > >(cat > out); { echo half; sleep 1000; } & until [ -s out ]; do sleep .05; done"
+        self.assertIn(b"output may be missing", self.job(script, status=125).stderr)
+        self.assertFalse((self.b / "out").exists())
+
     def test_other_processes_do_not_keep_the_job_going(self):
         for other in ("sleep 1000", "sleep 1000 | cat", "while :; do sleep 1; done",
-                      "mkfifo /tmp/f; cat /tmp/f"):
+                      "mkfifo /tmp/f; cat /tmp/f", "x=$(sleep 1000)", "while :; do echo | sleep 1; done",
+                      ": | sleep 1000 &> /dev/null &"):
             done = self.job(f"({other}) & echo done")
             self.assertEqual(done.stdout, b"done\n")
             self.assertNotIn(b"left behind", done.stderr)

@@ -277,8 +277,9 @@ void Process::await_last_pass() {
 
 Ending Process::run() {
   const uint64_t started = age_in_microseconds();
-  Timer time_limit(loop_, [this] {
-    if (sandbox_->command_has_exited()) return;  // What it has left behind has a limit of its own.
+  Timer time_limit(loop_, [&] {
+    // What it has left behind has a limit of its own, unless it turns out to be a filter.
+    if (sandbox_->command_has_exited()) return time_limit.start(loop_.now() + kLookupPause);
     terminate(Ending::TIME_LIMIT,
               fmt::format("it ran past its time limit of {:g} s", order_.time_limit / 1.0s));
   });

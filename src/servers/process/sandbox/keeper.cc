@@ -11,6 +11,7 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -32,7 +33,6 @@ namespace {
 // Memory is measured this often. A process can touch a few GB of new memory a second, so it can overshoot by
 // tens of MB.
 constexpr int kMeterMilliseconds = 20;
-constexpr int kStragglerMilliseconds = 2;
 
 Result<DescriptorPair> make_pipe(Identity owner) {
   std::array<int, 2> ends{};
@@ -40,6 +40,12 @@ Result<DescriptorPair> make_pipe(Identity owner) {
   // Opening /dev/stdout checks the pipe's owner.
   WICK_TRY(must(fchown(ends[0], owner.uid, owner.gid), "give a pipe to the job"));
   return DescriptorPair{Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+uint64_t inode_of(const Descriptor& file) {
+  struct stat status{};
+  fstat(file.get(), &status);
+  return status.st_ino;
 }
 
 // Enters a new network namespace, and returns a handle on it.
@@ -133,6 +139,7 @@ class Keeper {
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
+    streams_ = {inode_of(input[0]), inode_of(out[0]), inode_of(err[0])};
     outputs_ = {std::move(out[0]), std::move(err[0])};
     plan_ = Descriptor(memfd_create("plan", MFD_CLOEXEC));
     WICK_TRY(must(plan_.get(), "make a file in memory"));
@@ -162,7 +169,8 @@ class Keeper {
     std::array<pollfd, 2> sources{{{socket_, POLLIN}, {child_signals_.get(), POLLIN}}};
     while (!reap()) {
       const int usual = meter_ ? kMeterMilliseconds : -1;
-      poll(sources.data(), sources.size(), stragglers_ ? kStragglerMilliseconds : usual);
+      const int pause = stragglers_ ? static_cast<int>(stragglers_->pause().count()) : usual;
+      poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
       if (sources[0].revents != 0) {
         const std::optional<Received> order = receive_note(socket_);
         if (!order) _exit(0);
@@ -225,6 +233,7 @@ class Keeper {
       kill(-1, SIGCONT);
       return {};
     }
+    if (order.kind == Note::Kind::signal_all) paused_ = order.value == SIGSTOP;
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
@@ -274,10 +283,18 @@ class Keeper {
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return true;
     if (!stragglers_) {
-      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()});
+      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
     }
-    return stragglers_->may_be_killed();
+    return !paused_ && judge_stragglers();
+  }
+
+  bool judge_stragglers() {
+    const bool awaited_filter = stragglers_->awaits_filter();
+    const bool over = stragglers_->may_be_killed();
+    if (stragglers_->awaits_filter() != awaited_filter)
+      std::ignore = send_note(socket_, {Note::Kind::command_exited, awaited_filter ? 0 : 1});
+    return over;
   }
 
   Result<void> sweep_up() {
@@ -293,8 +310,10 @@ class Keeper {
                 .value = *status_,
                 .cpu_us = microseconds(usage.ru_utime) + microseconds(usage.ru_stime),
                 .peak_memory = std::max(meter_ ? meter_->peak() : peak_memory_, largest_process)};
-    exited.cut_off = stragglers_ && stragglers_->ran_out_of_time();
-    find_leftover().copy(exited.text.data(), exited.text.size() - 1);
+    exited.cut_off = stragglers_ && stragglers_->cut_off();
+    exited.cut_filter = stragglers_ && stragglers_->stuck_filter();
+    const std::string text = exited.cut_filter ? *stragglers_->stuck_filter() : find_leftover();
+    text.copy(exited.text.data(), exited.text.size() - 1);
     return send_note(socket_, exited);
   }
 
@@ -307,7 +326,9 @@ class Keeper {
   pid_t command_ = 0;
   std::optional<int> status_;
   bool terminating_ = false;
+  bool paused_ = false;
   DescriptorPair outputs_;
+  JobStreams streams_{};
   std::optional<Stragglers> stragglers_;
   std::optional<MemoryMeter> meter_;
   InputWatch input_watch_;

@@ -296,7 +296,7 @@ class LinuxSandbox final : public Sandbox {
         continue;
       }
       if (note.kind == Note::Kind::command_exited) {
-        command_exited_ = true;
+        command_exited_ = note.value == 0;
         continue;
       }
       if (note.kind == Note::Kind::executing) {
@@ -323,7 +323,14 @@ class LinuxSandbox final : public Sandbox {
     ending.set_cpu_us(exited.cpu_us);
     ending.set_peak_memory(exited.peak_memory);
     const bool succeeded = ending.cause() == Ending::EXITED && ending.status() == 0;
-    if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
+    if (exited.cut_filter && ending.cause() == Ending::EXITED) {
+      if (succeeded) ending.set_cause(Ending::NOT_SAVED);
+      ending.set_reason(
+          fmt::format("it exited with status {}, but left {} behind as a filter that did not finish, "
+                      "so output may be missing; end what else feeds it and wait for it, or give it "
+                      "/dev/null as its input",
+                      ending.status(), quoted_name(exited.text.data())));
+    } else if (succeeded && exited.text[0] != '\0' && mount_.connection && !mount_.was_written()) {
       ending.set_reason(
           fmt::format("it saved nothing, and {} went with its private temporary folder; have it write into "
                       "the name space",

@@ -37,15 +37,18 @@ struct Note {
     other_directory,  // The plan's `origin` is no longer at its path.
     executing,        // Sent before the `exec`, so without it the command has certainly not run.
     over_memory,
-    command_exited,  // Only if it has left other processes behind.
+    // Only if it has left other processes behind, and again whenever `value` changes: whether a filter is
+    // being waited for.
+    command_exited,
     exited,  // Every process has gone. `value`: the command's wait status. `text`: from `find_leftover`.
   };
 
   Kind kind = Kind::failed;
   int32_t value = 0;
   uint32_t gid = 0;
-  uint32_t edition = 0;  // With `ready`, the edition of the root.
-  bool cut_off = false;  // With `exited`, whether those were killed while they were still working.
+  uint32_t edition = 0;     // With `ready`, the edition of the root.
+  bool cut_off = false;     // With `exited`, whether those were killed while they were still working.
+  bool cut_filter = false;  // With `exited`, whether a filter was given up. `text` is then its name.
   uint64_t cpu_us = 0;
   uint64_t peak_memory = 0;
   std::array<char, 256> text{};

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 #include <sstream>
 #include <utility>
 
@@ -19,6 +20,11 @@ namespace fs = std::filesystem;
 
 // Once the reader of the job's output has held them up for this long, their time stops running.
 constexpr std::chrono::seconds kCountedStall(1);
+constexpr std::chrono::seconds kPatienceWithIdleFilter(30);
+constexpr std::chrono::milliseconds kShortestPause(2);
+constexpr std::chrono::milliseconds kLongestPause(50);
+// More than this between two looks means that the job was paused.
+constexpr std::chrono::seconds kLongestStep(1);
 
 // The calls in which a thread waits for a time, or for another process.
 constexpr std::array kWaits = {
@@ -56,25 +62,63 @@ bool has_unread(int pipe) {
 
 }  // namespace
 
+std::set<pid_t> Stragglers::look() {
+  std::set<pid_t> working;
+  uint64_t switches = 0;
+  any_numbered_in("/proc", [&](const fs::path& process) {
+    const auto works = [&](const fs::path& thread) {
+      const std::string status = read_file(AT_FDCWD, thread / "status");
+      switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
+      return !is_resting(thread, status);
+    };
+    if (process.filename() != "1" && any_numbered_in(process / "task", works))
+      working.insert(std::atoi(process.filename().c_str()));
+    return false;
+  });
+  // One thread may have woken another during the look, so it takes two between which none has run.
+  still_ = working.empty() && switches_at_rest_ == switches;
+  switches_at_rest_ = working.empty() ? std::optional(switches) : std::nullopt;
+  return working;
+}
+
 bool Stragglers::may_be_killed() {
   // This comes first, since taking bytes from the pipe wakes its writer, which the look then shows.
   const bool held_up = std::ranges::any_of(outputs_, has_unread);
-  uint64_t switches = 0;
-  const bool working = any_numbered_in("/proc", [&](const fs::path& process) {
-    return process.filename() != "1" && any_numbered_in(process / "task", [&](const fs::path& thread) {
-             const std::string status = read_file(AT_FDCWD, thread / "status");
-             switches += number_after(status, "\nPid:") + number_after(status, "\nvoluntary_ctxt_switches:");
-             return !is_resting(thread, status);
-           });
-  });
-  // One thread may have woken another during the look, so it takes two between which none has run.
-  const bool still = !working && switches_at_rest_ == switches;
-  switches_at_rest_ = working ? std::nullopt : std::optional(switches);
-  if (still && !held_up) return true;
+  const std::set<pid_t> working = look();
   const Clock::time_point before = std::exchange(last_look_, Clock::now());
-  if (!still) last_stirred_ = last_look_;
-  if (last_look_ < last_stirred_ + kCountedStall) worked_ += last_look_ - before;
-  return ran_out_of_time();
+  const Clock::duration step = std::min<Clock::duration>(last_look_ - before, kLongestStep);
+  if (!still_) last_stirred_ = last_look_;
+  const bool at_rest = still_ && !held_up;
+  if (!at_rest && last_look_ < last_stirred_ + kCountedStall) worked_ += step;
+  const bool others_are_due = at_rest || worked_ > kPatience;
+  if (!others_are_due && !awaits_filter_) return false;
+
+  const Filters filters = find_filters(streams_);
+  const auto works = [&](pid_t pid) { return working.contains(pid); };
+  awaits_filter_ = !filters.members.empty();
+  if (others_are_due && (!awaits_filter_ || filters.awaits_others))
+    cut_off_ |= std::ranges::any_of(filters.others, works);
+  if (!awaits_filter_) return others_are_due;
+  if (others_are_due && filters.awaits_others) {
+    // The others may have had more to give it, so the file that it would finish might be only a part.
+    if (filters.has_draft) {
+      stuck_filter_ = filters.name;
+      return true;
+    }
+    // They are stopped first, so that none takes another's death for the end of its work.
+    for (const int signal : {SIGSTOP, SIGKILL}) {
+      for (const pid_t pid : filters.others) kill(pid, signal);
+    }
+  }
+  if (std::exchange(unread_, filters.unread) != filters.unread) idled_ = {};
+  if (!held_up && std::ranges::none_of(filters.members, works)) idled_ += step;
+  if (idled_ > kPatienceWithIdleFilter) stuck_filter_ = filters.name;
+  return stuck_filter_.has_value();
+}
+
+std::chrono::milliseconds Stragglers::pause() const {
+  return std::clamp(duration_cast<std::chrono::milliseconds>(last_look_ - began_) / 8, kShortestPause,
+                    kLongestPause);
 }
 
 }  // namespace wick::process
