@@ -12,8 +12,7 @@ instance.
 knows its job, and a program with its own login has it from `WICK_SERVICE_JOB`. The gateway also marks the ending, so
 that the job ends as killed.
 
-**Cost.** Two more fields in a port's record. A replaced job cannot be revived by `wick retry`, and must be submitted
-again.
+**Cost.** Two more fields in a port's record.
 
 **Test.** The three tests of replaced services in tests/system/test_gateway.py.
 

@@ -111,8 +111,23 @@ class Gateway(ClusterTest):
         (self.cluster.scratch / "own").touch(0o600)
         (self.cluster.scratch / "own").write_bytes(self.w.read("/software/own/key"))
         capability = self.serve("own", lambda *_: b"new")
-        eventually(lambda: old.tasks()[0].attempts > 2)
+        self.assertIn("a newer instance", old.wait(60).reason)
+        self.assertEqual(old.tasks()[0].attempts, 2)
         self.assertEqual(self.w.call(capability, 1), b"new")
+
+    def test_a_replaced_service_that_is_retried_by_hand_is_the_newest_instance(self):
+        self.w.mkdir("/software/retried")
+        program = SERVE.replace('"key"', '"retried/key"')
+        old = self.w.submit([PYTHON, "-Bc", program], "/software", service=True)
+        self.addCleanup(old.kill)
+        capability = wick.Capability(eventually(old.logs).split()[0].decode())
+        self.assertEqual(self.w.call(capability, 1), b"old")
+        new = self.w.submit([PYTHON, "-Bc", program.replace("old", "new")], "/software", service=True)
+        self.addCleanup(new.kill)
+        self.assertIn("a newer instance", old.wait(60).reason)
+        old.retry()
+        self.assertIn("a newer instance", new.wait(60).reason)
+        self.assertEqual(self.w.call(capability, 1), b"old")
 
     def test_a_call_behind_many_others_keeps_to_its_timeout(self):
         released, ran = threading.Event(), []

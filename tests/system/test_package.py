@@ -32,18 +32,21 @@ class Packages(unittest.TestCase):
         cls.env = {"HOME": str(cls.home), "WICK_DIR": str(cluster.dir),
                    "PATH": f"{cls.home}/usr/bin:/usr/bin"}
 
-        # Debian lets every user open /dev/fuse, but a container may not, so the cluster gets one that does.
-        up = ["wick", "up", "--processors", "1"]
-        if os.geteuid() == 0:
-            cls.as_root("unshare", "--mount", "sh", "-ec", f"""
-                mkdir dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229
-                mount --bind dev/fuse /dev/fuse
-                setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups {" ".join(up)}""")
-        else:
-            cls.as_user(*up)
+        cls.start_nodes("wick", "up", "--processors", "1")
         (cls.home / "program.c").write_text('int main() { __builtin_printf("rendered"); }\n')
         cls.as_user("wick", "put", "program.c", "/program.c")
         cls.as_user("wick", "run", "--", "gcc", "program.c", "-o", "program")
+
+    @classmethod
+    def start_nodes(cls, *command: Word) -> None:
+        # Debian lets every user open /dev/fuse, but a container may not, so the cluster gets one that does.
+        if os.geteuid() == 0:
+            cls.as_root("unshare", "--mount", "sh", "-ec", f"""
+                mkdir -p dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229
+                mount --bind dev/fuse /dev/fuse
+                setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups "$@" """, "sh", *command)
+        else:
+            cls.as_user(*command)
 
     @classmethod
     def as_root(cls, *command: Word, user: int | None = None, **env: str) -> str:
@@ -65,6 +68,17 @@ class Packages(unittest.TestCase):
 
     def test_a_plain_users_job_cannot_reach_the_nodes_program(self) -> None:
         self.assertEqual(self.as_user("sh", "-c", "wick run -- /proc/self/exe --version; echo $?"), "126\n")
+
+    def test_a_plain_users_node_runs_jobs_from_a_path_with_a_newline(self) -> None:
+        self.as_user("cp", "-r", "usr", "two\nlines")
+        self.as_user("wick", "fault", "kill", "p0")
+        self.start_nodes(self.home / "two\nlines/bin/wick", "node", "start", "p0")
+        self.assertEqual(self.as_user("wick", "run", "--timeout", "60s", "--", "echo", "ran"), "ran\n")
+
+    def test_a_plain_users_job_waits_for_an_undumpable_filter(self) -> None:
+        program = "import ctypes, time; ctypes.CDLL(None).prctl(4, 0); time.sleep(1); print(input())"
+        script = f"exec > >(exec python3 -c '{program}'); echo whole"
+        self.assertEqual(self.as_user("wick", "run", "--", "bash", "-c", script), "whole\n")
 
     def test_the_dashboard_starts(self) -> None:
         script = "timeout --preserve-status 5 wick web --port 0"

@@ -4,9 +4,11 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <cstdlib>
 #include <ranges>
 
 #include "client/connect/text.h"
+#include "wick/threads.h"
 #include "wick/user_service.h"
 
 namespace wick {
@@ -99,6 +101,20 @@ Result<Bytes> GatewayStream::read_outcome() {
   if (!payload) return fail(Code::outcome_unknown, payload.error().message);
   if (header->words.front() == "ok") return Bytes(std::move(*payload));
   return fail(code_named(header->words.back()), std::move(*payload));
+}
+
+void tell_gateway_of_replacement(Loop& loop) {
+  constexpr Duration kPatience = 5s;
+  auto* linux_loop = dynamic_cast<LinuxLoop*>(&loop);
+  const char* path = std::getenv(kGatewayVariable);
+  if (linux_loop == nullptr || path == nullptr) return;
+  // If this fails, the program is started again, and tells it then.
+  Threads teller(loop);
+  teller.spawn([&] {
+    Result<GatewayStream> stream = GatewayStream::connect(*linux_loop, path);
+    if (stream && stream->write("replaced")) std::ignore = stream->read_outcome();
+  });
+  teller.join(loop.now() + kPatience);
 }
 
 }  // namespace wick

@@ -5,6 +5,7 @@
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "client/service/calls_for_jobs.h"
+#include "client/service/gateway_stream.h"
 #include "client/service/port_tenure.h"
 #include "client/service/running_attempts.h"
 #include "platform/encoding.h"
@@ -134,7 +135,10 @@ class LeasedService final : public UserService {
     Server server(session_.kernel(), key_,
                   [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
     server.add(service);
-    WICK_TRY(tenure_.take());
+    if (Result<void> taken = tenure_.take(); !taken) {
+      if (taken.error().code == Code::version_conflict) tell_gateway_of_replacement(session_.loop());
+      return taken;
+    }
     {
       Threads keeper(session_.loop());
       keeper.spawn([this] { finish(fail(tenure_.keep())); });

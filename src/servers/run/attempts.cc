@@ -28,6 +28,12 @@ using Ending = proto::Ending;
 
 using Stage = Placement::Stage;
 
+// A port is never given back to an instance from which it was taken. A start by hand is a newer instance.
+uint64_t instance_of(const Job& job) {
+  constexpr int kBitsOfJobId = 40;
+  return job.id() | uint64_t{job.record.revivals()} << kBitsOfJobId;
+}
+
 void apply_frames(proto::Descriptor& process, const Job& job, uint32_t task) {
   const Chunk chunk = job.chunks()[task];
   const Spellings spellings = job.record.all_spellings() ? Spellings::all : Spellings::of_release_0_1;
@@ -221,7 +227,7 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   process.set_memory(attempt.need.memory);
   if (job.record.has_time_limit_ms()) process.set_time_limit_ms(job.record.time_limit_ms());
   if (job.record.service()) process.set_run_pass(job.record.run_pass());
-  process.set_service_job(job.record.service() ? job.id() : 0);
+  process.set_service_job(job.record.service() ? instance_of(job) : 0);
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());

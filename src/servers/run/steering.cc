@@ -85,6 +85,9 @@ Result<uint32_t> Steering::begin(const std::shared_ptr<Job>& job, const Order& o
   jobs_.amend(*job, parents, [&] {
     *job->record.mutable_order() = order;
     if (order.action() != Order::SKIP) job->record.set_why(order.why());
+    const bool runs_again = order.action() == Order::RETRY || order.action() == Order::REDO;
+    if (job->record.service() && runs_again && changed > 0)
+      job->record.set_revivals(job->record.revivals() + 1);
     if (order.has_cores()) job->record.set_cores(order.cores());
     if (order.has_memory()) job->record.set_memory(order.memory());
     if (order.has_time_limit_ms()) job->record.set_time_limit_ms(order.time_limit_ms());

@@ -52,7 +52,7 @@ class LinuxGateway final : public Gateway {
   void conclude(proto::Ending& ending) override {
     concluded_ = true;
     ending.set_calls_in_doubt(calls_in_doubt_ > 0);
-    ending.set_replaced(!taken_over_.empty());
+    ending.set_replaced(told_of_replacement_ || !taken_over_.empty());
   }
 
  private:
@@ -96,8 +96,12 @@ class LinuxGateway final : public Gateway {
         const auto served = services_.find(words[1]);
         if (served == services_.end()) return fail(Code::not_found, "that port is not being served");
         return served->second->add_handler(stream);
+      } else if (words[0] == "replaced" && words.size() == 1) {
+        told_of_replacement_ = true;
+        WICK_TRY(stream.write("ok"));
       } else {
-        return fail(Code::invalid, "the gateway knows `call`, `capability`, `serve` and `handle`");
+        return fail(Code::invalid,
+                    "the gateway knows `call`, `capability`, `serve`, `handle` and `replaced`");
       }
     }
   }
@@ -181,6 +185,7 @@ class LinuxGateway final : public Gateway {
   std::map<std::string, RelayedService*> services_;  // By key.
   std::set<std::string> taken_over_;                 // The keys whose ports a newer instance has.
   size_t calls_in_doubt_ = 0;                        // In progress, or ended with no known outcome.
+  bool told_of_replacement_ = false;
   bool concluded_ = false;
   Semaphore connections_{loop_, kMaxConnections};
   Semaphore calls_{loop_, kMaxCalls};

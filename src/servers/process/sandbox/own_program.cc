@@ -26,9 +26,12 @@ struct Mapping {
 
 std::vector<Mapping> mappings_of(const std::string& path) {
   std::istringstream lines(read_file(AT_FDCWD, "/proc/self/maps"));
+  // Linux escapes a newline there, and nothing else.
+  std::string ending = " ";
+  for (const char each : path) ending += each == '\n' ? "\\012" : std::string(1, each);
   std::vector<Mapping> mappings;
   for (std::string line; std::getline(lines, line);) {
-    if (!line.ends_with(" " + path)) continue;
+    if (!line.ends_with(ending)) continue;
     Mapping& mapping = mappings.emplace_back();
     uint64_t end = 0;
     char dash = 0;
