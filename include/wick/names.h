@@ -41,9 +41,11 @@ struct Rewrite {
   bool yields = false;      // It loses the race to another's pending version that depends on the present one.
   // As a pending version, it is named before another's change that would add to the present one or move it.
   bool goes_first = false;
-  // Unless they are 0, the entry remembers these for a while, so that a saver who hears no answer can ask.
-  uint64_t appender = 0;
-  uint64_t append_number = 0;
+  // Unless `saver` is 0, the directory remembers these for days, so that a saver who hears no answer can ask.
+  // It refuses a save whose number is not above that saver's last.
+  uint64_t saver = 0;
+  uint64_t save_number = 0;
+  uint64_t saved_through = 0;
 };
 
 struct NameOptions {

@@ -8,12 +8,15 @@ line was neither in the log nor in its history.
 **Cause.** The save was recognised only while it was the present version. And the whole draft was uploaded before a
 merge, from a version that had been reclaimed.
 
-**Fix.** A merge needs only the new lines. A log's entry remembers the last save of each of its latest 64 appenders, and the
-mount asks it. At first only the log's bytes at that place were compared, which took the very same bytes from another machine
-for this one's, and so lost a line. That comparison is left for when the entry has forgotten: after 64 other mounts or jobs have
-appended before this one is back, or after a later draft on the same mount has.
+**Fix.** A merge needs only the new lines. Each save of appends has a saver and a number. The directory keeps a record of each
+saver's last save, and refuses a second with that number. A draft whose save was not answered keeps its saver to itself, and asks.
 
-**Cost.** Up to 1.4 KB in the entry of a log. If the log has been replaced meanwhile, the draft fails and goes into the history.
+**Cost.** One more record is written with each save of a log, and stays for three days. A mount that is cut off for 36 hours
+puts the unanswered lines into the history.
 
-**Test.** `tests/system/test_mount_saves.py` for the doubled and the identical lines. The long cut takes three minutes, and was checked by
-hand.
+**Test.** `tests/system/test_mount_saves.py` for the doubled, identical and rotated lines, and `test_mount_logs.py` for random ones.
+The long cut takes three minutes, and was checked by hand.
+
+**Wrong guesses.** At first the log's bytes at that place were compared, which took the very same bytes from another machine for
+this one's. Then the log's entry remembered its last 64 appenders. That forgot after a crowd of jobs, after a later draft on the
+same mount, and when the log was rotated.

@@ -8,13 +8,16 @@ process unlocked a file or called `fsync`. And a log whose bursts ended with a p
 **Cause.** Such a descriptor can be mapped, so it writes through Linux's pages. Linux splits a write at the end of its
 first page, and a save came between the halves.
 
-**Fix.** An append that ends exactly there keeps the inode's turn, and hands it to the next write. So every save waits, in
-the order in which it came. The turn is given up once the writer sleeps or makes another call, and after 0.9 s at most. A
-writer that gets no processor time for that long within one `write` can still be torn, and so can an append of 1 MiB or more.
+Appends of 1 MiB or more, and a `writev` of over 256 pieces, are split through any descriptor.
 
-**Cost.** If a line happens to end with a page and its writer then computes, other changes to the log wait up to 0.9 s.
+**Fix.** An append that may have been cut keeps the inode's turn, and hands it to the next write of the same call. So every save
+waits, in the order in which it came. The turn is given up once the writer sleeps or makes another call, or its count of finished
+writes in `/proc` rises. Asynchronous writes are not counted, so a call may keep the turn for a minute at most. Where Linux hides
+the count, the limit between two parts is 0.9 s, and a `writev` is not recognised.
 
-**Test.** `tests/system/test_mount_saves.py`.
+**Cost.** An append of 256 bytes or more reads one file in `/proc`, and a save just after it may wait 2 ms.
+
+**Test.** `tests/system/test_mount_saves.py`, which stalls a call between its parts, and `test_mount_logs.py`.
 
 **Wrong guesses.** At first only a log's own saves waited, by polling. The other ways to save were forgotten, and polling missed
 the short gaps within a burst.

@@ -12,10 +12,14 @@ whose follower has read this machine's lines at offsets where the log has anothe
 it is reading the older version, the newer gets another `st_ino` on that mount, and `tail` changes over. Locked files are left
 out, since SQLite and lock files compare those numbers.
 
-`tail` opens the name again only once its descriptor has been still for 5 s, so it misses other machines' lines for as long as
-a writer that shares its inode keeps writing. Giving appenders an inode of their own would stop plain `tail -f` on the writer's
-machine, and copying the others' lines into the draft would risk adding them twice. That has an expected failure.
+`tail` opens the name again only once its descriptor has been still for 5 s, so it missed other machines' lines for as long as
+a writer that shares its inode kept writing. Now each merge copies those lines to the end of the draft, below the offset from which
+lines are saved. Giving appenders an inode of their own would have stopped plain `tail -f` on the writer's machine.
 
-**Cost.** Such an open compares hashes, and the last chunk. A followed file's inode number can change.
+That cannot serve a writer that opened the log with `a+`. Linux puts its line into the page at the size that it last knew, where the
+follower would read it in place of the other machine's. That has an expected failure.
+
+**Cost.** Such an open compares hashes, and the last chunk, as does each merge of a log that is being followed. A followed file's
+inode number can change.
 
 **Test.** `tests/system/test_mount_reading.py`.

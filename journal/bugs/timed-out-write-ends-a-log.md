@@ -8,8 +8,10 @@
 
 **Fix.** On a workstation, an append that meets an outage and has added nothing only returns the error.
 
-**Still open.** A shell also closes a copy of the descriptor after each command. That close times out in turn, and spoils the log.
-Every write still gets its error. It has an expected failure.
+A shell also closes a copy of the descriptor after each command, and that close timed out in turn. So a `close` or `fsync` that meets
+an outage now only returns the error too, and the lines go with the next save. A log that was written under a lock still fails.
+
+At first only `>>` was spared, and not a log that is its writer's standard error.
 
 **Cost.** None.
 

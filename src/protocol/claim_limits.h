@@ -1,8 +1,10 @@
-// The sizes that a job and the servers agree on for committing behind it.
+// The limits that mounts and the servers agree on.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+
+#include "wick/time.h"
 
 namespace wick {
 
@@ -12,5 +14,7 @@ inline constexpr size_t kMaxJobBatch = 2048;
 inline constexpr uint64_t kMostClaimedEntries = 1024;
 // Numbers for new directories that come with one claim.
 inline constexpr uint32_t kMostSpares = 1024;
+// For this long, a mount can ask whether its save of a log took effect.
+inline constexpr Duration kSavesRemembered = 36h;
 
 }  // namespace wick

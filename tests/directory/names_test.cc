@@ -55,31 +55,34 @@ TEST(Names, AChangeCanNeedTheSameFileAtAnyVersion) {
   });
 }
 
-TEST(Names, ALogRemembersItsLatestAppendersAndSaysFromWhen) {
+TEST(Names, ADirectoryRemembersEachSaversLastSaveAndTakesItOnlyOnce) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");
-    const auto append = [&](uint64_t appender, uint64_t number) {
-      const Rewrite rewrite = {.new_serial = 7, .appender = appender, .append_number = number};
-      return must(names.write(names.at("/top/log"), "line", {.rewrite = rewrite})).version;
+    const auto append = [&](uint64_t saver, uint64_t number) {
+      const Rewrite rewrite = {
+          .new_serial = 7, .saver = saver, .save_number = number, .saved_through = 10 * number};
+      return names.write(names.at("/top/log"), "line", {.rewrite = rewrite});
     };
-    const auto ask = [&](uint64_t appender) {
+    const auto ask = [&](uint64_t saver) {
       proto::LookupRequest request;
-      request.add_names("log");
-      request.set_appender(appender);
+      request.set_saver(saver);
       proto::LookupReply reply;
       cluster.on("w0", [&](Client& client) {
         reply = must(proto::DirectoryStub(client.session.kernel()).lookup(top, request, {client.deadline()}));
       });
-      return std::pair(reply.last_append(), reply.remembers_from());
+      return std::pair(reply.last_save().number(), reply.last_save().through());
     };
-    append(1, 5);
-    const uint64_t version = append(1, 6);
+    EXPECT_OK(append(1, 5));
+    EXPECT_OK(append(1, 6));
     EXPECT_OK(names.write(names.at("/top/log"), "edited", {.serial = 7}));
-    EXPECT_THAT(ask(1), testing::Pair(6, 0));
+    EXPECT_THAT(ask(1), testing::Pair(6, 60));
     EXPECT_THAT(ask(2), testing::Pair(0, 0));
-    for (uint64_t other = 2; other <= 65; ++other) append(other, 9);
-    EXPECT_THAT(ask(1), testing::Pair(0, testing::Gt(version)));
-    EXPECT_EQ(ask(2).first, 9);
+    for (uint64_t other = 2; other <= 100; ++other) EXPECT_OK(append(other, 9));
+    EXPECT_OK(names.rename(names.at("/top/log"), names.at("/rotated")));
+    EXPECT_THAT(ask(1), testing::Pair(6, 60));
+    EXPECT_THAT(ask(2), testing::Pair(9, 90));
+    EXPECT_CODE(append(1, 6), Code::version_conflict);
+    EXPECT_CODE(append(1, 5), Code::version_conflict);
   });
 }
 

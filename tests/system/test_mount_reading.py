@@ -104,13 +104,32 @@ class ReadingTest(MountTest):
                 (self.a / name).read_text() if locks else shell(f"cat {name}", self.a)
                 self.assertEqual((self.a / name).stat().st_ino, os.fstat(held.fileno()).st_ino)
 
-    @known_bug("a descriptor that a log's writer on its own mount shares never shows other machines' lines")
     def test_a_follower_beside_a_writer_of_a_shared_log_reads_on_through_its_old_descriptor(self):
         (self.a / "log").touch()
         with open(self.a / "log", "rb", buffering=0) as follower:
             shell('exec 3>> log; echo a >> "$1/log"; echo b >&3; echo c >> "$1/log"', self.a, self.b)
             open(self.a / "log").close()
             self.assertCountEqual(follower.read().split(), [b"a", b"b", b"c"])
+
+    def check_a_follower_beside_a_busy_writer(self, mode):
+        (self.b / "log").write_text("first\n")
+        log = self.a / "log"
+        with open(log, "rb", buffering=0) as follower, open(log, mode, buffering=0) as own:
+            self.assertEqual(follower.read(), b"first\n")
+            for turn in range(3):
+                shell(f"echo other-{turn} >> log", self.b)
+                own.write(f"own-{turn}\n".encode())
+                os.fsync(own.fileno())
+                self.assertEqual(follower.read().decode(), f"own-{turn}\nother-{turn}\n")
+        lines = [f"{who}-{turn}" for turn in range(3) for who in ("other", "own")]
+        self.assertEqual((self.b / "log").read_text().split(), ["first", *lines])
+
+    def test_it_gets_the_others_lines_with_each_save_of_that_writer(self):
+        self.check_a_follower_beside_a_busy_writer("ab")
+
+    @known_bug("a reader beside a writer that also reads a shared log does not get other machines' lines")
+    def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
+        self.check_a_follower_beside_a_busy_writer("a+b")
 
     def test_seekdir_goes_on_after_the_same_name_whatever_has_been_removed(self):
         self.make_symlinks(1500, "x")

@@ -5,12 +5,16 @@ import errno
 import fcntl
 import mmap
 import os
+import random
+import select
+import signal
 import stat
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
@@ -180,6 +184,117 @@ class SavesTest(MountTest):
                         os.close(file)
                 self.assertEqual([(top / name).read_text() for top in (self.a, self.b)], [text] * 2, change)
                 self.assertEqual((self.b / "f").exists(), not change.startswith("mv"))
+
+    @contextlib.contextmanager
+    def closed_while_a_child_keeps_it(self, flags, folder=None, text="new"):
+        """Writes to `f`. Its writer has ended before the block, and its release comes after it."""
+        program = f"""if True:
+            import os, subprocess
+            file = os.open("f", {flags})
+            print(subprocess.Popen(["cat"], pass_fds=[file]).pid)
+            os.write(file, b"{text}")
+            os.close(file)"""
+        with subprocess.Popen([sys.executable, "-c", program], cwd=folder or self.a, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as writer:
+            self.assertEqual(writer.wait(), 0)
+            child = os.pidfd_open(int(writer.stdout.readline()))
+            self.addCleanup(os.close, child)
+            yield
+        ended = select.poll()
+        ended.register(child)
+        ended.poll()
+
+    def check_changes_after_a_close(self, flags, before):
+        def contents(folder):
+            return {path.name: path.read_text() for path in folder.iterdir()}
+
+        changes = {"printf + >> f": {"f": "new+"}, "printf later > f": {"f": "later"},
+                   "printf other > g; mv g f": {"f": "other"}}
+        if before:
+            changes |= {"mv f moved": {"moved": "new"}, "rm f": {}, "ln f twin": {"f": "new", "twin": "new"}}
+        for change, expected in changes.items():
+            for lists_first in (False, True):
+                shell(f"rm -f *; {before}", self.a)
+                with self.subTest(change=change), self.closed_while_a_child_keeps_it(flags):
+                    shell(change, self.b)
+                    if lists_first:
+                        self.assertCountEqual(os.listdir(self.a), expected)
+                    self.assertEqual((self.a / "f").exists(), "f" in expected)
+                    self.assertEqual([contents(self.a), contents(self.b)], [expected] * 2)
+                self.assertEqual([contents(self.a), contents(self.b)], [expected] * 2, change)
+
+    def test_a_rewrite_that_a_child_keeps_open_undoes_no_later_change(self):
+        self.check_changes_after_a_close(WAYS["truncate"], "printf old > f")
+
+    def test_nor_does_a_new_file(self):
+        for way in (os.O_TRUNC, os.O_EXCL):
+            self.check_changes_after_a_close(os.O_WRONLY | os.O_CREAT | way, "")
+
+    def test_nor_does_an_edit_hide_one_from_its_own_mount(self):
+        self.check_changes_after_a_close(WAYS["edit"], "printf old > f")
+
+    def test_random_changes_keep_their_order_whenever_children_let_go(self):
+        for seed in range(20):
+            chance, expected, kept = random.Random(seed), "old", []
+            shell("rm -f f; printf old > f", self.a)
+            with contextlib.ExitStack() as children, ThreadPoolExecutor(4) as pool:
+                for step in range(8):
+                    folder, text = chance.choice([self.a, self.b]), f"{step}."
+                    way = chance.choice(["child", "child", "append", "append", "rewrite", "rename"])
+                    if way == "child":
+                        kept.append(children.enter_context(contextlib.ExitStack()))
+                        written = self.closed_while_a_child_keeps_it(WAYS["truncate"], folder, text)
+                        kept[-1].enter_context(written)
+                    else:
+                        ending = {"append": ">> f", "rewrite": "> f", "rename": "> g; mv g f"}[way]
+                        shell(f"printf {text} {ending}", folder)
+                    expected = expected + text if way == "append" else text
+                    if kept and chance.random() < 0.3:
+                        pool.submit(kept.pop(chance.randrange(len(kept))).close)
+            self.assertEqual([(top / "f").read_text() for top in (self.a, self.b)], [expected] * 2, seed)
+
+    def test_a_rewrite_that_its_writer_keeps_open_is_not_published_by_a_rename_elsewhere(self):
+        (self.a / "f").write_text("old")
+        with open(self.a / "f", "wb", buffering=0) as file:
+            file.write(b"half")
+            os.close(os.dup(file.fileno()))
+            os.rename(self.b / "f", self.b / "backup")
+            file.write(b" and half")
+        self.assertEqual(shell("cat backup; echo; cat f", self.b), "old\nhalf and half")
+
+    def test_an_append_stays_whole_however_long_it_stalls_between_its_parts(self):
+        program = """if True:
+            import mmap, os, sys
+            pieces, size, flags = map(int, sys.argv[2:])
+            source = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+            log = os.open("log", flags | os.O_APPEND)
+            print(flush=True)
+            input()
+            os.writev(log, [b"a" * size] * pieces + [memoryview(source)[-10:], b"\\n"])"""
+        with open(self.a / "source", "wb") as source:
+            source.seek(40_000_000)
+            source.write(b"a" * 10)
+        calls = [(1, 1 << 21, os.O_WRONLY), (300, 1, os.O_WRONLY), (1, 1 << 21, os.O_RDWR)]
+        for pieces, size, flags in calls:
+            (self.a / "log").write_text("")
+            # The call's last bytes come from a mount that is paused.
+            mount, folder = self.new_mount("w1")
+            command = [sys.executable, "-c", program, *map(str, (folder / "source", pieces, size, flags))]
+            with subprocess.Popen(command, cwd=self.a, stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE) as writer:
+                writer.stdout.readline()
+                mount.process.send_signal(signal.SIGSTOP)
+                try:
+                    writer.stdin.write(b"\n")
+                    writer.stdin.flush()
+                    place = Path(f"/proc/{writer.pid}/wchan")
+                    eventually(lambda place=place: "wait_bit" in place.read_text())
+                    time.sleep(3)  # A save is due each second.
+                    append(self.b / "log", "b\n")
+                finally:
+                    mount.process.send_signal(signal.SIGCONT)
+            with self.subTest(pieces=pieces, flags=flags):
+                self.assertCountEqual(map(len, (self.b / "log").read_text().split()), [1, pieces * size + 10])
 
     def test_appends_through_descriptors_that_also_read_stay_whole(self):
         done = threading.Event()
@@ -429,31 +544,19 @@ class FaultsTest(MountTest):
                     chmod.exception()
                 self.assertEqual(mode_of(self.b / name), 0o644)
 
-    def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
-        _, folder = self.new_mount("w0", "--timeout", "3s")
-        with open(folder / "log", "ab", buffering=0) as log:
-            log.write(b"a1 ")
-            os.fsync(log.fileno())
-            log.write(b"a2 ")
-            self.cluster.run("fault", "partition", "s0,s1,s2,w1", "--one-way")
-            try:
-                time.sleep(5)  # The log's next save is sent within 1 s, and is given up 3 s later.
-                append(self.b / "log", "b1 ")
-            finally:
-                self.cluster.run("fault", "heal")
-            eventually(lambda: shell("cat log || true", folder))
-            log.write(b"a3 ")
-        self.assertEqual(sorted((self.b / "log").read_text().split()), ["a1", "a2", "a3", "b1"])
-
 
 class UnansweredSavesTest(MountTest):
     shape = {"workstations": 2, "processors": 1}
 
-    def check_an_unanswered_line(self, cut, meanwhile=lambda: None):
+    @contextlib.contextmanager
+    def unanswered_line(self, arrives, start="start "):
+        """Saves "done " unanswered while the block runs."""
         mount, folder = self.new_mount("w0", "--timeout", "3s")
+        cut = ["s0,s1,s2,w1", "--one-way"] if arrives else ["w0"]
         with open(folder / "log", "ab", buffering=0) as log:
-            log.write(b"start ")
-            os.fsync(log.fileno())
+            if start:
+                log.write(start.encode())
+                os.fsync(log.fileno())
             log.write(b"done ")
             # The save is due as the mount wakes, so it is sent before the servers are known to be silent.
             # One shell does it all, since a child of this process could not close the log meanwhile.
@@ -461,12 +564,30 @@ class UnansweredSavesTest(MountTest):
             self.assertEqual(self.cluster.start("fault", "partition", *cut, wrapper=paused).wait(), 0)
             try:
                 time.sleep(4)
-                append(self.b / "log", "done ")
-                meanwhile()
+                if arrives:
+                    eventually(lambda: shell("cat log || true", self.b) == f"{start}done ", what="the line")
+                yield
             finally:
                 self.cluster.run("fault", "heal")
-            eventually(lambda: shell("cat log || true", folder))
-        self.assertEqual((self.b / "log").read_text().replace("other ", ""), "start done done ")
+            eventually(lambda: shell("ls >/dev/null && echo ok || true", folder))
+            log.write(b"end")
+
+    def check_an_unanswered_line(self, arrives, meanwhile=lambda: None):
+        with self.unanswered_line(arrives):
+            append(self.b / "log", "done ")
+            meanwhile()
+        self.assertEqual((self.b / "log").read_text().replace("other ", ""), "start done done end")
+
+    def test_a_logs_lines_are_added_once_although_their_save_was_not_answered(self):
+        with self.unanswered_line(arrives=True):
+            append(self.b / "log", "other ")
+        self.assertEqual((self.b / "log").read_text(), "start done other end")
+
+    def test_so_they_are_if_the_log_has_been_rotated_meanwhile(self):
+        for start in ("start ", ""):
+            with self.unanswered_line(arrives=True, start=start):
+                os.rename(self.b / "log", self.b / "log.1")
+            self.assertEqual(shell("cat log.1; echo; cat log; rm log", self.b), f"{start}done \nend")
 
     def test_a_log_goes_on_after_a_write_that_timed_out(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")
@@ -482,7 +603,32 @@ class UnansweredSavesTest(MountTest):
             log.write(b"after")
         self.assertEqual((self.b / "log").read_text().lstrip("."), "after")
 
-    @known_bug("a log fails for good if a copy of its descriptor is closed in an outage")
+    def test_so_does_one_that_is_its_writers_standard_error(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        (self.b / "log").write_text("." * 100_000)
+        program = """if True:
+            import os, sys
+            os.dup2(os.open("log", os.O_WRONLY), 2)
+            os.lseek(2, 0, os.SEEK_END)
+            print(flush=True)
+            for line in sys.stdin:
+                try:
+                    print(os.write(2, line.encode()), flush=True)
+                except OSError:
+                    print("failed", flush=True)"""
+        with subprocess.Popen([sys.executable, "-c", program], cwd=folder, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, bufsize=0) as writer:
+            writer.stdout.readline()
+            self.cluster.run("fault", "partition", "w0")
+            try:
+                writer.stdin.write(b"during\n")
+                self.assertEqual(writer.stdout.readline(), b"failed\n")
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("ls || true", folder))
+            self.assertEqual(writer.communicate(b"after\n")[0], b"6\n")
+        self.assertEqual((self.b / "log").read_text().lstrip("."), "after\n")
+
     def test_so_it_does_after_a_close_that_timed_out(self):
         _, folder = self.new_mount("w0", "--timeout", "3s")
         (self.b / "log").write_text("." * 100_000)
@@ -494,20 +640,33 @@ class UnansweredSavesTest(MountTest):
             self.cluster.run("fault", "heal")
         eventually(lambda: shell("cat log || true", folder))
         after = subprocess.run(["bash", "-c", "echo after"], stdout=log, stderr=subprocess.DEVNULL)
-        with contextlib.suppress(OSError):
-            os.close(log)
+        os.close(log)
         self.assertEqual(after.returncode, 0)
+        self.assertEqual((self.b / "log").read_text().lstrip("."), "after\n")
+
+    def test_so_it_does_after_an_fsync_that_timed_out(self):
+        _, folder = self.new_mount("w0", "--timeout", "3s")
+        with open(folder / "log", "ab", buffering=0) as log:
+            self.cluster.run("fault", "partition", "w0")
+            try:
+                log.write(b"during ")
+                with failing_with(self, errno.EIO):
+                    os.fsync(log.fileno())
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("cat log || true", folder))
+            log.write(b"after")
+        self.assertEqual((self.b / "log").read_text(), "during after")
 
     def test_a_line_that_never_arrived_is_not_taken_for_the_same_one_from_another_machine(self):
-        self.check_an_unanswered_line(["w0"])
+        self.check_an_unanswered_line(arrives=False)
 
     def test_one_that_did_arrive_is_not_added_again(self):
-        self.check_an_unanswered_line(["s0,s1,s2,w1", "--one-way"])
+        self.check_an_unanswered_line(arrives=True)
 
-    @known_bug("once a log has forgotten its appenders, another's line can be taken for an unanswered one")
     def test_a_line_that_never_arrived_is_added_after_many_others_have_appended(self):
         def crowd():
             for _ in range(64):
                 self.job("exec 3>> log; printf 'other ' >&3; sync log", node="w1")
 
-        self.check_an_unanswered_line(["w0"], crowd)
+        self.check_an_unanswered_line(arrives=False, meanwhile=crowd)

@@ -43,13 +43,19 @@ Result<Entry> PendingVersion::send(const NameChange& change, proto::NameEdit edi
   return entry;
 }
 
+proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& request) {
+  safe_until_ = {};
+  if (on_recall_) on_recall_();
+  proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
+  reply.set_closed(request.for_change() && is_closed_ && is_closed_());
+  may_go_first_ = may_go_first_ || reply.closed();
+  return reply;
+}
+
 Result<File> PendingVersion::save(const Upload& upload, const NameOptions& options) {
   if (!claim_) {
-    claim_ = std::make_unique<Claim>(client_, Claim::Handlers{[this](const proto::RecallRequest&) {
-                                       safe_until_ = {};
-                                       if (on_recall_) on_recall_();
-                                       return Claim::answer(proto::RecallReply::KEPT);
-                                     }});
+    claim_ =
+        std::make_unique<Claim>(client_, Claim::Handlers{std::bind_front(&PendingVersion::recalled, this)});
     claim_->asked_of(group_of(directory_.object));
     safe_until_ = client_.session.loop().now() + usable_part(kClaimSilence);
   }
@@ -62,6 +68,7 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   edit.mutable_claim()->set_lapses(lapses_);
   saved_.reset();
   saved_with_ = options;
+  may_go_first_ = options.rewrite && options.rewrite->goes_first;
   saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk));
   return saved_->file();
 }
@@ -73,8 +80,10 @@ Result<std::optional<Entry>> PendingVersion::named_by_servers() {
   return current && is_ours(*current) ? std::optional(*std::move(current)) : std::nullopt;
 }
 
-Result<bool> PendingVersion::has_gone_first() {
-  if (!claim_ || !saved_ || !saved_with_.rewrite || !saved_with_.rewrite->goes_first) return false;
+Result<bool> PendingVersion::has_gone_first() { return may_go_first_ ? is_settled() : false; }
+
+Result<bool> PendingVersion::is_settled() {
+  if (!claim_ || !saved_ || client_.session.loop().now() < safe_until_) return false;
   proto::ClaimIds request;
   request.add_ids(claim_->id());
   const proto::Confirmation reply = WICK_TRY(

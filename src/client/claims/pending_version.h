@@ -27,6 +27,10 @@ class PendingVersion {
   // holder as they do an empty one, since its writer may not have finished.
   void leave_to_holder() { lapses_ = true; }
 
+  // `is_closed` runs after `on_recall` if the asker is about to change the name, and may block. If it says
+  // so, the servers name the version before that change.
+  void go_first_if(std::function<bool()> is_closed) { is_closed_ = std::move(is_closed); }
+
   // Checks the options' conditions now, and takes the place of what was saved before.
   Result<File> save(const Upload& upload, const NameOptions& options);
   // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
@@ -38,10 +42,14 @@ class PendingVersion {
   Result<void> withdraw();
   // The name's entry, if the servers have made it from what was last saved. Asks only if they have had time.
   Result<std::optional<Entry>> named_by_servers();
-  // For one that `goes_first`: whether the servers have dealt with it, so that `publish` only tells its fate.
+  // Whether the servers have dealt with it, so that `publish` only tells its fate. Asks only if they have had
+  // time.
+  Result<bool> is_settled();
+  // The same, but false unless it was allowed to go before another machine's change.
   Result<bool> has_gone_first();
 
  private:
+  proto::RecallReply recalled(const proto::RecallRequest& request);
   Result<Entry> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk);
   proto::NameEdit naming(const NameOptions& options) const;
   void end_named(const NameOptions& options);
@@ -52,6 +60,8 @@ class PendingVersion {
   Capability directory_;
   std::string name_;
   std::function<void()> on_recall_;
+  std::function<bool()> is_closed_;
+  bool may_go_first_ = false;
   bool lapses_ = false;
   std::optional<Entry> saved_;
   NameOptions saved_with_;

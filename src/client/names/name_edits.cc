@@ -54,8 +54,9 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     rewrite.set_keeps_mode(options.rewrite->keeps_mode);
     rewrite.set_yields(options.rewrite->yields);
     rewrite.set_goes_first(options.rewrite->goes_first);
-    rewrite.set_appender(options.rewrite->appender);
-    rewrite.set_append_number(options.rewrite->append_number);
+    rewrite.set_saver(options.rewrite->saver);
+    rewrite.set_save_number(options.rewrite->save_number);
+    rewrite.set_saved_through(options.rewrite->saved_through);
   }
   std::visit(ActionWriter{edit, bulk}, change.action);
 }

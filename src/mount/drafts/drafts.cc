@@ -16,7 +16,20 @@ std::vector<InodeRef> values_of(const std::map<uint64_t, InodeRef>& inodes) {
   return {values.begin(), values.end()};
 }
 
+bool is_inside(const Inode& inode, const Inode& directory) {
+  return inode.parent && inode.parent->entry.capability.same_object(directory.entry.capability);
+}
+
 Error writer_killed() { return {Code::io, "its writer was killed"}; }
+
+// Whether only processes that inherited it keep a pending version from being named. Blocks.
+bool is_closed_by_writers(const InodeRef& inode) {
+  const std::shared_ptr<Writing> writing = inode ? inode->writing : nullptr;
+  const auto is_sound = [&] {
+    return writing->is(DraftState::pending) && !writing->lost_lock && !writing->lost_while_pending;
+  };
+  return writing && is_sound() && !writing->writers.any_keeps_it() && is_sound();
+}
 
 }  // namespace
 
@@ -73,12 +86,34 @@ Result<void> Drafts::wait_until_named(const Inode& inode) {
   return fail(Code::timeout, "the servers have not named the file yet");
 }
 
+Result<void> Drafts::notice_naming(Inode& inode) {
+  const auto is_pending = [&] {
+    return inode.writing && inode.writing->is(DraftState::pending) && !inode.writing->closing;
+  };
+  if (!is_pending()) return {};
+  const auto turn = take_turn(loop_, inode);
+  if (!is_pending() || !WICK_TRY(inode.writing->pending_version->is_settled())) return {};
+  // A draft that has lost to another machine's is spoiled by this, and no longer answers for the name either.
+  if (const Result<void> named = finish(inode, true); !named && !inode.writing->spoiled()) return named;
+  return {};
+}
+
+Result<void> Drafts::notice_namings_in(const Inode& directory) {
+  std::vector<InodeRef> inodes;
+  std::ranges::copy_if(open_ | std::views::values, std::back_inserter(inodes),
+                       [&](const InodeRef& inode) { return is_inside(*inode, directory); });
+  for (const InodeRef& inode : inodes) {
+    WICK_TRY(notice_naming(*inode));
+    WICK_TRY(wait_until_named(*inode));
+  }
+  return {};
+}
+
 bool Drafts::may_change(const Inode& directory) const {
   constexpr size_t kMostSearched = 64;
-  const auto is_inside = [&](const InodeRef& inode) {
-    return inode->parent && inode->parent->entry.capability.same_object(directory.entry.capability);
-  };
-  return open_.size() > kMostSearched || std::ranges::any_of(open_ | std::views::values, is_inside);
+  return open_.size() > kMostSearched ||
+         std::ranges::any_of(open_ | std::views::values,
+                             [&](const InodeRef& inode) { return is_inside(*inode, directory); });
 }
 
 Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
@@ -112,6 +147,7 @@ Result<Draft*> Drafts::begin_change(Inode& inode) {
   }
   writing.upload.reset();
   writing.close_covered = false;
+  writing.failed_close.reset();
   if (!writing.spoiled()) writing.become(DraftState::changed);
   return writing.draft.get();
 }
@@ -128,18 +164,17 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
-  Semaphore::Held turn = splits_.take_back(inode);
-  splits_.heard_from(request.thread());
+  SplitAppends::Call call = splits_.begin_write(inode, request.thread(), write);
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
   write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
                                   : writing->writers.written_by(request.thread());
   const bool appends = write.kind == WriteKind::appended;
   // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
-  if (!turn && appends && inode.parent && !inode.unpublished()) {
+  if (!call.turn && appends && inode.parent && !inode.unpublished()) {
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
       std::ignore = publish_so_far(other);
   }
-  if (!turn) turn = take_turn(loop_, inode);
+  if (!call.turn) call.turn = take_turn(loop_, inode);
   Draft* draft = WICK_TRY(begin_change(inode));
   if (!appends) writing->changed_in_place(write.handle);
   // Linux may not have heard that a lock has brought a longer version.
@@ -153,18 +188,18 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
           inode, fail(Code::version_conflict, "another machine changed it while it was mapped here")));
   }
   if (offset < inode.entry.size) writing->interim_version = 0;
+  const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
   Result<void> written = draft->write(offset, write.data);
-  // An append that added nothing leaves a sound log, which its program may write for days. A job fails
+  // A write that added nothing leaves a sound log, which its program may write for days. A job fails
   // instead.
-  if (!written && appends && !for_job_ && is_outage(written.error()) && draft->size() == offset)
+  if (!written && adds_to_log && !for_job_ && is_outage(written.error()) && draft->size() == offset)
     return fail(std::move(written).error());
   // A program repeats a write that was interrupted, and only an append would then be there twice.
   const bool undone = written && appends && !request.see_through();
   if (undone) written = draft->truncate(offset);
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
-  if (appends && write.may_be_split && SplitAppends::may_go_on(write.offset, write.data.size()))
-    splits_.keep_turn(inode, request.thread(), std::move(turn));
+  if (call.may_go_on) splits_.keep_turn(inode, std::move(call));
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
   return offset;
@@ -228,7 +263,7 @@ Result<void> Drafts::sync_in_turn(Inode& inode) {
   if (inode.writing && inode.writing->is(DraftState::queued)) behind_->queue().flush();
   if (!inode.writing) return {};
   if (inode.writing->handles > 0 && !inode.writing->closing) judge(inode, !stopped_);
-  Result<void> published = finish(inode);
+  Result<void> published = finish(inode, is_lasting_log(*inode.writing));
   if (!published) inode.writing->was_refused(published.error());
   return published;
 }
@@ -296,6 +331,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
     return close == Close::by_writer && behind_ == nullptr ? fail(writer_killed()) : Result<void>();
   }
   Result<void> saved = save_closed(inode);
+  if (!saved) writing->failed_close = saved.error();
   if (!saved && processes_.closer(thread).has_descriptors) writing->was_refused(saved.error());
   return saved;
 }
@@ -304,15 +340,18 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
 Result<void> Drafts::save_closed(Inode& inode) {
   Writing& writing = *inode.writing;
   writing.heed_lost_lock();
-  if (writing.writers.is_log() || !writing.draft || writing.lost_lock) return finish(inode);
+  if (writing.writers.is_log() || !writing.draft || writing.lost_lock)
+    return finish(inode, is_lasting_log(writing));
   // Only a close can tell the writer that the name has changed, or a lock been lost, since an earlier one.
   if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending)) {
     if (writing.pending_version->has_gone_first().value_or(false)) return finish(inode);
     writing.become(DraftState::changed);
   }
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
+  const std::weak_ptr<Inode> file = inode.weak_from_this();
   Result<void> saved = publisher_.save_as_pending(
-      inode, [this, file = inode.weak_from_this()] { recalled(file); }, behind_ != nullptr);
+      inode, [this, file] { recalled(file); }, [file] { return is_closed_by_writers(file.lock()); },
+      behind_ != nullptr);
   writing.close_covered = saved.has_value();
   // The save may have taken long. The version is named with the time that the file has then.
   if (saved && writing.is(DraftState::pending)) publisher_.stamp(inode, publisher_.wall_time());
@@ -362,7 +401,7 @@ Result<void> Drafts::release(Inode& inode) {
       writers.any_has_ended())
     writing->undecided = true;
   const bool in_time = !stopped_;
-  std::ignore = splits_.take_back(inode);
+  splits_.give_up_turn(inode);
   auto turn = take_turn(loop_, inode);
   judge(inode, in_time);
   if (behind_ != nullptr && !ticket.is_first() && may_publish(inode)) {
@@ -372,6 +411,9 @@ Result<void> Drafts::release(Inode& inode) {
     ticket.wait_until_first();
     turn = take_turn(loop_, inode);
   }
+  // Its last close has waited out the timeout already, and others must not wait as long again.
+  if (writing->failed_close && writing->is(DraftState::changed) && may_publish(inode))
+    failures_.spoil(inode, DraftState::failed, *writing->failed_close);
   // Until now, its last close has stood as a success.
   const bool acknowledged = may_publish(inode);
   // After an outage has failed the attempt, later drafts are not tried, since each would wait out its own
@@ -406,6 +448,11 @@ void Drafts::end_queued(Inode& inode, Result<void> outcome) {
   }
 }
 
+// A program may write a log for days, through other copies of the descriptor too. A job fails instead.
+bool Drafts::is_lasting_log(const Writing& writing) const {
+  return !for_job_ && writing.writers.is_log() && writing.may_be_named_late && !writing.closing;
+}
+
 bool Drafts::is_declared(const Inode& inode) const {
   return inode.parent && outputs_.covers({inode.parent, inode.entry.name});
 }
@@ -425,7 +472,8 @@ void Drafts::judge(Inode& inode, bool in_time) {
   }
 }
 
-Result<void> Drafts::finish(Inode& inode) {
+// If it `outlasts_outage`, a draft stays as it is when the servers cannot be reached.
+Result<void> Drafts::finish(Inode& inode, bool outlasts_outage) {
   if (inode.writing->spoiled()) return fail(*inode.writing->failure);
   inode.writing->heed_lost_lock();
   if (inode.writing->lost_lock && inode.unpublished())
@@ -433,8 +481,8 @@ Result<void> Drafts::finish(Inode& inode) {
   if (!may_publish(inode) || inode.writing->is(DraftState::held) || inode.writing->is(DraftState::queued))
     return {};
   Result<void> published = publisher_.publish(inode);
-  return published ? published
-                   : fail(failures_.spoil(inode, DraftState::failed, std::move(published).error()));
+  if (published || (outlasts_outage && is_outage(published.error()))) return published;
+  return fail(failures_.spoil(inode, DraftState::failed, std::move(published).error()));
 }
 
 void Drafts::hold(Inode& inode) {

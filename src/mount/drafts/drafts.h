@@ -23,17 +23,6 @@ namespace wick::mount {
 class Behind;
 class Request;
 
-// Where written bytes come from.
-enum class WriteKind : uint8_t { placed, appended, mapped };
-
-struct Write {
-  uint64_t handle = 0;
-  uint64_t offset = 0;
-  std::string_view data;
-  WriteKind kind = WriteKind::placed;
-  bool may_be_split = false;  // It has come through Linux's pages.
-};
-
 class Drafts {
  public:
   Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
@@ -56,6 +45,10 @@ class Drafts {
   // Blocks while a closed file's pending version is being named. Another machine's may come after it, so the
   // draft no longer answers for the name.
   Result<void> wait_until_named(const Inode& inode);
+  // Nor does it once the servers have named that version themselves, which these two find out. They block,
+  // and take the inodes' turns.
+  Result<void> notice_naming(Inode& inode);
+  Result<void> notice_namings_in(const Inode& directory);
 
   // Whether a draft that is open may change the directory, or its time, without Linux asking.
   bool may_change(const Inode& directory) const;
@@ -74,6 +67,8 @@ class Drafts {
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
 
+  // Call it after the answer to each write.
+  void answered_write(const Inode& inode) { splits_.answered(inode); }
   // Call it for each request other than a read or a write.
   void heard_from(pid_t thread) { splits_.heard_from(thread); }
   // The logs at the name that are open, and have lines that the servers lack.
@@ -125,13 +120,14 @@ class Drafts {
  private:
   Result<Draft*> begin_change(Inode& inode);
   Result<void> end_change(Inode& inode, Result<void> outcome);
+  bool is_lasting_log(const Writing& writing) const;
   bool is_declared(const Inode& inode) const;
   void recall_others(const Inode& inode);
   void recalled(const std::weak_ptr<Inode>& file);
   void judge(Inode& inode, bool in_time);
   Result<void> save_closed(Inode& inode);
   void cover_close_again(Inode& inode);
-  Result<void> finish(Inode& inode);
+  Result<void> finish(Inode& inode, bool outlasts_outage = false);
 
   Client client_;
   Loop& loop_;

@@ -33,13 +33,22 @@ Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
   const std::shared_ptr<Writing> writing = inode->writing;
   if (!writing) return {};
   drafts_.wait_for_releases();
-  const auto turn = take_turn(loop_, *inode);
+  auto turn = take_turn(loop_, *inode);
+  Result<void> reached;
+  // That close may have been the last, and its release must not wait out the outage behind this save.
+  if (writing->failed_close && inode->parent) {
+    turn = {};
+    reached = publisher_.wait_for_servers(*inode);
+    drafts_.collect_closes();
+    turn = take_turn(loop_, *inode);
+  }
   writing->save_due = false;
   // It may have been closed meanwhile, and then be a batch's to save.
   if (writing->closing || inode->writing != writing || !writing->is(DraftState::changed) ||
       !drafts_.may_publish(*inode) || writing->lost_lock) {
     return {};
   }
+  WICK_TRY(reached);
   Result<void> published = publisher_.publish(*inode);
   if (published) return {};
   if (may_pass(published.error())) return published;

@@ -61,6 +61,14 @@ bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, uint64
   return field(info, "ino") == inode_number && (field(info, "flags", 8) & O_ACCMODE) != O_RDONLY;
 }
 
+std::optional<uint64_t> count_write_calls(const ProcFolder& proc, pid_t thread) {
+  constexpr std::string_view kLabel = "\nsyscw: ";
+  const std::string counts = proc.read(thread, fmt::format("task/{}/io", thread));
+  const size_t at = counts.find(kLabel);
+  if (at == std::string::npos) return std::nullopt;
+  return std::strtoull(&counts[at + kLabel.size()], nullptr, 10);
+}
+
 }  // namespace
 
 Processes::Processes(LinuxLoop& loop, int proc_descriptor, bool for_job)
@@ -106,6 +114,17 @@ bool Processes::has_as_standard_error(pid_t process, uint64_t inode_number) cons
   return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
 }
 
+bool Processes::any_writes_to(std::set<pid_t> processes, uint64_t inode_number) const {
+  const auto found = std::make_shared<bool>();
+  const auto look = [=, processes = std::move(processes), proc = folder_] {
+    for (const pid_t process : processes) {
+      for (const int descriptor : proc->numbers(fmt::format("{}/fdinfo", process)))
+        *found = *found || writes_through(*proc, process, descriptor, inode_number);
+    }
+  };
+  return !run_detached(loop_, loop_.now() + kPatienceWithProc, look) || *found;
+}
+
 // This runs on a separate thread, because one of the process's threads may hold the lock on its mappings
 // while it waits for the mount.
 bool Processes::has_mapped(pid_t process, uint64_t inode_number) const {
@@ -113,6 +132,16 @@ bool Processes::has_mapped(pid_t process, uint64_t inode_number) const {
   const auto look = [=, proc = folder_] {
     *found = proc->read(process, "maps").contains(fmt::format(" {} ", inode_number));
   };
+  return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
+}
+
+std::optional<uint64_t> Processes::write_calls(pid_t thread) const {
+  return count_write_calls(*folder_, thread);
+}
+
+bool Processes::has_written_since(pid_t thread, uint64_t calls) const {
+  const auto found = std::make_shared<bool>();
+  const auto look = [=, proc = folder_] { *found = count_write_calls(*proc, thread) != calls; };
   return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
 }
 
@@ -129,6 +158,10 @@ bool Processes::at_rest(pid_t thread) const {
   const std::string status = folder_->read(thread, "status");
   if (status.empty()) return errno == ENOENT || errno == ESRCH;
   return !status.contains("\nState:\tR") && !status.contains("\nState:\tD");
+}
+
+bool Processes::waits_for_fuse(pid_t thread) const {
+  return folder_->read(thread, "wchan").contains("request_wait");
 }
 
 }  // namespace wick::mount

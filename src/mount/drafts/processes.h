@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "wick/linux_loop.h"
@@ -49,14 +50,24 @@ class Processes {
   bool writes_to(pid_t thread, int descriptor, uint64_t inode_number) const;
   // The same for any process. Blocks.
   bool has_as_standard_error(pid_t process, uint64_t inode_number) const;
+  // The same for all the descriptors of these processes. It is true if they cannot be looked at in time.
+  bool any_writes_to(std::set<pid_t> processes, uint64_t inode_number) const;
   // Blocks.
   bool has_mapped(pid_t process, uint64_t inode_number) const;
+
+  // How many calls that write the thread has finished, unless Linux hides that. It must be waiting for the
+  // mount.
+  std::optional<uint64_t> write_calls(pid_t thread) const;
+  // Whether that count has changed, or can no longer be read, for any thread. Blocks.
+  bool has_written_since(pid_t thread, uint64_t calls) const;
 
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.
   bool told_to_end(pid_t thread) const;
   // Asleep, stopped or gone, so not in the middle of acting on an answer.
   bool at_rest(pid_t thread) const;
+  // Whether it waits for the answer of any FUSE mount.
+  bool waits_for_fuse(pid_t thread) const;
 
   LinuxLoop& loop() const { return loop_; }
   // Shared with searches that run on threads of their own.

@@ -2,6 +2,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/leases/permits.h"
+#include "mount/drafts/others_lines.h"
 #include "protocol/retry.h"
 
 namespace wick::mount {
@@ -126,13 +127,18 @@ Result<void> Publisher::resolve_doubt(Inode& inode) {
   return {};
 }
 
-Result<void> Publisher::resolve_unheard(Inode& inode, const std::optional<Entry>& current) {
+Result<void> Publisher::resolve_unheard(Inode& inode) {
   Writing& writing = *inode.writing;
   if (!writing.only_appended()) writing.unheard.reset();
-  if (!writing.unheard || writing.unheard->may_arrive(current)) return {};
-  writing.appended_from =
-      WICK_TRY(writing.unheard->added_through(client_, inode.target(), current, *writing.draft));
-  if (writing.appended_from != writing.unheard->from) writing.reservation = nullptr;
+  if (!writing.unheard) return {};
+  const std::optional<uint64_t> through = WICK_TRY(writing.unheard->added_through(client_));
+  if (!through) return {};
+  // The name may have been moved since, and look as it did before that save.
+  writing.origin = Origin::merged;
+  inode.superseded = true;
+  writing.same_lines.reset();
+  writing.appended_from = *through;
+  writing.reservation = nullptr;
   writing.unheard.reset();
   return {};
 }
@@ -161,12 +167,15 @@ Result<void> Publisher::withdraw_pending(Inode& inode) {
   return {};
 }
 
-Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_recall, bool isolated) {
+Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_recall,
+                                        std::function<bool()> is_closed, bool isolated) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is(DraftState::changed) && writing.draft && inode.parent);
   const auto operation = while_lock_holds(client_, inode);
-  if (!writing.pending_version)
+  if (!writing.pending_version) {
     writing.pending_version = committer_.pending_version(inode.target(), std::move(on_recall));
+    writing.pending_version->go_first_if(std::move(is_closed));
+  }
   if (isolated) writing.pending_version->leave_to_holder();
   WICK_TRY(notice_naming(inode));
   for (Race race(client_);;) {
@@ -192,6 +201,12 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
     inode.entry.version = version_of(current);
     WICK_TRY(race.pause(inode.entry.version));
   }
+}
+
+Result<void> Publisher::wait_for_servers(const Inode& inode) {
+  const Result<std::optional<Entry>> current = committer_.current(inode.target());
+  if (!current && is_outage(current.error())) return fail(current.error());
+  return {};
 }
 
 void Publisher::upload_ahead(Inode& inode) {
@@ -342,7 +357,10 @@ Result<Entry> Publisher::name(Inode& inode, NameOptions options) {
       return committer_.publish(*writing.pending_version, inode.target(), options);
     };
     stamp_if_open();
-    return retry({loop, kRetryPause}, publish, is_worth_waiting);
+    Entry named = WICK_TRY(retry({loop, kRetryPause}, publish, is_worth_waiting));
+    // One that has left the name again has no version. It must not pass for a file that was never saved.
+    if (named.version == 0) named.version = std::max<uint64_t>(inode.entry.version, 1);
+    return named;
   }
   NameChange::Action action = WICK_TRY(action_for(inode));
   stamp_if_open();
@@ -362,8 +380,8 @@ Result<void> Publisher::save(Inode& inode) {
     // The pending version is withdrawn first. Others who ask about it wait for this call, and the lookup
     // below may have to wait for them.
     writing.withdraw_pending();
+    WICK_TRY(resolve_unheard(inode));
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-    WICK_TRY(resolve_unheard(inode, current));
     const bool may_merge =
         writing.draft && (!current || (current->links <= 1 && current->kind == EntryKind::file));
     Result<void> saved;
@@ -385,23 +403,31 @@ Result<void> Publisher::save(Inode& inode) {
   }
 }
 
-void Publisher::number_append(Rewrite& rewrite) {
-  if (appender_ == 0) appender_ = Inodes::new_serial(client_.session.loop());
-  rewrite.appender = appender_;
-  rewrite.append_number = ++appends_;
+// Runs `send`, for a save with these options, so that its appends are added only once.
+Result<Entry> Publisher::append_once(Inode& inode, NameOptions& options,
+                                     const std::function<Result<Entry>()>& send) {
+  Writing& writing = *inode.writing;
+  if (!options.rewrite || !writing.only_appended() || !writing.draft) return send();
+  UnheardAppends save = writing.unheard ? *writing.unheard : savers_.take();
+  options.rewrite->saver = save.saver;
+  options.rewrite->save_number = save.number;
+  options.rewrite->saved_through = inode.entry.size;
+  const Capability directory = inode.parent->entry.capability;
+  Result<Entry> saved = send();
+  if (!saved && saved.error().code == Code::outcome_unknown) {
+    if (std::ranges::count(save.directories, directory) == 0) save.directories.push_back(directory);
+    writing.unheard = std::move(save);
+  } else if (!writing.unheard) {
+    savers_.give_back(save.saver);
+  }
+  return saved;
 }
 
 Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
   Writing& writing = *inode.writing;
   NameOptions options = options_for(client_.session.loop(), inode, race.yields());
   options.interim = writing.writers.is_log();
-  if (options.rewrite && writing.only_appended()) number_append(*options.rewrite);
-  Result<Entry> saved = name(inode, options);
-  if (!saved && saved.error().code == Code::outcome_unknown) {
-    std::optional<File> base;
-    if (inode.entry.version != 0) base = {inode.entry.capability, writing.appended_from, inode.entry.content};
-    writing.note_unheard(std::move(base), options, inode.entry.serial, inode.entry.size);
-  }
+  Result<Entry> saved = append_once(inode, options, [&] { return name(inode, options); });
   if (saved) writing.interim_version = options.interim ? saved->version : 0;
   take_entry(inode, WICK_TRY(std::move(saved)));
   return {};
@@ -409,10 +435,13 @@ Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
 
 Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race) {
   Writing& writing = *inode.writing;
-  writing.origin = Origin::merged;
+  const bool was_merged = std::exchange(writing.origin, Origin::merged) == Origin::merged;
+  if (!was_merged)
+    writing.same_lines = {.file = {inode.entry.capability, writing.appended_from, inode.entry.content}};
   inode.superseded = true;
   if (current) inode.entry.serial = current->serial;
-  if (current && writing.appended_from == inode.entry.size && !inode.mode_set && !writing.reservation)
+  if ((current || was_merged) && writing.appended_from == inode.entry.size && !inode.mode_set &&
+      !writing.reservation)
     return {};
 
   const std::optional<File> base = current ? std::optional(current->file()) : std::nullopt;
@@ -429,12 +458,13 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
                                             .new_serial = serial,
                                             .keeps_mode = !inode.mode_set,
                                             .yields = race.yields() && !writing.reservation}};
-  number_append(*options.rewrite);
-  const Result<Entry> saved = committer_.change(inode.target(), upload, options);
-  if (!saved && saved.error().code == Code::outcome_unknown)
-    writing.note_unheard(base, options, serial, inode.entry.size);
-  merged->saved_as(WICK_TRY(saved).file());
-  inode.entry.serial = saved->serial;
+  const Entry saved = WICK_TRY(
+      append_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
+  merged->saved_as(saved.file());
+  inode.entry.serial = saved.serial;
+  writing.appended_from = inode.entry.size;
+  if (!show_others_lines(client_, kernel_cache_, inode, base.value_or(File()), saved.file()))
+    writing.same_lines.reset();
   ++client_.session.loop().counter("mount_appends_merged_total");
   return {};
 }
@@ -481,9 +511,13 @@ void Publisher::mark_saved(Inode& inode) {
   // Lookups must not give the old number, which may now be another file's.
   if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;
   writing.unheard.reset();
+  writing.failed_close.reset();
   writing.lost_while_pending.reset();
   writing.hides_entry = false;
-  if (writing.origin != Origin::merged) writing.origin = Origin::appended;
+  if (writing.origin != Origin::merged) {
+    writing.origin = Origin::appended;
+    writing.same_lines.reset();
+  }
   writing.reservation = nullptr;
   writing.pending_version = nullptr;
   writing.appended_from = inode.entry.size;

@@ -24,9 +24,13 @@ class Publisher {
   // As `publish`, but `exists` if another machine has made the name meanwhile.
   Result<void> publish_as_new(Inode& inode);
   // Makes it the name's pending version, which `publish` names without sending it again.
-  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, bool isolated);
+  // The two functions are as in `PendingVersion`.
+  Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, std::function<bool()> is_closed,
+                               bool isolated);
   // Takes the pending version back. If the servers have named it already, the draft now edits that version.
   Result<void> withdraw_pending(Inode& inode);
+  // Fails only in an outage. The caller need not have the turn.
+  Result<void> wait_for_servers(const Inode& inode);
   // Does now the part of `publish` that nobody else can see.
   void upload_ahead(Inode& inode);
   void keep_upload(Inode& inode, Upload upload);
@@ -54,12 +58,12 @@ class Publisher {
   Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);
   Result<std::unique_ptr<Draft>> with_appends(const Inode& inode, const std::optional<File>& base);
   Result<void> resolve_doubt(Inode& inode);
-  Result<void> resolve_unheard(Inode& inode, const std::optional<Entry>& current);
+  Result<void> resolve_unheard(Inode& inode);
   Result<void> notice_naming(Inode& inode);
   Result<NameChange::Action> action_for(Inode& inode);
   Result<Entry> name(Inode& inode, NameOptions options);
   Result<void> save(Inode& inode);
-  void number_append(Rewrite& rewrite);
+  Result<Entry> append_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
   Result<void> save_whole(Inode& inode, const Race& race);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);
@@ -73,8 +77,7 @@ class Publisher {
   KernelCache& kernel_cache_;
   bool for_job_;
   bool has_locked_ = false;
-  uint64_t appender_ = 0;
-  uint64_t appends_ = 0;
+  Savers savers_{client_.session.loop()};
 };
 
 }  // namespace wick::mount

@@ -1,34 +1,40 @@
 // Saves of a log whose outcome is unknown. Their lines must be neither lost nor added twice.
 //
-// Each was to add the draft's bytes from one offset on to the same version, so at most one can take effect.
-// The log's entry remembers which. If it has forgotten, the log's bytes at that place tell, unless another
-// machine has added the very same ones.
+// Each was to add the draft's bytes from one offset on, and all have the same saver and number. So the
+// servers let at most one take effect, and remember how far that one went.
 #pragma once
 
-#include <map>
 #include <optional>
+#include <vector>
 
-#include "wick/entry.h"
+#include "wick/names.h"
 #include "wick/session.h"
 
 namespace wick::mount {
 
 struct UnheardAppends {
-  // Whether the name is still as they need it, so that one of them may yet take effect.
-  bool may_arrive(const std::optional<Entry>& current) const;
-  // Otherwise this gives the offset up to which the draft has been added. Blocks.
-  Result<uint64_t> added_through(const Client& client, const Target& log, const std::optional<Entry>& current,
-                                 Draft& draft) const;
+  // The offset up to which the draft has been added, or nothing if none has taken effect yet. Blocks.
+  Result<std::optional<uint64_t>> added_through(const Client& client) const;
 
-  std::optional<File> base;
-  uint64_t version = 0;  // That of `base`.
-  uint64_t serial = 0;
-  uint64_t appender = 0;
-  uint64_t from = 0;
-  std::map<uint64_t, uint64_t> ends = {};  // By the number of each save.
+  uint64_t saver = 0;
+  uint64_t number = 0;
+  Instant since = {};
+  std::vector<Capability> directories = {};  // The log may have been moved between the saves.
+};
+
+// Gives saves their identities. A directory remembers only each saver's last save, so a saver is used again
+// only once that save's outcome is known.
+class Savers {
+ public:
+  explicit Savers(Loop& loop) : loop_(loop) {}
+
+  UnheardAppends take();
+  void give_back(uint64_t saver) { idle_.push_back(saver); }
 
  private:
-  Result<std::optional<uint64_t>> ask_entry(const Client& client, const Target& log) const;
+  Loop& loop_;
+  std::vector<uint64_t> idle_;
+  uint64_t saves_ = 0;
 };
 
 }  // namespace wick::mount

@@ -132,6 +132,11 @@ bool Writers::any_has_ended() const {
   return threads_.empty() || std::ranges::any_of(threads_ | std::views::values, ended);
 }
 
+bool Writers::any_keeps_it() const {
+  const std::vector<pid_t> all = processes();
+  return outlived_by_mapping() || processes_.any_writes_to({all.begin(), all.end()}, number_);
+}
+
 Writers::Thread& Writers::note(pid_t thread) {
   std::map<pid_t, Thread>& threads = is_log_ ? loggers_ : threads_;
   if (const auto known = threads.find(thread); known != threads.end()) return known->second;

@@ -45,6 +45,9 @@ class Writers {
   // It was still mapped after the last close, so no close will tell how its writer ends.
   bool outlived_by_mapping() const { return last_ == Event::mapped; }
   bool any_has_ended() const;
+  // Whether a writer is seen to have it open or mapped still. Blocks.
+  bool any_keeps_it() const;
+  bool is_mappable() const { return mappable_; }
   bool includes(pid_t process) const;
   std::vector<pid_t> processes() const;
 

@@ -32,15 +32,6 @@ void Writing::withdraw_pending() {
   if (const auto version = std::move(pending_version)) std::ignore = version->withdraw();
 }
 
-void Writing::note_unheard(std::optional<File> base, const NameOptions& options, uint64_t serial,
-                           uint64_t end) {
-  if (!only_appended() || replaces() || !draft || !options.rewrite) return;
-  if (!unheard)
-    unheard = {std::move(base), options.if_version.value_or(0), serial, options.rewrite->appender,
-               appended_from};
-  unheard->ends[options.rewrite->append_number] = end;
-}
-
 void Writing::start_from(uint64_t size) {
   WICK_CHECK(!reservation && !pending_version);
   state = DraftState::saved;
@@ -48,6 +39,7 @@ void Writing::start_from(uint64_t size) {
   lost_lock.reset();
   lost_while_pending.reset();
   unheard.reset();
+  same_lines.reset();
   draft = nullptr;
   upload.reset();
   edits.reset();

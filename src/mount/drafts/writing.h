@@ -68,8 +68,6 @@ struct Writing {
   void withdraw_pending();
   // A living process has been given this error. Only `EIO` leaves open whether the save may yet happen.
   void was_refused(const Error& error) { may_be_named_late = may_be_named_late && is_outage(error); }
-  // For a save of the draft up to `end` on top of `base`, whose outcome is unknown.
-  void note_unheard(std::optional<File> base, const NameOptions& options, uint64_t serial, uint64_t end);
   void heed_lost_lock() {
     if (passed_over && !lost_lock) lost_lock = lost_while_pending;
   }
@@ -85,6 +83,8 @@ struct Writing {
   // A writer has closed it and nothing has been written since, so a claim must hide its name until its
   // release.
   bool close_covered = false;
+  // The error of a log's close, if it has been neither written nor saved since.
+  std::optional<Error> failed_close;
   bool close_expected = false;        // A claim for its close was asked for when it was opened.
   uint64_t closed_as = 0;             // While it is queued: its place among the closes.
   std::weak_ptr<Inode> continued_by;  // While it is queued: the inode under which it is being written again.
@@ -108,6 +108,12 @@ struct Writing {
   uint64_t interim_version = 0;   // The version that was last published of a growing log.
   std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
   std::optional<UnheardAppends> unheard;
+  // While it is `merged`: a saved file that has the bytes below `appended_from`, though in another order.
+  struct SameLines {
+    File file;
+    std::shared_ptr<void> hold = nullptr;
+  };
+  std::optional<SameLines> same_lines;
 
   // While it is under `fcntl` locks: the bytes that have been written since it was last published.
   std::optional<LockRanges> edits;

@@ -52,7 +52,11 @@ ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
                   sizeof max_stack_depth);
     }
   }
-  return writev(descriptor, parts, count);
+  const ssize_t written = writev(descriptor, parts, count);
+  // After `end` the descriptor cannot be written. That is no more worth a message than an interrupted request
+  // is.
+  if (written < 0 && errno == EBADF) errno = ENOENT;
+  return written;
 }
 
 ssize_t read_message(int descriptor, void* buffer, size_t size, void* /*owner*/) {

@@ -1,38 +1,33 @@
 #include "mount/fuse/followers.h"
 
-#include "client/files/file_cache.h"
-#include "client/files/open_file.h"
+#include "mount/drafts/others_lines.h"
 #include "mount/fuse/open_files.h"
 
 namespace wick::mount {
 namespace {
-
-Result<bool> starts_with(const Client& client, const File& whole, const File& start) {
-  // A file of one chunk has no tree of hashes.
-  const uint64_t hashed = start.size > files::kChunkSize ? start.size / files::kChunkSize : 0;
-  const files::OpenFile first = WICK_TRY(files::OpenFile::from(start));
-  const files::OpenFile second = WICK_TRY(files::OpenFile::from(whole));
-  auto& fetcher = client.session.file_cache().fetcher;
-  for (uint64_t index = 0; index < hashed; ++index) {
-    const files::Hash hash = WICK_TRY(fetcher.hash_at(first, {0, index}, client.timeout));
-    if (hash != WICK_TRY(fetcher.hash_at(second, {0, index}, client.timeout))) return false;
-    if (index % files::kFanOut == files::kFanOut - 1) client.session.loop().yield();
-  }
-  const uint64_t offset = hashed * files::kChunkSize;
-  if (offset == start.size) return true;
-  const Bytes end = WICK_TRY(Files(client).read(start, offset, start.size - offset));
-  return end.view() == WICK_TRY(Files(client).read(whole, offset, start.size - offset)).view();
-}
 
 bool may_follow(const Inode& older, const Entry& newer) {
   return older.handles > 0 && !older.writing && !older.passthrough && older.entry.serial == newer.serial &&
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 
+void extend_merged_log(Tree& tree, Inode& log, const Entry& newer) {
+  const auto is_behind = [&] {
+    const Writing* writing = log.writing.get();
+    return writing != nullptr && writing->origin == Origin::merged && writing->is(DraftState::saved) &&
+           writing->same_lines && log.entry.serial == newer.serial &&
+           writing->same_lines->file.size < newer.size;
+  };
+  if (!is_behind()) return;
+  const auto turn = take_turn(tree.loop, log);
+  if (is_behind()) show_others_lines(tree.client, tree.kernel_cache, log, newer.file(), newer.file());
+}
+
 void extend_older_versions(Tree& tree, const Inode& opened) {
   if (!opened.parent || opened.unpublished()) return;
   const Entry newer = opened.entry;
   for (const InodeRef& older : tree.inodes.at_name(*opened.parent, newer.name)) {
+    extend_merged_log(tree, *older, newer);
     if (!may_follow(*older, newer)) continue;
     const auto turn = take_turn(tree.loop, *older);
     const File had = older->entry.file();
@@ -55,9 +50,13 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
   if (!opened.parent || opened.superseded || thread == 0) return false;
   const std::vector<InodeRef> versions = tree.inodes.at_name(*opened.parent, opened.entry.name);
   const auto is_stuck = [&](const InodeRef& older) {
-    const bool is_merged = older->writing && older->writing->origin == Origin::merged;
+    const Writing* writing = older->writing.get();
+    const bool is_merged = writing != nullptr && writing->origin == Origin::merged;
     const bool differs =
-        is_merged || opened.unpublished() || !older->entry.capability.same_object(opened.entry.capability);
+        opened.unpublished() ||
+        (is_merged ? !writing->same_lines ||
+                         !writing->same_lines->file.capability.same_object(opened.entry.capability)
+                   : !older->entry.capability.same_object(opened.entry.capability));
     return older->id < opened.id && older->number == opened.number && differs &&
            std::ranges::count(older->readers, thread, opener_in) > 0;
   };

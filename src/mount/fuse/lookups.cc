@@ -134,6 +134,7 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
   WICK_TRY(merge_shared_logs(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name)) {
+    WICK_TRY(tree.drafts.notice_naming(*draft));
     WICK_TRY(tree.drafts.wait_until_named(*draft));
     tree.behind.queue().wait_for_sent(*parent, name);
   }

@@ -253,6 +253,7 @@ Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write&
   const bool bypasses = access_in(write.handle) == Access::append && write.kind != WriteKind::mapped;
   const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
   if (!offset) return {};
+  const Finally watch([&] { tree.drafts.answered_write(inode); });
   const auto drop_pages = [&](uint64_t from, size_t size) {
     return tree.kernel_cache.drop_pages(inode, from, size, tree.client.deadline());
   };
@@ -291,6 +292,7 @@ Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
       inode->emptied = true;
       writing->draft = nullptr;
       writing->hold = nullptr;
+      writing->same_lines.reset();
     }
   }
   return outcome;

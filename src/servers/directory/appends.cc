@@ -1,32 +1,35 @@
 #include "servers/directory/appends.h"
 
-#include <algorithm>
+#include "protocol/claim_limits.h"
+#include "servers/directory/keys.h"
+#include "servers/directory/reading.h"
 
 namespace wick::directory {
-namespace {
 
-constexpr int kMostAppenders = 64;
-
-}  // namespace
-
-void remember_appends(const stored::Entry* old, const proto::Rewrite& rewrite, stored::Entry& entry) {
-  auto& appends = *entry.mutable_appends();
-  if (old != nullptr && old->serial() == entry.serial()) appends = old->appends();
-  if (rewrite.appender() == 0) return;
-  const auto own = std::ranges::find(appends, rewrite.appender(), &stored::Entry::Append::appender);
-  if (own != appends.end() || appends.size() >= kMostAppenders)
-    appends.erase(own != appends.end() ? own : appends.begin());
-  stored::Entry::Append& append = *appends.Add();
-  append.set_appender(rewrite.appender());
-  append.set_number(rewrite.append_number());
-  append.set_onto(old != nullptr ? old->version() : 0);
+proto::LastSave last_save(View& view, uint64_t directory, uint64_t saver) {
+  return get_record<proto::LastSave>(view, key::last_save(directory, saver)).value_or(proto::LastSave());
 }
 
-void tell_last_append(const stored::Entry& entry, uint64_t appender, proto::LookupReply& reply) {
-  for (const stored::Entry::Append& append : entry.appends()) {
-    if (append.appender() == appender) reply.set_last_append(append.number());
-  }
-  if (entry.appends_size() >= kMostAppenders) reply.set_remembers_from(entry.appends(0).onto());
+Result<void> check_not_saved(View& view, const stored::Step& step) {
+  const proto::Rewrite& rewrite = step.put().rewrite();
+  if (rewrite.saver() == 0 ||
+      last_save(view, step.object(), rewrite.saver()).number() < rewrite.save_number())
+    return {};
+  return fail(Code::version_conflict, "those lines have been added already");
+}
+
+void remember_save(Transaction& transaction, const stored::Step& step) {
+  const proto::Rewrite& rewrite = step.put().rewrite();
+  if (rewrite.saver() == 0) return;
+  proto::LastSave save;
+  save.set_number(rewrite.save_number());
+  save.set_through(rewrite.saved_through());
+  save.set_log_time(transaction.time().count());
+  transaction.put(key::last_save(step.object(), rewrite.saver()), save.SerializeAsString());
+}
+
+bool is_old_save(std::string_view record, Duration time) {
+  return Duration(parse_record<proto::LastSave>(record).log_time()) + 2 * kSavesRemembered <= time;
 }
 
 }  // namespace wick::directory

@@ -90,6 +90,12 @@ Result<void> DirectoryService::verify(Call& call) {
 Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& start,
                                                   const proto::LookupRequest& request) {
   stored::Directory directory = WICK_TRY(open_directory(view, names_.keys(), names_.id(), start));
+  if (request.saver() != 0) {
+    WICK_TRY(require_rights(start, kRead));
+    proto::LookupReply reply;
+    *reply.mutable_last_save() = last_save(view, start.object, request.saver());
+    return reply;
+  }
   if (request.names().empty()) return fail(Code::invalid, "a lookup needs a name");
   Capability current = start;
   for (int walked = 1;; ++walked) {
@@ -103,7 +109,6 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
       proto::LookupReply reply;
       reply.set_walked(walked);
       export_entry(names_.keys(), directory, current.rights, name, *entry, *reply.mutable_entry());
-      if (request.appender() != 0) tell_last_append(*entry, request.appender(), reply);
       return reply;
     }
     current.object = entry->object();

@@ -22,6 +22,7 @@ inline constexpr std::string_view kHistory = "h";
 inline constexpr std::string_view kReservations = "i";
 inline constexpr std::string_view kClaims = "j";
 inline constexpr std::string_view kRevokedLocks = "k";
+inline constexpr std::string_view kLastSaves = "l";
 inline constexpr std::string_view kMoveLock = "m";
 
 // A letter and a directory.
@@ -39,6 +40,10 @@ inline std::string directory(uint64_t object) { return within(kDirectories, obje
 inline std::string entry(uint64_t object, std::string_view name) { return within(kEntries, object, name); }
 inline std::string reservation(uint64_t object, std::string_view name) {
   return within(kReservations, object, name);
+}
+
+inline std::string last_save(uint64_t object, uint64_t saver) {
+  return within(kLastSaves, object, big_endian(saver));
 }
 
 // A removed directory has a record of its own here, with no name.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "servers/directory/appends.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -88,6 +89,7 @@ bool Steps::is_pending_for_another(const Step& step) const {
 Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   const Step::Put& put = step.put();
   if (put.unfinished()) return {};
+  WICK_TRY(check_not_saved(transaction_, step));
   const uint64_t token = put.reservation();
   const bool lapsed =
       (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||

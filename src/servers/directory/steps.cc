@@ -40,7 +40,6 @@ void record_history(Transaction& transaction, uint32_t format, uint64_t director
   const std::string key = key::history(directory, name, entry.version());
   stored::PastEntry past;
   *past.mutable_entry() = std::move(entry);
-  past.mutable_entry()->clear_appends();
   past.set_log_time(transaction.time().count());
   if (format >= kFirstFormatWithRemovals) past.set_log_index(transaction.index());
   past.set_wall_time(transaction.wall_time());
@@ -242,7 +241,6 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
     entry.set_serial(is_file && subject.entry->links() <= 1 ? subject.entry->serial()
                                                             : put.rewrite().new_serial());
   }
-  remember_appends(subject.entry ? &*subject.entry : nullptr, put.rewrite(), entry);
   if (put.has_modified()) entry.set_modified(put.modified());
   if (put.has_links()) entry.set_links(put.links());
   const int64_t now = transaction_.wall_time();
@@ -268,6 +266,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     record_history(transaction_, format_, step.object(), step.name(), std::move(entry), Ending::unfinished);
     return {};
   }
+  remember_save(transaction_, step);
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
     // A claim on the name has set the time already.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "servers/directory/appends.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
@@ -148,10 +149,13 @@ bool sweep_once(NameGroup& names) {
       return past;
     return std::nullopt;
   };
+  const Chooser old_save = [](std::string_view value, Duration time) {
+    return is_old_save(value, time) ? std::optional(stored::PastEntry()) : std::nullopt;
+  };
   bool left_some = false;
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
   return each_page(names, key::kReservations, lapsed, end) && each_page(names, key::kHistory, old, end) &&
-         !left_some;
+         each_page(names, key::kLastSaves, old_save, end) && !left_some;
 }
 
 }  // namespace
@@ -159,6 +163,11 @@ bool sweep_once(NameGroup& names) {
 void expire(NameGroup& names, Transaction& transaction, std::string_view key, uint32_t format) {
   const uint64_t object = key::directory_in(key, names.id());
   if (key.starts_with(key::kReservations)) return expire_reservation(transaction, object, key);
+  if (key.starts_with(key::kLastSaves)) {
+    if (const auto save = transaction.get(key); save && is_old_save(*save, transaction.time()))
+      transaction.erase(key);
+    return;
+  }
   const auto past = get_record<stored::PastEntry>(transaction, key);
   if (!past) return;
   const stored::Entry& entry = past->entry();

@@ -1,7 +1,8 @@
-// Edits whose writer has closed the file, while another process keeps it open.
+// Files whose writer has closed them, while another process keeps them open.
 //
-// Such an edit is a pending version, and its writer has been told that it is saved. If another machine then
-// added to the older version or moved it, the edit would have nowhere to go. So it is named first.
+// Such a file is a pending version, and its writer has been told that it is saved. If it were named only at
+// its release, it would undo what other machines have done to the name since the close. So it is named first.
+// So is an edit that its writer still has open, which would otherwise have nowhere to go.
 #pragma once
 
 #include "servers/directory/name_group.h"
