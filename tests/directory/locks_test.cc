@@ -185,6 +185,7 @@ TEST(Locks, AChangeWhoseOutcomeIsUnknownIsCalledOffBeforeItsRangeIsTakenAgain) {
       EXPECT_TRUE(gets(rival, exclusive(30, 40)));
       EXPECT_FALSE(gets(rival, exclusive(0, 1)));
       held.limit(2, {});
+      EXPECT_FALSE(gets(rival, exclusive(0, 1)));
       EXPECT_TRUE(gets(*taker, exclusive(10, 20), 2));
       EXPECT_CODE(proto::DirectoryStub(client.session.kernel()).change(top, late, {client.deadline()}),
                   Code::fenced);
