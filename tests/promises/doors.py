@@ -6,13 +6,13 @@ import json
 import os
 import random
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
 import wick
-from record import TIMEOUT, Failed
+from record import TIMEOUT, Event, Failed, now
 
 DEATH = 'exec > "$0"; echo half; kill -9 $$'
 # It keeps only a mapping. Python's own `mmap` would keep a descriptor too.
@@ -90,6 +90,17 @@ class Command:
 
     def rename(self, old: str, new: str) -> None:
         self.run("mv", old, new)
+
+    @contextlib.contextmanager
+    def noting_holders(self, target: str, read: Event) -> Iterator[None]:
+        """If the block fails, adds the servers that have the file, since only their loss can excuse that."""
+        try:
+            yield
+        except Failed:
+            read["end"] = now()
+            with contextlib.suppress(Failed):
+                read["holders"] = json.loads(self.run("stat", target))["servers"]
+            raise
 
 
 class Mount:

@@ -10,7 +10,9 @@ from record import REACH_SECONDS, Event, only
 FAILURES = {"unknown", "timeout", "unavailable", "no_space", "unreadable:timeout", "unreadable:unavailable",
             "incomplete"}
 NAMES_ONLY = {"remove", "remove_source", "rename", "move_directory", "remove_folder", "call", "peak_call",
-              "destroy"}
+              "destroy", "seal", "tidy", "stale_condition"}
+SMALL_SAVES = {"put", "put_source", "enter", "fill_folder", "claim"}
+NEED_NO_ROOM = {"read", "get", "get_source", "page", "lines", "remove", "remove_source", "destroy", "call"}
 ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
                  "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
                  "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts"}
@@ -31,20 +33,24 @@ def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
     """Whether the manual lets this fault fail that call, which was made on or to those nodes."""
     harmed = set(fault["harmed"])
     servers = {name for name in harmed if name[0] == "s" and name[1:].isdigit()}
-    if call["outcome"] == "no_space":
-        return "space" in harmed
+    # That is two servers or more, so it also holds if fewer than two are left to save a file on.
+    majority = any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"])
     if call["outcome"] == "stale":  # An exclusive create loses its name only if its mount was silent.
         return not harmed.isdisjoint(["network", "addresses", call["who"]])
+    if "space" in harmed or call["outcome"] == "no_space":
+        return "space" in harmed and majority and (on_processors(call) or call["op"] not in NEED_NO_ROOM)
     if "network" in harmed or call.get("service") in harmed or call["who"] in harmed:
         return True
     if "addresses" in harmed and (not nodes or not harmed.isdisjoint(nodes)):
         return True
     if on_processors(call):
         return len(servers) > 1 or any(name[0] == "p" for name in harmed)
-    # A group's majority is two servers or more, and a new file that is sent at once can go to any two.
-    if call["op"] not in NAMES_ONLY and not call.get("sent_at_once"):
-        return len(servers) > 1  # They may hold both copies of a file.
-    return any(2 * len(servers.intersection(members)) > len(members) for members in fault["groups"])
+    # A new file that is sent at once can go to any two servers.
+    if call["op"] in NAMES_ONLY | SMALL_SAVES or call.get("sent_at_once"):
+        return majority
+    if "holders" in call:
+        return majority or len(servers.intersection(call["holders"])) > 1
+    return len(servers) > 1  # They may hold both copies of a file.
 
 
 def excuses(events: list[Event]) -> Iterator[str]:

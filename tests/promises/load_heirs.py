@@ -20,7 +20,8 @@ EDITED_BYTES_PER_SECOND = 2 << 20
 def read_back(log: Recorder, command: Command, path: str, file: str, last: bool = False) -> bool:
     # A `cat` that fails after it has printed some of a file gives no code.
     with tempfile.TemporaryDirectory() as folder, log.call("read", file=file, last=last) as event:
-        command.run("get", path, f"{folder}/copy")
+        with command.noting_holders(path, event):
+            command.run("get", path, f"{folder}/copy")
         event["value"] = digest(Path(folder, "copy").read_bytes())
     return bool(event["outcome"] == "ok")
 

@@ -25,7 +25,7 @@ def files(log: Recorder, writer: Python, node: str) -> Steps:
 
     def read(file: str, last: bool = False) -> None:
         # A new process has nothing in its cache.
-        with log.call("read", file=file, last=last) as event:
+        with log.call("read", file=file, last=last) as event, command.noting_holders(file, event):
             event["value"] = digest(command.get(file)[0])
 
     try:

@@ -205,7 +205,8 @@ class Doctored(unittest.TestCase):
 
     def test_only_a_job_that_could_not_save_may_leave_its_log_in_the_history(self) -> None:
         self.check(judge.drafts,
-                   [{"op": "fault", "start": 1, "undone": 2, "harmed": ["space"]},
+                   [{"op": "fault", "start": 1, "undone": 2, "harmed": ["space", "s0", "s1"],
+                     "groups": [["s0", "s1", "s2"]]},
                     {"op": "dier", "who": "pool-deaths", "start": 0, "end": 3, "named": False}],
                    ("not named", 0, {"harmed": ["s0"]}), ("not named", 0, {"start": 4}),
                    ("not named", 1, {"who": "deaths"}))
@@ -255,6 +256,23 @@ class Excuses(unittest.TestCase):
         for op, facts in [("create", {"sent_at_once": True}), ("destroy", {})]:
             self.assertFalse(self.excused("s0 s1", op, **facts), op)
             self.assertTrue(self.excused("s0 s1 s2", op, **facts), op)
+
+    def test_so_do_small_saves_and_operations_on_trees(self) -> None:
+        for op in ("put", "put_source", "enter", "fill_folder", "claim", "seal", "tidy"):
+            self.assertFalse(self.excused("s0 s1", op), op)
+            self.assertTrue(self.excused("s0 s1 s2", op), op)
+
+    def test_a_read_needs_one_of_its_own_files_holders(self) -> None:
+        for harmed, excused in [("s0 s1", False), ("s0 s4", False), ("s4 s5", True), ("s0 s1 s2", True)]:
+            self.assertEqual(self.excused(harmed, "read", holders=["s4", "s5"]), excused, harmed)
+
+    def test_full_disks_stop_only_what_needs_room_and_only_if_they_are_a_majority(self) -> None:
+        for outcome in ("no_space", "timeout"):
+            self.assertFalse(self.excused("space s0 s1", "put", outcome=outcome), outcome)
+            self.assertTrue(self.excused("space s0 s1 s2", "put", outcome=outcome), outcome)
+            for op in ("read", "get", "remove", "destroy"):
+                self.assertFalse(self.excused("space s0 s1 s2", op, outcome=outcome), op)
+        self.assertFalse(self.excused("s0 s1 s2", "put", outcome="no_space"))
 
     def test_an_exclusive_create_loses_its_name_only_if_its_mount_was_cut_off_or_frozen(self) -> None:
         for harmed, excused in [("addresses w0", True), ("python", True), ("s0 s1 s2 space", False)]:
