@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "client/locate/beckoners.h"
 #include "client/locate/call_classes.h"
 #include "client/locate/leader_watch.h"
 #include "client/locate/map_watch.h"
@@ -22,9 +23,6 @@ constexpr Duration kRefreshGap = 200ms;
 // This is longer than an election takes. After it any server's map will do, since there may be no majority.
 constexpr Duration kPatienceForFirstMap = 500ms;
 constexpr size_t kMostVacated = 64;
-constexpr size_t kMostBeckoners = 64;
-// A server that cannot answer yet goes on beckoning, and must not hold up the others.
-constexpr Duration kPatienceWithBeckoner = 500ms;
 
 class MapLocator final : public Locator {
  public:
@@ -41,7 +39,7 @@ class MapLocator final : public Locator {
                  look_for_seeds();
                  ask_a_seed_off_the_map();
                }),
-        heeding_(loop_) {
+        beckoners_(kernel, *this, cluster_.port, std::bind_front(&MapLocator::ask_at, this)) {
     kernel_.set_resolver(this);
   }
 
@@ -152,10 +150,7 @@ class MapLocator final : public Locator {
   }
 
   void on_beckoned(Address from, uint64_t token) override {
-    if (token != token_ || is_listed(from) || beckoners_.size() >= kMostBeckoners) return;
-    if (std::ranges::count(beckoners_, from) > 0) return;
-    beckoners_.push_back(from);
-    if (beckoners_.size() == 1) heeding_.spawn([this] { heed_beckoners(); });
+    if (token == token_) beckoners_.add(from);
   }
 
   bool steers(const Port& port) const override { return group_at(port).has_value(); }
@@ -210,19 +205,9 @@ class MapLocator final : public Locator {
 
   bool is_vacated(Address address) const { return std::ranges::count(vacated_, address) > 0; }
 
-  bool is_listed(Address address) const {
-    return std::ranges::count(map_->servers(), address.packed(), &proto::ServerRecord::address) > 0;
-  }
-
-  // Servers that have all moved know nothing of each other, so each is told of those that beckoned before it.
-  void heed_beckoners() {
-    for (; !beckoners_.empty(); beckoners_.pop_front()) {
-      if (is_listed(beckoners_.front())) continue;
-      proto::MapQuery query;
-      *query.mutable_rumours() = map_->servers();
-      kernel_.hint(cluster_.port, beckoners_.front());
-      std::ignore = ask(std::move(query), loop_.now() + kPatienceWithBeckoner);
-    }
+  void ask_at(Address server, proto::MapQuery query, Instant deadline) {
+    kernel_.hint(cluster_.port, server);
+    std::ignore = ask(std::move(query), deadline);
   }
 
   void look_for_seeds() {
@@ -288,12 +273,11 @@ class MapLocator final : public Locator {
   std::deque<Address> vacated_;
   // Its first two bytes are 0, so that on a server the packet goes to the first loop.
   uint64_t token_ = 1 + loop_.random_below((uint64_t{1} << 48) - 1);
-  std::deque<Address> beckoners_;  // The first is being asked.
   Semaphore one_query_;
   LeaderWatch leaders_;
   SeedSearch search_;
   MapWatch watch_;
-  Threads heeding_;
+  Beckoners beckoners_;
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ class MemoryDisk final : public Disk {
   void wipe() { images_.clear(); }
   void remember() { remembered_ = copy_of(images_); }
   void roll_back() { images_ = copy_of(remembered_); }
+  void copy(const MemoryDisk& other) { images_ = copy_of(other.images_); }
   void flip_bits(std::string_view name_prefix, int count);
   void stall(Duration time) { stalled_until_ = loop_.now() + time; }
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }

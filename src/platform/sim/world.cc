@@ -48,6 +48,7 @@ class SimulatedMachine final : public Machine {
   void wipe_disk() override { disk_.wipe(); }
   void remember_disk() override { disk_.remember(); }
   void roll_back_disk() override { disk_.roll_back(); }
+  void copy_disk_of(Machine& other) override { disk_.copy(dynamic_cast<MemoryDisk&>(other.disk())); }
   void flip_disk_bits(std::string_view name_prefix, int count) override {
     disk_.flip_bits(name_prefix, count);
   }

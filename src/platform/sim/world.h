@@ -59,6 +59,7 @@ class Machine {
   virtual void wipe_disk() = 0;
   virtual void remember_disk() = 0;
   virtual void roll_back_disk() = 0;  // To the last `remember_disk`.
+  virtual void copy_disk_of(Machine& other) = 0;
   virtual void flip_disk_bits(std::string_view name_prefix, int count) = 0;
   virtual void stall_disk(Duration time) = 0;
   virtual void set_disk_capacity(uint64_t bytes) = 0;

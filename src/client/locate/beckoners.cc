@@ -1,0 +1,122 @@
+#include "client/locate/beckoners.h"
+
+#include <algorithm>
+
+#include "client/locate/map_watch.h"
+#include "protocol/locate.wick.h"
+
+namespace wick {
+namespace {
+
+constexpr size_t kMostBeckoners = 64;
+// A server that cannot answer yet goes on beckoning, and must not hold up the others.
+constexpr Duration kPatienceWithBeckoner = 500ms;
+// There are two calls, so that one pause of this process does not pass for the servers' silence.
+constexpr int kRollCalls = 2;
+constexpr Duration kRollCallTime = 350ms;
+
+}  // namespace
+
+Beckoners::Beckoners(Kernel& kernel, Locator& locator, const Port& cluster_port, Follow follow)
+    : kernel_(kernel),
+      locator_(locator),
+      cluster_port_(cluster_port),
+      follow_(std::move(follow)),
+      threads_(kernel.loop()) {}
+
+void Beckoners::add(Address beckoner) {
+  if (is_listed(beckoner) || waiting_.size() >= kMostBeckoners || std::ranges::count(waiting_, beckoner) > 0)
+    return;
+  waiting_.push_back(beckoner);
+  if (waiting_.size() > 1) return;
+  threads_.spawn([this] {
+    while (!waiting_.empty()) {
+      const auto count = std::ssize(waiting_);
+      heed({waiting_.begin(), waiting_.end()});
+      waiting_.erase(waiting_.begin(), waiting_.begin() + count);
+    }
+  });
+}
+
+// The roll is called after these have beckoned, so a server that answers it runs at the same time as they do.
+void Beckoners::heed(std::vector<Address> beckoners) {
+  std::erase_if(beckoners, [this](Address one) { return is_listed(one) || is_known_copy(one); });
+  if (beckoners.empty()) return;
+  const std::set<ServerId> present = call_the_roll();
+  Loop& loop = kernel_.loop();
+  Threads answers(loop);
+  for (const Address beckoner : beckoners) {
+    if (is_listed(beckoner)) continue;
+    if (present.empty()) {
+      follow_(beckoner, rumours(), loop.now() + kPatienceWithBeckoner);
+    } else {
+      answers.spawn([this, beckoner, &present] { direct(beckoner, present); });
+    }
+  }
+  answers.join();
+}
+
+// Servers that have all moved know nothing of each other, so each is told of those that were found before it.
+proto::MapQuery Beckoners::rumours() const {
+  proto::MapQuery query;
+  *query.mutable_rumours() = locator_.known()->servers();
+  return query;
+}
+
+bool Beckoners::is_listed(Address address) const {
+  return std::ranges::count(locator_.known()->servers(), address.packed(), &proto::ServerRecord::address) > 0;
+}
+
+// A copy is not followed even when the cluster is down. But a server may really move to its address later.
+bool Beckoners::is_known_copy(Address beckoner) {
+  if (!copies_.contains(beckoner.packed())) return false;
+  const Result<proto::ServerRecord> server = identify(beckoner);
+  if (server && server->address_version() != copies_.at(beckoner.packed())) copies_.erase(beckoner.packed());
+  return copies_.contains(beckoner.packed());
+}
+
+// Gives the servers that answer where the map has them, and learns what they know.
+std::set<ServerId> Beckoners::call_the_roll() {
+  const auto map = locator_.known();
+  std::set<ServerId> present;
+  Threads calls(kernel_.loop());
+  for (const proto::ServerRecord* server : present_servers(kernel_.loop(), *map)) {
+    calls.spawn([this, server, &present] {
+      for (int count = 0; count < kRollCalls; ++count) {
+        const auto news = ask_aside(port_of(*server), Address::unpack(server->address()), {}, kRollCallTime);
+        if (!news) continue;
+        present.insert(server->id());
+        return locator_.learn(*news);
+      }
+    });
+  }
+  calls.join();
+  return present;
+}
+
+// A server that has no roster cannot say who it is, and needs the rumours to get one.
+void Beckoners::direct(Address beckoner, const std::set<ServerId>& present) {
+  const Result<proto::ServerRecord> server = identify(beckoner);
+  if (!server || !present.contains(server->id())) {
+    std::ignore = ask_aside(cluster_port_, beckoner, rumours(), kPatienceWithBeckoner);
+  } else if (copies_.size() < kMostBeckoners) {
+    copies_[beckoner.packed()] = server->address_version();
+  }
+}
+
+Result<proto::ServerRecord> Beckoners::identify(Address beckoner) {
+  const proto::ClusterMap map = WICK_TRY(ask_aside(cluster_port_, beckoner, {}, kPatienceWithBeckoner));
+  const auto self = std::ranges::find(map.servers(), beckoner.packed(), &proto::ServerRecord::address);
+  if (self == map.servers().end()) return fail(Code::not_found);
+  return *self;
+}
+
+// The session's own kernel might ask at another address, and would send later calls to this one.
+Result<proto::ClusterMap> Beckoners::ask_aside(const Port& port, Address address,
+                                               const proto::MapQuery& query, Duration patience) {
+  const auto aside = WICK_TRY(Kernel::open(kernel_.loop(), {kernel_.address().ip}));
+  aside->hint(port, address);
+  return proto::FinderStub(*aside).get_map({port}, query, {kernel_.loop().now() + patience});
+}
+
+}  // namespace wick

@@ -1,0 +1,114 @@
+// Somebody starts copies of the servers' folders on other machines, while the cluster itself runs.
+
+#include "client/locate/locator.h"
+#include "platform/sim/loop_set.h"
+#include "support/sim_cluster.h"
+#include "wick/files.h"
+
+namespace wick::test {
+namespace {
+
+class CopiedCluster : public testing::TestWithParam<uint64_t> {
+ protected:
+  void run(const std::function<void()>& body) {
+    cluster_.run([&] {
+      cluster_.world().network().loss = 0.02;
+      cluster_.loop().sleep_for(10s);
+      for (const std::string& name : servers_) {
+        copies_.push_back(&cluster_.world().add_machine("copy of " + name));
+        copies_.back()->copy_disk_of(cluster_.machine(name));
+      }
+      file_ = must(Files(cluster_.client()).create(Bytes("made since the copy"))).capability;
+      body();
+      for (sim::Machine* copy : copies_) copy->kill();
+    });
+  }
+
+  // The copies are told each other's addresses.
+  void start_copies() {
+    ClusterAddress seeds{cluster_.address().port, {}};
+    for (sim::Machine* copy : copies_) seeds.seeds.push_back({copy->ip(), udp_port()});
+    for (size_t index = 0; index < copies_.size(); ++index) {
+      NodeConfig config = cluster_.config(servers_[index]);
+      config.address = seeds.seeds[index];
+      config.cluster = seeds;
+      copies_[index]->start([&copy = *copies_[index], config] {
+        const auto node = ServerNode::start(copy.loop(), sim::loop_sets(copy.loop()), copy.disk(), config);
+        ASSERT_OK(node);
+        Signal(copy.loop()).wait();
+      });
+    }
+  }
+
+  void cut_copies_off_from_the_servers() {
+    for (sim::Machine* copy : copies_) {
+      for (const std::string& name : servers_) {
+        cluster_.world().cut_link(*copy, cluster_.machine(name));
+        cluster_.world().cut_link(cluster_.machine(name), *copy);
+      }
+    }
+  }
+
+  void expect_client_with_the_original() {
+    cluster_.on("w0", [&](Client& client) {
+      for (const proto::ServerRecord& server : client.session.locator().known()->servers())
+        EXPECT_EQ(Address::unpack(server.address()).text(), cluster_.config(server.name()).address.text());
+      EXPECT_OK(object::info(client.session.kernel(), file_, client.deadline()));
+    });
+  }
+
+  uint16_t udp_port() { return cluster_.config("s0").address.udp_port; }
+
+  SimCluster cluster_{GetParam()};
+  std::vector<std::string> servers_ = cluster_.names(Role::server);
+  std::vector<sim::Machine*> copies_;
+  Capability file_;
+};
+
+TEST_P(CopiedCluster, ACopyThatReachesOnlyTheClientsDoesNotDrawThem) {
+  run([&] {
+    cut_copies_off_from_the_servers();
+    start_copies();
+    cluster_.loop().sleep_for(20s);
+    expect_client_with_the_original();
+
+    // The copies still beckon while the cluster is down.
+    for (const std::string& name : servers_) cluster_.kill(name);
+    cluster_.loop().sleep_for(20s);
+    for (const std::string& name : servers_) cluster_.start(name);
+    cluster_.wait_until_serving();
+    expect_client_with_the_original();
+  });
+}
+
+TEST_P(CopiedCluster, NorDoesItWhileOneOfTheOriginalsIsDown) {
+  run([&] {
+    cluster_.kill("s1");
+    cut_copies_off_from_the_servers();
+    start_copies();
+    cluster_.loop().sleep_for(20s);
+    expect_client_with_the_original();
+  });
+}
+
+TEST_P(CopiedCluster, ClientsFollowTheServersToWhereTheCopiesWere) {
+  run([&] {
+    cut_copies_off_from_the_servers();
+    start_copies();
+    cluster_.loop().sleep_for(20s);
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      copies_[index]->kill();
+      cluster_.kill(servers_[index]);
+      copies_[index]->copy_disk_of(cluster_.machine(servers_[index]));
+    }
+    start_copies();
+    cluster_.on("w0", [&](Client& client) {
+      EXPECT_OK(object::info(client.session.kernel(), file_, client.session.loop().now() + 5s));
+    });
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CopiedCluster, testing::ValuesIn(seeds(3)));
+
+}  // namespace
+}  // namespace wick::test
