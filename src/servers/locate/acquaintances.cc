@@ -10,13 +10,17 @@ namespace {
 // It holds a size (4), an `Acquaintances` of that size, and the SHA-256 of that. Older bytes may follow.
 constexpr std::string_view kFileName = "acquaintances";
 constexpr size_t kMostKnown = 8192;
+// The rest is for watchers, so that a crowd of short commands cannot keep them out.
+constexpr size_t kRoomForAskers = kMostKnown / 4 * 3;
 constexpr size_t kMostFileBytes = 32 * kMostKnown;
 constexpr int kSampleSize = 8;
 constexpr Duration kWatcherLife = 10min;
 // By then a session has either ended or begun to watch.
 constexpr Duration kAskerLife = 5s;
-// A watch is renewed sooner than this.
-constexpr Duration kWatchLife = 70s;
+constexpr Duration kFirstWatchWait = 3s;
+constexpr Duration kLongestWait = 2min;
+// A watch is renewed within this time of its answer.
+constexpr Duration kTimeToRenew = 2s;
 constexpr Duration kSaveGap = 100ms;
 // Where another server has stayed, sessions have heard of the move from it by then.
 constexpr Duration kFirstBeckonGap = 500ms;
@@ -34,23 +38,30 @@ Acquaintances::Acquaintances(const ServerContext& context)
   });
 }
 
-void Acquaintances::on_query(Address from, const proto::MapQuery& query) {
-  if (query.token() == 0 || from == context_.kernel().address()) return;
+Duration Acquaintances::on_query(Address from, const proto::MapQuery& query) {
+  Duration wait = std::min<Duration>(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
+  if (query.token() == 0 || from == context_.kernel().address()) return wait;
   proto::Acquaintance record;
   record.set_address(from.packed());
   record.set_token(query.token());
   record.set_watches(query.wait_ms() > 0);
   Known* known = note(record);
-  if (known == nullptr) return;
-  known->record.set_left_behind(false);
-  if (record.watches()) known->watching_until = context_.loop().now() + kWatchLife;
+  if (known == nullptr) return wait;
+  // A server without a roster gives no map, so the session still does not know where it is.
+  if (context_.session.locator().known()->version() > 0) known->record.set_left_behind(false);
+  if (!record.watches()) return wait;
+  const Instant now = context_.loop().now();
+  known->first_watch = std::min(known->first_watch, now);
+  known->lasted = now - known->first_watch;
+  if (known->lasted < kFirstWatchWait) wait = std::min(wait, kFirstWatchWait - known->lasted);
+  known->watching_until = now + wait + kTimeToRenew;
+  return wait;
 }
 
 // Null if there is no room.
 Acquaintances::Known* Acquaintances::note(const proto::Acquaintance& record) {
   const Instant now = context_.loop().now();
-  // The last quarter of the room is for watchers, so that a crowd of short commands cannot keep them out.
-  const size_t room = record.watches() ? kMostKnown : kMostKnown / 4 * 3;
+  const size_t room = record.watches() ? kMostKnown : kRoomForAskers;
   if (known_.size() >= room && !known_.contains(record.token())) return nullptr;
   const auto [entry, added] = known_.try_emplace(record.token(), Known{record, now});
   Known& known = entry->second;
@@ -69,14 +80,17 @@ Acquaintances::Known* Acquaintances::note(const proto::Acquaintance& record) {
 
 proto::Acquaintances Acquaintances::sample() const {
   const auto map = context_.session.locator().known();
-  proto::Acquaintances few;
+  std::vector<const Known*> watchers;
   for (const auto& [token, known] : known_) {
-    if (few.all_size() == kSampleSize) break;
     // A server would move with the rest.
     if (context_.loop().now() < known.watching_until &&
         std::ranges::count(map->servers(), known.record.address(), &proto::ServerRecord::address) == 0)
-      *few.add_all() = known.record;
+      watchers.push_back(&known);
   }
+  const auto chosen = watchers.begin() + std::min<ptrdiff_t>(kSampleSize, std::ssize(watchers));
+  std::ranges::partial_sort(watchers, chosen, std::greater(), &Known::lasted);
+  proto::Acquaintances few;
+  for (auto each = watchers.begin(); each != chosen; ++each) *few.add_all() = (*each)->record;
   return few;
 }
 
@@ -121,8 +135,13 @@ void Acquaintances::keep_saved() {
   Loop& loop = context_.loop();
   for (;; loop.sleep_for(kSaveGap)) {
     changed_.wait_for([&] { return unsaved_; }, known_.empty() ? kNever : loop.now() + kAskerLife);
-    unsaved_ |=
-        std::erase_if(known_, [&](const auto& each) { return each.second.expires <= loop.now(); }) > 0;
+    const bool crowded = known_.size() >= kRoomForAskers;
+    const auto is_dispensable = [&](const auto& each) {
+      const Known& known = each.second;
+      const bool has_ended = known.lasted < kFirstWatchWait && known.watching_until <= loop.now();
+      return known.expires <= loop.now() || (crowded && has_ended && !known.record.left_behind());
+    };
+    unsaved_ |= std::erase_if(known_, is_dispensable) > 0;
     if (!std::exchange(unsaved_, false) || save(std::exchange(has_new_watcher_, false))) continue;
     file_.reset();
     unsaved_ = has_new_watcher_ = true;

@@ -15,8 +15,10 @@ class Acquaintances {
  public:
   explicit Acquaintances(const ServerContext& context);
 
-  void on_query(Address from, const proto::MapQuery& query);
-  // A few of those that watch this server itself.
+  // Gives the time for which the query may wait. A first watch is short, since only its renewal tells a
+  // session that lasts from a command that has ended.
+  Duration on_query(Address from, const proto::MapQuery& query);
+  // The longest-lived of those that watch this server itself.
   proto::Acquaintances sample() const;
   // Takes another server's sample. Servers that all move find each other through the sessions that they
   // share.
@@ -27,6 +29,8 @@ class Acquaintances {
     proto::Acquaintance record;
     Instant expires;
     Instant watching_until = Instant::min();
+    Instant first_watch = kNever;
+    Duration lasted{};  // From its first watch here to its latest.
   };
 
   Known* note(const proto::Acquaintance& record);

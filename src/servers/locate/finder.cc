@@ -8,7 +8,6 @@
 namespace wick::locate {
 namespace {
 
-constexpr std::chrono::milliseconds kLongestWait = 2min;
 // After this long without the leader's answer, a member answers from its own copy of the table.
 constexpr Duration kLeaderPatience = 200ms;
 // This is longer than an election takes.
@@ -24,6 +23,7 @@ constexpr Duration kLookGap = 1ms;
 // Servers compare their maps several times within this.
 constexpr Duration kComparisonWorth = 5s;
 constexpr Duration kRumourLife = 30s;
+constexpr ptrdiff_t kMostSeedsFromRumours = 3;
 
 }  // namespace
 
@@ -102,6 +102,15 @@ void Finder::note_rumours(const proto::MapQuery& query) {
     rumours_[server.id()] = {Address::unpack(said->address()), context_.loop().now() + kRumourLife};
     try_rumour(server);
   }
+  if (map->version() > 0) return;
+  // The servers of the day that this one joined may all have gone. Any other can give it the roster, and
+  // those that have started last are the likeliest to be where the rumours say.
+  std::vector<proto::ServerRecord> seeds(query.rumours().begin(), query.rumours().end());
+  std::erase_if(seeds, [&](const proto::ServerRecord& one) { return one.id() == context_.self; });
+  std::ranges::sort(seeds, {}, &proto::ServerRecord::address_version);
+  for (auto seed = seeds.end() - std::min(kMostSeedsFromRumours, std::ssize(seeds)); seed != seeds.end();
+       ++seed)
+    context_.kernel().hint(context_.keys.cluster_key().port, Address::unpack(seed->address()));
 }
 
 void Finder::try_rumour(const proto::ServerRecord& server) {
@@ -118,9 +127,8 @@ Result<proto::Acquaintances> Finder::introduce(Call& call, const proto::Nothing&
 
 Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& query) {
   ++requests_;
-  acquaintances_.on_query(call.from, query);
+  const Duration wait = acquaintances_.on_query(call.from, query);
   if (!query.rumours().empty()) note_rumours(query);
-  const auto wait = std::min(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
   if (wait > 0ms) {
     map_changed_.wait_for(
         [&] { return has_news(*context_.session.locator().known(), query) || has_new_leader(query); },
