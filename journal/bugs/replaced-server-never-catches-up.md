@@ -9,7 +9,8 @@ three times as long, but did catch up.
 
 **Fix.** No buffer is enough if writes outrun the copy, so `WriteBrake` slows the writers. Each time that the leader logs more
 than it can keep for a member that is catching up, it halves the rate, and answers `busy` to clients beyond it. A sick member must
-not stop a healthy group, so the rate never falls below 1 MiB a second. Upkeep, such as fences, is counted but never refused.
+not stop a healthy group, so the rate never falls below 1 MiB a second. Upkeep, such as fences, is counted but never refused
+or [charged](write-brake-starves-large-changes.md).
 
 **Cost.** A group's writers are slowed while a member catches up, but only after 384 MiB have been logged meanwhile. The job queue
 commits in order, so at the lowest rate all of it may wait 2 s behind a very large order. A copy that takes longer than six minutes

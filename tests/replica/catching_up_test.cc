@@ -45,11 +45,32 @@ TEST(CatchingUp, AMemberThatNeverDoesSoCannotStopTheWriters) {
   replica::WriteBrake brake(kUsual);
   uint64_t in_last_minute = 0;
   for (Instant now; now < Instant(2h); now += 1ms) {
-    if (!brake.admits(kChange, now)) continue;
+    if (!brake.admit(kChange, now)) continue;
     brake.on_logged(kChange, 13 * kUsual, now);
     if (now >= Instant(119min)) in_last_minute += kChange;
   }
   EXPECT_NEAR(in_last_minute / 60.0, 1 << 20, 1 << 15);
+}
+
+// Either the small changes or the upkeep would fill the whole rate.
+TEST(CatchingUp, NoStreamOfOtherChangesShutsOutALargeOne) {
+  constexpr uint64_t kUsual = 32 << 20;
+  constexpr size_t kSmall = 200;
+  constexpr size_t kLarge = 4000;
+  for (const bool is_upkeep : {false, true}) {
+    replica::WriteBrake brake(kUsual);
+    Instant last_large;
+    Duration longest_wait{};
+    for (Instant now; now < Instant(10min); now += 50us) {
+      if (is_upkeep || brake.admit(kSmall, now)) brake.on_logged(kSmall, 13 * kUsual, now);
+      // A caller that is told `busy` tries again about five times a second.
+      if (now.time_since_epoch() % 199ms != 0ns) continue;
+      longest_wait = std::max(longest_wait, now - last_large);
+      if (!brake.admit(kLarge, now)) continue;
+      brake.on_logged(kLarge, 13 * kUsual, last_large = now);
+    }
+    EXPECT_LT(longest_wait, 5s) << (is_upkeep ? "behind upkeep" : "behind small changes");
+  }
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
   }
   // Fences, leases and the servers' own work are never put off.
   const bool can_wait = options.answers != nullptr && options.answers->urgency != Urgency::upkeep;
-  if (can_wait && !brake_.admits(command.body().size(), loop_.now())) {
+  if (can_wait && !brake_.admit(command.body().size(), loop_.now())) {
     ++loop_.counter("replica_braked_total");
     return fail(Code::busy, "the group takes changes slowly while one of its servers catches up");
   }

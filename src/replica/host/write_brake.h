@@ -13,8 +13,9 @@ class WriteBrake {
   // `usual_bytes` is how much log is kept when no member is behind.
   explicit WriteBrake(uint64_t usual_bytes);
 
-  // Whether a change that may be put off can be logged now.
-  bool admits(size_t bytes, Instant now) const;
+  // Whether a change that may be put off can be logged now. Only these are charged, so the others cannot
+  // shut them out.
+  bool admit(size_t bytes, Instant now);
   // For every change. `allowance` is how much log is kept at present.
   void on_logged(size_t bytes, uint64_t allowance, Instant now);
 
@@ -24,8 +25,10 @@ class WriteBrake {
   Instant engaged_until_ = Instant::min();
   Instant counted_from_;
   uint64_t counted_bytes_ = 0;
-  double rate_ = 0;  // Bytes a second, or 0 for no limit.
-  Instant paid_at_;  // When what has been logged would have been, at that rate.
+  double rate_ = 0;  // Bytes a second in each lane, or 0 for no limit.
+  // When what each lane has admitted would have been logged, at that rate.
+  Instant small_paid_at_;
+  Instant large_paid_at_;
 };
 
 }  // namespace wick::replica
