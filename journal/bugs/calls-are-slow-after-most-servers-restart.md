@@ -15,11 +15,20 @@ silent and loses them, which costs more exchanges. With 250 clients, the last ca
 The full benchmark runs 1,012 nodes on 32 cores, so this is the likely cause there too, but that has not been confirmed. With 12
 real servers and 80 other nodes the time was 2.5 s, whether the servers had been down for 1 s or for 25.
 
-**Fix.** Open. One exchange for all of a server's ports would remove most of the work, but changes the protocol.
+**Where the time goes,** in the last column, over three seeds:
 
-**Wrong guess.** A client that is told of a leader drops its unanswered hello and makes a new one. Repeating the old one instead
-gave 5 and 9 s in the last two columns, from one seed, which was too little to justify the change.
+| Seconds after the start | The servers |
+| --- | --- |
+| 0 to 2.5 | Answer about 3,500 hellos, from clients that go from server to server asking who leads. Recovery and elections share what is left |
+| 2.5 to 5 | Lead, but survivors have up to four groups each, and then hand them to the preferred leaders. Each move costs every client an exchange |
+| From 5 | Two or three stay saturated, with a queue of hellos and then the backlog of calls. About 1,900 of the hellos had been abandoned |
 
-**Cost.** None.
+**Fix, in part.** A client that was told of a leader dropped its unanswered hello, or its silent channel, and made a new one. It now asks again
+on the same one. The last failure came at 11, 10.5 and over 11 s before, and comes at 9.5, 7 and 9 s now. The rest is open. One exchange for all
+of a server's ports would remove most of the work, but changes the protocol.
 
-**Test.** `Overload.SoIsItWhenTheServersAreShortOfCores`, which is expected to fail, and the benchmark's `restart` scene.
+**Wrong guess.** Giving key exchanges a smaller share of each turn brought the elections half a second sooner, but the last failure no sooner.
+
+**Cost.** One more round trip to a leader that has restarted since a client last used it.
+
+**Test.** `BusyLeader` in tests/locate for the part that is fixed. For the rest, `Overload.SoIsItWhenTheServersAreShortOfCores`, which is expected to fail, and the benchmark's `restart` scene.

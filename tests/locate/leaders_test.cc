@@ -1,5 +1,6 @@
 // The question that a client asks when a group's leader is silent.
 
+#include "client/locate/locator.h"
 #include "protocol/locate.wick.h"
 #include "support/sim_cluster.h"
 
@@ -134,6 +135,30 @@ TEST_P(Flaps, NoCallStallsOnceShortPartitionsHaveHealed) {
     }
     done = true;
     callers.join();
+  });
+}
+
+// Every client hears of a new leader several times, while their key exchanges are what keeps it busy.
+TEST(BusyLeader, NewsOfItCostsItNoFurtherKeyExchange) {
+  SimCluster cluster(1, {.servers = 1, .workstations = 0});
+  cluster.run([&] {
+    Client& client = cluster.client();
+    Kernel& kernel = client.session.kernel();
+    must(client.session.locator().map(client.deadline()));
+    cluster.loop().sleep_for(5s);
+    const int64_t& channels = cluster.machine("s0").loop().counter("kernel_server_channels");
+    const int64_t before = channels;
+    cluster.machine("s0").pause();
+    Threads calls(cluster.loop());
+    calls.spawn([&] { EXPECT_OK(object::info(kernel, client.login.root, client.deadline())); });
+    for (int count = 0; count < 4; ++count) {
+      cluster.loop().sleep_for(250ms);
+      kernel.hint(client.login.root.port, cluster.config("s0").address);
+    }
+    cluster.machine("s0").resume();
+    calls.join();
+    cluster.loop().sleep_for(100ms);
+    EXPECT_EQ(channels - before, 1);
   });
 }
 

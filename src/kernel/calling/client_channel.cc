@@ -339,6 +339,12 @@ void ClientChannel::expect_return() {
   poke();
 }
 
+void ClientChannel::expect_at_once() {
+  probes_.expected_since = now();
+  poke();
+  probe(now());
+}
+
 void ClientChannel::on_hint(PacketType type, uint8_t version) {
   const bool disowns = type == PacketType::no_such_channel;
   // The other hints can only answer a hello, and this one only a sealed packet.

@@ -55,6 +55,8 @@ class ClientChannel final : public ChannelEnd {
   // Pokes a silent server that another has named. If it was given up a while ago it is probably back, so the
   // probes start quickly again.
   void expect_return();
+  // Probes now, and then as often as at first.
+  void expect_at_once();
   // A server soon forgets a channel that has only sent a hello, so one that is opened for later must say
   // more.
   void confirm_when_open() { probes_.confirm_when_open = true; }

@@ -137,7 +137,10 @@ void Route::hint(Address address) {
   Candidate& candidate = candidates_[index];
   resolver_error_.reset();
   if (index == current_ && candidate.channel && !candidate.silent() && !candidate.refused()) return;
-  if (candidate.silent()) {
+  if (candidate.silent() && steered() && !candidate.channel->spent(last_hinted_)) {
+    // The server may only be busy, and then has done its half of this key exchange, or has queued it.
+    candidate.channel->expect_at_once();
+  } else if (candidate.silent()) {
     // The news is fresher than the silence, so start again rather than wait for the next slow probe.
     candidate.channel.reset();
   }
