@@ -14,6 +14,10 @@ namespace wick {
 namespace {
 
 constexpr size_t kMaxCachedForEachGroup = 32'768;
+// No notice comes when a file is reclaimed, so beyond this many, verdicts go once they are no longer used.
+constexpr size_t kKeptThoughIdle = 1024;
+constexpr Duration kIdleLife = 10min;
+constexpr Duration kSweepGap = 1min;
 constexpr Duration kCallPatience = 5s;
 
 class LeasedPermits final : public Permits, public LeasedCache {
@@ -57,15 +61,23 @@ class LeasedPermits final : public Permits, public LeasedCache {
     if (group_of(capability.object) >= kMostGroups) return false;
     const auto [first, last] = groups_[group_of(capability.object)].valid.equal_range(capability.object);
     return std::any_of(first, last, [&](const auto& entry) {
-      return entry.second.restricted(capability.rights) == capability;
+      if (entry.second.capability.restricted(capability.rights) != capability) return false;
+      entry.second.used = session_.loop().now();
+      return true;
     });
   }
 
   void remember(const Capability& capability) {
     if (known(capability)) return;
-    auto& valid = groups_[group_of(capability.object)].valid;
-    if (valid.size() >= kMaxCachedForEachGroup) forget_group(group_of(capability.object));
-    valid.emplace(capability.object, capability);
+    OfGroup& group = groups_[group_of(capability.object)];
+    const Instant now = session_.loop().now();
+    if (group.valid.size() > kKeptThoughIdle && now >= group.next_sweep) {
+      group.next_sweep = now + kSweepGap;
+      const auto is_idle = [&](const auto& entry) { return entry.second.used + kIdleLife < now; };
+      cached_ -= static_cast<int64_t>(std::erase_if(group.valid, is_idle));
+    }
+    if (group.valid.size() >= kMaxCachedForEachGroup) forget_group(group_of(capability.object));
+    group.valid.emplace(capability.object, Verdict{capability, now});
     ++cached_;
   }
 
@@ -90,8 +102,14 @@ class LeasedPermits final : public Permits, public LeasedCache {
     Signal answered;
   };
 
+  struct Verdict {
+    Capability capability;
+    mutable Instant used;
+  };
+
   struct OfGroup {
-    std::unordered_multimap<uint64_t, Capability> valid;
+    std::unordered_multimap<uint64_t, Verdict> valid;
+    Instant next_sweep;
     std::shared_ptr<Batch> gathering;
     std::vector<std::shared_ptr<Batch>> sent;
   };

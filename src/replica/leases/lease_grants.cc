@@ -11,6 +11,10 @@ constexpr size_t kMaxHolders = 20'000;
 // long as the whole table has room.
 constexpr size_t kShareOfCovers = 20'000;
 constexpr size_t kRoomForCovers = 1'000'000;
+// A holder does not say what it has dropped, and the cover of a name that never changes again stays. So a
+// holder whose covers go on to double after this time must start afresh.
+constexpr Duration kWarmingTime = 1h;
+constexpr size_t kSpareCovers = 1024;
 constexpr size_t kCoversErasedInATurn = 1024;
 constexpr Duration kLongestAwait = 10s;
 
@@ -96,7 +100,10 @@ LeaseHolder::Cover& LeaseTable::cover(LeaseHolder& holder, std::string key) {
   std::vector<LeaseHolder*>& holders = covered_[std::move(key)];
   found->second.place = holders.size();
   holders.push_back(&holder);
-  if (++covers_ > kRoomForCovers && holder.covered_names.size() > kShareOfCovers) holder.overflowed = true;
+  const size_t count = holder.covered_names.size();
+  if (++covers_ > kRoomForCovers && count > kShareOfCovers) holder.overflowed = true;
+  if (!holder.usual_covers && loop_.now() > holder.born + kWarmingTime) holder.usual_covers = count;
+  if (holder.usual_covers && count > 2 * *holder.usual_covers + kSpareCovers) holder.overflowed = true;
   return found->second;
 }
 

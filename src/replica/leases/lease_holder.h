@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -61,7 +62,8 @@ struct LeaseHolder {
     uint64_t warning = 0;  // A notice that was sent for this one name after it was last fetched.
   };
 
-  LeaseHolder(Loop& loop, uint64_t id, uint64_t life) : id(id), life(life), has_news(loop) {}
+  LeaseHolder(Loop& loop, uint64_t id, uint64_t life)
+      : id(id), life(life), born(loop.now()), has_news(loop) {}
 
   uint64_t last_notice() const { return dropped + notices.size(); }
   // It rises whenever the holder is given anything of the object to cache.
@@ -95,15 +97,17 @@ struct LeaseHolder {
 
   uint64_t id;
   uint64_t life;
+  Instant born;
   Instant expires = Instant::min();
-  // It is owed more notices than are kept, so it gets no renewal in this life.
+  // It has more notices or covers than are kept, so it gets no renewal in this life.
   bool overflowed = false;
   uint64_t dropped = 0;        // The last notice that it has acknowledged.
   std::deque<Notice> notices;  // The notices after that one.
   ObjectFilter objects;
   std::array<uint64_t, 31> covers{};  // Objects share these counters, which at worst costs a second notice.
   std::unordered_map<std::string, Cover> covered_names;
-  bool departed = false;  // It is no longer a holder, and its covers are being erased.
+  std::optional<size_t> usual_covers;  // How many it had once its cache was warm.
+  bool departed = false;               // It is no longer a holder, and its covers are being erased.
   Signal has_news;
 };
 

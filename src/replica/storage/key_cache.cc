@@ -10,6 +10,8 @@ constexpr uint16_t kAbsent = UINT16_MAX;
 constexpr size_t kLargest = 2048;
 // What the allocator and the slots add to each key.
 constexpr size_t kOverhead = 64;
+constexpr size_t kSpareAbsentKeys = 16'384;
+constexpr int kMostSetsSwept = 256;
 
 size_t stored_size(size_t key_size, uint16_t value_size) {
   return key_size + (value_size == kAbsent ? 0 : value_size);
@@ -42,6 +44,18 @@ void KeyCache::add(const HashedKey& key, const Changes::Value& value) {
   Set& set = set_of(key);
   Slot* slot = std::ranges::find(set.data(), &set.back(), true, [](const Slot& each) { return !each.bytes; });
   fill(*slot, key, value);
+  limit_absent_keys();
+}
+
+// There is no end to the keys that are looked for once and never made, and no change ever removes them. So
+// they are kept in proportion to the others, or even a small store would in time fill the cache.
+void KeyCache::limit_absent_keys() {
+  const auto too_many = [&] { return absent_keys_ > keys_ - absent_keys_ + kSpareAbsentKeys; };
+  for (int sets = 0; sets < kMostSetsSwept && too_many(); ++sets) {
+    for (Slot& slot : sets_[hand_++ & (sets_.size() - 1)]) {
+      if (slot.value_size == kAbsent) empty(slot);
+    }
+  }
 }
 
 void KeyCache::update(const HashedKey& key, const Changes::Value& value) {
@@ -63,6 +77,7 @@ void KeyCache::fill(Slot& slot, const HashedKey& key, const Changes::Value& valu
   if (value) std::ranges::copy(*value, slot.bytes.get() + slot.key_size);
   bytes_ += size + kOverhead;
   ++keys_;
+  if (!value) ++absent_keys_;
   while (bytes_ > most_bytes_) {
     Set& victim = sets_[hand_++ & (sets_.size() - 1)];
     const auto last = std::ranges::find(victim.rbegin(), victim.rend(), true,
@@ -75,6 +90,7 @@ void KeyCache::empty(Slot& slot) {
   if (!slot.bytes) return;
   bytes_ -= stored_size(slot.key_size, slot.value_size) + kOverhead;
   --keys_;
+  if (slot.value_size == kAbsent) --absent_keys_;
   slot = {};
 }
 

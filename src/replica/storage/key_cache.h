@@ -42,11 +42,13 @@ class KeyCache {
   void fill(Slot& slot, const HashedKey& key, const Changes::Value& value);
   void empty(Slot& slot);
   void grow();
+  void limit_absent_keys();
 
   size_t most_bytes_;
   size_t bytes_ = 0;
   size_t keys_ = 0;
-  size_t hand_ = 0;  // The next set to give up a key when room is needed.
+  size_t absent_keys_ = 0;  // Of `keys_`.
+  size_t hand_ = 0;         // The next set to give up a key when room is needed.
   std::vector<Set> sets_{16};
 };
 
