@@ -204,6 +204,51 @@ class BetweenWorkstations(MountTest):
             self.cluster.run("fault", "resume", "s0", "s1", "s2")
         self.assertEqual((self.b / "f").read_text(), "kept")
 
+    def connect_in_wal_mode(self, address="wal.db"):
+        if not (self.a / "wal.db").exists():
+            shell("sqlite3 wal.db 'pragma journal_mode=wal; create table t(x)'", self.a)
+        holder = Holder(self, self.a)
+        connect = f"d = sqlite3.connect('file:{address}', uri=True, isolation_level=None)"
+        self.assertEqual(holder(connect), "ok")
+        return holder
+
+    def test_killing_one_process_of_a_wal_database_loses_no_commit_of_another(self):
+        survivor, victim = self.connect_in_wal_mode(), self.connect_in_wal_mode()
+        self.assertEqual(survivor("d.execute('pragma synchronous=normal')"), "ok")
+        self.assertEqual(survivor("d.execute('insert into t values (1)')"), "ok")
+        self.assertEqual(victim("d.execute('begin')"), "ok")
+        self.assertEqual(victim("d.execute('insert into t values (zeroblob(5e6))')"), "ok")
+        victim.process.terminate()
+        victim.process.wait()
+        self.assertEqual(survivor("d.execute('insert into t values (2)')"), "ok")
+        shell("sqlite3 wal.db 'insert into t values (3)'", self.a)
+        self.assertEqual(survivor("d.execute('insert into t values (4)'); d.close()"), "ok")
+        found = shell("sqlite3 wal.db 'select x from t; pragma integrity_check'", self.b)
+        self.assertEqual(found, "1\n2\n3\n4\nok\n")
+
+    def test_a_read_only_connection_sees_a_checkpoint(self):
+        count = "d.execute('select count(x) from t').fetchall()"
+        for reads_first, synchronous in ((True, "off"), (False, "normal")):
+            shell("rm -f wal.db*", self.a)
+            reader = self.connect_in_wal_mode("wal.db?mode=ro")
+            if reads_first:
+                self.assertEqual(reader(count), "ok")
+            writer = self.connect_in_wal_mode()
+            self.assertEqual(writer(f"d.execute('pragma synchronous={synchronous}')"), "ok")
+            for rows in (1, 2, 3):
+                self.assertEqual(writer("d.execute('insert into t values (zeroblob(9000))')"), "ok")
+                self.assertEqual(writer("d.execute('pragma wal_checkpoint').fetchall()"), "ok")
+                self.assertEqual(reader(f"assert {count} == [({rows},)]"), "ok")
+
+    def test_an_unlock_fails_if_a_file_that_its_holder_wrote_will_not_be_saved(self):
+        survivor, victim = Holder(self, self.a), Holder(self, self.a)
+        for each in (survivor, victim):
+            self.assertEqual(each("f = os.open('f', os.O_WRONLY | os.O_CREAT); os.write(f, b'x')"), "ok")
+        victim.process.kill()
+        victim.process.wait()
+        self.assertEqual(survivor("lock = open('lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(survivor("os.write(f, b'y'); fcntl.flock(lock, fcntl.LOCK_UN)"), "EIO")
+
     def test_wal_mode_works_on_one_machine_at_a_time(self):
         here, there = Holder(self, self.a), Holder(self, self.b)
         connect = "d = sqlite3.connect('wal.db', timeout=0.2, isolation_level=None)"

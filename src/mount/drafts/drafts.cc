@@ -31,6 +31,15 @@ bool is_closed_by_writers(const InodeRef& inode) {
   return writing && is_sound() && !writing->writers.any_keeps_it() && is_sound();
 }
 
+// Those who still have it open read the draft, unless a saved file holds the same bytes. A writer may have
+// opened it while it was being saved.
+void drop_if_saved(Inode& inode) {
+  const Writing* writing = inode.writing.get();
+  if (writing != nullptr && writing->handles == 0 && writing->is(DraftState::saved) &&
+      writing->origin != Origin::merged)
+    inode.writing = nullptr;
+}
+
 }  // namespace
 
 Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
@@ -431,8 +440,7 @@ Result<void> Drafts::release(Inode& inode) {
   writing->handles = 0;
   writing->closing = writing->close_covered = false;
   inode.superseded |= inode.is_renumbered();
-  // Those who still have it open read the draft, unless a saved file holds the same bytes.
-  if (writing->is(DraftState::saved) && writing->origin != Origin::merged) inode.writing = nullptr;
+  drop_if_saved(inode);
   open_.erase(inode.id);
   released_.notify_all();
   return outcome;
@@ -443,9 +451,8 @@ void Drafts::end_queued(Inode& inode, Result<void> outcome) {
     failures_.lose_change(outcome.error());
     failures_.spoil(inode, DraftState::failed, std::move(outcome).error());
     failures_.keep(inode);
-  } else if (inode.writing->origin != Origin::merged) {
-    inode.writing = nullptr;
   }
+  drop_if_saved(inode);
 }
 
 // A program may write a log for days, through other copies of the descriptor too. A job fails instead.
@@ -517,7 +524,7 @@ void Drafts::moved(Inode& inode) {
     return;
   }
   held_.erase(inode.id);
-  inode.writing = nullptr;
+  drop_if_saved(inode);
 }
 
 void Drafts::connection_ended() {

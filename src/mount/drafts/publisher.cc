@@ -300,6 +300,9 @@ Result<std::vector<Entry>> Publisher::name_in_several_directories(std::span<cons
       parallel_for(client_.session.loop(), inodes.size(), kUploadsAtOnce, [&](size_t index) -> Result<void> {
         Inode& inode = *inodes[index];
         // Only an upload can be staged. A copy of a saved file shares its chunks.
+        if (!inode.is(EntryKind::file))
+          return fail(Code::invalid,
+                      "the output " + quoted_name(inode.entry.name) + " has been made a symlink");
         if (!inode.writing->draft) {
           const File saved = inode.entry.file();
           inode.writing->draft = Files(client_).draft(&saved);

@@ -64,7 +64,7 @@ Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (is_log_ && written_) return may_have_logged(thread) ? Close::by_writer : Close::not_last;
   const Closer closer = processes_.closer(thread);
   const bool is_writer = threads_.contains(thread) || includes(closer.process);
-  if (closer.death && closer.death->signal != SIGPIPE && !is_log_) {
+  if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
     if (is_writer) return Close::writer_killed;
     if (heirs_death_counts(*closer.death, empty)) last_ = Event::heir_killed;
   }
@@ -123,7 +123,7 @@ void Writers::clear() {
   opener_to_ask_ = 0;
   mappable_ = sized_ = written_ = false;
   all_known_ = true;
-  is_log_ = false;
+  is_log_ = outlives_deaths_ = false;
   last_ = Event::other;
 }
 

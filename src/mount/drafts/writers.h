@@ -35,6 +35,8 @@ class Writers {
   Close closed_by(pid_t thread, bool empty);
   // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
   void ask_opener();
+  // Its writers share it through locks, and mend what a killed one leaves. So no death counts.
+  void outlive_deaths() { outlives_deaths_ = true; }
   void renumber(uint64_t inode_number) { number_ = inode_number; }
   // For when Linux has released the file.
   void clear();
@@ -74,6 +76,7 @@ class Writers {
   bool written_ = false;
   bool all_known_ = true;  // Every change came from a thread that has been noted.
   bool is_log_ = false;
+  bool outlives_deaths_ = false;
   Event last_ = Event::other;
   std::unique_ptr<Threads> watch_;  // Once it is made, this object must not move.
 };

@@ -76,7 +76,9 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
   if (draft && draft.get() != &inode) return true;
   if (inode.handles == 0 || inode.being_written()) return false;
   const bool keeps_bytes = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
-  inode.superseded = inode.passthrough || !(keeps_bytes || tree.retries.awaits_writer(inode));
+  // A reader that holds a lock expects others to change the file, and has its own way to wait for them.
+  const bool is_shared = (flags & O_TRUNC) == 0 && tree.locks.is_range_locked(inode);
+  inode.superseded = inode.passthrough || !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
   return inode.superseded;
 }
 

@@ -127,6 +127,10 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   // A shell may open the files and have another program take the lock.
   if (fresh)
     fresh = refresh_others(tree_, *inode, {process, tree_.processes.process_of(opener_in(call.handle))});
+  for (const InodeRef& other : read_under_locks(process)) {
+    if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other);
+  }
+  share_drafts(*inode, process);
   if (inode->writing) inode->writing->may_be_named_late = false;
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
   if (fresh && file->lock.held_by(call.owner).empty()) return fail(lock_lost(*inode));
@@ -166,6 +170,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     if (was_writer && pages == Pages::unsent)
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
     if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
+    share_drafts(inode, holder.process);
     // A reader's lock says nothing of the files that it is still writing.
     WICK_TRY(tree_.drafts.publish_all([&](const Inode& each) {
       if (!was_writer || !open.contains(each.writing)) return false;
@@ -178,6 +183,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
     published = fail(*inode.writing->failure);
+  if (was_writer && published) published = check_not_spoiled(open, processes);
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
   if (!file->holders.contains(owner)) return fail(lock_lost(inode));
@@ -185,6 +191,53 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();
   return published;
+}
+
+bool Locks::is_range_locked(const Inode& inode) const {
+  const auto found = files_.find({inode.serial, kFcntl});
+  return found != files_.end() &&
+         std::ranges::any_of(found->second->holders | std::views::values,
+                             [&](const Holder& holder) { return holder.inode.get() == &inode; });
+}
+
+// In WAL mode, SQLite keeps one lock on the database throughout, and guards its pages with locks on another
+// file.
+std::vector<InodeRef> Locks::read_under_locks(pid_t process) const {
+  std::vector<InodeRef> inodes;
+  for (const auto& [key, file] : files_) {
+    for (const Holder& holder : file->holders | std::views::values) {
+      if (key.second == kFcntl && holder.process == process && !holder.inode->writing)
+        inodes.push_back(holder.inode);
+    }
+  }
+  return inodes;
+}
+
+// Processes that lock a file through which they share memory work on their files together. If one's death
+// spoiled any of those, the others would write on into the history, and newcomers would get files that do not
+// fit theirs.
+void Locks::share_drafts(const Inode& locked, pid_t process) const {
+  if (!locked.writing || !locked.writing->mapped) return;
+  // SQLite's files go together even before a second process has opened them all.
+  const std::string& name = locked.entry.name;
+  const std::string database = name.ends_with("-shm") ? name.substr(0, name.rfind('-')) : name;
+  for (const InodeRef& each : tree_.drafts.open_files()) {
+    Writing& writing = *each->writing;
+    const bool belongs =
+        each->parent == locked.parent && database != name &&
+        (each->entry.name == name || each->entry.name == database || each->entry.name == database + "-wal");
+    if ((belongs || writing.handles > 1) && writing.writers.includes(process))
+      writing.writers.outlive_deaths();
+  }
+}
+
+// An unlock promises that what its holder has written is saved.
+Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const {
+  for (const std::shared_ptr<Writing>& writing : open) {
+    if (writing->spoiled() && writing->spoiled_at.parent && is_written_by(*writing, processes))
+      return fail(*writing->failure);
+  }
+  return {};
 }
 
 // For a log, their children count too.

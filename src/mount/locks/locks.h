@@ -39,6 +39,9 @@ class Locks {
   Result<void> flush(const Inode& inode, FileLock::Owner owner, const std::function<Result<void>()>& rest);
   Result<void> release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest);
 
+  // Whether a process holds an `fcntl` lock that it took through this inode.
+  bool is_range_locked(const Inode& inode) const;
+
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
   bool refuses(pid_t thread);
@@ -71,6 +74,9 @@ class Locks {
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
                        const OpenDrafts& open, Pages pages);
+  std::vector<InodeRef> read_under_locks(pid_t process) const;
+  void share_drafts(const Inode& locked, pid_t process) const;
+  Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const;
   bool is_written_by(const Writing& writing, const std::set<pid_t>& processes) const;
   Result<void> publish_logs(const OpenDrafts& open);
   OpenDrafts open_now() const;

@@ -73,6 +73,17 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
   return {};
 }
 
+// An appender that lost the race to create its file has added to the winner's, and never had an entry.
+Result<void> join_merged_file(Tree& tree, Inode& inode) {
+  const std::optional<Entry> theirs = WICK_TRY(tree.committer.current(inode.target()));
+  if (!theirs || theirs->kind != EntryKind::file || !inode.parent) return {};
+  tree.index.will_change(inode);
+  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
+  return {};
+}
+
+}  // namespace
+
 Result<void> bring_up_to_date(Tree& tree, Inode& inode) {
   tree.drafts.wait_to_open(&inode);
   if (inode.writing && (inode.writing->spoiled() || inode.writing->lost_lock)) {
@@ -92,17 +103,6 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode) {
   WICK_TRY(tree.inputs.locked(inode));
   return inode.has_stale_pages ? drop_pages(tree, inode) : Result<void>();
 }
-
-// An appender that lost the race to create its file has added to the winner's, and never had an entry.
-Result<void> join_merged_file(Tree& tree, Inode& inode) {
-  const std::optional<Entry> theirs = WICK_TRY(tree.committer.current(inode.target()));
-  if (!theirs || theirs->kind != EntryKind::file || !inode.parent) return {};
-  tree.index.will_change(inode);
-  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
-  return {};
-}
-
-}  // namespace
 
 Result<void> refresh(Tree& tree, Inode& inode) {
   inode.was_locked = true;

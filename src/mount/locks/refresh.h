@@ -7,7 +7,9 @@
 
 namespace wick::mount {
 
-// Makes the inode stand for its file's present version, or marks it as displaced. Blocks.
+// Makes the inode stand for its file's present version. Blocks.
+Result<void> bring_up_to_date(Tree& tree, Inode& inode);
+// The same for the locked file, which is marked as displaced if it has left its name.
 Result<void> refresh(Tree& tree, Inode& inode);
 // The same for the locked file's other open versions, and for the files that these processes have open for
 // writing and have not changed, since the lock may guard them.
