@@ -11,18 +11,21 @@ takes the voters from the best log that it has heard, and no old log names the n
 next term, so it gives new entries the terms and indexes that other entries have on the newcomer's disk. Raft takes such entries to be
 equal. The same should hold for any server that has been given a group since the copy, as happens with six or more.
 
-**Still open.** No change to the code was tried, because it would alter consensus and there was no time to have it checked. The manual's
-steps now leave no newer data on any server if groups may have moved. That avoids the loss, but nothing enforces it.
+**Fix.** An acceptance begins an [era](../../docs/internals/replicas.md#eras) for the whole cluster. Every server of the roster takes part,
+or is given up, and the era names the very disks that did. Servers ignore the envelopes and rosters of any other era, and one whose data
+took no part stops and says what to do. Within the era, a group that has gone back asks every server before it goes on, so it starts from
+the latest log that can ever reach it.
 
-**The design to try.** Waiting cannot help, since the old data cannot know whom to wait for. The two histories must be told apart.
+**Why it is safe.** A collision needs a disk with entries that the group did not know of when it went on. A disk enters the era only blank,
+or with a token that it saved at that very start, and each of those has answered. The clock only decides which side stops.
 
-- The first leader after an acceptance takes a new lineage, and a member that hears of it drops its copy, as it does already. The rank
-  must beat any that the abandoned history reached, also after a second acceptance of the same copy, so adding one is not enough.
-  Groups that exist only in the abandoned history must be dropped too, before their numbers are used again.
-- Or that leader jumps far ahead in terms, so that no new entry matches an old one. That alone is too little: the newcomer has
-  committed and applied the abandoned entries, so it must discard its store and take a snapshot.
+**Passed over.** A new lineage for each group. It cannot fence the roster, which spreads outside the groups and would bring back retirements
+and name groups from the abandoned history. It also erases the newer data, and cannot order two acceptances of one copy.
 
-**Cost.** Servers that joined since must be wiped and join again.
+**The exit.** It did not happen again, with or without the fix, so its reason is still not known. Members abort when a committed entry
+is replaced, which the collision could do. The test used to overlook such an abort, and now fails on one.
 
-**Test.** `tests/system/test_accepting_old_data.py` follows the manual's steps. The case that keeps the newer data is
-expected to fail.
+**Cost.** An acceptance takes 1.5 s more, and waits for servers that hold no group. Afterwards a copy from before it no longer catches up by
+itself, since it looks just like the abandoned data, and must be emptied. Envelopes then have 11 more bytes, and announcements 13 for each server.
+
+**Test.** `Eras` in `tests/replica`, of which two are random, and `tests/system/test_accepting_old_data.py`.

@@ -53,9 +53,14 @@ Result<Descriptor> catch_stop_signals() {
   ::_exit(0);
 }
 
-void stop_once_it_has_left(ServerNode& server, const Folder& folder, const std::string& name) {
+void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::string& name) {
   constexpr Duration kLookInterval = 250ms;
-  while (!has_left(server.context())) server.session().loop().sleep_for(kLookInterval);
+  for (; !has_left(server.context()); server.session().loop().sleep_for(kLookInterval)) {
+    const std::string refusal = server.context().replicas.refusal();
+    if (refusal.empty()) continue;
+    fmt::print(stderr, "wick: {}\n", refusal);
+    ::_exit(1);
+  }
   server.session().leave();
   if (const Result<void> marked = mark_expelled(folder, name); !marked)
     spdlog::warn("{}", marked.error().message);
@@ -104,7 +109,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     background.spawn([&] { address_watch.run(*node, folder, config); });
   }
   if (auto* server = dynamic_cast<ServerNode*>(node.get())) {
-    background.spawn([&, server] { stop_once_it_has_left(*server, folder, config.name); });
+    background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
     if (!is_made_by_up(folder)) background.spawn([&, server] { see_to_login(*server, folder); });
   }
   background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });

@@ -129,9 +129,9 @@ void Rig::serve(Node& node) {
   });
   for (GroupId group = 0; group < kFoundedGroups; ++group)
     tallies.emplace_back(kernel->loop(), replicas->group(group), keys_);
-  replicas->set_roster(roster_);
+  replicas->set_roster(node.roster.value_or(roster_));
   replicas->start();
-  replicas->set_roster(roster_);
+  replicas->set_roster(node.roster.value_or(roster_));
   node.replicas = replicas.get();
   node.machine->loop().sleep_until(kNever);
 }
@@ -146,6 +146,13 @@ ServerId Rig::add_server() {
 void Rig::set_state(ServerId server, proto::ServerRecord::State state) {
   roster_.mutable_servers(static_cast<int>(server - 1))->set_state(state);
   publish_roster();
+}
+
+void Rig::put_roster_back(const proto::ClusterMap& roster) {
+  for (Node& node : nodes_) {
+    if (std::cmp_greater(node.id, roster.servers_size())) node.roster = roster_;
+  }
+  roster_ = roster;
 }
 
 void Rig::start(ServerId server) {

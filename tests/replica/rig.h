@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "platform/sim/world.h"
@@ -19,10 +20,11 @@ class Rig : private Resolver {
     ServerId id = 0;
     sim::Machine* machine = nullptr;
     bool running = false;
-    Replicas* replicas = nullptr;   // Null until it has started.
-    Witnessed saved = {};           // In the node's folder, beside its data.
-    Witnessed noted = {};           // In its machine's memory.
-    bool accepts_old_data = false;  // For its next start.
+    Replicas* replicas = nullptr;                  // Null until it has started.
+    Witnessed saved = {};                          // In the node's folder, beside its data.
+    Witnessed noted = {};                          // In its machine's memory.
+    bool accepts_old_data = false;                 // For its next start.
+    std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
   };
 
   class Client {
@@ -49,6 +51,8 @@ class Rig : private Resolver {
   // A blank server, on the roster and started.
   ServerId add_server();
   void set_state(ServerId server, proto::ServerRecord::State state);
+  // While all are stopped. The servers that this roster lacks keep the present one.
+  void put_roster_back(const proto::ClusterMap& roster);
   void start(ServerId server);
   void kill(ServerId server);
   void lose_power(ServerId server);

@@ -1,9 +1,21 @@
-"""The manual's steps for accepting old data, when the cluster has grown since the copies were made."""
+"""Accepting old data, when the cluster has changed since the copies were made."""
 
 import shutil
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from test_old_disks import FOLDERS, replace
+
+FOUNDERS = ["s0", "s1", "s2"]
+
+
+def accept(cluster: Cluster, *names: str) -> None:
+    for name in names:
+        (cluster.dir / "nodes" / name / "accept-old-data").touch()
+
+
+def save_all(cluster: Cluster, name: str, text: bytes) -> None:
+    for folder in FOLDERS:
+        cluster.run("put", "-", f"/{folder}/{name}", input=text)
 
 
 class JoinedSinceTheCopy(ClusterTest):
@@ -13,51 +25,89 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster.up(servers=4)
         eventually(lambda: any(group["leader"] == "s3" for group in cluster.json("status")["groups"]))
 
-    def accept_copies_from_before_s3(self) -> Cluster:
-        """The first three run on their copies and have saved /dN/after. s3 is stopped, with newer data."""
+    def copy_and_add_s3(self) -> Cluster:
         cluster = self.new_cluster().up()
-        founders = ["s0", "s1", "s2"]
         for folder in FOLDERS:
             cluster.run("mkdir", f"/{folder}")
         cluster.run("down")
-        for name in founders:
+        for name in FOUNDERS:
             shutil.copytree(cluster.data(name), cluster.root / name)
         self.add_s3(cluster)
-        for folder in FOLDERS:
-            cluster.run("put", "-", f"/{folder}/given-up", input=b"given up")
-        cluster.run("down")
-        for name in founders:
-            replace(cluster.data(name), cluster.root / name)
-        for name in (*founders, "s3"):
-            (cluster.dir / "nodes" / name / "accept-old-data").touch()
-        cluster.run("node", "start", *founders, "w0")
-        for folder in FOLDERS:
-            cluster.run("put", "-", f"/{folder}/after", input=b"kept")
+        save_all(cluster, "given-up", b"given up")
         return cluster
 
-    def assert_keeps_later_saves(self, cluster: Cluster, seconds: int) -> None:
+    def accept_copies(self, cluster: Cluster) -> None:
+        """The first three run on their copies and save /dN/after. s3 is stopped, with newer data."""
+        cluster.run("node", "stop", *FOUNDERS, "s3")
+        for name in FOUNDERS:
+            replace(cluster.data(name), cluster.root / name)
+        accept(cluster, *FOUNDERS)
+        cluster.run("node", "start", *FOUNDERS)
+        save_all(cluster, "after", b"kept")
+
+    def assert_keeps_later_saves(self, cluster: Cluster, *names: str) -> None:
         for _ in range(2):
-            cluster.run("up", "--timeout", seconds)
+            cluster.run("node", "start", *names)
             for folder in FOLDERS:
-                self.assertEqual(cluster.text("cat", f"/{folder}/after", "--timeout", seconds), "kept")
-                self.assertEqual(cluster.text("ls", f"/{folder}", "--timeout", seconds), "after")
+                self.assertEqual(cluster.text("cat", f"/{folder}/after"), "kept")
+                self.assertEqual(cluster.text("ls", f"/{folder}"), "after")
             cluster.run("down")
+
+    def assert_s3_is_refused(self, cluster: Cluster) -> None:
+        said = cluster.run("node", "start", "s3", status=None)
+        self.assertNotEqual(said.returncode, 0)
+        self.assertIn(b"join it as a new one", said.stderr)
 
     def test_nothing_is_lost_if_it_is_wiped_and_joins_again(self) -> None:
-        cluster = self.accept_copies_from_before_s3()
+        cluster = self.copy_and_add_s3()
+        self.accept_copies(cluster)
         shutil.rmtree(cluster.dir / "nodes/s3")
         self.add_s3(cluster)
-        self.assert_keeps_later_saves(cluster, seconds=60)
+        self.assert_keeps_later_saves(cluster, *FOUNDERS, "s3")
 
-    @known_bug("the newer data of a server that joined since the copy collides with accepted old data")
     def test_nothing_is_lost_if_it_keeps_its_data(self) -> None:
-        cluster = self.accept_copies_from_before_s3()
-        try:
-            self.assert_keeps_later_saves(cluster, seconds=10)
-        finally:
-            # A panic over the colliding entries is this bug too, so it becomes an assertion.
-            cluster.run("down")
-            logs = {log: log.read_bytes() for log in cluster.dir.glob("nodes/s*/log")}
-            for log, text in logs.items():
-                log.write_bytes(text.replace(b"panic", b""))
-        self.assertFalse(any(b"panic" in text for text in logs.values()))
+        cluster = self.copy_and_add_s3()
+        self.accept_copies(cluster)
+        self.assert_s3_is_refused(cluster)
+        accept(cluster, "s3")
+        self.assert_s3_is_refused(cluster)
+        self.assert_keeps_later_saves(cluster, *FOUNDERS)
+
+    def test_its_roster_is_given_up_too(self) -> None:
+        cluster = self.copy_and_add_s3()
+        cluster.run("server", "groups", 14)
+        self.accept_copies(cluster)
+        self.assert_s3_is_refused(cluster)
+        self.assertEqual(len(cluster.json("status")["groups"]), 14)
+        cluster.run("server", "groups", 14)
+        self.assert_keeps_later_saves(cluster, *FOUNDERS)
+
+    def test_nothing_is_lost_if_all_start_together(self) -> None:
+        cluster = self.copy_and_add_s3()
+        cluster.run("down")
+        for name in FOUNDERS:
+            replace(cluster.data(name), cluster.root / name)
+        accept(cluster, *FOUNDERS)
+        # Whether s3 is heard in time decides whether its data is used or refused.
+        cluster.run("node", "start", *FOUNDERS, "s3", status=None)
+        save_all(cluster, "after", b"kept")
+        cluster.run("down")
+        cluster.run("node", "start", *FOUNDERS, "s3", status=None)
+        for folder in FOLDERS:
+            self.assertEqual(cluster.text("cat", f"/{folder}/after"), "kept")
+
+    def test_every_server_must_take_part_or_be_given_up(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        cluster.run("down")
+        accept(cluster, *FOUNDERS)
+        cluster.run("node", "start", *FOUNDERS, "--timeout", 3, status=None)
+        eventually(lambda: "s3, since accepting" in cluster.nodes()["s0"]["waiting_for"])
+        cluster.run("node", "stop", *FOUNDERS)
+        accept(cluster, *FOUNDERS)
+        cluster.run("node", "start", *FOUNDERS, "--give-up-on", "s3")
+        cluster.run("mkdir", "/after")
+        self.assertIn(b"an empty data folder", cluster.run("node", "start", "s3", status=None).stderr)
+        shutil.rmtree(cluster.data("s3"))
+        cluster.run("down")
+        cluster.run("up")
+        cluster.run("stat", "/after")

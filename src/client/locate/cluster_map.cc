@@ -29,7 +29,8 @@ bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other
 bool is_later_roster(const proto::ClusterMap& one, const proto::ClusterMap& other) {
   constexpr int kBitsBelowASkip = 30;
   const auto age = [](const proto::ClusterMap& map) {
-    return std::tuple(map.version() > 0, map.version() >> kBitsBelowASkip, map.servers_size(), map.version());
+    return std::tuple(map.version() > 0, map.era(), map.version() >> kBitsBelowASkip, map.servers_size(),
+                      map.version());
   };
   return one.version() > 0 && age(one) > age(other);
 }
@@ -41,6 +42,7 @@ bool merge_map(proto::ClusterMap& map, const proto::ClusterMap& news) {
   if (is_later_roster(news, map) || (map.servers().empty() && !news.servers().empty())) {
     const proto::ClusterMap old = map;
     map.set_version(news.version());
+    map.set_era(news.era());
     *map.mutable_servers() = news.servers();
     map.set_begun_groups(news.begun_groups());
     map.set_open_groups(news.open_groups());
@@ -60,6 +62,7 @@ bool merge_map(proto::ClusterMap& map, const proto::ClusterMap& news) {
 proto::MapQuery summary_of(const proto::ClusterMap& map) {
   proto::MapQuery summary;
   summary.set_version(map.version());
+  summary.set_era(map.era());
   summary.set_states(map.open_groups());
   for (const proto::ServerRecord& server : map.servers()) {
     summary.set_address_versions(summary.address_versions() + server.address_version());
@@ -70,11 +73,13 @@ proto::MapQuery summary_of(const proto::ClusterMap& map) {
 
 bool is_ahead(const proto::ClusterMap& map, const proto::MapQuery& summary) {
   const proto::MapQuery own = summary_of(map);
+  if (own.era() != summary.era()) return own.era() > summary.era();
   return own.version() > summary.version() || own.address_versions() > summary.address_versions();
 }
 
 bool has_news(const proto::ClusterMap& map, const proto::MapQuery& summary) {
   const proto::MapQuery own = summary_of(map);
+  if (own.era() != summary.era()) return own.era() > summary.era();
   return (own.version() > summary.version() && own.states() != summary.states()) ||
          own.address_versions() > summary.address_versions();
 }

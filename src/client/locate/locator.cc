@@ -95,7 +95,19 @@ class MapLocator final : public Locator {
     return port == cluster_.port ? nullptr : pass_.for_port(port, *known());
   }
 
+  void keep_to_era(uint64_t era) override {
+    era_ = era;
+    if (map_->version() == 0 || map_->era() == era) return;
+    // Its servers still serve as seeds, until any roster replaces them.
+    auto seeds = std::make_shared<proto::ClusterMap>(*map_);
+    seeds->clear_version();
+    seeds->clear_era();
+    map_ = seeds;
+    if (watcher_) watcher_(*seeds);
+  }
+
   void learn(const proto::ClusterMap& news) override {
+    if (era_ && news.version() > 0 && news.era() != *era_) return;
     auto merged = std::make_shared<proto::ClusterMap>(*map_);
     const bool changed = merge_map(*merged, news);
     const MapPointer old = std::exchange(map_, merged);
@@ -265,6 +277,7 @@ class MapLocator final : public Locator {
   PresentedPass pass_;
   int64_t& queries_;
   MapPointer map_ = std::make_shared<proto::ClusterMap>();
+  std::optional<uint64_t> era_;
   std::vector<Port> group_ports_;
   std::function<void(const proto::ClusterMap&)> watcher_;
   Instant last_query_sent_ = Instant::min();

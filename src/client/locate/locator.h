@@ -40,6 +40,8 @@ class Locator : public Resolver {
 
   // Merges a map that came some other way. Servers start from their own settings like this.
   virtual void learn(const proto::ClusterMap& map) = 0;
+  // For a server, which takes no roster from another era than its data's. It gives up any that it has.
+  virtual void keep_to_era(uint64_t era) = 0;
   // `watcher` must not block, and must stay valid until it is replaced.
   virtual void on_change(std::function<void(const proto::ClusterMap&)> watcher) = 0;
 };

@@ -150,6 +150,7 @@ Result<void> Peers::receive(const Envelope& envelope, Address from) {
 }
 
 void Peers::hear(Peer& peer, const Envelope& envelope) {
+  if (!handlers_.recognise(envelope)) return;
   peer.silence = {};
   if (!envelope.disk_failing()) {
     peer.heard = true;
@@ -165,11 +166,13 @@ Envelope Peers::reply_to(ServerId server) {
   Envelope empty;
   empty.set_from(self_);
   empty.set_disk_failing(own_absence_ > Duration());
+  handlers_.testify(empty, false);
   return empty;
 }
 
 // Giving up starts the whole copy again, so a source that is only slow gets much longer than a silent one.
-Result<SnapshotPart> Peers::read_snapshot(ServerId server, const SnapshotCursor& cursor) {
+Result<SnapshotPart> Peers::read_snapshot(ServerId server, SnapshotCursor cursor) {
+  cursor.set_era(handlers_.era());
   Loop& loop = kernel_.loop();
   const Via via{loop.now() + kSnapshotPartTime, peers_.at(server).port};
   Result<SnapshotPart> part = fail(Code::unavailable, "the source has gone silent");

@@ -23,8 +23,11 @@ class Peers {
     std::function<void(const Envelope&)> deliver;
     // Adds the groups that this server leads.
     std::function<void(Envelope&)> announce;
-    // Adds what this server knows of its own disk's progress, or of all servers'.
-    std::function<void(Envelope&, bool of_all_servers)> testify;
+    // Adds this server's era and its disk's progress. In full, it adds what it knows of all servers.
+    std::function<void(Envelope&, bool in_full)> testify;
+    // Whether the sender is of this server's era. If not, it counts as silent.
+    std::function<bool(const Envelope&)> recognise;
+    std::function<uint64_t()> era = [] { return 0; };
   };
 
   Peers(Kernel& kernel, const ClusterKeys& keys, ServerId self, const Port& own_port, Handlers handlers);
@@ -42,7 +45,7 @@ class Peers {
   Result<void> receive(const Envelope& envelope, Address from);
   Envelope reply_to(ServerId server);
 
-  Result<SnapshotPart> read_snapshot(ServerId server, const SnapshotCursor& cursor);
+  Result<SnapshotPart> read_snapshot(ServerId server, SnapshotCursor cursor);
 
   std::optional<Address> address(ServerId server) const;
   std::string name(ServerId server) const;

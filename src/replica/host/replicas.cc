@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/group_counts.h"
+#include "replica/host/eras.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
 #include "replica/storage/log_writer.h"
@@ -30,10 +31,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         store_(loop_, disk, reserve_, limits.cache_bytes, consent),
         snapshots_(loop_, store_),
         witness_(loop_, self, std::move(record)),
-        peers_(
-            kernel, keys, self, own_port,
-            {std::bind_front(&ServerReplicas::deliver, this),
-             std::bind_front(&ServerReplicas::announce, this), std::bind_front(&Witness::tell, &witness_)}),
+        eras_(loop_, store_, self,
+              {std::bind_front(&ServerReplicas::is_blank, this), std::bind_front(&ServerReplicas::fits, this),
+               std::bind_front(&ServerReplicas::on_era_entered, this)}),
+        peers_(kernel, keys, self, own_port,
+               {std::bind_front(&ServerReplicas::deliver, this),
+                std::bind_front(&ServerReplicas::announce, this),
+                std::bind_front(&ServerReplicas::testify, this), std::bind_front(&Eras::hear, &eras_),
+                std::bind_front(&Eras::number, &eras_)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
         host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
@@ -45,6 +50,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     std::array<Applied, kMostGroups> applied;
     const auto read_all = [&] {
       for (GroupId group = 0; group < kMostGroups; ++group) applied[group] = read_applied(store_, group);
+      eras_.load(witness_.old_data_accepted());
     };
     while (!unless_damaged(read_all)) store_.replace();
     if (std::ranges::any_of(applied, [](const Applied& each) { return each.format() > kStoreFormat; })) {
@@ -67,6 +73,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
       persistent[group].witnessed_rank = witness_.ranks()[group];
       persistent[group].old_data_accepted = witness_.old_data_accepted();
+      persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
     if (witness_.begin_at(frame.progress())) distrust_disk();
@@ -83,6 +90,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     writer_->start();
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
+    threads_.spawn([this] { eras_.run(); });
     threads_.spawn([this] { replace_damaged_stores(); });
     peers_.announce_soon();
     last_tick_ = clock_due_ = loop_.now();
@@ -118,6 +126,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     roster_version_ = map.version();
     roster_size_ = servers.size();
     host_.may_change_members = map.version() > 0;
+    eras_.set_roster(map);
+    for (const auto& member : members_) member->raft().set_heirs(eras_.heirs());
     const GroupId groups = begun_groups(map);
     note_group(groups - 1);
     host_.placement = place_groups(servers, groups);
@@ -134,13 +144,24 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   void give_up_on(ServerId server) override {
     if (server == host_.self) return;
+    eras_.give_up_on(server);
     for (const auto& member : members_) member->raft().give_up_on(server);
   }
 
   void on_new_leader(std::function<void(GroupId, ServerId)> listener) override {
     host_.on_new_leader = std::move(listener);
   }
-  GroupStatus status(GroupId id) const override { return members_.at(id)->status(); }
+
+  GroupStatus status(GroupId id) const override {
+    GroupStatus status = members_.at(id)->status();
+    if (!status.member || status.voting) return status;
+    if (std::string first = eras_.waiting_for(); !first.empty()) status.waiting_for = std::move(first);
+    return status;
+  }
+
+  uint64_t era() const override { return eras_.number(); }
+  void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
+  std::string refusal() const override { return eras_.refusal(); }
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
   Duration silence(ServerId server) const override { return peers_.silence(server); }
@@ -170,7 +191,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   Result<proto::Nothing> found(Call& /*call*/, const Founding& founding) override {
-    if (!running_) return fail(Code::busy);
+    if (!running_ || !eras_.is_open() || founding.era() != era()) return fail(Code::busy);
     if (founding.group() < kFoundedGroups || !among(founding.founders(), host_.self) ||
         !note_group(founding.group()))
       return fail(Code::invalid, "this server cannot found that group");
@@ -187,7 +208,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& cursor) override {
     if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
     Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
-    if (running_) unless_damaged([&] { part = snapshots_.read(cursor); });
+    if (running_ && cursor.era() == era()) unless_damaged([&] { part = snapshots_.read(cursor); });
     if (part) part->set_term(members_[cursor.group()]->raft().term());
     return part;
   }
@@ -198,8 +219,43 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (const auto& member : in_use()) member->raft().distrust_disk();
   }
 
+  bool is_blank() const {
+    return std::ranges::all_of(members_, [](const auto& member) {
+      return member->raft().log().blank() && member->applied() == 0 && member->raft().snapshot_source() == 0;
+    });
+  }
+
+  bool fits(const proto::ClusterMap& roster) const {
+    const auto is_listed = [&](ServerId server) {
+      return std::ranges::count(roster.servers(), server, &proto::ServerRecord::id) > 0;
+    };
+    return std::ranges::all_of(in_use(), [&](const auto& member) {
+      const Log& log = member->raft().log();
+      return log.blank() ||
+             (member->id() < begun_groups(roster) && std::ranges::all_of(log.members().voters(), is_listed));
+    });
+  }
+
+  void on_era_entered(bool as_heir) {
+    const Instant now = loop_.now();
+    for (const auto& member : members_) {
+      if (!as_heir) member->raft().forget(now);
+      member->raft().enter_era(eras_.heirs(), now);
+    }
+    for (const auto& member : in_use()) member->advance();
+    roster_version_ = 0;
+    peers_.announce_soon();
+    if (on_new_era_) on_new_era_();
+  }
+
+  void testify(Envelope& envelope, bool in_full) const {
+    witness_.tell(envelope, in_full);
+    eras_.tell(envelope, in_full);
+  }
+
   void deliver(const Envelope& envelope) {
     if (witness_.hear(envelope)) distrust_disk();
+    if (!eras_.is_open()) return;
     const Instant now = loop_.now();
     for (const RaftMessage& message : envelope.messages()) {
       if (note_group(message.group())) members_[message.group()]->step(envelope.from(), message, now);
@@ -265,7 +321,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       writer_->stop_flushing();
       for (const auto& member : members_) member->withdraw();
       snapshots_.close_all();
-      store_.replace();
+      do store_.replace();
+      while (!unless_damaged([&] { eras_.save(); }));
       for (const auto& member : members_) member->start();
       writer_->start_flushing();
     }
@@ -276,12 +333,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   SharedStore store_;
   SnapshotSource snapshots_;
   Witness witness_;
+  Eras eras_;
   Peers peers_;
   Timer pump_;
   Timer clock_;
   MemberContext host_;
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
+  std::function<void()> on_new_era_;
   bool running_ = false;
   uint64_t roster_version_ = 0;
   size_t roster_size_ = 0;

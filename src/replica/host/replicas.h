@@ -73,6 +73,14 @@ class Replicas {
   // must not block.
   virtual void on_new_leader(std::function<void(GroupId, ServerId)> listener) = 0;
   virtual GroupStatus status(GroupId id) const = 0;
+
+  // It changes when old data is accepted. Nothing that comes from another era may be believed.
+  virtual uint64_t era() const = 0;
+  // Call it before `start`. `listener` must not block.
+  virtual void on_new_era(std::function<void()> listener) = 0;
+  // Why this server must stop, if the cluster has gone on from old data without it; else empty.
+  virtual std::string refusal() const = 0;
+
   // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
   virtual bool store_checked() const = 0;
   // The error of a write to the log or the store that is being tried again and again; else empty.

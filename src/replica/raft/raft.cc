@@ -82,9 +82,12 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       last_backed_(now),
       witnessed_rank_(persistent.witnessed_rank),
       old_data_accepted_(persistent.old_data_accepted),
+      heirs_(std::move(persistent.heirs)),
       nonce_(seed) {
+  // The group may go back to before this member left it, and then needs it as it would a blank one.
+  if (old_data_accepted_) left_at_ = {};
   for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
-  state_changed_ = gone_back_;
+  state_changed_ = gone_back_ || left_at_.index != persistent.state.left_index();
   if (!log_.blank()) begin_round(Phase::numbering, now);
 }
 

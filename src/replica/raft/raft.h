@@ -22,6 +22,10 @@ namespace wick::replica {
 
 inline constexpr Instant kLongAgo = Instant{} - 24h;
 
+// The servers that may hold data from before old data was accepted; see eras.h. Nothing while they are being
+// chosen.
+using Heirs = std::optional<std::vector<ServerId>>;
+
 // What a member finds on its disk.
 struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
@@ -29,6 +33,7 @@ struct PersistentState {
   uint64_t applied = 0;
   uint32_t witnessed_rank = 0;  // See `Witnessed`.
   bool old_data_accepted = false;
+  Heirs heirs = std::vector<ServerId>();
 
   void replay(const LogRecord& record);
   // Joins the log to the applied state. A log that cannot be joined leaves the member untrusted.
@@ -96,6 +101,9 @@ class Raft {
   void prefer(ServerId leader) { preferred_ = leader; }
   // The operator's word that a server is gone for good: majorities are counted without it.
   void give_up_on(ServerId server) { given_up_.insert(server); }
+  void set_heirs(Heirs heirs) { heirs_ = std::move(heirs); }
+  // The answers that it has had so far may be from servers that are now kept out.
+  void enter_era(Heirs heirs, Instant now);
 
   // These are for the leader.
   uint64_t propose(std::string data);
@@ -203,6 +211,8 @@ class Raft {
   bool counts(ServerId server) const;
   bool heard_from_most(const Members& members) const;
   bool heard_enough_for_a_bad_disk(const Members& members) const;
+  bool most_have_recovered(const Members& members) const;
+  bool heard_from_heirs(Position best) const;
   void count_answers(Instant now);
   void on_fetch(ServerId from, const Fetch& fetch);
   void on_copy(ServerId from, const Copy& copy, Instant now);
@@ -279,6 +289,7 @@ class Raft {
   bool has_recovered_ = false;  // At any time since this start.
   uint32_t witnessed_rank_;
   bool old_data_accepted_;
+  Heirs heirs_;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

@@ -36,6 +36,13 @@ void Raft::begin_round(Phase phase, Instant now) {
   count_answers(now);
 }
 
+void Raft::enter_era(Heirs heirs, Instant now) {
+  heirs_ = std::move(heirs);
+  if (phase_ == Phase::dormant || phase_ == Phase::recovered) return;
+  if (phase_ == Phase::catching_up) follow(term_, now);
+  begin_round(std::min(phase_, Phase::announcing), now);
+}
+
 void Raft::meet(ServerId server, Instant now) {
   if (server == self_) return;
   if (phase_ == Phase::dormant) begin_round(Phase::numbering, now);
@@ -111,7 +118,6 @@ bool Raft::heard_from_most(const Members& members) const {
 bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
   int others = 0;
   int heard = 0;
-  int recovered = 0;
   for (const ServerId voter : members.voters()) {
     if (voter == self_ || given_up(voter)) continue;
     ++others;
@@ -119,9 +125,29 @@ bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
     if (found == answers_.end() || !found->second) continue;
     const Answer& answer = found->second->answer;
     heard += counts(voter) || (!trusted_ && !answer.trusted()) ? 1 : 0;
-    recovered += counts(voter) && answer.recovered() ? 1 : 0;
   }
-  return heard == others || recovered > others / 2;
+  return heard == others || most_have_recovered(members);
+}
+
+bool Raft::most_have_recovered(const Members& members) const {
+  int others = 0;
+  int recovered = 0;
+  for (const ServerId voter : members.voters()) {
+    if (voter == self_ || given_up(voter)) continue;
+    ++others;
+    recovered += counts(voter) && answers_.at(voter)->answer.recovered() ? 1 : 0;
+  }
+  return recovered > others / 2;
+}
+
+// The group may have moved since the accepted copies were made, so a server that they do not name can have a
+// later log. If that one does not count yet, it recovers first.
+bool Raft::heard_from_heirs(Position best) const {
+  return std::ranges::all_of(*heirs_, [&](ServerId heir) {
+    if (heir == self_ || given_up(heir)) return true;
+    const auto found = answers_.find(heir);
+    return found != answers_.end() && found->second && last_of(found->second->answer) <= best;
+  });
 }
 
 std::vector<ServerId> Raft::unanswered() const {
@@ -133,6 +159,7 @@ std::vector<ServerId> Raft::unanswered() const {
 }
 
 void Raft::count_answers(Instant now) {
+  if (!heirs_) return;
   // The best log also says who the members are, since this one's own idea of them may be old.
   Answer best = own_answer();
   source_ = self_;
@@ -155,6 +182,10 @@ void Raft::count_answers(Instant now) {
   if (!is_member(best.members(), self_) && !is_member(best.outgoing(), self_)) {
     if (log_.blank()) forget(now);
     return;
+  }
+  if (gone_back_ && !most_have_recovered(best.members())) {
+    for (const ServerId heir : *heirs_) meet(heir, now);
+    if (!heard_from_heirs(last_of(best))) return;
   }
   if (phase_ == Phase::numbering) return begin_round(Phase::announcing, now);
   phase_ = Phase::catching_up;

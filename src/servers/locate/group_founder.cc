@@ -83,6 +83,7 @@ Result<void> GroupFounder::found(GroupId group) {
   const Founders founders = WICK_TRY(locate_.query([&](View& view) { return founders_of(view, group); }));
   replica::Founding founding;
   founding.set_group(group);
+  founding.set_era(context_.replicas.era());
   *founding.mutable_founders() = founders.servers();
   const Capability& pass = context_.keys.server_pass();
   const auto map = context_.session.locator().known();

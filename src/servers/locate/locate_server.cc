@@ -23,7 +23,7 @@ class LocateServer final : public Hosted {
       : context_(context),
         locator_(context.session.locator()),
         map_changed_(context.loop()),
-        table_(context.keys, [this](const proto::ClusterMap& roster) { locator_.learn(roster); }),
+        table_(context.keys, [this](const proto::ClusterMap& roster) { learn_stored(roster); }),
         table_service_(context_),
         founder_(context_, map_changed_, [this] { return table_service_.tell_groups_of_removals(); }),
         acquaintances_(context_),
@@ -39,6 +39,8 @@ class LocateServer final : public Hosted {
     cluster_port_.add(finder_);
     context.own_port.add(finder_);
 
+    locator_.keep_to_era(context.replicas.era());
+    context.replicas.on_new_era([this] { enter_era(); });
     learn_ports();
     claim_address();
     locator_.on_change([this](const proto::ClusterMap& map) { on_change(map); });
@@ -49,6 +51,22 @@ class LocateServer final : public Hosted {
   ~LocateServer() override { locator_.on_change(nullptr); }
 
  private:
+  void learn_stored(proto::ClusterMap roster) {
+    if (roster.version() > 0) roster.set_era(context_.replicas.era());
+    locator_.learn(roster);
+  }
+
+  // The roster in memory may have come from a server that is now kept out, so only the heirs' tables count.
+  void enter_era() {
+    locator_.keep_to_era(context_.replicas.era());
+    threads_.spawn([this] {
+      std::ignore = context_.replicas.group(kLocateGroup).read_stale([this](View& view) -> Result<void> {
+        table_.reload(view);
+        return {};
+      });
+    });
+  }
+
   void learn_ports() {
     proto::ClusterMap ports;
     for (GroupId group = 0; group < kMostGroups; ++group) {
@@ -135,13 +153,15 @@ class LocateServer final : public Hosted {
           group.query([](View& view) -> Result<proto::ClusterMap> { return locate::roster(view); });
       if (stored) {
         proto::ClusterMap merged = *stored;
-        if (!merge_map(merged, *locator_.known())) {
+        proto::ClusterMap known = *locator_.known();
+        known.clear_era();
+        if (!merge_map(merged, known)) {
           map_changed_.wait();
           continue;
         }
         locate::Command command;
         command.set_format(locate::kFormat);
-        *command.mutable_record_addresses() = *locator_.known();
+        *command.mutable_record_addresses() = std::move(known);
         if (group.commit(MachineId::locate, command.SerializeAsString(), {})) continue;
       }
       context_.loop().sleep_for(kRetryPause);

@@ -198,6 +198,7 @@ Result<proto::Roster> TableService::get_roster(Call& call, const proto::Nothing&
   WICK_TRY(require_roster());
   proto::Roster reply;
   *reply.mutable_map() = WICK_TRY(read_roster());
+  reply.mutable_map()->set_era(context_.replicas.era());
   for (GroupId group = 0; group < open_groups(reply.map()); ++group) {
     const GroupStatus status = context_.replicas.status(group);
     proto::Roster::Group& heard = *reply.add_groups();

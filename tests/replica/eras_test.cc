@@ -1,0 +1,169 @@
+// Old data is accepted while some server still has the history that is given up.
+#include <gtest/gtest.h>
+
+#include "platform/random.h"
+#include "replica/rig.h"
+#include "support/seeds.h"
+
+namespace wick::test {
+namespace {
+
+using Tallies = std::array<uint64_t, kFoundedGroups>;
+
+void try_to_add(Rig::Client& client, Tallies& acknowledged) {
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
+    const Result<uint64_t> tally = client.add(group, {}, 300ms);
+    if (!tally) continue;
+    EXPECT_GT(*tally, std::exchange(acknowledged[group], *tally)) << group_name(group);
+  }
+}
+
+// Every server has a turn as the one that answers.
+void expect_kept(Rig& rig, Rig::Client& client, Tallies& acknowledged, ServerId servers) {
+  for (ServerId server = 1; server <= servers; ++server) {
+    ASSERT_TRUE(rig.await_settled()) << rig.describe();
+    for (GroupId group = 0; group < kFoundedGroups; ++group)
+      EXPECT_GE(must(client.get(group)), acknowledged[group]) << group_name(group);
+    try_to_add(client, acknowledged);
+    rig.lose_power(server);
+    try_to_add(client, acknowledged);
+    rig.start(server);
+  }
+}
+
+void stop_all(Rig& rig) {
+  for (const auto& node : rig.nodes()) rig.lose_power(node.id);
+}
+
+// A whole machine goes back, and is told to accept that.
+void go_back(Rig& rig, ServerId server) {
+  rig.machine(server).roll_back_disk();
+  rig.node(server).saved = {};
+  rig.node(server).accepts_old_data = true;
+}
+
+void grow(Rig& rig, Rig::Client& client, size_t servers) {
+  while (rig.nodes().size() < servers) rig.add_server();
+  ASSERT_TRUE(rig.await_settled()) << rig.describe();
+  for (int round = 0; round < 3; ++round) {
+    Tallies given_up{};
+    try_to_add(client, given_up);
+  }
+}
+
+TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
+  for (const uint64_t seed : seeds(12)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    const ServerId founders = seed % 2 == 0 ? 3 : 5;
+    rig.run(founders, [&](Rig::Client& client) {
+      for (ServerId server = 1; server <= founders; ++server) rig.machine(server).remember_disk();
+      const proto::ClusterMap roster = rig.roster();
+      grow(rig, client, founders + 1 + random.below(2));
+      stop_all(rig);
+      rig.put_roster_back(roster);
+
+      // The second time, what the first acceptance began is given up too.
+      for (uint64_t times = 1 + random.below(2); times > 0; --times) {
+        stop_all(rig);
+        for (ServerId server = 1; server <= founders; ++server) go_back(rig, server);
+        Tallies acknowledged{};
+        for (int steps = 0; steps < 24; ++steps) {
+          const ServerId server = 1 + random.below(rig.nodes().size());
+          if (random.chance(0.2)) rig.lose_power(server);
+          if (!rig.node(server).running)
+            rig.node(server).accepts_old_data = server <= founders || random.chance(0.5);
+          rig.start(server);
+          rig.loop().sleep_for(1ms * random.below(random.chance(0.5) ? 20 : 900));
+        }
+        for (ServerId server = 1; server <= founders; ++server) rig.start(server);
+        ASSERT_TRUE(rig.await_settled()) << rig.describe();
+        try_to_add(client, acknowledged);
+        for (const auto& node : rig.nodes()) rig.start(node.id);
+        expect_kept(rig, client, acknowledged, founders);
+        ASSERT_TRUE(rig.await_settled()) << rig.describe();
+        for (const auto& node : rig.nodes()) {
+          EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders);
+        }
+      }
+    });
+  }
+}
+
+// The last server had no groups when the copies were made, so none of them names it.
+TEST(Eras, NothingIsLostToAServerThatWasGivenGroupsSinceTheCopy) {
+  for (const uint64_t seed : seeds(8)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    const ServerId last = 6 + seed % 2;
+    rig.run(last, [&](Rig::Client& client) {
+      rig.set_state(last, proto::ServerRecord::RETIRING);
+      ASSERT_TRUE(rig.await_settled());
+      for (ServerId server = 1; server < last; ++server) rig.machine(server).remember_disk();
+      rig.set_state(last, proto::ServerRecord::ACTIVE);
+      grow(rig, client, last);
+      stop_all(rig);
+      rig.set_state(last, proto::ServerRecord::RETIRING);
+      for (ServerId server = 1; server < last; ++server) {
+        go_back(rig, server);
+        rig.start(server);
+      }
+      Tallies acknowledged{};
+      for (uint64_t rounds = 1 + random.below(3); rounds > 0; --rounds) try_to_add(client, acknowledged);
+      rig.node(last).accepts_old_data = random.chance(0.5);
+      rig.start(last);
+      rig.set_state(last, proto::ServerRecord::ACTIVE);
+      expect_kept(rig, client, acknowledged, last);
+    });
+  }
+}
+
+TEST(Eras, DataThatIsGivenBackAfterwardsIsKeptOutUntilTheDiskIsEmptied) {
+  Rig rig;
+  rig.run(5, [&](Rig::Client& client) {
+    for (ServerId server = 1; server < 5; ++server) rig.machine(server).remember_disk();
+    grow(rig, client, 5);
+    stop_all(rig);
+    rig.machine(5).remember_disk();
+    rig.machine(5).wipe_disk();
+    for (ServerId server = 1; server < 5; ++server) go_back(rig, server);
+    for (const auto& node : rig.nodes()) rig.start(node.id);
+    Tallies acknowledged{};
+    expect_kept(rig, client, acknowledged, 1);
+
+    rig.lose_power(5);
+    rig.machine(5).roll_back_disk();
+    rig.start(5);
+    const Replicas* const& replicas = rig.node(5).replicas;
+    EXPECT_TRUE(rig.await([&] { return replicas != nullptr && !replicas->refusal().empty(); }));
+    rig.lose_power(5);
+    rig.machine(5).wipe_disk();
+    rig.start(5);
+    expect_kept(rig, client, acknowledged, 5);
+  });
+}
+
+TEST(Eras, AServerStaysInItsEraThroughDamage) {
+  for (const std::string_view part : {"replica/log", "replica/store"}) {
+    Rig rig;
+    rig.run(3, [&](Rig::Client& client) {
+      Tallies acknowledged{};
+      try_to_add(client, acknowledged);
+      // The others are running, so this acceptance gives nothing up.
+      rig.kill(2);
+      rig.node(2).accepts_old_data = true;
+      rig.start(2);
+      ASSERT_TRUE(rig.await_settled()) << rig.describe();
+      EXPECT_EQ(rig.total("eras_entered"), 3);
+      rig.lose_power(1);
+      rig.machine(1).flip_disk_bits(part, 2000);
+      rig.start(1);
+      expect_kept(rig, client, acknowledged, 3);
+    });
+  }
+}
+
+}  // namespace
+}  // namespace wick::test
