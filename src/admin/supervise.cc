@@ -7,6 +7,7 @@
 #include <map>
 
 #include "admin/observer.h"
+#include "node/local/deployed.h"
 #include "node/local/node_process.h"
 
 namespace wick {
@@ -40,6 +41,12 @@ class Starter {
 
   // Leaves in `pending` the nodes that must be asked again, and returns the first reason.
   std::string look(std::vector<ListedNode>& pending, Goal goal) {
+    // A node whose address is not this machine's is about to move. Until then only its twin could answer.
+    for (ListedNode& node : pending) {
+      if (check_free({node.address.ip})) continue;
+      if (const auto file = read_node_file(folder_, node.name)) node.address = file->address;
+      if (!check_free({node.address.ip})) return node.name + " (no answer yet)";
+    }
     const auto answers = observer_.statuses(pending, kAnswerTime);
     std::vector<std::string> reasons;
     std::vector<ListedNode> again;

@@ -16,6 +16,8 @@ class Node : private proto::MonitorService {
   Node(std::unique_ptr<Session> session, const NodeConfig& config);
 
   Session& session() { return *session_; }
+  // It tells this run from any other with the same port.
+  int64_t instance() const { return instance_; }
   // Why it does not do its whole job yet; empty once it does.
   virtual std::string waiting_for() { return {}; }
   // Blocks briefly while it passes its duties on, ahead of a clean stop.
@@ -34,6 +36,7 @@ class Node : private proto::MonitorService {
   Result<proto::NodeCounters> counters(Call& call, const proto::Nothing& nothing) override;
 
   std::unique_ptr<Session> session_;
+  int64_t instance_ = session_->loop().wall_time();
   bool starting_ = false;
   Server own_port_;
 };

@@ -15,6 +15,7 @@
 #include "node/local/node_folders.h"
 #include "node/local/node_log.h"
 #include "node/local/node_process.h"
+#include "node/local/twins.h"
 #include "node/memory/cache_sizing.h"
 #include "node/memory/usage.h"
 #include "node/processor_node.h"
@@ -53,13 +54,15 @@ Result<Descriptor> catch_stop_signals() {
   ::_exit(0);
 }
 
+[[noreturn]] void stop_for(const std::string& reason) {
+  fmt::print(stderr, "wick: {}\n", reason);
+  ::_exit(1);
+}
+
 void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::string& name) {
   constexpr Duration kLookInterval = 250ms;
   for (; !has_left(server.context()); server.session().loop().sleep_for(kLookInterval)) {
-    const std::string refusal = server.context().replicas.refusal();
-    if (refusal.empty()) continue;
-    fmt::print(stderr, "wick: {}\n", refusal);
-    ::_exit(1);
+    if (const std::string refusal = server.context().replicas.refusal(); !refusal.empty()) stop_for(refusal);
   }
   server.session().leave();
   if (const Result<void> marked = mark_expelled(folder, name); !marked)
@@ -87,6 +90,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   std::unique_ptr<Disk> disk;
   std::unique_ptr<Node> node;
   if (config.role == Role::server) {
+    if (!is_made_by_up(folder)) WICK_TRY(require_no_twin(loop, folder, config));
     disk = WICK_TRY(open_data(loop, folder, config.name));
     WitnessRecord witness = WICK_TRY(open_witness_files(loop, folder, config));
     node =
@@ -110,7 +114,10 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   }
   if (auto* server = dynamic_cast<ServerNode*>(node.get())) {
     background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
-    if (!is_made_by_up(folder)) background.spawn([&, server] { see_to_login(*server, folder); });
+    if (!is_made_by_up(folder)) {
+      background.spawn([&, server] { see_to_login(*server, folder); });
+      background.spawn([&] { stop_for(await_twin(*node, folder, config).message); });
+    }
   }
   background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });
   if (config.role == Role::processor) {

@@ -87,7 +87,13 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
       moved.emplace(file).address.ip = *ip;
     }
     Result<void> recorded;
-    loop.offload([&] { recorded = record_move(folder, config.name, *moved); });
+    std::vector<Address> servers = server_addresses(*node.session().locator().known());
+    std::ranges::replace(servers, config.address, moved->address);
+    loop.offload([&] {
+      recorded = record_move(folder, config.name, *moved);
+      // This spares the next start its search for a twin, which a server that was running cannot have.
+      if (recorded && config.role == Role::server) std::ignore = remember_servers(folder, servers);
+    });
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
       start_afresh(folder, config.name);

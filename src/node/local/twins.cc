@@ -1,0 +1,100 @@
+#include "node/local/twins.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "client/connect/settings.h"
+#include "client/locate/locator.h"
+#include "node/monitor.h"
+
+namespace wick {
+namespace {
+
+constexpr Duration kPatience = 1s;
+// A copy that waits for the others is calling them, and must be gone before an original that starts can
+// serve.
+constexpr Duration kGapWhileWaiting = 100ms;
+
+std::vector<Address> former_addresses(Loop& loop, const Folder& folder, const NodeConfig& config) {
+  NodeFile file;
+  loop.offload([&] { file = read_node_file(folder, config.name).value_or(NodeFile()); });
+  std::vector<Address> addresses;
+  for (const std::string& text : file.former_addresses.value_or(std::vector<std::string>())) {
+    if (const std::optional<Address> address = Address::parse(text)) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+// An address may be forwarded to this very process, which is told by its `instance`.
+class TwinSearch {
+ public:
+  TwinSearch(Loop& loop, const NodeConfig& config, int64_t instance)
+      : loop_(loop), config_(config), instance_(instance), calls_(loop) {}
+
+  // Each call has a kernel of its own, since a kernel keeps one address for a port.
+  void ask_at(Address address) {
+    calls_.spawn([this, address] {
+      const auto kernel = Kernel::open(loop_, {});
+      if (!kernel) return;
+      const Capability monitor = monitor_at(**kernel, config_.key().port, address);
+      const auto status = proto::MonitorStub(**kernel).status(monitor, {}, {loop_.now() + kPatience});
+      if (status && status->instance() != instance_) found_ = address;
+    });
+  }
+
+  // It waits until the calls have ended, or the deadline has passed.
+  Result<void> verdict(Instant deadline) {
+    calls_.join(deadline);
+    if (!found_) return {};
+    return fail(
+        Code::exists,
+        fmt::format("{} is running at {} too, and this folder is a copy of it; stop that one first, or "
+                    "try the copy on a network of its own",
+                    config_.name, found_->text()));
+  }
+
+ private:
+  Loop& loop_;
+  const NodeConfig& config_;
+  int64_t instance_;
+  std::optional<Address> found_;
+  Threads calls_;
+};
+
+}  // namespace
+
+Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
+  if (std::ranges::count(config.cluster.seeds, config.address) > 0) return {};
+  const std::vector<Address> former = former_addresses(loop, folder, config);
+  std::error_code error;
+  const bool has_just_joined = std::filesystem::is_empty(folder.data(config.name), error) || error;
+  if (former.empty() && has_just_joined) return {};
+
+  TwinSearch search(loop, config, 0);
+  for (const Address address : former) search.ask_at(address);
+  for (const Address address : config.cluster.seeds) search.ask_at(address);
+  // The original may have moved since the copy was made.
+  if (const auto session = Session::open(loop, config.cluster, {})) {
+    const auto map = (*session)->locator().map(loop.now() + kPatience);
+    const proto::ServerRecord* listed = map ? find_server(**map, config.id) : nullptr;
+    const Address address = listed != nullptr ? Address::unpack(listed->address()) : config.address;
+    if (address != config.address && std::ranges::count(config.cluster.seeds, address) == 0)
+      search.ask_at(address);
+  }
+  return search.verdict(kNever);
+}
+
+Error await_twin(Node& node, const Folder& folder, const NodeConfig& config) {
+  Loop& loop = node.session().loop();
+  const std::vector<Address> former = former_addresses(loop, folder, config);
+  TwinSearch search(loop, config, node.instance());
+  for (Instant next = former.empty() ? kNever : loop.now();;) {
+    loop.sleep_until(next);
+    next = loop.now() + (node.waiting_for().empty() ? kPatience : kGapWhileWaiting);
+    for (const Address address : former) search.ask_at(address);
+    if (const Result<void> alone = search.verdict(next); !alone) return alone.error();
+  }
+}
+
+}  // namespace wick

@@ -1,0 +1,17 @@
+// A server that finds itself at a new address may have moved, or may be a copy whose original still runs. Two
+// such *twins* would share one vote and one name for their files, so the one that has moved gives way.
+#pragma once
+
+#include "client/connect/folder.h"
+#include "node/node.h"
+
+namespace wick {
+
+// Call it before the server opens its port or its data. It takes time only if the cluster is not yet known to
+// have this address for it.
+Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config);
+
+// The original may have been off or cut off at the start. This returns only once it answers.
+Error await_twin(Node& node, const Folder& folder, const NodeConfig& config);
+
+}  // namespace wick

@@ -1,0 +1,59 @@
+"""Copies of the servers' folders that are started on spare machines of the same network."""
+
+import os
+import shutil
+import subprocess
+
+from cluster import Cluster, eventually
+from machines import MachinesTest
+
+SERVERS = ["s0", "s1", "s2"]
+
+
+class Twins(MachinesTest):
+    def copy_servers(self) -> dict[str, Cluster]:
+        """Leaves the servers stopped."""
+        self.desk.run("put", "-", "/before", input=b"kept")
+        copies = {}
+        for name in SERVERS:
+            self.machines[name].run("down")
+        for name in SERVERS:
+            copies[name] = self.plug_in(f"copy-{name}")
+            shutil.copytree(self.machines[name].dir, copies[name].dir)
+        return copies
+
+    def start_servers(self) -> None:
+        starts = [self.machines[name].start("node", "start", name, stdout=subprocess.DEVNULL)
+                  for name in SERVERS]
+        self.assertEqual([start.wait() for start in starts], [0, 0, 0])
+
+    def assert_sound(self) -> None:
+        data = os.urandom(100_000)
+        self.desk.run("put", "-", "/after", input=data)
+        self.assertEqual(self.desk.run("cat", "/after").stdout, data)
+        self.assertEqual(self.desk.text("cat", "/before"), "kept")
+
+    def test_a_copy_does_not_start_beside_its_original(self) -> None:
+        copies = self.copy_servers()
+        self.start_servers()
+        for _ in range(2):
+            for name, copy in copies.items():
+                self.assertIn("is a copy of it", copy.error("node", "start", name, status=None))
+        self.assert_sound()
+
+    def test_nor_beside_one_that_has_moved_since(self) -> None:
+        copy = self.copy_servers()["s1"]
+        self.start_servers()
+        self.ip(self.networks["s1"], "address flush dev eth0", "address add 192.0.2.101/24 dev eth0")
+        eventually(lambda: all(self.machines[name].nodes()["s1"]["address"] == "192.0.2.101:7447"
+                               for name in ("s0", "s2")))
+        self.assertIn("at 192.0.2.101:7447 too", copy.error("node", "start", "s1", status=None))
+
+    def test_a_copy_stops_when_its_original_starts(self) -> None:
+        copy = self.copy_servers()["s1"]
+        copy.run("node", "start", "s1", "--timeout", 1, status=None)
+        log = copy.dir / "nodes/s1/log"
+        eventually(lambda: "started as a server" in log.read_text())
+        self.start_servers()
+        eventually(lambda: "is a copy of it" in log.read_text())
+        self.assert_sound()
