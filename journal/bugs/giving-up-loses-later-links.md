@@ -22,10 +22,9 @@ meanwhile restarts the file's grace, as before.
 
 Having every group declare its links again was passed over. It cannot part two entries that share a reference without rewriting both.
 
-**Still open.** A file that was saved while the survivors of its group were behind is among the changes that are given up, but a link to
-it in another group stays. Reading it fails as for a destroyed file, and `wick fsck` names it.
+A link could also outlive a file whose record was given up. The record is now [brought back](giving-up-splits-renames.md).
 
 **Cost.** After `--give-up-on`, reclaiming older files reads the whole name space, once or twice for up to 16,384 files.
 
-**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_giving_up.py`, where the open case is expected
-to fail. Its test of earlier links reads each one after the file's first name has been forgotten and its grace has passed.
+**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_giving_up.py`.
+Its test of earlier links reads each one after the file's first name has been forgotten and its grace has passed.

@@ -1,7 +1,10 @@
-// After some groups have gone back in time, no file is reclaimed while an entry names it.
+// After some groups have gone back in time, no file is reclaimed while an entry names it, and nothing that
+// survives is left without a name.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "client/files/content.h"
+#include "client/names/name_check.h"
 #include "directory/name_space.h"
 #include "platform/random.h"
 
@@ -50,13 +53,31 @@ class GoingBack : public testing::TestWithParam<uint64_t> {
         must(names.rename(names.at(path), names.at(new_path())));
       }
     }
+    give_up(cluster);
+    return links;
+  }
+
+  static void give_up(SimCluster& cluster) {
     cluster.loop().sleep_for(5s);
     for (const char* server : {"s0", "s1", "s3"}) cluster.kill(server);
     for (const char* survivor : {"s2", "s3"}) {
       cluster.config(survivor).lost_servers = {"s0", "s1"};
       cluster.start(survivor);
     }
-    return links;
+  }
+
+  // Every file that a path leads to.
+  static void find_files(NameSpace& names, const Capability& directory, std::map<uint64_t, Entry>& files) {
+    std::vector<Entry> entries;
+    // A directory whose own record was given up cannot be listed.
+    std::ignore = names.list({directory}, [&](const Entry& entry) {
+      entries.push_back(entry);
+      return Result<void>();
+    });
+    for (const Entry& entry : entries) {
+      if (entry.kind == EntryKind::file) files[entry.capability.object] = entry;
+      if (entry.home) find_files(names, entry.capability, files);
+    }
   }
 
   Random random_{GetParam()};
@@ -111,6 +132,76 @@ TEST_P(GoingBack, AFileStaysAsLongAsItsLastName) {
         EXPECT_LE(std::ranges::count_if(kept, stays), lost_links);
       },
       {.servers = 4, .settings = {.retention = 1s}}, GetParam());
+}
+
+TEST_P(GoingBack, WhateverSurvivesHasAName) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        std::vector<Capability> made;
+        const auto fill = [&](const std::string& directory) {
+          names.make(directory);
+          made.push_back(must(names.write(names.at(directory + "/file"), "")).capability);
+        };
+        for (int number = 0; number < kFolders; ++number) names.make(folder(number));
+        std::vector<std::string> old;
+        for (int number = 0; number < kFiles; ++number) {
+          const std::string& path = old.emplace_back(new_path());
+          number % 2 == 0 ? fill(path) : made.push_back(must(names.write(names.at(path), "")).capability);
+        }
+        cluster.loop().sleep_for(1s);
+        cluster.kill("s2");
+        for (const std::string& path : old) must(names.rename(names.at(path), names.at(new_path())));
+        for (int number = 0; number < kFiles; ++number) fill(new_path());
+        give_up(cluster);
+        cluster.loop().sleep_for(60s);
+
+        EXPECT_GT(cluster.world().total("directory_objects_sheltered_total"), 0);
+        std::map<uint64_t, Entry> named;
+        find_files(names, names.at("/").start, named);
+        for (const Capability& file : made)
+          EXPECT_EQ(names.info(file).has_value(), named.contains(file.object));
+        must(check_names(cluster.client(), names.at("/"), {}, [](const NameProblem& problem) {
+          ADD_FAILURE() << problem.path << ": " << problem.what;
+        }));
+      },
+      {.servers = 4}, GetParam());
+}
+
+TEST_P(GoingBack, ANamedFileKeepsItsBytesThoughItsRecordWasGivenUp) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        for (int number = 0; number < kFolders; ++number) names.make(folder(number));
+        std::vector<std::string> destroyed;
+        for (int number = 0; number < kFolders; ++number) {
+          const Capability file =
+              must(names.write(names.at(destroyed.emplace_back(new_path())), "")).capability;
+          must(object::destroy(cluster.client().session.kernel(), file, cluster.loop().now() + 10s));
+        }
+        cluster.loop().sleep_for(1s);
+        cluster.kill("s2");
+        std::map<std::string, std::string> on_s3;
+        for (int number = 0; number < kFiles; ++number) {
+          const std::string path = new_path();
+          const std::string bytes = std::string(100'000, 'x') + path;
+          const Entry entry = must(names.write(names.at(path), bytes));
+          const std::string link = new_path();
+          must(names.link(names.at(link), entry.capability));
+          if (std::ranges::count(must(files::Content::parse(entry.content)).places, 4) > 0)
+            on_s3[link] = bytes;
+        }
+        give_up(cluster);
+        // By then the servers would have erased what no record lists.
+        cluster.loop().sleep_for(3min);
+
+        EXPECT_GT(cluster.world().total("files_reinstated_total"), 0);
+        for (const auto& [link, bytes] : on_s3) {
+          if (!names.lookup(names.at(link))) continue;
+          EXPECT_TRUE(names.read(names.at(link)) == bytes) << link;
+        }
+        for (const std::string& path : destroyed)
+          EXPECT_CODE(names.info(must(names.lookup(names.at(path))).capability), Code::not_found);
+      },
+      {.servers = 4}, GetParam());
 }
 
 }  // namespace

@@ -2,10 +2,9 @@
 
 import itertools
 import os
-import re
 import tomllib
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 
 import wick
 
@@ -123,9 +122,9 @@ class GoingBack(ClusterTest):
         for link in links:
             cluster.run("cat", link)
 
-    @known_bug("after giving up on servers, a link can outlive a file that only they had a record of")
     def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
-        self.assertNotIn("link-", self.lose_some_links(files_too=True).text("fsck", status=None))
+        cluster = self.lose_some_links(files_too=True)
+        eventually(lambda: "link-" not in cluster.text("fsck", status=None))
 
     def lose_some_renames(self) -> Cluster:
         """Every folder moves a file to every other, and then some of the groups go back to before."""
@@ -149,16 +148,10 @@ class GoingBack(ClusterTest):
         return sum(names.isdisjoint([f"{one}/to-{other[1:]}", f"{other}/from-{one[1:]}"])
                    for one, other in PAIRS)
 
-    @known_bug("after giving up on servers, a file that was moved between groups can have neither name")
-    def test_a_moved_file_keeps_one_of_its_names(self) -> None:
-        self.assertEqual(self.count_nameless(self.lose_some_renames()), 0)
-
-    def test_fsck_gives_back_the_files_that_have_lost_both_names(self) -> None:
+    def test_a_moved_file_that_has_lost_both_names_gets_another(self) -> None:
         cluster = self.lose_some_renames()
-        found = re.findall(r"lost its name; link or destroy (\S+)", cluster.text("fsck", status=None))
-        self.assertEqual(len(found), self.count_nameless(cluster))
-        for number, capability in enumerate(found):
-            cluster.run("ln", capability, f"/found{number}")
+        nameless = self.count_nameless(cluster)
+        eventually(lambda: len(cluster.text("ls", "/lost+found", status=None).split()) == nameless)
         cluster.run("fsck")
 
     def test_later_links_between_groups_are_counted(self) -> None:

@@ -3,6 +3,10 @@
 // Keys, numbers big-endian. Values are messages of records.proto, or empty.
 //   n                      the last sequence number used (8)
 //   nd                     Doubt
+//   ng SKIPPED             NumberRange: sequence numbers that only given-up changes can have used
+//   nr FILE                the file has been reinstated
+//   ns                     Salvaged
+//   nu                     the skips (8) that the last file's number includes
 //   o FILE                 FileRecord
 //   p SERVER BLOB FILE     the server should hold the blob, for that file
 //   q INDEX FILE           the file lost its last reference at that log index
@@ -27,11 +31,15 @@ namespace wick::files {
 
 inline constexpr std::string_view kSequenceKey = "n";
 inline constexpr std::string_view kDoubtKey = "nd";
+inline constexpr std::string_view kGapKeys = "ng";
+inline constexpr std::string_view kSalvagedKey = "ns";
+inline constexpr std::string_view kSkipUsedKey = "nu";
 inline constexpr std::string_view kHorizonKeys = "t";
 inline constexpr std::string_view kRunKeys = "v";
 inline constexpr std::string_view kDeparturesKey = "vd";
 inline constexpr std::string_view kMarksKey = "z";
 
+inline std::string reinstated_key(uint64_t file) { return "nr" + big_endian(file); }
 inline std::string record_key(uint64_t file) { return "o" + big_endian(file); }
 inline std::string copies_key(ServerId server) { return "p" + big_endian(server); }
 inline std::string copy_key(ServerId server, const BlobId& blob, uint64_t file) {

@@ -148,6 +148,11 @@ Result<proto::Collected> Ledger::collect(Call& /*call*/, const proto::Collection
   });
 }
 
+Result<proto::Nothing> Ledger::tell_of_loss(Call& /*call*/, const proto::Collected& request) {
+  WICK_TRY(salvage_.hear_of_loss(request.skipped()));
+  return proto::Nothing();
+}
+
 Result<proto::Nothing> Ledger::start_run(Call& /*call*/, const proto::NewRun& request) {
   proto::CatalogueCommand command;
   *command.mutable_start_run() = request;
@@ -168,7 +173,10 @@ Result<proto::Nothing> Ledger::raise_horizon(Call& /*call*/, const proto::Horizo
 
 Result<proto::CopiesPage> Ledger::list_copies(Call& /*call*/, const proto::CopiesRequest& request) {
   return group_.query([&](View& view) -> Result<proto::CopiesPage> {
-    return files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
+    proto::CopiesPage page = files::list_copies(view, request.server(), request.from(), kCopiesPerPage);
+    // The server erases only what is below every group's horizon.
+    if (may_lack_records(view)) page.set_horizon(0);
+    return page;
   });
 }
 

@@ -7,6 +7,7 @@
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/catalogue/reclaimer.h"
+#include "servers/catalogue/salvage.h"
 #include "servers/common/context.h"
 #include "servers/storage/records.wick.h"
 
@@ -40,14 +41,15 @@ class FileObjects : public proto::FileCatalogueService {
 
 class Ledger : public proto::LedgerService {
  public:
-  Ledger(const ClusterKeys& keys, Group& group, Debts& debts)
-      : LedgerService(keys.mint()), keys_(keys), group_(group), debts_(debts) {}
+  Ledger(const ClusterKeys& keys, Group& group, Debts& debts, Salvage& salvage)
+      : LedgerService(keys.mint()), keys_(keys), group_(group), debts_(debts), salvage_(salvage) {}
 
  private:
   Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
   Result<proto::FileDescription> claim(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> pay(Call& call, const proto::Debts& request) override;
   Result<proto::Collected> collect(Call& call, const proto::Collection& request) override;
+  Result<proto::Nothing> tell_of_loss(Call& call, const proto::Collected& request) override;
   Result<proto::Nothing> start_run(Call& call, const proto::NewRun& request) override;
   Result<proto::Nothing> drop_reference(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;
@@ -58,6 +60,7 @@ class Ledger : public proto::LedgerService {
   const ClusterKeys& keys_;
   Group& group_;
   Debts& debts_;
+  Salvage& salvage_;
 };
 
 }  // namespace wick::files

@@ -49,6 +49,30 @@ bool is_unreliable(const ServerContext& context, ServerId server) {
          (record != nullptr && record->state() != proto::ServerRecord::ACTIVE);
 }
 
+Result<std::optional<Places>> find_holders(ServerContext& context, const Content& content) {
+  const auto map = context.session.locator().known();
+  std::vector<ServerId> holders;
+  std::vector<ServerId> silent;
+  for (const proto::ServerRecord& server : map->servers()) {
+    if (server.state() == proto::ServerRecord::GONE) continue;
+    if (context.replicas.absence(server.id()) > kCallTime) {
+      silent.push_back(server.id());
+    } else if (WICK_TRY(examine(context, server.id(), content.blob)) != CopyState::LACKING) {
+      holders.push_back(server.id());
+    }
+  }
+  const auto add_hints = [&](bool only_silent) {
+    for (const ServerId hint : content.places) {
+      if (std::ranges::count(holders, hint) == 0 && (!only_silent || std::ranges::count(silent, hint) > 0))
+        holders.push_back(hint);
+    }
+  };
+  add_hints(true);
+  if (holders.empty()) return std::nullopt;
+  add_hints(false);
+  return Places{holders.at(0), holders.at(1)};
+}
+
 Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file) {
   proto::FileReference request;
   request.set_file(file);

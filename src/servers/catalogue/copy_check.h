@@ -1,4 +1,4 @@
-// Finds out for `wick fsck` how many copies a file has, by asking its holders.
+// Finds out which copies a file has, by asking the servers.
 #pragma once
 
 #include "client/files/content.h"
@@ -12,5 +12,9 @@ bool is_unreliable(const ServerContext& context, ServerId server);
 
 // `busy` if that cannot be told yet. A file that has gone, or needs no holders, has all its copies.
 Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file);
+
+// For a file whose record is lost: the servers that have its bytes, made up to two from the content's hints.
+// Nothing if no server has them, and neither hint names one that may yet come back with them.
+Result<std::optional<Places>> find_holders(ServerContext& context, const Content& content);
 
 }  // namespace wick::files

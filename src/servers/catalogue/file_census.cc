@@ -1,9 +1,7 @@
 #include "servers/catalogue/file_census.h"
 
 #include "client/leases/permits.h"
-#include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/debts.h"
-#include "servers/catalogue/file_table.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
 
@@ -11,8 +9,6 @@ namespace wick::files {
 namespace {
 
 constexpr size_t kPageSize = 1024;
-
-bool counts_a_name(const proto::FileRecord& record) { return !record.bare() && record.orphaned_at() == 0; }
 
 }  // namespace
 
@@ -27,17 +23,10 @@ Result<proto::FileNumbers> FileCensus::list_doubted(Call& /*call*/, const proto:
     WICK_TRY(raise_doubt(group_, skipped));
   }
   return group_.query([&](View& view) -> Result<proto::FileNumbers> {
-    std::vector<std::pair<uint64_t, bool>> records;
-    view.scan(record_key(request.after()) + '\0', "p", [&](std::string_view key, std::string_view value) {
-      records.emplace_back(file_ending(key), counts_a_name(parse_record<proto::FileRecord>(value)));
-      return records.size() < kPageSize;
-    });
+    uint64_t after = request.after();
     proto::FileNumbers page;
-    for (const auto& [file, counted] : records) {
-      if (!is_doubted(view, file)) return page;
-      if (counted) page.add_files(file);
-    }
-    if (!records.empty()) page.set_after(records.back().first);
+    for (const uint64_t file : doubted_files(view, after, kPageSize)) page.add_files(file);
+    page.set_after(after);
     return page;
   });
 }
@@ -48,20 +37,14 @@ Result<proto::FileNumbers> FileCensus::find_nameless(Call& call, const proto::Fi
   const std::vector<uint64_t> files(request.files().begin(), request.files().end());
   if (!std::ranges::all_of(files, [&](uint64_t file) { return group_of(file) == group_.id(); }))
     return fail(Code::invalid, "the file is another group's");
-  const Result<References> found = reclaimer_.search(files);
+  const auto found = reclaimer_.find_nameless(files);
   if (!found) return fail(Code::busy, found.error().message);
 
   proto::FileNumbers nameless;
-  for (const uint64_t file : files) {
-    if (const auto first = found->lower_bound({file, 0}); first != found->end() && first->first == file)
-      continue;
-    // Its last name may have ended during the search.
-    const auto record = group_.query([&](View& view) { return read_record(view, file); });
-    if (!record && record.error().code != Code::not_found) return fail(record.error());
-    if (!record || !counts_a_name(*record)) continue;
+  for (const auto& [file, record] : *found) {
     nameless.add_files(file);
     if (call.capability.allows(kOwn))
-      nameless.add_capabilities(context_.keys.make(file, record->generation()).wire());
+      nameless.add_capabilities(context_.keys.make(file, record.generation()).wire());
     context_.loop().yield();
   }
   return nameless;

@@ -31,7 +31,8 @@ struct GroupCatalogue {
         placer(context, group, survey),
         carrier(context, group, survey),
         objects(context, group, reclaimer, carrier),
-        ledger(context.keys, group, debts),
+        salvage(context, group, reclaimer),
+        ledger(context.keys, group, debts, salvage),
         census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table);
     group.add_service(objects);
@@ -41,6 +42,7 @@ struct GroupCatalogue {
     group.while_leading([this] { reclaimer.run(); });
     group.while_leading([this] { placer.run(); });
     group.while_leading([this] { carrier.run(); });
+    group.while_leading([this] { salvage.run(); });
   }
 
   Group& group;
@@ -50,6 +52,7 @@ struct GroupCatalogue {
   files::Placer placer;
   files::Carrier carrier;
   files::FileObjects objects;
+  files::Salvage salvage;
   files::Ledger ledger;
   files::FileCensus census;
 };

@@ -8,6 +8,7 @@
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/reclaimer.h"
 #include "servers/catalogue/recount.h"
+#include "servers/catalogue/salvage.h"
 
 namespace wick::files {
 namespace {
@@ -181,11 +182,35 @@ void reclaim(Transaction& transaction, const proto::Reclaim& command) {
   }
 }
 
+// It is doubted, so its other references are found before it is reclaimed.
+void reinstate(Transaction& transaction, const proto::NamedFile& named) {
+  if (read_record(transaction, named.file()) || transaction.get(reinstated_key(named.file()))) return;
+  transaction.put(reinstated_key(named.file()), "");
+  proto::FileRecord record;
+  record.set_size(named.size());
+  record.set_content(named.content());
+  record.set_generation(named.generation());
+  attach(transaction, named.file(), record, {group_of(named.file()), named.reference()});
+  list_places(transaction, named.file(), record, true);
+  write_record(transaction, named.file(), record);
+  transaction.invalidate({named.file()});
+}
+
 Reference reference_in(const proto::FileReference& message) {
   return {static_cast<GroupId>(message.group()), message.number()};
 }
 
 }  // namespace
+
+uint64_t some_reference(View& view, uint64_t file, const proto::FileRecord& record) {
+  uint64_t number = 0;
+  if (record.first_reference()) return number;
+  view.scan(references_key(file), references_key(file + 1), [&](std::string_view key, std::string_view) {
+    number = file_ending(key);
+    return false;
+  });
+  return number;
+}
 
 Result<File> FileTable::create(Transaction& transaction, const proto::UploadProof& proof,
                                std::optional<Reference> reference) const {
@@ -204,6 +229,7 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
     content.tag = signer_.tag(content.blob, file);
     record.set_content(content.wire());
   }
+  note_numbers_given_up(transaction);
   transaction.put(kSequenceKey, big_endian(sequence));
   if (carried) transaction.put(carried_key(file), proof.SerializeAsString());
   record.set_carried(carried);
@@ -319,6 +345,12 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
       return "";
     case Command::kDoubt:
       record_doubt(transaction, command.doubt());
+      return "";
+    case Command::kReinstate:
+      reinstate(transaction, command.reinstate());
+      return "";
+    case Command::kSalvaged:
+      transaction.put(kSalvagedKey, command.salvaged().SerializeAsString());
       return "";
     case Command::kCallIn:
       note_calling_in(transaction, command.call_in());

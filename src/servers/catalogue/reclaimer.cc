@@ -72,6 +72,21 @@ Result<References> Reclaimer::search(std::span<const uint64_t> files) {
   return search_names(context_, files);
 }
 
+Result<std::map<uint64_t, proto::FileRecord>> Reclaimer::find_nameless(std::span<const uint64_t> files) {
+  const References found = WICK_TRY(search(files));
+  std::map<uint64_t, proto::FileRecord> nameless;
+  for (const uint64_t file : files) {
+    if (const auto first = found.lower_bound({file, 0}); first != found.end() && first->first == file)
+      continue;
+    // Its last name may have ended during the search.
+    const auto record = group_.query([&](View& view) { return read_record(view, file); });
+    if (!record && record.error().code != Code::not_found) return fail(record.error());
+    if (record && counts_a_name(*record)) nameless.emplace(file, *record);
+    loop_.yield();
+  }
+  return nameless;
+}
+
 // Steps are counted, not read from the clock, so that time spent paused is no part of the grace.
 void Reclaimer::run() {
   while (true) {

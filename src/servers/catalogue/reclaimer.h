@@ -6,6 +6,8 @@
 // leaders change.
 #pragma once
 
+#include <map>
+
 #include "replica/group.h"
 #include "servers/catalogue/recount.h"
 #include "servers/common/context.h"
@@ -24,10 +26,12 @@ class Reclaimer {
   [[noreturn]] void run();
   // Blocks until the holds are committed.
   Result<void> hold(const std::vector<uint64_t>& orphans);
-  // As `search_names`. It waits its turn, since a new search would end the last.
-  Result<References> search(std::span<const uint64_t> files);
+  // Those of the files that count a name, although no entry has one.
+  Result<std::map<uint64_t, proto::FileRecord>> find_nameless(std::span<const uint64_t> files);
 
  private:
+  // As `search_names`. It waits its turn, since a new search would end the last.
+  Result<References> search(std::span<const uint64_t> files);
   Result<void> mark();
   Result<void> reclaim();
   Result<void> destroy(std::vector<uint64_t> files, uint64_t ripe);

@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kCallTime = 5s;
 constexpr Duration kPagePause = 5ms;  // The pause gives callers priority.
 
-proto::Doubt read_doubt(View& view) { return parse_record<proto::Doubt>(view.get(kDoubtKey).value_or("")); }
-
 }  // namespace
+
+proto::Doubt read_doubt(View& view) { return parse_record<proto::Doubt>(view.get(kDoubtKey).value_or("")); }
 
 Result<void> raise_doubt(Group& group, uint64_t skipped) {
   const auto known = [](View& view) -> Result<uint64_t> { return read_doubt(view).skipped(); };
@@ -37,6 +37,24 @@ void record_doubt(Transaction& transaction, uint64_t skipped) {
 // The group's own skips are known at once, and those of others when it next reclaims anything.
 bool is_doubted(View& view, uint64_t file) {
   return sequence_of(file) <= std::max(read_doubt(view).through(), skipped_numbers(view));
+}
+
+bool counts_a_name(const proto::FileRecord& record) { return !record.bare() && record.orphaned_at() == 0; }
+
+std::vector<uint64_t> doubted_files(View& view, uint64_t& after, size_t limit) {
+  std::vector<std::pair<uint64_t, bool>> records;
+  view.scan(record_key(std::exchange(after, 0)) + '\0', "p",
+            [&](std::string_view key, std::string_view value) {
+              records.emplace_back(file_ending(key), counts_a_name(parse_record<proto::FileRecord>(value)));
+              return records.size() < limit;
+            });
+  std::vector<uint64_t> files;
+  for (const auto& [file, counted] : records) {
+    if (!is_doubted(view, file)) return files;
+    if (counted) files.push_back(file);
+  }
+  if (!records.empty()) after = records.back().first;
+  return files;
 }
 
 Result<References> search_names(ServerContext& context, std::span<const uint64_t> files) {

@@ -11,6 +11,7 @@
 
 #include "replica/group.h"
 #include "servers/common/context.h"
+#include "servers/storage/records.pb.h"
 
 namespace wick::files {
 
@@ -18,7 +19,11 @@ namespace wick::files {
 Result<void> raise_doubt(Group& group, uint64_t skipped);
 // Within a command.
 void record_doubt(Transaction& transaction, uint64_t skipped);
+proto::Doubt read_doubt(View& view);
 bool is_doubted(View& view, uint64_t file);
+bool counts_a_name(const proto::FileRecord& record);
+// Those that count a name, among the next `limit` files. It moves `after` on, or to 0 at the end.
+std::vector<uint64_t> doubted_files(View& view, uint64_t& after, size_t limit);
 
 inline constexpr size_t kFilesPerSearch = 16384;
 

@@ -6,6 +6,7 @@
 #include "servers/directory/claims/claim_service.h"
 #include "servers/directory/directory_service.h"
 #include "servers/directory/machine.h"
+#include "servers/directory/mending_service.h"
 #include "servers/directory/peer_service.h"
 #include "servers/directory/search_service.h"
 #include "servers/directory/sweeper.h"
@@ -23,6 +24,7 @@ struct HostedGroup {
     group.add_service(cache);
     group.add_service(claims);
     group.add_service(search);
+    group.add_service(mending);
     group.while_leading([this] { names.recalls().recall_contested(); });
     group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });
@@ -39,6 +41,7 @@ struct HostedGroup {
   CacheService cache{names};
   ClaimService claims{names};
   SearchService search{names};
+  MendingService mending{names, coordinator};
 };
 
 struct DirectoryServer : Hosted {

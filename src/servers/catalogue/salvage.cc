@@ -1,0 +1,249 @@
+#include "servers/catalogue/salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/skipped_numbers.h"
+#include "servers/catalogue/catalogue_keys.h"
+#include "servers/catalogue/copy_check.h"
+#include "servers/catalogue/debts.h"
+#include "servers/catalogue/file_table.h"
+#include "servers/common/growth.h"
+#include "servers/storage/records.wick.h"
+
+namespace wick::files {
+namespace {
+
+constexpr Duration kCallTime = 5s;
+constexpr Duration kFirstPause = 250ms;
+constexpr Duration kLongestPause = 1min;
+constexpr Duration kPagePause = 5ms;  // The pause gives callers priority.
+constexpr size_t kRecordsPerPage = 1024;
+constexpr size_t kReinstatedAtOnce = 32;
+
+proto::Salvaged read_salvaged(View& view) {
+  return parse_record<proto::Salvaged>(view.get(kSalvagedKey).value_or(""));
+}
+
+// The numbers between the last file that was made and the latest skip, if no file has been made since that.
+proto::NumberRange open_gap(View& view) {
+  proto::NumberRange gap;
+  gap.set_after(number_at(view, kSkipUsedKey) + number_at(view, kSequenceKey));
+  gap.set_through(skipped_numbers(view));
+  return gap;
+}
+
+std::vector<proto::NumberRange> gaps(View& view) {
+  std::vector<proto::NumberRange> all{open_gap(view)};
+  view.scan(kGapKeys, prefix_end(kGapKeys), [&](std::string_view /*key*/, std::string_view value) {
+    all.push_back(parse_record<proto::NumberRange>(value));
+    return true;
+  });
+  return all;
+}
+
+bool lies_in(const std::vector<proto::NumberRange>& gaps, uint64_t file) {
+  return std::ranges::any_of(gaps, [&](const proto::NumberRange& gap) {
+    return gap.after() < sequence_of(file) && sequence_of(file) <= gap.through();
+  });
+}
+
+// Only changes that were given up can have used such a number, so the file is not one that was destroyed.
+bool is_given_up(View& view, uint64_t file) {
+  return lies_in(gaps(view), file) && !view.get(record_key(file)) && !view.get(reinstated_key(file));
+}
+
+// What cannot be mended is left for `wick fsck` to report.
+Result<void> unless_hopeless(const Result<proto::Nothing>& mended, uint64_t object) {
+  if (mended) return {};
+  const Code code = mended.error().code;
+  if (code != Code::denied && code != Code::exists && code != Code::invalid) return fail(mended.error());
+  spdlog::warn("cannot mend the name of object {:016x}: {}", object, mended.error().message);
+  return {};
+}
+
+}  // namespace
+
+bool may_lack_records(View& view) {
+  const uint64_t skipped = skipped_numbers(view);
+  return skipped != 0 && skipped != read_salvaged(view).own();
+}
+
+void note_numbers_given_up(Transaction& transaction) {
+  const uint64_t skipped = skipped_numbers(transaction);
+  if (skipped == 0 || skipped == number_at(transaction, kSkipUsedKey)) return;
+  transaction.put(std::string(kGapKeys) + big_endian(skipped), open_gap(transaction).SerializeAsString());
+  transaction.put(kSkipUsedKey, big_endian(skipped));
+}
+
+Via Salvage::to(GroupId group) const { return context_.to_group(group, context_.loop().now() + kCallTime); }
+
+void Salvage::run() {
+  for (Duration pause = kFirstPause;;) {
+    wanted_ = false;
+    if (salvage()) {
+      pause = kFirstPause;
+      woken_.wait_for([&] { return wanted_; });
+    } else {
+      context_.loop().sleep_for(std::exchange(pause, std::min(2 * pause, kLongestPause)));
+    }
+  }
+}
+
+Result<void> Salvage::hear_of_loss(uint64_t skipped) {
+  WICK_TRY(raise_doubt(group_, skipped));
+  wanted_ = true;
+  woken_.notify_all();
+  return {};
+}
+
+Result<void> Salvage::salvage() {
+  proto::Salvaged done;
+  uint64_t own = 0;
+  uint64_t doubted = 0;
+  WICK_TRY(group_.read([&](View& view) -> Result<void> {
+    done = read_salvaged(view);
+    own = skipped_numbers(view);
+    doubted = read_doubt(view).skipped();
+    return {};
+  }));
+  if (done.own() == own && done.total() == doubted) return {};
+
+  proto::Collected all;
+  all.set_skipped(WICK_TRY(collect_debts(context_, std::nullopt)));
+  WICK_TRY(raise_doubt(group_, all.skipped()));
+  const Survey found = WICK_TRY(survey());
+  if (done.own() != own) {
+    std::vector<const proto::NamedFile*> files;
+    files.reserve(found.given_up.size());
+    for (const auto& [number, file] : found.given_up) files.push_back(&file);
+    WICK_TRY(parallel_for(context_.loop(), files.size(), kReinstatedAtOnce,
+                          [&](size_t index) { return reinstate(*files[index]); }));
+    WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
+      WICK_TRY(
+          proto::LedgerStub(context_.kernel()).tell_of_loss(context_.keys.server_pass(), all, to(group)));
+      return {};
+    }));
+    done.set_own(own);
+    WICK_TRY(record(done));
+  }
+  const Result<void> rehomed = rehome(found);
+  WICK_TRY(shelter_nameless(found));
+  WICK_TRY(Result<void>(rehomed));
+  done.set_total(all.skipped());
+  return record(done);
+}
+
+Result<void> Salvage::record(const proto::Salvaged& done) {
+  proto::CatalogueCommand command;
+  *command.mutable_salvaged() = done;
+  WICK_TRY(commit_to_catalogue(group_, command));
+  return {};
+}
+
+Result<Salvage::Survey> Salvage::survey() {
+  const auto lost =
+      WICK_TRY(group_.query([](View& view) { return Result<decltype(gaps(view))>(gaps(view)); }));
+  Survey survey;
+  const auto take = [&](const proto::Mentions& page) {
+    for (const proto::NamedFile& file : page.files()) {
+      survey.named.push_back(file.file());
+      if (!lies_in(lost, file.file())) continue;
+      // An older generation would bring back capabilities that have been revoked.
+      proto::NamedFile& latest = survey.given_up[file.file()];
+      if (file.generation() >= latest.generation()) latest = file;
+    }
+    for (const proto::DirectoryHome& home : page.homes()) {
+      home.name().empty() ? void(survey.parents[home.directory()] = home.parent())
+                          : void(survey.homes.emplace(home.directory(), home));
+    }
+  };
+  WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
+    proto::MentionsCursor cursor;
+    cursor.set_group(group_.id());
+    for (;; context_.loop().sleep_for(kPagePause)) {
+      const proto::Mentions page = WICK_TRY(
+          proto::MendingStub(context_.kernel()).list(context_.keys.server_pass(), cursor, to(group)));
+      take(page);
+      if (page.next().empty()) return {};
+      cursor.set_from(page.next());
+    }
+  }));
+  context_.loop().offload([&] { std::ranges::sort(survey.named); });
+  return survey;
+}
+
+// If no server can have its bytes, the file is lost, and its names stay to show that.
+Result<void> Salvage::reinstate(proto::NamedFile file) {
+  if (!WICK_TRY(group_.query([&](View& view) -> Result<bool> { return is_given_up(view, file.file()); })))
+    return {};
+  if (file.size() > 0) {
+    Content content = WICK_TRY(Content::parse(file.content()));
+    const std::optional<Places> places = WICK_TRY(find_holders(context_, content));
+    if (!places) return {};
+    content.places = *places;
+    file.set_content(content.wire());
+  }
+  proto::CatalogueCommand command;
+  *command.mutable_reinstate() = std::move(file);
+  WICK_TRY(commit_to_catalogue(group_, command));
+  ++context_.loop().counter("files_reinstated_total");
+  return {};
+}
+
+// One directory's mending may have to wait for that of one above it, so a failure does not stop the rest.
+Result<void> Salvage::rehome(const Survey& survey) {
+  Result<void> all;
+  const auto ask = [&](const proto::DirectoryHome& suspect) {
+    const auto mended =
+        proto::MendingStub(context_.kernel()).rehome(context_.keys.server_pass(), suspect, to(group_.id()));
+    if (Result<void> one = unless_hopeless(mended, suspect.directory()); !one) all = std::move(one);
+  };
+  for (size_t seen = 0; const auto& [directory, parent] : survey.parents) {
+    const auto [first, end] = survey.homes.equal_range(directory);
+    for (auto home = first; home != end; ++home) {
+      if (home->second.parent() != parent) ask(home->second);
+    }
+    if (++seen % kRecordsPerPage == 0) context_.loop().yield();
+    if (first != end) continue;
+    proto::DirectoryHome homeless;
+    homeless.set_directory(directory);
+    ask(homeless);
+  }
+  return all;
+}
+
+Result<void> Salvage::shelter_nameless(const Survey& survey) {
+  std::vector<uint64_t> suspects;
+  uint64_t after = 0;
+  do {
+    const auto doubted = WICK_TRY(group_.query([&](View& view) -> Result<std::vector<uint64_t>> {
+      return doubted_files(view, after, kRecordsPerPage);
+    }));
+    for (const uint64_t file : doubted) {
+      if (!std::ranges::binary_search(survey.named, file)) suspects.push_back(file);
+    }
+    if (after == 0 || suspects.size() + kRecordsPerPage > kFilesPerSearch)
+      WICK_TRY(shelter(std::exchange(suspects, {})));
+    context_.loop().yield();
+  } while (after != 0);
+  return {};
+}
+
+Result<void> Salvage::shelter(std::span<const uint64_t> suspects) {
+  const auto nameless = WICK_TRY(reclaimer_.find_nameless(suspects));
+  for (const auto& [number, record] : nameless) {
+    proto::NamedFile file;
+    file.set_file(number);
+    file.set_generation(record.generation());
+    file.set_size(record.size());
+    file.set_content(record.content());
+    file.set_reference(WICK_TRY(
+        group_.query([&](View& view) -> Result<uint64_t> { return some_reference(view, number, record); })));
+    const auto mended =
+        proto::MendingStub(context_.kernel()).shelter(context_.keys.server_pass(), file, to(group_.id()));
+    WICK_TRY(unless_hopeless(mended, number));
+  }
+  return {};
+}
+
+}  // namespace wick::files

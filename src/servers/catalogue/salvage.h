@@ -1,0 +1,57 @@
+// When some name groups go back in time and others do not, a change that spanned two of them can be left half
+// made. Each group then compares its own files and directories with all the entries that name them.
+//
+//   A file that has a name, but whose record was given up, gets the record back from that entry.
+//   A file or directory that has lost its last name gets one in /lost+found.
+//   A directory with two home entries keeps one, and the other becomes a link.
+//
+// No server erases any bytes until a group that has gone back has done the first.
+#pragma once
+
+#include <map>
+
+#include "servers/catalogue/reclaimer.h"
+#include "servers/common/mending.wick.h"
+
+namespace wick::files {
+
+// Whether the group may lack the records of files that still have names.
+bool may_lack_records(View& view);
+// Within a command, before it numbers a file.
+void note_numbers_given_up(Transaction& transaction);
+
+class Salvage {
+ public:
+  Salvage(ServerContext& context, Group& group, Reclaimer& reclaimer)
+      : context_(context), group_(group), reclaimer_(reclaimer), woken_(context.loop()) {}
+
+  // Runs for as long as this server leads the group.
+  [[noreturn]] void run();
+  // Another group has gone back, and this is now the total of all their skips.
+  Result<void> hear_of_loss(uint64_t skipped);
+
+ private:
+  struct Survey {
+    std::vector<uint64_t> named;  // In rising order.
+    std::map<uint64_t, proto::NamedFile> given_up;
+    std::map<uint64_t, uint64_t> parents;  // By directory, as its record says.
+    std::multimap<uint64_t, proto::DirectoryHome> homes;
+  };
+
+  Result<void> salvage();
+  Result<Survey> survey();
+  Result<void> reinstate(proto::NamedFile file);
+  Result<void> shelter_nameless(const Survey& survey);
+  Result<void> shelter(std::span<const uint64_t> suspects);
+  Result<void> rehome(const Survey& survey);
+  Result<void> record(const proto::Salvaged& done);
+  Via to(GroupId group) const;
+
+  ServerContext& context_;
+  Group& group_;
+  Reclaimer& reclaimer_;
+  bool wanted_ = false;
+  Signal woken_;
+};
+
+}  // namespace wick::files

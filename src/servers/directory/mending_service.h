@@ -1,0 +1,30 @@
+// Puts right the names that a change across groups has left half made, once one of them has gone back in
+// time.
+#pragma once
+
+#include "servers/common/mending.wick.h"
+#include "servers/directory/coordinator.h"
+
+namespace wick::directory {
+
+class MendingService : public proto::MendingService {
+ public:
+  MendingService(NameGroup& names, Coordinator& coordinator)
+      : proto::MendingService(names.keys().mint()), names_(names), coordinator_(coordinator) {}
+
+ private:
+  Result<void> verify(Call& call) override { return names_.keys().require_server(call.capability); }
+  Result<proto::Mentions> list(Call& call, const proto::MentionsCursor& cursor) override;
+  Result<proto::Nothing> shelter(Call& call, const proto::NamedFile& file) override;
+  Result<proto::Nothing> rehome(Call& call, const proto::DirectoryHome& suspect) override;
+
+  Result<void> mend_directory(Call& call, const proto::DirectoryHome& suspect);
+  Result<bool> has_home(uint64_t directory, uint64_t parent);
+  Result<void> put_in_shelter(Call& call, stored::Entry entry);
+  Result<uint64_t> find_shelter();
+
+  NameGroup& names_;
+  Coordinator& coordinator_;
+};
+
+}  // namespace wick::directory
