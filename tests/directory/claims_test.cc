@@ -6,6 +6,7 @@
 #include "client/claims/claim.h"
 #include "client/claims/claimant.h"
 #include "client/claims/pending_version.h"
+#include "client/claims/reservation.h"
 #include "client/leases/leases.h"
 #include "client/names/name_cache.h"
 #include "client/names/name_calls.h"
@@ -190,6 +191,27 @@ TEST(Claims, APendingVersionWhoseDirectoryHasGoneIsRefusedWithNoRecall) {
     recalls = 0;
     EXPECT_CODE(pending.publish({}), Code::not_found);
     EXPECT_EQ(recalls, 0);
+  });
+}
+
+TEST(Claims, NamingAPendingVersionDoesNotWaitForAJobThatHasReservedItsName) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Target frame{names.make("/top"), {"frame"}};
+    int recalls = 0;
+    const auto job = [&](Client& client, const auto& let_other_run) {
+      const auto reservation = must(reserve_name(client, frame, [&] { ++recalls; }));
+      let_other_run();
+    };
+    interleave(cluster, job, [&] {
+      const Client client = Claimant::for_client(cluster.client());
+      const NameOptions options = {.if_version = 0, .rewrite = Rewrite{.new_serial = 7}};
+      PendingVersion pending(client, frame, [] {});
+      must(pending.save(upload_of(client, "x"), options));
+      // The job's answer would wait for its batch, and that for this version.
+      recalls = 0;
+      EXPECT_OK(pending.publish(options));
+      EXPECT_EQ(recalls, 0);
+    });
   });
 }
 

@@ -40,6 +40,10 @@ Result<void> Recalls::make_way(const stored::Step& step) {
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
     // Two holders that each had to wait for the other before naming a pending version would wait for ever.
     if (step.put().has_pending() && claim->kind() == stored::Claim::PENDING_VERSION) continue;
+    // So would this one and a job whose reservation hides the name, since its batch waits for this version.
+    // That job has told nobody of its file, which can therefore come second.
+    const bool needs_name = needs_absence && !step.put().has_rewrite();
+    if (step.put().has_pending() && claim->kind() == stored::Claim::RESERVATION && !needs_name) continue;
     const bool reserves = reserves_against(*claim, step);
     if ((hides_names(*claim) && claim->claimant() != step.claimant()) || (reserves && needs_absence))
       ids.push_back(claim->id());
