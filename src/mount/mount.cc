@@ -40,7 +40,14 @@ class FuseMount final : public Mount {
   }
 
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
-    return mount::Settlement(dispatcher_->tree).run(command_succeeded, verdict);
+    mount::Tree& tree = dispatcher_->tree;
+    const Finally unlock([&] { tree.locks.end_guard(); });
+    return mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
+      if (!verdict(held)) return false;
+      const Result<void> guarded = tree.locks.guard_outputs();
+      if (!guarded) tree.drafts.failures().note(guarded.error());
+      return guarded.has_value();
+    });
   }
 
   // The releases that Linux has queued are judged first, since those files were closed in time.

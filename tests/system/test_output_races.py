@@ -1,6 +1,9 @@
 """Declared outputs that several processes or machines work on at once."""
 
+import subprocess
+
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 
 class OutputRacesTest(MountTest):
@@ -39,3 +42,49 @@ class OutputRacesTest(MountTest):
         self.assertIn(b"symlink", done.stderr)
         self.assertEqual((self.b / "latest").read_text(), "old")
         self.assertTrue(all(node["up"] for node in self.cluster.nodes().values()))
+
+    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
+        """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
+        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
+                                  f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
+                                  stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.enterContext(task)
+        self.addCleanup(task.kill)
+        assert task.stdout
+        self.assertEqual(task.stdout.readline(), b"\n")
+        return task
+
+    def test_a_declared_database_waits_for_anothers_transaction(self) -> None:
+        for statement, rows in (("insert into t values ('theirs')", "theirs"), ("select * from t", "task")):
+            shell("rm -f go db; sqlite3 db 'create table t(x)'", self.a)
+            task = self.start_task("sqlite3 db \"insert into t values ('task')\"", "db")
+            other = Holder(self, self.a)
+            self.assertEqual(other("d = sqlite3.connect('db', isolation_level=None)"), "ok")
+            self.assertEqual(other(f"d.execute('begin'); d.execute({statement!r}).fetchall()"), "ok")
+            (self.a / "go").touch()
+            with self.assertRaises(subprocess.TimeoutExpired):
+                task.wait(2)
+            self.assertEqual(other("d.execute('commit'); d.close()"), "ok")
+            self.assertEqual(task.wait(), 0 if rows == "task" else 125)
+            found = shell("sqlite3 db 'select * from t; pragma integrity_check'", self.b)
+            self.assertEqual(found, f"{rows}\nok\n")
+
+    def test_of_two_tasks_that_rewrite_an_output_under_a_lock_one_fails(self) -> None:
+        for start in ("echo old > list", ""):
+            for ending in ("cat new.$0 > list", "mv new.$0 list"):
+                shell(f"rm -f go list; {start}", self.a)
+                update = f"flock lock sh -c '(cat list || true; echo $0) > new.$0; {ending}'"
+                tasks = {name: self.start_task(f"{update} {name}", "list") for name in ("one", "two")}
+                (self.a / "go").touch()
+                succeeded = [name for name, task in tasks.items() if task.wait() == 0]
+                self.assertEqual(len(succeeded), 1, (start, ending))
+                self.assertEqual((self.b / "list").read_text().split(), ["old"] * bool(start) + succeeded)
+
+    def test_a_frame_that_was_only_written_under_a_lock_does_not_wait_for_its_next_holder(self) -> None:
+        (self.a / "frame").write_text("old")
+        task = self.start_task("flock gpu sh -c 'echo new > frame; cat frame > /tmp/copy'", "frame")
+        other = Holder(self, self.a)
+        self.assertEqual(other("lock = open('gpu'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+        (self.a / "go").touch()
+        self.assertEqual(task.wait(), 0)
+        self.assertEqual((self.b / "frame").read_text(), "new\n")

@@ -57,6 +57,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   const bool is_reserved = writing.reservation && writing.reservation->token() != 0;
   if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())
     options.if_version = inode.entry.version;
+  if (!options.if_version) options.if_version = writing.replaces_only;
   // A file that has been moved here takes the name's place with its own number and mode.
   if (writing.hides_entry || !inode.is(EntryKind::file) || inode.entry.links > 1) return options;
   const bool is_saved = inode.entry.version != 0;

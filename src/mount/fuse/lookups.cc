@@ -171,6 +171,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
   }
+  if (tree.processes.for_job()) tree.locks.saw({parent, name}, found.inode.get(), false);
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
   tree.replies.answer(request, parent, name, found);

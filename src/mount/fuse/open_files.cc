@@ -187,6 +187,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
     if (inode->emptied) return request.refuse(ESTALE);
   }
   WICK_TRY(readable);
+  if (tree.processes.for_job()) tree.locks.saw({inode->parent, inode->entry.name}, inode.get(), needs_bytes);
   if (access == Access::read) {
     if (!tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
     if (inode->passthrough)

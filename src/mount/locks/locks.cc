@@ -23,6 +23,8 @@ constexpr size_t kMostKeptIdle = 256;
 constexpr Duration kCheckPeriod = 100ms;
 constexpr size_t kLogsAtOnce = 16;
 constexpr int kMostAncestors = 64;
+// The job's processes have all ended by the time that this owner takes a lock.
+constexpr FileLock::Owner kSettlement = 0;
 
 Error lock_lost(const Inode& inode) {
   return {Code::fenced, "the lock on " + quoted_name(inode.entry.name) +
@@ -38,7 +40,8 @@ bool gives_up_exclusive(const LockRanges& held, const LockRanges& kept) {
 }  // namespace
 
 Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
-    : unlocks(locks.tree_.loop, locks.tree_.connection),
+    : kind(kind),
+      unlocks(locks.tree_.loop, locks.tree_.connection),
       lock(locks.tree_.client, serial, kind,
            {.finish_unlocks =
                 [this] {
@@ -105,8 +108,10 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
   const auto ask = [&] {
     outcome = file->lock.lock(call.owner, call.range, call.waits);
-    if (outcome && !*outcome)
-      file->holders.try_emplace(call.owner, inode, process).first->second.handles.insert(call.handle);
+    if (!outcome || *outcome) return;
+    if (std::ranges::all_of(files_, [](const auto& each) { return each.second->holders.empty(); }))
+      seen_.begin_turn();
+    file->holders.try_emplace(call.owner, inode, process).first->second.handles.insert(call.handle);
   };
   if (!call.waits) {
     ask();
@@ -180,6 +185,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     return was_writer ? publish_logs(open) : Result<void>();
   };
   Result<void> published = publish();
+  if (was_writer) note_guarded_outputs(holder.inode, file->kind);
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
     published = fail(*inode.writing->failure);
@@ -191,6 +197,63 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();
   return published;
+}
+
+void Locks::saw(const Place& place, const Inode* found, bool reads) {
+  if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
+  if (found == nullptr || !found->unpublished())
+    seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
+}
+
+void Locks::note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind) {
+  if (!tree_.processes.for_job()) return;
+  for (const std::vector<InodeRef>& drafts : {tree_.drafts.open_files(), tree_.drafts.held_files()}) {
+    for (const InodeRef& each : drafts) {
+      if (!each->unpublished() || !each->parent || !tree_.outputs.covers({each->parent, each->entry.name}))
+        continue;
+      if (seen_.bind(*each) || each->serial == locked->serial) guards_[{locked->serial, kind}] = locked;
+    }
+  }
+}
+
+Result<void> Locks::take_for_outputs(const File& file, const InodeRef& inode) {
+  std::optional<Result<std::optional<FileLock::Obstacle>>> outcome;
+  Signal ended(tree_.loop);
+  Threads taking(tree_.loop);
+  taking.spawn([&] {
+    outcome = file->lock.lock(kSettlement, {.mode = LockMode::exclusive}, true);
+    if (*outcome) file->holders.try_emplace(kSettlement, inode);
+    ended.notify_all();
+  });
+  if (!ended.wait_for([&] { return outcome.has_value(); }, tree_.client.deadline())) {
+    return fail(Code::version_conflict, "its outputs were written under the lock on " +
+                                            quoted_name(inode->entry.name) +
+                                            ", which another machine has kept since");
+  }
+  WICK_TRY(*outcome);
+  return {};
+}
+
+Result<void> Locks::guard_outputs() {
+  std::vector<File> files;
+  std::ranges::copy(files_ | std::views::values, std::back_inserter(files));
+  for (const File& file : files) {
+    file->unlocks.collect();
+    file->unlocks.wait();
+  }
+  // All tasks take them in one order.
+  for (const auto& [key, inode] : std::exchange(guards_, {}))
+    WICK_TRY(take_for_outputs(file_for(*inode, key.second), inode));
+  for (const InodeRef& output : tree_.drafts.held_files()) {
+    if (output->parent) output->writing->replaces_only = seen_.bound_version(*output);
+  }
+  return {};
+}
+
+void Locks::end_guard() {
+  for (const File& file : files_ | std::views::values) {
+    if (file->holders.erase(kSettlement) > 0) file->lock.limit(kSettlement, {});
+  }
 }
 
 bool Locks::is_range_locked(const Inode& inode) const {

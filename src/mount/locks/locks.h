@@ -12,6 +12,7 @@
 #include "mount/drafts/releases.h"
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
+#include "mount/locks/seen_outputs.h"
 
 namespace wick::mount {
 
@@ -39,6 +40,13 @@ class Locks {
   Result<void> flush(const Inode& inode, FileLock::Owner owner, const std::function<Result<void>()>& rest);
   Result<void> release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest);
 
+  // For each lookup or open, with what it has found.
+  void saw(const Place& place, const Inode* found, bool reads);
+  // Call them around the step that publishes a job's outputs. Those that were updated under locks get those
+  // locks again, or they would change under another holder. The first blocks.
+  Result<void> guard_outputs();
+  void end_guard();
+
   // Whether a process holds an `fcntl` lock that it took through this inode.
   bool is_range_locked(const Inode& inode) const;
 
@@ -58,6 +66,7 @@ class Locks {
   struct LockedFile {
     LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
 
+    FileLock::Kind kind;
     Releases unlocks;
     FileLock lock;
     std::map<FileLock::Owner, Holder> holders;
@@ -74,6 +83,8 @@ class Locks {
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
                        const OpenDrafts& open, Pages pages);
+  void note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind);
+  Result<void> take_for_outputs(const File& file, const InodeRef& inode);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   void share_drafts(const Inode& locked, pid_t process) const;
   Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const;
@@ -92,6 +103,8 @@ class Locks {
   Tree& tree_;
   std::map<Key, File> files_;
   std::multimap<uint64_t, pid_t> fenced_;  // By handle, until that is released.
+  SeenOutputs seen_;
+  std::map<Key, InodeRef> guards_;  // The locks under which held outputs were updated.
   Instant next_check_ = {};
   Threads threads_;
 };
