@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -84,6 +85,8 @@ std::vector<uint64_t> awaited_by(const fs::path& thread, bool or_polling) {
     case SYS_epoll_pwait:
     case SYS_epoll_pwait2:
       return in_epoll(thread, first);
+    case SYS_ioctl:
+      return second == FIONREAD ? std::vector{first} : std::vector<uint64_t>();
     default:
       return {};
   }
@@ -95,6 +98,13 @@ bool is_reading(const fs::path& thread, const std::string& pipe_name, bool or_po
     std::error_code error;
     return fs::read_symlink(thread / "fd" / std::to_string(descriptor), error) == pipe_name;
   });
+}
+
+// As the links in /proc show it.
+std::string name_of(int pipe) {
+  struct stat status{};
+  fstat(pipe, &status);
+  return fmt::format("pipe:[{}]", status.st_ino);
 }
 
 // By all the processes, and the children that they have waited for.
@@ -119,13 +129,15 @@ bool InputWatch::is_awaited(int proc, int pipe) {
   const uint64_t before = std::exchange(ticks_used_, ticks_used(proc));
   const bool idle = ticks_used_ >= before && ticks_used_ - before <= kIdleTicks;
   idle_looks_ = idle ? idle_looks_ + 1 : 0;
-  return has_blocked_reader(proc, pipe, idle_looks_ >= kIdleLooks);
+  return has_blocked_reader(proc, pipe, is_idle());
 }
 
+bool InputWatch::is_idle() const { return idle_looks_ >= kIdleLooks; }
+
+bool is_testing(const fs::path& thread, int pipe) { return is_reading(thread, name_of(pipe), true); }
+
 bool has_blocked_reader(int proc, int pipe, bool or_polling) {
-  struct stat status{};
-  if (fstat(pipe, &status) != 0) return false;
-  const std::string name = fmt::format("pipe:[{}]", status.st_ino);
+  const std::string name = name_of(pipe);
   return any_numbered_in(fmt::format("/proc/self/fd/{}", proc), [&](const fs::path& process) {
     return any_numbered_in(process / "task",
                            [&](const fs::path& thread) { return is_reading(thread, name, or_polling); });

@@ -21,6 +21,7 @@
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
+#include "servers/process/sandbox/input_tracer.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/own_root.h"
@@ -223,7 +224,7 @@ class Keeper {
     if (order.kind == Note::Kind::start) return start(received.descriptors);
     if (order.kind == Note::Kind::find_reader) {
       const std::vector<Descriptor>& given = received.descriptors;
-      if (given.size() == 2 && input_watch_.is_awaited(given[0].get(), given[1].get()))
+      if (given.size() == 2 && awaits_input(given[0].get(), given[1].get()))
         std::ignore = send_note(socket_, {.kind = Note::Kind::awaits_input});
       return {};
     }
@@ -237,6 +238,14 @@ class Keeper {
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
+  }
+
+  bool awaits_input(int proc, int pipe) {
+    if (input_watch_.is_awaited(proc, pipe)) return true;
+    if (input_watch_.is_idle() && !status_ && !terminating_ && !paused_)
+      return input_tracer_.has_seen_test(pipe);
+    input_tracer_.forget();
+    return false;
   }
 
   Result<void> start(const std::vector<Descriptor>& cgroup) {
@@ -278,8 +287,10 @@ class Keeper {
     pid_t pid = 0;
     for (int status = 0; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
       if (pid == command_ && !status_) status_ = status;
+      input_tracer_.note_exit(pid, status);
     }
     if (!status_ || pid < 0) return status_.has_value();
+    input_tracer_.stop();
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return true;
     if (!stragglers_) {
@@ -332,6 +343,7 @@ class Keeper {
   std::optional<Stragglers> stragglers_;
   std::optional<MemoryMeter> meter_;
   InputWatch input_watch_;
+  InputTracer input_tracer_;
   uint64_t peak_memory_ = 0;
 };
 
