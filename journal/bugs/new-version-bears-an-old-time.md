@@ -7,13 +7,19 @@ did everything, if the writer's clock was slow.
 
 **Cause.** A version had the time of its last write, by its own machine's clock.
 
-**Partly fixed.** One that replaces another gets the time of its close. A mount that is more than 20 ms from the
-servers' clock uses theirs. A declared output keeps the time of its last write. Giving it the time of its task's end was
-tried and undone: it then looked newer than a source that was edited while the task ran, which is the same bug the other
-way round. No one time can be right: if a source is edited after the output's last write, and something is then built from
-the old output, the new one must be older than the first and newer than the second. The task's mount sees neither event.
+**Fix.** One that replaces another gets the time of its close. A mount that is more than 20 ms from the servers' clock uses theirs.
 
-**Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes
-at its close.
+A declared output appears long after its close. So its task claims the name before the first change, and a recall tells it that
+somebody has looked at the old version. The output then gets the time of its commit, during which the name is claimed again. If a file
+that the task read has been edited since the last write, the output keeps that write's time. `make` then rebuilds it, and after it
+whatever was built from the old version.
 
-**Test.** `tests/system/test_mount_saves.py`, with an expected failure for declared outputs.
+**Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes at its close.
+A task waits for one commit when it first changes an output that exists, and the first look at that name asks its processor, which
+takes 2 s if that has died. A task that has used over 65,536 files keeps its times.
+
+**Test.** `tests/system/test_mount_saves.py`.
+
+**Wrong guesses.** Always giving the time of the task's end made the output look newer than a source that was edited meanwhile, and
+changed times that the job had recorded. It was then argued that no one time is right if a source is edited and something is also built
+from the old version. That is true, but an output that looks out of date is enough.

@@ -4,7 +4,9 @@
 
 #include "mount/behind/behind.h"
 #include "mount/drafts/drafts.h"
+#include "mount/drafts/dropped_outputs.h"
 #include "mount/drafts/open_changes.h"
+#include "mount/drafts/output_times.h"
 #include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/connection.h"
@@ -52,6 +54,8 @@ struct Tree {
   TreeWalks walks{processes};
   Locks locks{*this};
   Behind behind{*this};
+  DroppedOutputs dropped_outputs{*this, loop};
+  OutputTimes output_times{*this, loop};
 };
 
 }  // namespace wick::mount

@@ -16,7 +16,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, failing_with, shell
 
 WAYS = {"append": os.O_WRONLY | os.O_APPEND, "edit": os.O_RDWR, "truncate": os.O_WRONLY | os.O_TRUNC}
@@ -441,7 +441,6 @@ class SavesTest(MountTest):
         seen = self.job("echo new > object; stat -c %y object", "--output", "object").stdout
         self.assertEqual(shell("stat -c %y object", self.b), seen.decode())
 
-    @known_bug("what is built from a declared output's old version while its job runs looks up to date")
     def test_a_declared_output_is_newer_than_what_was_built_from_its_old_version(self):
         (self.a / "header").write_text("old")
         script = "echo newer > header; touch written; until [ -e built ]; do sleep .05; done"
@@ -450,6 +449,30 @@ class SavesTest(MountTest):
         shell("cp header built", self.b)
         self.cluster.run("wait", job)
         self.assertGreater((self.b / "header").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+
+    def test_make_ends_up_right_whatever_was_done_while_an_output_was_held(self):
+        (self.a / "Makefile").write_text("built: header; cp header built\nheader: source; cp source header\n")
+        for write in ("cat source > header", "cat source > t; mv t header",
+                      "rm header; cp source header; touch header"):
+            for edit, text in ((":", "new"), ("printf edited > source", "edited")):
+                shell("rm -f written go; printf old > header; printf new > source", self.a)
+                script = f"{write}; touch written; until [ -e go ]; do sleep .05; done"
+                job = self.cluster.text("submit", "--cwd", self.name, "--output=header", "--", "sh", "-c",
+                                        script)
+                eventually((self.b / "written").exists)
+                shell(f"{edit}; cp header built; touch go", self.b)
+                self.cluster.run("wait", job)
+                shell("make", self.b)
+                self.assertEqual((self.b / "built").read_text(), text, script)
+
+    def test_an_output_that_was_looked_at_keeps_a_time_that_its_job_chose(self):
+        (self.a / "header").write_text("old")
+        script = "echo x > header; touch -d @1000 header; touch written; until [ -e go ]; do sleep .05; done"
+        job = self.cluster.text("submit", "--cwd", self.name, "--output=header", "--", "sh", "-c", script)
+        eventually((self.b / "written").exists)
+        shell("cp header go", self.b)
+        self.cluster.run("wait", job)
+        self.assertEqual((self.b / "header").stat().st_mtime, 1000)
 
     def test_a_machine_with_a_wrong_clock_gives_files_the_servers_time(self):
         library = self.cluster.scratch / "slow_clock.so"

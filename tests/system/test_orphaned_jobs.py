@@ -1,4 +1,4 @@
-"""Jobs whose `wick run` got SIGKILL while their input was open. All start together, since each takes minutes."""
+"""Jobs whose `wick run` got SIGKILL while their input was open. They all start together."""
 
 import subprocess
 

@@ -1,6 +1,6 @@
 """Declared outputs that more than one attempt writes."""
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 
 STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
 
@@ -74,6 +74,38 @@ class SharedOutputs(ClusterTest):
         done = self.job(STAMPED + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out", status=125)
         self.assertIn(b"an attempt that failed", done.stderr)
 
+    def test_so_does_a_new_job_until_the_output_is_made_or_accepted(self):
+        for first in (STAMPED, "touch stamp; echo new > out; ", "echo new > t; mv t out; touch stamp; "):
+            self.cluster.run("put", "-", f"{self.top}/out", input=b"old\n")
+            version = self.cluster.json("stat", f"{self.top}/out")["version"]
+            self.job(first + "exit 1", "--output", "out", status=1)
+            self.assertEqual(self.cluster.json("stat", f"{self.top}/out")["version"], version)
+            for rest in ("", "chmod +x out; touch out"):
+                self.assertIn(b"an attempt that failed",
+                              self.job(STAMPED + rest, "--output", "out", status=125).stderr)
+            self.job("rm stamp; " + STAMPED, "--output", "out")
+            self.job(STAMPED + "rm stamp", "--output", "out")
+            self.assertEqual(self.text("out"), "new")
+        self.job("echo newer > out; touch stamp; exit 1", "--output", "out", status=1)
+        self.job("touch out")
+        self.job(STAMPED, "--output", "out")
+
+    def test_an_output_that_a_failed_job_only_opened_stays_good(self):
+        self.job(": >> out; chmod +x out; touch stamp; ln out copy; exit 1", "--output", "out", status=1)
+        self.job(STAMPED, "--output", "out")
+
+    def test_two_tasks_move_a_file_to_one_new_output(self):
+        script = "echo $0 > t$0; sync t$0; mv t$0 new; "
+        for then, text in (("", "1"), ("echo more >> new; ", "1\nmore")):
+            wait = "touch midway; until [ -e go ]; do sleep .05; done; rm go midway"
+            first = self.job(script.replace("$0", "1") + then + wait, "--output=new", verb="submit")
+            eventually(lambda: "midway" in self.cluster.text("ls", self.top))
+            self.job(script.replace("$0", "2") + then, "--output=new")
+            self.cluster.run("put", "-", f"{self.top}/go")
+            self.cluster.run("wait", first.stdout.strip())
+            self.assertEqual(self.text("new"), text)
+            self.cluster.run("rm", f"{self.top}/new")
+
     def test_it_succeeds_if_it_writes_the_output_again_or_none_did(self):
         for script, text in (("", "old"), ("echo new > out; ", "new"), ("", "new")):
             self.job(script + "[ $WICK_ATTEMPT != 1 ]", "--retries", "1", "--output", "out")
@@ -83,7 +115,6 @@ class SharedOutputs(ClusterTest):
 class LostAttempt(ClusterTest):
     shape = {"processors": 2}
 
-    @known_bug("a retry succeeds with the old output if a lost attempt left a stamp")
     def test_a_retry_does_not_succeed_without_an_output_that_was_lost_with_its_processor(self):
         self.cluster.run("put", "-", "/out", input=b"old\n")
         script = STAMPED + "[ $WICK_ATTEMPT != 1 ] || { printenv WICK_NODE > node; exec sleep 600; }"

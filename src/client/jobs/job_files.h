@@ -11,7 +11,8 @@
 
 namespace wick {
 
-// What paths will stand for if the attempt succeeds, where that differs from what the servers have.
+// What paths will stand for if the attempt succeeds, where that differs from what the servers have. An
+// entry has a version only if no more than its mode or time has been changed.
 using HeldOutputs = std::map<std::string, std::optional<Entry>>;
 // Whether the attempt has succeeded, given that all its other files are saved. May block.
 using Verdict = std::function<bool(const HeldOutputs&)>;

@@ -17,6 +17,31 @@ constexpr size_t kMostClaimed = 1024;
 
 }  // namespace
 
+Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
+                        const std::string& name, std::optional<uint64_t> if_version) {
+  proto::ChangeRequest request;
+  proto::NameEdit& edit = *request.add_edits();
+  edit.set_name(name);
+  edit.mutable_claim_name();
+  if (if_version) edit.set_if_version(*if_version);
+  *edit.mutable_claim() = claim.terms();
+  claim.asked_of(group_of(directory.object));
+  const Instant asked = client.session.loop().now();
+  TouchedName touched{directory, name};
+  const Result<void> taken = name_calls::send_past_gate(
+      client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+        *request.mutable_origin() = origin;
+        WICK_TRY(
+            proto::DirectoryStub(client.session.kernel()).change(directory, request, {client.deadline()}));
+        return {};
+      });
+  // Its end may have come first, and its release may have overtaken the call.
+  claim.asked_of(group_of(directory.object));
+  if (taken) claim.granted(asked, kClaimSilence);
+  if (!taken && taken.error().code != Code::outcome_unknown) claim.ended();
+  return taken;
+}
+
 ClaimedNames::ClaimedNames(const Client& client, std::function<void(const ClaimedName&)> settle)
     : client_(client),
       loop_(client.session.loop()),
@@ -78,27 +103,7 @@ Result<void> ClaimedNames::ask_for(ClaimedName& name, std::optional<uint64_t> if
     return Claim::answer(proto::RecallReply::RELEASED);
   };
   name.claim = std::make_unique<Claim>(client_, Claim::Handlers{recalled});
-  proto::ChangeRequest request;
-  proto::NameEdit& edit = *request.add_edits();
-  edit.set_name(name.name);
-  edit.mutable_claim_name();
-  if (if_version) edit.set_if_version(*if_version);
-  *edit.mutable_claim() = name.claim->terms();
-  name.claim->asked_of(group_of(name.directory.object));
-  const Instant asked = loop_.now();
-  TouchedName touched{name.directory, name.name};
-  const Result<void> taken = name_calls::send_past_gate(
-      client_, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
-        *request.mutable_origin() = origin;
-        WICK_TRY(proto::DirectoryStub(client_.session.kernel())
-                     .change(name.directory, request, {client_.deadline()}));
-        return {};
-      });
-  // Its end may have come first, and its release may have overtaken the call.
-  name.claim->asked_of(group_of(name.directory.object));
-  if (taken) name.claim->granted(asked, kClaimSilence);
-  if (!taken && taken.error().code != Code::outcome_unknown) name.claim->ended();
-  return taken;
+  return claim_name(client_, *name.claim, name.directory, name.name, if_version);
 }
 
 void ClaimedNames::recall(ClaimedName& name) {

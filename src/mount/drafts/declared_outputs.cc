@@ -4,6 +4,7 @@
 #include <array>
 #include <ranges>
 
+#include "mount/drafts/writing.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {
@@ -17,6 +18,12 @@ bool is_within(std::string_view path, std::string_view top) {
 }
 
 }  // namespace
+
+bool has_new_bytes(const Inode& inode) {
+  const Writing* writing = inode.writing.get();
+  return writing != nullptr && !writing->is(DraftState::saved) &&
+         (writing->draft || writing->hides_entry || inode.entry.version == 0);
+}
 
 void DeclaredOutputs::declare(std::span<const std::string> paths) {
   for (const std::string& path : paths) {
@@ -38,8 +45,8 @@ Result<void> DeclaredOutputs::recognise(const Place& place) {
       if (WICK_TRY(is_in(path, place.parent->entry.capability))) found.push_back(path);
     }
   }
-  recognised_.erase(key_of(place));
-  if (!found.empty()) recognised_.emplace(key_of(place), std::move(found));
+  recognised_.erase(place.key());
+  if (!found.empty()) recognised_.emplace(place.key(), std::move(found));
   return {};
 }
 
@@ -65,7 +72,7 @@ Result<bool> DeclaredOutputs::is_in(std::string_view path, const Capability& dir
 }
 
 std::vector<std::string> DeclaredOutputs::paths_to(const Place& place) const {
-  const auto found = recognised_.find(key_of(place));
+  const auto found = recognised_.find(place.key());
   std::vector<std::string> paths = found == recognised_.end() ? std::vector<std::string>() : found->second;
   paths.push_back(path_of(place));
   return paths;
@@ -87,7 +94,7 @@ std::string DeclaredOutputs::path_of(Place place) const {
 
 void DeclaredOutputs::hide(const Place& place, std::optional<uint64_t> directory) {
   if (directory) removed_.insert_or_assign(*directory, place);
-  hidden_.emplace(key_of(place), place);
+  hidden_.emplace(place.key(), place);
 }
 
 bool DeclaredOutputs::hides(const Inode& directory, const std::string& name) const {
@@ -99,7 +106,7 @@ bool DeclaredOutputs::hides_any_in(const Inode& directory) const {
   return first != hidden_.end() && first->first.first == directory.entry.capability.object;
 }
 
-void DeclaredOutputs::show(const Place& place) { hidden_.erase(key_of(place)); }
+void DeclaredOutputs::show(const Place& place) { hidden_.erase(place.key()); }
 
 std::vector<std::string> DeclaredOutputs::hidden_paths() const {
   std::vector<std::string> found;

@@ -16,19 +16,23 @@
 
 namespace wick::mount {
 
+// Whether it is a draft that differs from its name's saved version in more than its mode and time.
+bool has_new_bytes(const Inode& inode);
+
 class DeclaredOutputs {
  public:
   DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
 
   // The paths are from the root, in their normal form.
   void declare(std::span<const std::string> paths);
+  bool empty() const { return paths_.empty(); }
   // Finds out which declared paths lead to the place now. Call it before a change there. Blocks only if an
   // output has that name and another path.
   Result<void> recognise(const Place& place);
   Result<void> recognise_hidden();
   bool covers(const Place& place) const {
     return paths_by_name_.contains(place.name) &&
-           (recognised_.contains(key_of(place)) || paths_.contains(place.path()));
+           (recognised_.contains(place.key()) || paths_.contains(place.path()));
   }
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
@@ -47,9 +51,6 @@ class DeclaredOutputs {
   Result<void> remove_hidden(std::string_view path);
 
  private:
-  using Key = std::pair<uint64_t, std::string>;  // A directory's object number, and a name.
-
-  static Key key_of(const Place& place) { return {place.parent->entry.capability.object, place.name}; }
   std::string path_of(Place place) const;
   Result<bool> is_in(std::string_view path, const Capability& directory);
 
@@ -57,8 +58,8 @@ class DeclaredOutputs {
   Committer& committer_;
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
-  std::map<Key, std::vector<std::string>> recognised_;
-  std::map<Key, Place> hidden_;
+  std::map<PlaceKey, std::vector<std::string>> recognised_;
+  std::map<PlaceKey, Place> hidden_;
   std::map<uint64_t, Place> removed_;  // Where each hidden directory was, by its object number.
 };
 

@@ -9,6 +9,8 @@ namespace wick::mount {
 SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   Result<void> saved = publish(command_succeeded, verdict);
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
+  tree_.output_times.end();
+  if (!published_ || !saved) tree_.dropped_outputs.after_failure();
   tree_.inputs.add_waits(tree_.waits);
   if (command_succeeded) tree_.inputs.finish();
   for (const InodeRef& inode : tree_.drafts.held_files()) {
@@ -30,7 +32,10 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   if (!command_succeeded) return {};
   const HeldOutputs held = WICK_TRY(held_outputs());
   WICK_TRY(tree_.open_changes.settle());
-  return verdict(held) ? publish_held() : Result<void>();
+  if (!verdict(held)) return {};
+  WICK_TRY(publish_held());
+  published_ = true;
+  return {};
 }
 
 Result<HeldOutputs> Settlement::held_outputs() const {
@@ -41,7 +46,9 @@ Result<HeldOutputs> Settlement::held_outputs() const {
   for (const InodeRef& inode : tree_.drafts.held_files()) {
     const Place place = {inode->parent, inode->entry.name};
     WICK_TRY(tree_.outputs.recognise(place));
-    for (const std::string& path : tree_.outputs.paths_to(place)) held[path] = inode->entry;
+    Entry entry = inode->entry;
+    if (has_new_bytes(*inode)) entry.version = 0;
+    for (const std::string& path : tree_.outputs.paths_to(place)) held[path] = entry;
   }
   return held;
 }
@@ -81,6 +88,7 @@ Result<void> Settlement::publish_held() {
   for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
   // What is still hidden has been moved from its declared path along with its directory.
   WICK_TRY(tree_.outputs.remove_hidden(""));
+  tree_.output_times.stamp(inodes);
   // A batch gets only one try.
   const auto may_merge = [](const InodeRef& inode) { return inode->writing->can_follow_others(); };
   if (tree_.behind.enabled() && std::ranges::none_of(inodes, may_merge) &&

@@ -23,6 +23,7 @@ class Settlement {
 
   Tree& tree_;
   Failures& failures_;
+  bool published_ = false;
 };
 
 }  // namespace wick::mount

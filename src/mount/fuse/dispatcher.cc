@@ -10,6 +10,7 @@
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
+#include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
 
@@ -106,6 +107,30 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
 }
 
+void add_place(std::vector<Place>& /*places*/, const auto& /*other*/) {}
+void add_place(std::vector<Place>& places, const Place& place) { places.push_back(place); }
+void add_place(std::vector<Place>& places, const InodeRef& inode) {
+  places.push_back({inode->parent, inode->entry.name});
+}
+
+Result<void> before_change(Tree& tree, const auto&... arguments) {
+  if (tree.outputs.empty()) return {};
+  std::vector<Place> places;
+  (add_place(places, arguments), ...);
+  return guard_outputs(tree, places);
+}
+
+// As `start`, for a request that may change the places and inodes among its arguments.
+template <typename Operation, typename... Arguments>
+void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
+  const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
+                                                                        const auto&... rest) -> Result<void> {
+    WICK_TRY(before_change(tree, rest...));
+    return operation(tree, request, rest...);
+  };
+  start(raw, guarded, std::forward<Arguments>(arguments)...);
+}
+
 void on_init(void* owner, fuse_conn_info* connection) {
   dispatcher_at(owner).tree.kernel_cache.set_can_expire((connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0);
   // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Writers`
@@ -123,6 +148,7 @@ void on_init(void* owner, fuse_conn_info* connection) {
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
     if ((which & FUSE_SET_ATTR_SIZE) == 0) return set_attributes(tree, request, inode, values, which);
     if (handle != 0 && inode->writing) {
       WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
@@ -131,7 +157,7 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
     }
     return set_attributes(tree, request, inode, values, which & FUSE_SET_ATTR_MODE);
   };
-  start(raw, change, changing_inode(raw, id));
+  start_change(raw, change, changing_inode(raw, id));
 }
 
 void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
@@ -147,7 +173,7 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
                                                                            const InodeRef& inode) {
     return write_file(tree, request, *inode, wanted);
   };
-  start(raw, write, inode_at(raw, id));
+  start_change(raw, write, inode_at(raw, id));
 }
 
 void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
@@ -157,12 +183,14 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
     const uint64_t end = offset + size;
     return end > inode->entry.size ? tree.drafts.truncate(*inode, request.thread(), end) : Result<void>();
   };
-  start(raw, extend, inode_at(raw, id));
+  start_change(raw, extend, inode_at(raw, id));
 }
 
 void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto flush = [access = access_of(file), owner = file->lock_owner](Tree& tree, Request& request,
                                                                           const InodeRef& inode) {
+    // A failure bars the save.
+    if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return tree.locks.flush(*inode, owner, [&] {
       return access != Access::read ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
     });
@@ -260,27 +288,31 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     fuse_reply_readlink(raw, inode_at(raw, id)->entry.content.c_str());
   };
   on.mknod = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, dev_t) {
-    start(raw, make_file, changing_place(raw, parent, name), mode);
+    start_change(raw, make_file, changing_place(raw, parent, name), mode);
   };
   on.mkdir = [](fuse_req_t raw, Id parent, const char* name, mode_t mode) {
-    start(raw, make_directory, changing_place(raw, parent, name), mode & ALLPERMS);
+    start_change(raw, make_directory, changing_place(raw, parent, name), mode & ALLPERMS);
   };
   on.symlink = [](fuse_req_t raw, const char* points_to, Id parent, const char* name) {
-    start(raw, make_symlink, changing_place(raw, parent, name), std::string(points_to));
+    start_change(raw, make_symlink, changing_place(raw, parent, name), std::string(points_to));
   };
   on.unlink = [](fuse_req_t raw, Id parent, const char* name) {
-    start(raw, remove_name, changing_place(raw, parent, name), Removal::not_directory);
+    start_change(raw, remove_name, changing_place(raw, parent, name), Removal::not_directory);
   };
   on.rmdir = [](fuse_req_t raw, Id parent, const char* name) {
-    start(raw, remove_name, changing_place(raw, parent, name), Removal::only_directory);
+    start_change(raw, remove_name, changing_place(raw, parent, name), Removal::only_directory);
   };
   on.rename = [](fuse_req_t raw, Id parent, const char* name, Id new_parent, const char* new_name,
                  unsigned flags) {
-    start(raw, move_name, changing_place(raw, parent, name), changing_place(raw, new_parent, new_name),
-          flags);
+    start_change(raw, move_name, changing_place(raw, parent, name), changing_place(raw, new_parent, new_name),
+                 flags);
   };
   on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
-    start(raw, make_link, changing_inode(raw, id), changing_place(raw, parent, name));
+    // The first name keeps its bytes, so it is no argument of the change.
+    const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request, const Place& place) {
+      return make_link(tree, request, inode, place);
+    };
+    start_change(raw, link, changing_place(raw, parent, name));
   };
   on.opendir = on_opendir;
   on.readdir = on_readdir<false>;
@@ -306,10 +338,12 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
     const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
-    start(raw, open_file, only_reads ? inode_at(raw, id) : changing_inode(raw, id), file->flags);
+    if (!only_reads) return start_change(raw, open_file, changing_inode(raw, id), file->flags);
+    dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
+    start(raw, open_file, inode_at(raw, id), file->flags);
   };
   on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {
-    start(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
+    start_change(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
   };
   on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
     start(raw, read_file, inode_at(raw, id), offset, size);
@@ -318,7 +352,8 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   on.fallocate = on_fallocate;
   on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info*) {
     const auto sync = [](Tree& tree, Request&, const InodeRef& inode) { return tree.drafts.sync(*inode); };
-    start(raw, sync, inode_at(raw, id));
+    inode_at(raw, id)->unpublished() ? start_change(raw, sync, inode_at(raw, id))
+                                     : start(raw, sync, inode_at(raw, id));
   };
   on.flush = on_flush;
   on.release = on_release;

@@ -87,9 +87,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
   // Its size before an append, which Linux is told until it has dropped the page that ended there.
   std::optional<uint64_t> shown_size;
-  bool mode_set = false;  // A program has set its draft's mode.
-  bool time_set = false;  // A program has set its draft's time, and not written since.
-  bool emptied = false;   // Its draft equals no saved file, and has been let go with the last handle.
+  bool mode_set = false;      // A program has set its draft's mode.
+  bool time_set = false;      // A program has set its draft's time, and not written since.
+  bool only_touched = false;  // The time that was last set was the present one.
+  bool emptied = false;       // Its draft equals no saved file, and has been let go with the last handle.
   std::shared_ptr<void> hold;
   std::shared_ptr<Reading> reading;
   std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.
@@ -97,12 +98,15 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::unique_ptr<Semaphore> turn;  // Changes to one inode happen one at a time.
 };
 
+using PlaceKey = std::pair<uint64_t, std::string>;  // A directory's object number, and a name.
+
 // A name in a directory.
 struct Place {
   InodeRef parent;
   std::string name;
 
   Target target() const { return parent->child(name); }
+  PlaceKey key() const { return {parent->entry.capability.object, name}; }
   // From the root, by the names under which this mount knows the directories.
   std::string path() const;
 };

@@ -162,6 +162,8 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
   writing.let_go_of_name();
   writing.reservation = std::move(reservation);
   writing.hides_entry = replace;
+  // It is a whole new file, as one that `O_EXCL` has made. It may wait long, while others replace the name.
+  if (!replace && tree.outputs.covers(to)) writing.origin = Origin::truncated;
   if (tree.outputs.hides(*from.parent, from.name) && source.draft->entry.links <= 1)
     writing.own_serial = Inodes::new_serial(tree.loop);
   source.draft->entry.version = 0;

@@ -285,8 +285,10 @@ Result<void> Planner::set_attributes(const NameEdit& edit) {
     if (edit.has_modified()) add_step(edit).set_set_time(edit.modified());
     return {};
   }
-  add_put_of_stored(edit, EntryKind::other).set_set_attributes(true);
-  if (!edit.has_modified()) return {};
+  Step::Put& put = add_put_of_stored(edit, EntryKind::other);
+  put.set_set_attributes(true);
+  put.set_unfinished(edit.unfinished());
+  if (!edit.has_modified() || edit.unfinished()) return {};
   const stored::Entry entry = WICK_TRY(existing(edit.name()));
   if (kind_of(entry) != EntryKind::directory) return {};
   if ((rights_of(entry) & kWrite) == 0)

@@ -127,6 +127,7 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_serial(entry.serial());
   out.set_changed(entry.changed());
   out.set_links(entry.links());
+  out.set_outdated(entry.outdated());
 }
 
 void conceal(proto::NameEntry& entry) {

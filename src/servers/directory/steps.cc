@@ -40,6 +40,7 @@ void record_history(Transaction& transaction, uint32_t format, uint64_t director
   const std::string key = key::history(directory, name, entry.version());
   stored::PastEntry past;
   *past.mutable_entry() = std::move(entry);
+  past.mutable_entry()->clear_outdated();
   past.set_log_time(transaction.time().count());
   if (format >= kFirstFormatWithRemovals) past.set_log_index(transaction.index());
   past.set_wall_time(transaction.wall_time());
@@ -242,6 +243,7 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
                                                             : put.rewrite().new_serial());
   }
   if (put.has_modified()) entry.set_modified(put.modified());
+  if (put.has_modified() && put.set_attributes()) entry.clear_outdated();
   if (put.has_links()) entry.set_links(put.links());
   const int64_t now = transaction_.wall_time();
   const bool is_recent =
@@ -253,6 +255,12 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
 Result<void> Steps::put(const Step& step, Subject& subject) {
   const Step::Put& put = step.put();
   stored::Directory& directory = subject.directory;
+  // The mark is no new version, so nobody's condition fails by it.
+  if (put.unfinished() && put.set_attributes()) {
+    subject.entry->set_outdated(true);
+    transaction_.put(key::entry(step.object(), step.name()), subject.entry->SerializeAsString());
+    return {};
+  }
   stored::Entry entry = WICK_TRY(new_entry(put, subject));
   if (step.has_claim()) return keep_pending(step, std::move(entry));
   directory.set_version(versions_.after(std::max(directory.version(), put.version_floor())));

@@ -36,7 +36,6 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.grace = std::chrono::milliseconds(descriptor.grace_ms());
   order.input = descriptor.input();
   order.input_open = descriptor.input_open();
-  order.retries_job_from = descriptor.retries_job_from();
   order.whole_output = descriptor.whole_output();
   for (const std::string& path : descriptor.outputs()) {
     // It may be written as the command's own arguments are.

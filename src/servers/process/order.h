@@ -17,7 +17,6 @@ struct Order {
   std::string input = {};
   bool input_open = false;
   bool whole_output = false;
-  int64_t retries_job_from = 0;                               // As in `proto::Descriptor`.
   std::vector<std::string> outputs = {};                      // From the root, as they were written.
   std::vector<std::shared_ptr<SegmentMemory>> segments = {};  // Kept for as long as it runs.
   std::shared_ptr<Gateway> gateway = {};

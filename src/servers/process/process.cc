@@ -1,6 +1,7 @@
 #include "servers/process/process.h"
 
 #include "client/leases/passes.h"
+#include "client/names/name_calls.h"
 #include "platform/clock_stops.h"
 #include "protocol/process_objects.h"
 #include "protocol/retry.h"
@@ -357,23 +358,30 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
     if (!found->entry) return missing(held.contains(found->path) ? "was removed" : "was not written");
     if (found->entry->kind != EntryKind::file) return missing("is not a file");
     if (found->entry->size == 0) return missing("is empty");
-    if (held.contains(found->path) || order_.retries_job_from == 0) return {};
-    // A stamp that the failed attempt left may have told this one that the output was made.
-    const Result<bool> dropped = has_dropped_version(*found, deadline);
-    if (!dropped) return missing("could not be checked: " + dropped.error().message);
-    if (*dropped) return missing("was written by an attempt that failed, and not again by this one");
+    if (found->entry->version == 0) return {};
+    const Result<bool> outdated = is_outdated(found->path, deadline);
+    if (!outdated) return missing("could not be checked: " + outdated.error().message);
+    if (*outdated) {
+      return missing(
+          "was written by an attempt that failed or is still running, and not again by this one; remove any "
+          "stamp "
+          "that says it is done, or touch it outside a job to accept the old version");
+    }
     return {};
   });
 }
 
-Result<bool> Process::has_dropped_version(const FollowedPath& output, Instant deadline) const {
-  Names names({client_.session, client_.login, kLookupTimeout});
-  const Target target = WICK_TRY(names.target(output.path));
-  const std::vector<PastEntry> history = WICK_TRY(patiently([&] { return names.history(target); }, deadline));
-  return std::ranges::any_of(history, [&](const PastEntry& past) {
-    return past.unfinished && past.entry.version > output.entry->version &&
-           past.ended >= order_.retries_job_from;
-  });
+// Caches do not keep the mark.
+Result<bool> Process::is_outdated(const std::string& path, Instant deadline) const {
+  const Client client{client_.session, client_.login, kLookupTimeout};
+  const Target target = WICK_TRY(Names(client).target(path));
+  proto::LookupRequest request;
+  request.add_names(target.names.back());
+  const auto ask = [&]() -> Result<proto::LookupReply> {
+    const Capability directory = WICK_TRY(name_calls::resolve_parent(client, target));
+    return proto::DirectoryStub(client.session.kernel()).lookup(directory, request, {client.deadline()});
+  };
+  return WICK_TRY(patiently(ask, deadline)).entry().outdated();
 }
 
 Result<FollowedPath> Process::follow(const std::string& path, const HeldOutputs& held,

@@ -69,8 +69,8 @@ class Process {
   // Returns the line that names the unfinished ones.
   std::string judge_files(proto::Ending& ending);
   Result<void> check_outputs(const HeldOutputs& held) const;
-  // Whether the history has an unfinished version that is newer than the output's, and than the job.
-  Result<bool> has_dropped_version(const FollowedPath& output, Instant deadline) const;
+  // Whether an attempt has written that output without succeeding, and may have left a stamp.
+  Result<bool> is_outdated(const std::string& path, Instant deadline) const;
   template <typename Read>
   auto patiently(Read read, Instant deadline) const;
   void check_directory();

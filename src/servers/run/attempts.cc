@@ -231,7 +231,6 @@ Result<proto::Launch> Attempts::describe(Placement& attempt) {
   launch.set_holds_units(!job.record.uses().empty());
   launch.set_generation(job.record.generation());
   if (!job.chunks().empty()) apply_frames(process, job, attempt.task());
-  process.set_retries_job_from(attempt.record.attempt().number() > 1 ? job.record.submitted() : 0);
   process.add_environment(fmt::format("WICK_ATTEMPT={}", attempt.record.attempt().number()));
   return launch;
 }

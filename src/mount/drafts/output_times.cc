@@ -1,0 +1,111 @@
+#include "mount/drafts/output_times.h"
+
+#include <ranges>
+
+#include "mount/tree.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMostTracked = 1 << 16;
+constexpr size_t kCallsAtOnce = 16;
+constexpr Duration kPatienceWithClaim = 2s;
+// Two tasks may each be waiting for the other's claim, so the wait is short.
+constexpr Duration kLongestHold = 1s;
+
+}  // namespace
+
+void OutputTimes::watch(const Place& output) {
+  if (const auto [at, is_new] = watches_.try_emplace(output.key(), output); is_new) claim(at->second);
+}
+
+void OutputTimes::claim(Watch& watch) {
+  const auto recalled = [this, &watch](const proto::RecallRequest&) {
+    committed_.wait_for([&] { return !committing_; }, tree_.loop.now() + kLongestHold);
+    watch.seen = true;
+    return Claim::answer(proto::RecallReply::RELEASED);
+  };
+  Client client = tree_.client;
+  client.timeout = kPatienceWithClaim;
+  const auto claim =
+      std::make_shared<Claim>(client, Claim::Handlers{recalled, [&watch] { watch.seen = true; }});
+  watch.claim = claim;
+  if (claim_name(client, *claim, watch.place.parent->entry.capability, watch.place.name, std::nullopt))
+    return;
+  watch.seen = true;
+  claim->release_soon();
+}
+
+bool OutputTimes::has_room() {
+  lost_track_ |= sources_.size() + own_.size() >= kMostTracked;
+  return !lost_track_;
+}
+
+void OutputTimes::note_read(const Inode& inode) {
+  if (tree_.outputs.empty() || !inode.parent || inode.entry.sealed) return;
+  const Place place = {inode.parent, inode.entry.name};
+  if (own_.contains(place.key()) || tree_.outputs.covers(place) || !has_room()) return;
+  sources_.try_emplace(place.key(), inode.parent->entry.capability, inode.entry.capability.object,
+                       inode.entry.modified);
+}
+
+void OutputTimes::note_change(const Place& place) {
+  sources_.erase(place.key());
+  if (has_room()) own_.insert(place.key());
+}
+
+int64_t OutputTimes::last_edit() {
+  if (lost_track_) return INT64_MAX;
+  const std::vector<std::pair<PlaceKey, Source>> sources(sources_.begin(), sources_.end());
+  int64_t latest = INT64_MIN;
+  const Result<void> known =
+      parallel_for(tree_.loop, sources.size(), kCallsAtOnce, [&](size_t index) -> Result<void> {
+        tree_.loop.yield();  // A cached answer does not block.
+        const auto& [key, source] = sources[index];
+        const std::optional<Entry> now =
+            WICK_TRY(tree_.committer.lookup(tree_.client, source.directory, key.second)).value;
+        if (now && (now->capability.object != source.object || now->modified != source.modified))
+          latest = std::max(latest, now->modified);
+        return {};
+      });
+  return known ? latest : INT64_MAX;
+}
+
+void OutputTimes::stamp(std::span<const InodeRef> held) {
+  std::vector<InodeRef> outputs;
+  std::ranges::copy_if(held, std::back_inserter(outputs), [](const InodeRef& inode) {
+    return has_new_bytes(*inode) && !(inode->time_set && !inode->only_touched);
+  });
+  std::ranges::sort(outputs, {}, [](const InodeRef& inode) { return inode->entry.modified; });
+  const auto was_seen = [&](const InodeRef& inode) {
+    const auto watch = watches_.find(Place{inode->parent, inode->entry.name}.key());
+    return watch != watches_.end() && watch->second.seen;
+  };
+  // Those that were written after it may have been made from it, so they keep their order.
+  outputs.erase(outputs.begin(), std::ranges::find_if(outputs, was_seen));
+  committing_ = true;
+  if (outputs.empty()) return;
+
+  // Nothing may be built from the old version between the new time and the commit, so that is kept short.
+  std::ignore = parallel_for(tree_.loop, outputs.size(), kCallsAtOnce, [&](size_t index) {
+    Inode& inode = *outputs[index];
+    if (!tree_.publisher.has_upload(inode)) tree_.publisher.upload_ahead(inode);
+    if (was_seen(outputs[index])) claim(watches_.at(Place{inode.parent, inode.entry.name}.key()));
+    return Result<void>();
+  });
+  // The time comes first, so that an edit which is not found is later.
+  int64_t now = tree_.committer.wall_time();
+  const int64_t edited = last_edit();
+  for (const InodeRef& inode : outputs) {
+    if (inode->entry.modified >= edited && inode->entry.modified < now)
+      inode->entry.modified = inode->entry.changed = now++;
+  }
+}
+
+void OutputTimes::end() {
+  committing_ = false;
+  committed_.notify_all();
+  for (Watch& watch : watches_ | std::views::values) watch.claim->release_soon();
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,61 @@
+// The time with which a declared output appears, which is long after its last write.
+//
+// For `make`, it must be newer than whatever was built from the old version meanwhile, and older than any
+// source that was edited meanwhile. A claim on the name tells whether anybody has looked at the old version.
+// If so, the output gets the time of its commit, unless a file that the job read has changed since the last
+// write. It is then out of date itself, and its rebuilding brings the rest up to date.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <span>
+
+#include "client/claims/claim.h"
+#include "mount/fuse/inodes.h"
+
+namespace wick::mount {
+
+struct Tree;
+
+class OutputTimes {
+ public:
+  OutputTimes(Tree& tree, Loop& loop) : tree_(tree), committed_(loop) {}
+
+  // Before the first change to an output that has an old version. Blocks, but not for long.
+  void watch(const Place& output);
+  // For a file that the job opens for reading, and for any other name that it changes.
+  void note_read(const Inode& inode);
+  void note_change(const Place& place);
+
+  // Just before the held drafts are named. Blocks. Whoever looks at them from now on waits for `end`.
+  void stamp(std::span<const InodeRef> held);
+  void end();
+
+ private:
+  struct Watch {
+    Place place;
+    std::shared_ptr<Claim> claim = nullptr;
+    bool seen = false;  // Somebody may have been shown the old version.
+  };
+  struct Source {
+    Capability directory;
+    uint64_t object = 0;
+    int64_t modified = 0;
+  };
+
+  void claim(Watch& watch);
+  bool has_room();
+  // The latest time of a source that has changed since it was read.
+  int64_t last_edit();
+
+  Tree& tree_;
+  bool committing_ = false;
+  Signal committed_;
+  std::map<PlaceKey, Watch> watches_;
+  std::map<PlaceKey, Source> sources_;
+  std::set<PlaceKey> own_;
+  bool lost_track_ = false;
+};
+
+}  // namespace wick::mount

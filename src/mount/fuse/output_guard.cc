@@ -1,0 +1,37 @@
+#include "mount/fuse/output_guard.h"
+
+namespace wick::mount {
+namespace {
+
+bool has_old_version(const Tree& tree, const Place& place) {
+  const auto is_saved = [](const InodeRef& inode) {
+    return inode->is(EntryKind::file) && inode->entry.version != 0;
+  };
+  return tree.outputs.hides(*place.parent, place.name) ||
+         std::ranges::any_of(tree.inodes.at_name(*place.parent, place.name), is_saved);
+}
+
+}  // namespace
+
+Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
+  std::vector<Place> outputs;
+  bool changes_others = false;
+  for (const Place& place : places) {
+    if (!place.parent) continue;
+    if (!tree.outputs.covers(place)) WICK_TRY(tree.outputs.recognise(place));
+    if (!tree.outputs.covers(place)) {
+      changes_others = true;
+      tree.output_times.note_change(place);
+    } else if (has_old_version(tree, place)) {
+      outputs.push_back(place);
+    }
+  }
+  for (const Place& output : outputs) {
+    // A rename between an output and another name changes both at once.
+    tree.dropped_outputs.note(output, changes_others);
+    tree.output_times.watch(output);
+  }
+  return changes_others ? tree.dropped_outputs.before_other_change() : Result<void>();
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,13 @@
+// What a job with declared outputs does before each change that Linux asks of it.
+#pragma once
+
+#include <span>
+
+#include "mount/tree.h"
+
+namespace wick::mount {
+
+// `places` are all that the request names. Blocks.
+Result<void> guard_outputs(Tree& tree, std::span<const Place> places);
+
+}  // namespace wick::mount
