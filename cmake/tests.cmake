@@ -51,6 +51,8 @@ target_link_libraries(witness wick_kernel)
 add_executable(follower tests/locate/follower/main.cc)
 target_link_libraries(follower wick_admin)
 
+add_executable(twin_file tests/system/twin_file/main.cc)
+target_link_libraries(twin_file wick_client)
 add_executable(failing_disk tests/system/failing_disk/main.cc)
 target_link_libraries(failing_disk PkgConfig::fuse)
 

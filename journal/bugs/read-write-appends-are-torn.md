@@ -15,7 +15,8 @@ waits, in the order in which it came. The turn is given up once the writer sleep
 writes in `/proc` rises. Asynchronous writes are not counted, so a call may keep the turn for a minute at most. Where Linux hides
 the count, the limit between two parts is 0.9 s, and a `writev` is not recognised.
 
-**Cost.** An append of 256 bytes or more reads one file in `/proc`, and a save just after it may wait 2 ms.
+**Cost.** An append of 256 bytes or more reads one file in `/proc`. That took one of 300 bytes from 37 to 55 µs on a busy
+machine. A save just after it may wait 2 ms.
 
 **Test.** `tests/system/test_mount_saves.py`, which stalls a call between its parts, and `test_mount_logs.py`.
 

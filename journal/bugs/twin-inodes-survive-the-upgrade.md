@@ -7,9 +7,13 @@
 **Cause.** Release 0.1.0 restored an old version with its stored inode number, even if a later version had taken that
 number to another name. The fix for that helps only new restores.
 
-**Fix.** Open, and not attempted. The two entries may be in different name groups, so finding them takes a walk of the
-whole name space. The changelog says how to give one a fresh number.
+**Fix.** The two entries may be in different name groups, so finding them all would take a walk of the whole name space. But a
+program that compares them has just looked both up. So a mount remembers where it has lately seen each number. If it finds one at a
+second name while the first still has it, that file gets another `st_ino` on this mount.
 
-**Cost.** None.
+**Still open.** Locks belong to the stored number, so the two still share theirs. A job's index answers `stat` without the mount, with
+the stored number. The changelog says how to give one a fresh number.
 
-**Test.** None.
+**Cost.** The first lookup of a file that has been renamed also looks up its old name.
+
+**Test.** `tests/system/test_mount_reading.py`, with an expected failure for the locks.

@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import SANITIZED, eventually, known_bug
+from cluster import BUILD, SANITIZED, eventually, known_bug
 from mounts import MountTest, shell
 
 LIBC = ctypes.CDLL(None)
@@ -130,6 +130,32 @@ class ReadingTest(MountTest):
     @known_bug("a reader beside a writer that also reads a shared log does not get other machines' lines")
     def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
         self.check_a_follower_beside_a_busy_writer("a+b")
+
+    def give_number_of_f_to(self, twin):
+        command = [BUILD / "twin_file", f"{self.name}/f", f"{self.name}/{twin}"]
+        subprocess.run(command, env=self.cluster.env, check=True)
+
+    def test_two_files_with_one_stored_number_are_told_apart(self):
+        shell("mkdir far; echo one > f; echo two > g; echo six > far/f", self.b)
+        for twin in ("g", "far/f"):
+            self.give_number_of_f_to(twin)
+        for before in ("true", "ls -lR > /dev/null"):
+            _, folder = self.new_mount("w0")
+            numbers = shell(f"{before}; stat -c %i f g far/f", folder)
+            self.assertEqual(len(set(numbers.split())), 3)
+            self.assertEqual(shell("cmp -s f g || cmp -s g far/f || stat -c %i f g far/f", folder), numbers)
+
+    @known_bug("two files that release 0.1.0 gave one inode number share their locks")
+    def test_they_can_both_be_locked(self):
+        shell("echo one > f; echo two > g", self.b)
+        self.give_number_of_f_to("g")
+        shell("flock f flock -n g true", self.a)
+
+    def test_a_file_that_another_machine_moves_keeps_its_number(self):
+        (self.b / "f").write_text("one")
+        number = (self.a / "f").stat().st_ino
+        shell("mv f g; echo two > f", self.b)
+        self.assertEqual((self.a / "g").stat().st_ino, number)
 
     def test_seekdir_goes_on_after_the_same_name_whatever_has_been_removed(self):
         self.make_symlinks(1500, "x")

@@ -8,6 +8,7 @@
 #include "mount/freshness/kernel_cache.h"
 #include "mount/freshness/suspend_notice.h"
 #include "mount/fuse/request.h"
+#include "mount/fuse/twins.h"
 
 namespace wick::mount {
 
@@ -32,6 +33,8 @@ class EntryReplies {
   // What Linux may be given of a lease: nothing, if a suspend is about to stop its timeouts.
   Instant for_linux(Instant fresh_until);
 
+  Twins& twins() { return twins_; }
+
  private:
   Loop& loop_;
   Inodes& inodes_;
@@ -40,6 +43,7 @@ class EntryReplies {
   const Drafts& drafts_;
   size_t most_inodes_;
   SuspendNotice suspend_notice_;
+  Twins twins_;
 };
 
 }  // namespace wick::mount

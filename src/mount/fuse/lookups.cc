@@ -41,6 +41,19 @@ bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::stri
   });
 }
 
+// The number comes from the name, so each new inode there gets the same one. False if nothing was asked.
+bool tell_from_twin(Tree& tree, const Inode& parent, Inode& file) {
+  Twins& twins = tree.replies.twins();
+  if (file.writing || file.number != file.serial || !twins.is_in_doubt(parent, file.entry)) return false;
+  const Entry entry = file.entry;
+  if (twins.has_twin(tree.client, tree.committer, parent, entry) && !file.writing) {
+    tree.index.will_change(file);
+    file.number = Inodes::serial_of(parent, {.name = entry.name, .kind = entry.kind});
+    tree.kernel_cache.drop_attributes(file);
+  }
+  return true;
+}
+
 // Brings a directory's time up to date, and returns how long it stays so. A link to a directory that has
 // gone must still be listed and removed, so only silence is an error.
 Result<Instant> refresh_time(Tree& tree, Inode& inode) {
@@ -167,6 +180,8 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = WICK_TRY(find(tree, parent, name));
+  // The name may change while the other is looked up.
+  if (found.inode && tell_from_twin(tree, *parent, *found.inode)) found = WICK_TRY(find(tree, parent, name));
   if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
