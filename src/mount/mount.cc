@@ -27,9 +27,9 @@ class FuseMount final : public Mount {
     return tree.index.file_for_job();
   }
 
-  void declare(std::span<const std::string> outputs, bool isolated) override {
+  void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {
     mount::Tree& tree = dispatcher_->tree;
-    tree.outputs.declare(outputs);
+    tree.outputs.declare(outputs, mounts);
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 

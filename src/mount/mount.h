@@ -9,6 +9,7 @@
 #include "client/jobs/job_files.h"
 #include "mount/prefetch/command_line.h"
 #include "platform/linux/mount_table.h"
+#include "protocol/descriptor.h"
 #include "wick/linux_loop.h"
 #include "wick/session.h"
 
@@ -47,7 +48,7 @@ class Mount {
   // shared index to show it, or nothing. Blocks briefly.
   virtual std::string prepare_for(mount::CommandLine command) = 0;
   // For a job, before it starts. An isolated job has no network and no segment: see `Drafts::isolate`.
-  virtual void declare(std::span<const std::string> outputs, bool isolated) = 0;
+  virtual void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) = 0;
   // For a job's output: blocks until the closes and changes before it are committed. False if any has failed.
   virtual bool lets_output_pass() = 0;
   // For when a job's processes have all gone: blocks until every draft has been published or has gone into

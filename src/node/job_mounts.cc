@@ -36,7 +36,7 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                              [mount] { mount->disconnect(); },
                              [mount](const proto::Plan& plan) {
                                mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),
-                                              !plan.network() && plan.segments().empty());
+                                              plan.mounts(), !plan.network() && plan.segments().empty());
                                return mount->prepare_for(command_line_of(plan));
                              },
                              [mount] { return mount->was_written(); }};

@@ -25,7 +25,8 @@ bool has_new_bytes(const Inode& inode) {
          (writing->draft || writing->hides_entry || inode.entry.version == 0);
 }
 
-void DeclaredOutputs::declare(std::span<const std::string> paths) {
+void DeclaredOutputs::declare(std::span<const std::string> paths, const MountedFolders& mounts) {
+  mounts_ = mounts;
   for (const std::string& path : paths) {
     for (const char* ending : kEndings) {
       const std::string whole = path + ending;
@@ -58,17 +59,25 @@ Result<void> DeclaredOutputs::recognise_hidden() {
 
 // Whether the path's last name is in the directory.
 Result<bool> DeclaredOutputs::is_in(std::string_view path, const Capability& directory) {
+  const Result<FollowedPath> folder = follow_path(std::string(path.substr(0, path.rfind('/') + 1)), mounts_,
+                                                  {}, std::bind_front(&DeclaredOutputs::look_up, this));
+  if (!folder && is_outage(folder.error())) return fail(folder.error());
+  return folder && folder->entry && folder->entry->kind == EntryKind::directory &&
+         folder->entry->capability.same_object(directory);
+}
+
+// As the job sees it, with its changes that are not yet committed.
+Result<Entry> DeclaredOutputs::look_up(const std::string& path) {
   client_.session.loop().yield();  // A cached answer does not block, and there may be a thousand paths.
-  const Result<Target> folder = Target::parse(client_.login.root, path.substr(0, path.rfind('/') + 1));
-  if (!folder) return false;
-  Capability reached = folder->start;
-  for (const std::string& name : folder->names) {
-    const auto found = committer_.lookup(client_, reached, name);
-    if (!found && is_outage(found.error())) return fail(found.error());
-    if (!found || !found->value || found->value->kind != EntryKind::directory) return false;
-    reached = found->value->capability;
+  const Target target = WICK_TRY(Target::parse(client_.login.root, path));
+  Entry reached = {.capability = target.start, .kind = EntryKind::directory};
+  for (const std::string& name : target.names) {
+    if (reached.kind != EntryKind::directory) return fail(Code::not_directory);
+    std::optional<Entry> found = WICK_TRY(committer_.lookup(client_, reached.capability, name)).value;
+    if (!found) return fail(Code::not_found);
+    reached = *std::move(found);
   }
-  return reached.same_object(directory);
+  return reached;
 }
 
 std::vector<std::string> DeclaredOutputs::paths_to(const Place& place) const {
@@ -99,6 +108,11 @@ void DeclaredOutputs::hide(const Place& place, std::optional<uint64_t> directory
 
 bool DeclaredOutputs::hides(const Inode& directory, const std::string& name) const {
   return !hidden_.empty() && hidden_.contains({directory.entry.capability.object, name});
+}
+
+bool DeclaredOutputs::hides_file(const Place& place) const {
+  const auto is_there = [&](const Place& directory) { return directory.key() == place.key(); };
+  return hides(*place.parent, place.name) && std::ranges::none_of(removed_ | std::views::values, is_there);
 }
 
 bool DeclaredOutputs::hides_any_in(const Inode& directory) const {

@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 
+#include "client/jobs/job_paths.h"
 #include "mount/drafts/committer.h"
 #include "mount/fuse/inodes.h"
 
@@ -23,8 +24,9 @@ class DeclaredOutputs {
  public:
   DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
 
-  // The paths are from the root, in their normal form.
-  void declare(std::span<const std::string> paths);
+  // The paths are from the root, in their normal form unless they have `..`. Symlinks on the way are followed
+  // at each change.
+  void declare(std::span<const std::string> paths, const MountedFolders& mounts);
   bool empty() const { return paths_.empty(); }
   // Finds out which declared paths lead to the place now. Call it before a change there. Blocks only if an
   // output has that name and another path.
@@ -40,6 +42,7 @@ class DeclaredOutputs {
   // `directory` is the object that the entry stands for, if it is one.
   void hide(const Place& place, std::optional<uint64_t> directory);
   bool hides(const Inode& directory, const std::string& name) const;
+  bool hides_file(const Place& place) const;
   bool hides_any_in(const Inode& directory) const;
   // Stops hiding the entry, because it is wanted after all or has been replaced.
   void show(const Place& place);
@@ -53,9 +56,11 @@ class DeclaredOutputs {
  private:
   std::string path_of(Place place) const;
   Result<bool> is_in(std::string_view path, const Capability& directory);
+  Result<Entry> look_up(const std::string& path);
 
   const Client& client_;
   Committer& committer_;
+  MountedFolders mounts_;
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;

@@ -164,8 +164,12 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
   writing.hides_entry = replace;
   // It is a whole new file, as one that `O_EXCL` has made. It may wait long, while others replace the name.
   if (!replace && tree.outputs.covers(to)) writing.origin = Origin::truncated;
-  if (tree.outputs.hides(*from.parent, from.name) && source.draft->entry.links <= 1)
+  // The old entry may stay, and its count of names does not include this one. So this becomes a file of its
+  // own.
+  if (tree.outputs.hides(*from.parent, from.name)) {
     writing.own_serial = Inodes::new_serial(tree.loop);
+    source.draft->entry.links = std::min(source.draft->entry.links, 1U);
+  }
   source.draft->entry.version = 0;
   return {};
 }

@@ -11,6 +11,14 @@ bool has_old_version(const Tree& tree, const Place& place) {
          std::ranges::any_of(tree.inodes.at_name(*place.parent, place.name), is_saved);
 }
 
+// A removed output whose folder has been moved is no output any more. Left hidden, its name would hide the
+// next file there too, and lose it at the job's end.
+Result<void> finish_removal(Tree& tree, const Place& place) {
+  if (!tree.outputs.hides_file(place)) return {};
+  tree.drafts.wait_for_releases();
+  return tree.outputs.remove_hidden(place.path());
+}
+
 }  // namespace
 
 Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
@@ -18,10 +26,12 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
   bool changes_others = false;
   for (const Place& place : places) {
     if (!place.parent) continue;
-    if (!tree.outputs.covers(place)) WICK_TRY(tree.outputs.recognise(place));
+    if (!tree.outputs.covers(place) || tree.outputs.hides_file(place))
+      WICK_TRY(tree.outputs.recognise(place));
     if (!tree.outputs.covers(place)) {
       changes_others = true;
       tree.output_times.note_change(place);
+      WICK_TRY(finish_removal(tree, place));
     } else if (has_old_version(tree, place)) {
       outputs.push_back(place);
     }

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "client/jobs/job_paths.h"
 #include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
-#include "servers/process/job_paths.h"
 
 namespace wick::process {
 namespace {

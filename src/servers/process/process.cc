@@ -261,6 +261,9 @@ void Process::declare_outputs() {
     const std::string& path = order_.outputs[i];
     const Result<FollowedPath> found = follow(path, {}, deadline);
     order_.plan.add_outputs(found ? found->path : normal_path(path));
+    // The command may change the symlinks on the way. With `..` after one, the normal form is another path.
+    if (found && found->path != normal_path(path))
+      order_.plan.add_outputs(path.contains("/../") ? path : normal_path(path));
     if (found && !found->last_links.empty()) order_.plan.add_outputs(found->last_links.front());
     return Result<void>();
   });

@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
+#include "client/jobs/job_paths.h"
 #include "client/leases/output_gate.h"
-#include "servers/process/job_paths.h"
 #include "servers/process/order.h"
 #include "servers/process/output_log.h"
 #include "servers/process/sandbox.h"

@@ -9,7 +9,7 @@
 #include "client/jobs/job_files.h"
 #include "protocol/descriptor.h"
 
-namespace wick::process {
+namespace wick {
 
 struct FollowedPath {
   std::string path;                          // From the root, with no symlink in it.
@@ -27,4 +27,4 @@ std::string normal_path(const std::string& path);
 Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& mounts,
                                  const HeldOutputs& held, const PathLookup& look_up);
 
-}  // namespace wick::process
+}  // namespace wick

@@ -1,10 +1,10 @@
-#include "servers/process/job_paths.h"
+#include "client/jobs/job_paths.h"
 
 #include <filesystem>
 
 #include "platform/linux/mount_table.h"
 
-namespace wick::process {
+namespace wick {
 namespace {
 
 namespace fs = std::filesystem;
@@ -77,4 +77,4 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
   return found;
 }
 
-}  // namespace wick::process
+}  // namespace wick
