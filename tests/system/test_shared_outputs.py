@@ -3,6 +3,10 @@
 from cluster import ClusterTest, eventually
 
 STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
+# `mv` tries this first. If it is told of a file that `stat` then does not find, it fails at random.
+NOT_TOLD_THAT_IT_EXISTS = """import ctypes, errno
+assert ctypes.CDLL(None, use_errno=True).renameat2(-100, b"t2", -100, b"new", 1) == -1
+assert ctypes.get_errno() == errno.EINVAL"""
 
 
 class SharedOutputs(ClusterTest):
@@ -100,7 +104,8 @@ class SharedOutputs(ClusterTest):
             wait = "touch midway; until [ -e go ]; do sleep .05; done; rm go midway"
             first = self.job(script.replace("$0", "1") + then + wait, "--output=new", verb="submit")
             eventually(lambda: "midway" in self.cluster.text("ls", self.top))
-            self.job(script.replace("$0", "2") + then, "--output=new")
+            second = f"echo 2 > t2; /usr/bin/python3 -c '{NOT_TOLD_THAT_IT_EXISTS}'; "
+            self.job(second + script.replace("$0", "2") + then, "--output=new")
             self.cluster.run("put", "-", f"{self.top}/go")
             self.cluster.run("wait", first.stdout.strip())
             self.assertEqual(self.text("new"), text)

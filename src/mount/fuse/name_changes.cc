@@ -151,12 +151,20 @@ bool is_moved_under_editor(const Tree& tree, const Request& request, const Inode
   return !writing.writers.includes(mover) && !writing.writers.includes(tree.processes.parent_of(mover));
 }
 
+// Another task's output keeps its name reserved until that task ends, and `mv` cannot cope with a name that
+// exists but is not found. `EINVAL` says that this kind of rename cannot be had, so `mv` uses the plain one.
+Result<std::unique_ptr<Reservation>> reserve_for_rename(Tree& tree, const Place& to) {
+  Result<std::unique_ptr<Reservation>> reserved = tree.committer.reserve(to.target());
+  if (reserved || reserved.error().code != Code::exists || !tree.outputs.covers(to)) return reserved;
+  return fail(WICK_TRY(tree.committer.current(to.target())) ? Code::exists : Code::invalid);
+}
+
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
 Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
                           bool replace) {
   replace = replace || tree.outputs.hides(*to.parent, to.name);
   std::unique_ptr<Reservation> reservation;
-  if (!replace) reservation = WICK_TRY(tree.committer.reserve(to.target()));
+  if (!replace) reservation = WICK_TRY(reserve_for_rename(tree, to));
   WICK_TRY(remove_entry(tree, from, source, Removal::not_directory));
   Writing& writing = *source.draft->writing;
   writing.let_go_of_name();
