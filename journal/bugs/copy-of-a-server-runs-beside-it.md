@@ -10,9 +10,11 @@ from each other without end. Clients stored files on the copies, and two sets of
 
 **Fix.** A server that starts at an address which the cluster is not known to have for it first calls its own port: at its former addresses,
 at those of all the servers, and wherever the roster lists it now. If that answers, it does not open its data. Since the original may be off
-just then, a server goes on calling its former addresses while it runs, and stops if one answers.
+just then, a server goes on calling its former addresses while it runs, and if one answers, the one whose log has fewer frames stops.
 
-**What it cannot tell.** A copy at the original's very address. And copies that are started while the originals are off are the cluster, as after
+At first the one that had moved always stopped. After a real migration, switching an old machine on would then have put its old data in charge.
+
+**What it cannot tell.** A copy at the original's very address, or one whose `node.toml` and `servers.toml` were both given its address by hand. And copies that are started while the originals are off are the cluster, as after
 any move, so what is saved on them is not on the originals.
 
 **Cost.** Up to 1 s at the first start after a move. One packet a second to each former address, or ten while the server is not serving.

@@ -38,6 +38,10 @@ after the rest last recorded hearing from them. Every byte on every server is th
 No rule can stall the one and heal the other. The same holds with one of three blank. With five servers, waiting for all five would
 catch two such disks, but then no power cut could be survived with one server dead, which is far more common.
 
+That argument covers the servers' own evidence. A workstation or processor that outlived the snapshot may know of a later change, so it could be
+a fourth witness. That has not been tried. It would need counts that the servers sign, since any client could otherwise stall the cluster, and it
+could only stop a loss that had begun, since servers cannot wait for clients.
+
 **Cost.** A write to memory for each frame, a sync of a small file each second while a cluster is changing, and a few bytes in each
 envelope. Servers that are put back together stall until the operator accepts that. So do five servers after a power cut, if one is
 blank and another is dead: the four cannot rule out that the dead one alone has a change, beside one unrecognised old disk.

@@ -24,4 +24,5 @@ died, so the count could otherwise stay above 0 for 3 days. Such a file fails at
 **Cost.** The first reads after either kind of drop wait for the disk. A file that is open for over a second costs a call to each holder.
 
 **Test.** `test_a_disk_can_be_swapped_after_a_scrub` in `tests/system/test_lost_copies.py`, and
-`ChangingRoster.ADraftCountsAsShortUntilItsWriterHasCopiedItAgain`, which is random.
+`ChangingRoster.ADraftCountsAsShortUntilItsWriterHasCopiedItAgain`, which is random. The silent writer has
+`ChangingRoster.TheDraftOfASleepingWriterCountsAsShort`, which is expected to fail.

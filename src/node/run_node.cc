@@ -116,7 +116,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
     if (!is_made_by_up(folder)) {
       background.spawn([&, server] { see_to_login(*server, folder); });
-      background.spawn([&] { stop_for(await_twin(*node, folder, config).message); });
+      background.spawn([&, server] { stop_for(await_twin(*server, folder, config).message); });
     }
   }
   background.spawn([&] { tend_usage(loop, config.role == Role::server ? 10s : kRelaxedTending); });

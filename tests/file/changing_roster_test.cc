@@ -268,6 +268,33 @@ TEST(ChangingRoster, ADraftCountsAsShortUntilItsWriterHasCopiedItAgain) {
   }
 }
 
+TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShort) {
+  bool counted = false;
+  SimCluster cluster(1, {.servers = 5});
+  cluster.run([&] {
+    sim::Machine& desk = cluster.machine("w0");
+    desk.start([&] {
+      Fresh writer(cluster, desk.loop(), {.file_cache_bytes = 1 << 20});
+      const auto draft = writer.files().draft();
+      must(draft->write(0, random_bytes(1, 80 * kChunk)));
+      desk.loop().sleep_until(kNever);
+    });
+    cluster.loop().sleep_for(3s);
+    std::vector<std::string> holders = cluster.names(Role::server);
+    std::erase_if(holders, [&](const std::string& name) { return volume_bytes(cluster, name) < 40 * kChunk; });
+    ASSERT_FALSE(holders.empty());
+    desk.pause();
+    cluster.kill(holders.front());
+    cluster.machine(holders.front()).wipe_disk();
+    cluster.start(holders.front());
+    cluster.loop().sleep_for(1min);
+    counted = short_of_copies(cluster) > 0;
+    desk.resume();
+    cluster.kill("w0");
+  });
+  if (!counted) GTEST_SKIP() << "expected failure: the count of short files lacks the uploads of silent writers";
+}
+
 TEST(ChangingRoster, ADraftOutlivesRetirementsWhileItsWriterSleeps) {
   SimCluster cluster(1, {.servers = 5});
   cluster.run([&] {

@@ -23,6 +23,10 @@ class SlowSource final : public ReplicaService {
     return proto::Nothing();
   }
 
+  Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& /*twin*/) override {
+    return TwinVerdict();
+  }
+
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& /*cursor*/) override {
     loop_.sleep_for(delay_);
     return SnapshotPart();

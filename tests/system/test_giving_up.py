@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import tomllib
 
 from cluster import Cluster, ClusterTest, eventually
@@ -50,6 +51,31 @@ class GoingBack(ClusterTest):
         next_job = cluster.json("submit", "--", "true")["id"]
         self.assertGreater(next_job, job)
         cluster.run("kill", next_job)
+
+    def test_servers_that_were_given_up_come_back_only_without_their_groups_data(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/file", input=b"kept" * 20_000)
+        cluster.run("node", "restart", "s2")
+        cluster.run("node", "stop", "s2")
+        for folder in FOLDERS:
+            cluster.run("mkdir", f"{folder}-lost")
+        self.give_up(cluster, "s2")
+        for folder in FOLDERS:
+            cluster.run("mkdir", folder)
+        eventually(lambda: all(group["members"] == ["s2"] for group in cluster.json("status")["groups"]))
+        cluster.run("node", "stop", "s2")
+        cluster.run("node", "start", "s2")
+        for name in ("s0", "s1"):
+            cluster.run("node", "start", name, "--timeout", 1, status=None)
+            eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / name / "log").read_text())
+        self.assertEqual(set(cluster.text("ls", "/").split()), {"file", *(each[1:] for each in FOLDERS)})
+        for name in ("s0", "s1"):
+            shutil.rmtree(cluster.data(name) / "replica")
+        for _ in range(2):
+            cluster.run("down")
+            cluster.run("up")
+            eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
+            self.assertEqual(cluster.text("cat", "/file"), "kept" * 20_000)
 
     def test_users_can_be_removed_and_lost_ones_are_shut_out(self) -> None:
         cluster = self.new_cluster().up()

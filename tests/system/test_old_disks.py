@@ -125,6 +125,39 @@ class Founder(ClusterTest):
         founder.error("ls", "/", "--timeout", 2)
 
 
+class OneServer(ClusterTest):
+    shape = None
+
+    def test_it_serves_data_that_it_knows_to_be_old_only_once_that_is_accepted(self) -> None:
+        cluster = self.new_cluster()
+        cluster.run("found", "--name", "v0", "--address", f"127.0.14.9:{random.randrange(10000, 30000)}")
+        cluster.run("mkdir", "/earlier")
+        cluster.run("node", "stop", "v0")
+        shutil.copytree(cluster.data("v0"), cluster.root / "copy")
+        cluster.run("node", "start", "v0")
+        cluster.run("mkdir", "/later")
+        cluster.run("node", "stop", "v0")
+        replace(cluster.data("v0"), cluster.root / "copy")
+        cluster.run("node", "start", "v0", "--timeout", 2, status=None)
+        eventually(lambda: "accept-old-data" in cluster.nodes()["v0"]["waiting_for"])
+        cluster.error("ls", "/", "--timeout", 1)
+        cluster.run("node", "stop", "v0")
+        (cluster.dir / "nodes/v0/accept-old-data").touch()
+        cluster.run("node", "start", "v0")
+        self.assertEqual(cluster.text("ls", "/"), "earlier")
+
+
+class Leaving(ClusterTest):
+    shape = None
+
+    def test_an_expelled_server_leaves_no_witness_in_memory(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        self.assertTrue(witnesses_in_memory(cluster.dir / "nodes/s3"))
+        cluster.run("node", "expel", "s3")
+        self.assertEqual(witnesses_in_memory(cluster.dir / "nodes/s3"), [])
+        self.assertEqual(len(witnesses_in_memory(cluster.dir)), 3)
+
+
 class TwoBadDisks(ClusterTest):
     shape = None
 

@@ -54,6 +54,17 @@ class Twins(MachinesTest):
         copy.run("node", "start", "s1", "--timeout", 1, status=None)
         log = copy.dir / "nodes/s1/log"
         eventually(lambda: "started as a server" in log.read_text())
-        self.start_servers()
+        self.machines["s1"].run("node", "start", "s1", "--timeout", 1, status=None)
         eventually(lambda: "is a copy of it" in log.read_text())
+        self.start_servers()
+        self.assert_sound()
+
+    def test_the_original_stops_if_the_copy_has_taken_its_place(self) -> None:
+        copy = self.copy_servers()["s1"]
+        original, self.machines["s1"] = self.machines["s1"], copy
+        self.start_servers()
+        self.desk.run("mkdir", "/moved")
+        original.run("node", "start", "s1", "--timeout", 1, status=None)
+        eventually(lambda: "has later data" in (original.dir / "nodes/s1/log").read_text())
+        self.assertNotIn("is a copy of it", (copy.dir / "nodes/s1/log").read_text())
         self.assert_sound()

@@ -29,11 +29,9 @@ bool is_own(const Path& path) {
   return ::lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == ::geteuid();
 }
 
-// Nothing else removes the files of clusters that have been deleted. The wait spares a folder that is being
-// put back.
-void remove_leftovers() {
+// Of those last written before `long_ago`.
+void remove_from_memory(fs::file_time_type long_ago, const std::function<bool(const Path& node)>& unwanted) {
   std::error_code error;
-  const auto long_ago = fs::file_time_type::clock::now() - 1h;
   for (fs::directory_iterator at(kMemoryFolder, error), end; !error && at != end; at.increment(error)) {
     std::error_code ignored;
     if (!at->path().filename().string().starts_with(kMemoryPrefix)) continue;
@@ -41,7 +39,7 @@ void remove_leftovers() {
     std::ifstream file(at->path());
     std::string node;
     std::getline(file.ignore(std::numeric_limits<std::streamsize>::max(), '\n'), node);
-    if (!is_present(node)) fs::remove(at->path(), ignored);
+    if (unwanted(node)) fs::remove(at->path(), ignored);
   }
 }
 
@@ -107,8 +105,17 @@ class WitnessFiles {
 
 }  // namespace
 
+void remove_witness_from_memory(const Folder& folder, const std::string& name) {
+  std::error_code error;
+  const Path gone = fs::canonical(folder.node(name), error);
+  if (!error) remove_from_memory(fs::file_time_type::max(), [&](const Path& node) { return node == gone; });
+}
+
 Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config) {
-  remove_leftovers();
+  // Nothing else removes the files of clusters that have been deleted. The wait spares a folder that is being
+  // put back.
+  remove_from_memory(fs::file_time_type::clock::now() - 1h,
+                     [](const Path& node) { return !is_present(node); });
   std::error_code error;
   const Path node = fs::canonical(folder.node(config.name), error);
   if (error) return system_error("cannot find " + folder.node(config.name).string(), error.value());

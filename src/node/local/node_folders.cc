@@ -10,6 +10,7 @@
 #include "client/connect/faults.h"
 #include "client/connect/machine_memory.h"
 #include "client/connect/seeds.h"
+#include "node/disk/witness_files.h"
 #include "node/founding.h"
 #include "node/memory/cache_sizing.h"
 #include "platform/linux/disk.h"
@@ -164,6 +165,7 @@ Result<void> write_node(const Folder& folder, const NodeConfig& config) {
 }
 
 Result<void> mark_expelled(const Folder& folder, const std::string& name) {
+  remove_witness_from_memory(folder, name);
   if (::rename(folder.node_file(name).c_str(), folder.expelled_mark(name).c_str()) == 0 || errno == ENOENT)
     return {};
   return system_error("cannot rename " + folder.node_file(name).string());

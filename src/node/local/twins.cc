@@ -7,6 +7,7 @@
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "node/monitor.h"
+#include "replica/host/peers.wick.h"
 
 namespace wick {
 namespace {
@@ -26,11 +27,11 @@ std::vector<Address> former_addresses(Loop& loop, const Folder& folder, const No
   return addresses;
 }
 
-// An address may be forwarded to this very process, which is told by its `instance`.
 class TwinSearch {
  public:
-  TwinSearch(Loop& loop, const NodeConfig& config, int64_t instance)
-      : loop_(loop), config_(config), instance_(instance), calls_(loop) {}
+  // `running` is null before this server has started.
+  TwinSearch(Loop& loop, const NodeConfig& config, ServerNode* running)
+      : loop_(loop), config_(config), running_(running), calls_(loop) {}
 
   // Each call has a kernel of its own, since a kernel keeps one address for a port.
   void ask_at(Address address) {
@@ -39,7 +40,7 @@ class TwinSearch {
       if (!kernel) return;
       const Capability monitor = monitor_at(**kernel, config_.key().port, address);
       const auto status = proto::MonitorStub(**kernel).status(monitor, {}, {loop_.now() + kPatience});
-      if (status && status->instance() != instance_) found_ = address;
+      if (status && (running_ == nullptr || must_give_way(**kernel, *status))) found_ = address;
     });
   }
 
@@ -55,9 +56,20 @@ class TwinSearch {
   }
 
  private:
+  bool must_give_way(Kernel& kernel, const proto::NodeStatus& other) const {
+    // The address may be forwarded to this very process.
+    if (other.instance() == running_->instance()) return false;
+    const ServerContext& context = running_->context();
+    replica::TwinProgress own;
+    own.set_progress(context.replicas.progress());
+    const Via via{loop_.now() + kPatience, config_.key().port};
+    const auto verdict = replica::ReplicaStub(kernel).meet_twin(context.keys.server_pass(), own, via);
+    return verdict && !verdict->gives_way();
+  }
+
   Loop& loop_;
   const NodeConfig& config_;
-  int64_t instance_;
+  ServerNode* running_;
   std::optional<Address> found_;
   Threads calls_;
 };
@@ -71,7 +83,7 @@ Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig&
   const bool has_just_joined = std::filesystem::is_empty(folder.data(config.name), error) || error;
   if (former.empty() && has_just_joined) return {};
 
-  TwinSearch search(loop, config, 0);
+  TwinSearch search(loop, config, nullptr);
   for (const Address address : former) search.ask_at(address);
   for (const Address address : config.cluster.seeds) search.ask_at(address);
   // The original may have moved since the copy was made.
@@ -85,10 +97,10 @@ Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig&
   return search.verdict(kNever);
 }
 
-Error await_twin(Node& node, const Folder& folder, const NodeConfig& config) {
+Error await_twin(ServerNode& node, const Folder& folder, const NodeConfig& config) {
   Loop& loop = node.session().loop();
   const std::vector<Address> former = former_addresses(loop, folder, config);
-  TwinSearch search(loop, config, node.instance());
+  TwinSearch search(loop, config, &node);
   for (Instant next = former.empty() ? kNever : loop.now();;) {
     loop.sleep_until(next);
     next = loop.now() + (node.waiting_for().empty() ? kPatience : kGapWhileWaiting);

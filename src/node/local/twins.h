@@ -1,9 +1,11 @@
 // A server that finds itself at a new address may have moved, or may be a copy whose original still runs. Two
-// such *twins* would share one vote and one name for their files, so the one that has moved gives way.
+// such *twins* would share one vote and one name for their files, so a copy does not start beside its
+// original. If they meet later, the one whose log is behind stops, since the copy may have taken the
+// original's place.
 #pragma once
 
 #include "client/connect/folder.h"
-#include "node/node.h"
+#include "node/server_node.h"
 
 namespace wick {
 
@@ -11,7 +13,7 @@ namespace wick {
 // have this address for it.
 Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config);
 
-// The original may have been off or cut off at the start. This returns only once it answers.
-Error await_twin(Node& node, const Folder& folder, const NodeConfig& config);
+// The original may have been off or cut off at the start. This returns only once this server must stop.
+Error await_twin(ServerNode& node, const Folder& folder, const NodeConfig& config);
 
 }  // namespace wick

@@ -72,7 +72,7 @@ void Eras::hear_of_other(ServerId from, const Era& era) {
   } else if (!blank && sender != nullptr) {
     refusal_ = fmt::format(
         "{} has gone on from old data that was accepted without this server's, which was left as it is; if "
-        "`wick status` lists this server, give it an empty data folder, and otherwise wipe its folder and "
+        "`wick status` lists this server, move its data/replica away, and otherwise wipe its folder and "
         "join it as a new one",
         sender->name());
   }
@@ -190,7 +190,7 @@ std::string Eras::waiting_for() const {
   if (!refusal_.empty()) return "its end, since " + refusal_;
   if (is_choosing() && !handlers_.fits(roster_)) {
     return "a roster as new as this server's data; start the servers that joined since the accepted copies "
-           "were made, or give this one an empty data folder";
+           "were made, or move this one's data/replica away";
   }
   if (is_open()) return "";
   std::vector<std::string_view> names;

@@ -210,6 +210,8 @@ GroupStatus Member::status() const {
     status.waiting_for = "any other member, since this server has no copy of the group";
   } else if (raft_.outgrown()) {
     status.waiting_for = "any other member, since this server's data is from before they joined";
+  } else if (raft_.alone_with_bad_data()) {
+    status.waiting_for = "its newer data, or accept-old-data, since this server's is an old or damaged copy";
   } else if (raft_.phase() < Raft::Phase::catching_up) {
     status.waiting_for =
         fmt::format("more members with their data; {} did not answer or lost it", fmt::join(silent, ", "));

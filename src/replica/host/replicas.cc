@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/group_counts.h"
+#include "replica/host/bans.h"
 #include "replica/host/eras.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
@@ -20,6 +21,7 @@ constexpr size_t kCopiesAtOnce = 2;
 constexpr Duration kLateness = 20ms;
 // A disk that takes this long over one write is as good as failed.
 constexpr Duration kLongestSync = 10s;
+constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
 
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
@@ -34,11 +36,12 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         eras_(loop_, store_, self,
               {std::bind_front(&ServerReplicas::is_blank, this), std::bind_front(&ServerReplicas::fits, this),
                std::bind_front(&ServerReplicas::on_era_entered, this)}),
+        bans_(loop_, store_, self, std::bind_front(&ServerReplicas::is_blank, this)),
         peers_(kernel, keys, self, own_port,
                {std::bind_front(&ServerReplicas::deliver, this),
                 std::bind_front(&ServerReplicas::announce, this),
-                std::bind_front(&ServerReplicas::testify, this), std::bind_front(&Eras::hear, &eras_),
-                std::bind_front(&Eras::number, &eras_)}),
+                std::bind_front(&ServerReplicas::testify, this),
+                std::bind_front(&ServerReplicas::recognise, this), std::bind_front(&Eras::number, &eras_)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
         host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
@@ -50,6 +53,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     std::array<Applied, kMostGroups> applied;
     const auto read_all = [&] {
       for (GroupId group = 0; group < kMostGroups; ++group) applied[group] = read_applied(store_, group);
+      bans_.load();
       eras_.load(witness_.old_data_accepted());
     };
     while (!unless_damaged(read_all)) store_.replace();
@@ -68,15 +72,18 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       }
     };
     WriteAheadLog log = WICK_TRY(WriteAheadLog::open(loop_, disk, replay, consent));
+    const bool behind = witness_.begin_at(frame.progress());
+    const auto was_trusted = [](const PersistentState& each) { return each.state.trusted(); };
+    if (behind && std::ranges::any_of(persistent, was_trusted)) spdlog::warn(kOldDisk);
     for (GroupId group = 0; group < kMostGroups; ++group) {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
       persistent[group].witnessed_rank = witness_.ranks()[group];
       persistent[group].old_data_accepted = witness_.old_data_accepted();
+      persistent[group].behind = behind;
       persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
-    if (witness_.begin_at(frame.progress())) distrust_disk();
     writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
   }
@@ -91,6 +98,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
     threads_.spawn([this] { eras_.run(); });
+    threads_.spawn([this] { bans_.keep_saving(); });
     threads_.spawn([this] { replace_damaged_stores(); });
     peers_.announce_soon();
     last_tick_ = clock_due_ = loop_.now();
@@ -145,6 +153,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void give_up_on(ServerId server) override {
     if (server == host_.self) return;
     eras_.give_up_on(server);
+    bans_.ban(server);
     for (const auto& member : members_) member->raft().give_up_on(server);
   }
 
@@ -161,7 +170,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   uint64_t era() const override { return eras_.number(); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
-  std::string refusal() const override { return eras_.refusal(); }
+  uint64_t progress() const override { return witness_.progress(); }
+
+  std::string refusal() const override {
+    if (outrun_) return "a copy of this server runs on another machine, and has later data than this one";
+    return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal();
+  }
+
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
   Duration silence(ServerId server) const override { return peers_.silence(server); }
@@ -205,6 +220,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return proto::Nothing();
   }
 
+  Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& twin) override {
+    outrun_ |= twin.progress() > progress();
+    TwinVerdict verdict;
+    verdict.set_gives_way(outrun_);
+    return verdict;
+  }
+
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& cursor) override {
     if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
     Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
@@ -215,7 +237,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   void distrust_disk() {
     if (std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().trusted(); }))
-      spdlog::warn("this server's data is older than what it had written before");
+      spdlog::warn(kOldDisk);
     for (const auto& member : in_use()) member->raft().distrust_disk();
   }
 
@@ -251,6 +273,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void testify(Envelope& envelope, bool in_full) const {
     witness_.tell(envelope, in_full);
     eras_.tell(envelope, in_full);
+    bans_.tell(envelope);
+  }
+
+  bool recognise(const Envelope& envelope) {
+    return !outrun_ && eras_.hear(envelope) && bans_.hear(envelope);
   }
 
   void deliver(const Envelope& envelope) {
@@ -322,7 +349,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       for (const auto& member : members_) member->withdraw();
       snapshots_.close_all();
       do store_.replace();
-      while (!unless_damaged([&] { eras_.save(); }));
+      while (!unless_damaged([&] {
+        eras_.save();
+        bans_.save();
+      }));
       for (const auto& member : members_) member->start();
       writer_->start_flushing();
     }
@@ -334,6 +364,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   SnapshotSource snapshots_;
   Witness witness_;
   Eras eras_;
+  Bans bans_;
   Peers peers_;
   Timer pump_;
   Timer clock_;
@@ -342,6 +373,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::unique_ptr<LogWriter> writer_;
   std::function<void()> on_new_era_;
   bool running_ = false;
+  bool outrun_ = false;  // By a twin.
   uint64_t roster_version_ = 0;
   size_t roster_size_ = 0;
   Instant last_tick_;

@@ -66,7 +66,8 @@ class Replicas {
   virtual void set_roster(const proto::ClusterMap& map) = 0;
 
   // The operator's word that a server is gone for good, for groups that cannot go on without it. This server
-  // ignores it and counts majorities without it until the next start. What only it had is lost.
+  // ignores it and counts majorities without it until the next start. What only it had is lost, and no
+  // server listens to it again until its groups' data has been removed.
   virtual void give_up_on(ServerId server) = 0;
 
   // Call it before `start`. `listener` is told whenever this server hears that a group has a new leader, and
@@ -78,8 +79,10 @@ class Replicas {
   virtual uint64_t era() const = 0;
   // Call it before `start`. `listener` must not block.
   virtual void on_new_era(std::function<void()> listener) = 0;
-  // Why this server must stop, if the cluster has gone on from old data without it; else empty.
+  // Why this server must stop, if the cluster has gone on without its data; else empty.
   virtual std::string refusal() const = 0;
+  // How far its log has got. See witness.h.
+  virtual uint64_t progress() const = 0;
 
   // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
   virtual bool store_checked() const = 0;

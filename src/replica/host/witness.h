@@ -48,6 +48,7 @@ class Witness {
   bool old_data_accepted() const { return record_.old_data_accepted; }
   const Witnessed::Ranks& ranks() const { return known_.ranks; }
 
+  uint64_t progress() const { return progress_; }
   // The disk is old, and its progress will jump past what is known at the next frame that counts.
   bool is_behind() const { return behind_; }
   // The progress to write in the next frame. It `counts` if the server may be promising anything.

@@ -88,6 +88,8 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
   if (old_data_accepted_) left_at_ = {};
   for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
   state_changed_ = gone_back_ || left_at_.index != persistent.state.left_index();
+  // An only voter would otherwise have recovered before its host could say so.
+  if (persistent.behind) distrust_disk();
   if (!log_.blank()) begin_round(Phase::numbering, now);
 }
 

@@ -33,6 +33,7 @@ struct PersistentState {
   uint64_t applied = 0;
   uint32_t witnessed_rank = 0;  // See `Witnessed`.
   bool old_data_accepted = false;
+  bool behind = false;  // Its machine has witnessed later frames than the log has.
   Heirs heirs = std::vector<ServerId>();
 
   void replay(const LogRecord& record);
@@ -150,6 +151,7 @@ class Raft {
   uint32_t lineage_rank() const;
   // The log names this member as the only voter, but is known to be from before others joined.
   bool outgrown() const { return is_outgrown(log_.members()); }
+  bool alone_with_bad_data() const { return is_alone_with_bad_data(log_.members()); }
   bool given_up(ServerId server) const { return given_up_.contains(server); }
   const std::map<ServerId, Follower>& followers() const { return followers_; }
   // No other member can be elected before this.
@@ -210,6 +212,7 @@ class Raft {
   void on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now);
   bool counts(ServerId server) const;
   bool heard_from_most(const Members& members) const;
+  bool is_alone_with_bad_data(const Members& members) const;
   bool heard_enough_for_a_bad_disk(const Members& members) const;
   bool most_have_recovered(const Members& members) const;
   bool heard_from_heirs(Position best) const;

@@ -111,6 +111,11 @@ bool Raft::heard_from_most(const Members& members) const {
   return others == 0 || heard > others / 2;
 }
 
+// Nobody can make good what it has lost, so only the operator can say that it should go on.
+bool Raft::is_alone_with_bad_data(const Members& members) const {
+  return members.voters_size() == 1 && members.voters(0) == self_ && !trusted_ && !old_data_accepted_;
+}
+
 // With this disk bad, one more that is old could hide an entry from a bare majority. A member that has
 // recovered is not old, and otherwise only hearing from all the others is sure to reach a sound holder.
 // The same goes once old data has been accepted, or a member that comes late could have entries that collide
@@ -171,6 +176,7 @@ void Raft::count_answers(Instant now) {
     source_ = server;
   }
   if (best.members().voters().empty() || is_outgrown(best.members())) return;
+  if (is_alone_with_bad_data(best.members())) return;
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
