@@ -24,8 +24,7 @@ qualify, and each only once. What looks nameless is checked again, by the search
 **What cannot be had.** The old name itself: one group has forgotten it and the other has erased it. A small file that was still carried in the
 lost log, and a directory whose record was only there, are among the changes that are given up, and their names stay to show it.
 
-**Known gap.** The listing can miss a link that is renamed while it runs. If that is the only name of a file whose record was given up, the
-file stays given up.
+The first version could miss a link that was renamed while the groups were listed. They now note such renames, as they do for a search.
 
 **Cost.** After a skip, each name group reads the name space once, and its leader keeps eight bytes for each name of its files. No space comes
 back until then. What a lost change removed may appear in `/lost+found`.

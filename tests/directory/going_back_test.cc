@@ -7,6 +7,7 @@
 #include "client/names/name_check.h"
 #include "directory/name_space.h"
 #include "platform/random.h"
+#include "servers/common/mending.wick.h"
 
 namespace wick::test {
 namespace {
@@ -34,14 +35,18 @@ class GoingBack : public testing::TestWithParam<uint64_t> {
     return all;
   }
 
-  // The groups that s3 is not in go back to before each file was linked or renamed. Returns the links.
-  std::vector<std::string> lose_some_changes(SimCluster& cluster, NameSpace& names) {
+  // A search then takes several pages in each group.
+  static void make_padded_folders(SimCluster& cluster, NameSpace& names) {
     for (int number = 0; number < kFolders; ++number) names.make(folder(number));
-    // This makes a search take several pages in each group.
     must(parallel_for(cluster.loop(), 1100 * kFolders, 256, [&](size_t number) -> Result<void> {
       WICK_TRY(names.put(fmt::format("{}/padding{}", folder(number % kFolders), number), "x"));
       return {};
     }));
+  }
+
+  // The groups that s3 is not in go back to before each file was linked or renamed. Returns the links.
+  std::vector<std::string> lose_some_changes(SimCluster& cluster, NameSpace& names) {
+    make_padded_folders(cluster, names);
     for (int number = 0; number < kFiles; ++number) must(names.write(names.at(new_path()), ""));
     std::vector<std::string> links;
     cluster.loop().sleep_for(1s);
@@ -202,6 +207,31 @@ TEST_P(GoingBack, ANamedFileKeepsItsBytesThoughItsRecordWasGivenUp) {
           EXPECT_CODE(names.info(must(names.lookup(names.at(path))).capability), Code::not_found);
       },
       {.servers = 4}, GetParam());
+}
+
+TEST(Mending, AListingFindsANameThatMovesBehindIt) {
+  with_names([&](SimCluster& cluster, NameSpace& names) {
+    must(parallel_for(cluster.loop(), 1100, 256, [&](size_t number) -> Result<void> {
+      WICK_TRY(names.put(fmt::format("/padding{}", number), "x"));
+      return {};
+    }));
+    const uint64_t file = must(names.write(names.at("/z"), "")).capability.object;
+    const ServerContext& server = cluster.server("s0")->context();
+    const proto::MendingStub stub(cluster.client().session.kernel());
+    const Via via = server.to_group(kFirstNameGroup, cluster.loop().now() + 10s);
+    proto::GivenUpFiles wanted;
+    wanted.set_group(group_of(file));
+    wanted.add_sequences()->set_through(sequence_of(file));
+    proto::MentionsCursor cursor = must(stub.begin(server.keys.server_pass(), wanted, via));
+    std::vector<uint64_t> found;
+    do {
+      const proto::Mentions page = must(stub.list(server.keys.server_pass(), cursor, via));
+      if (cursor.from().empty()) must(names.rename(names.at("/z"), names.at("/a")));
+      for (const proto::NamedFile& each : page.files()) found.push_back(each.file());
+      cursor.set_from(page.next());
+    } while (!cursor.from().empty());
+    EXPECT_EQ(found, std::vector{file});
+  });
 }
 
 }  // namespace

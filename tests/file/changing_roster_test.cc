@@ -281,7 +281,8 @@ TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShort) {
     });
     cluster.loop().sleep_for(3s);
     std::vector<std::string> holders = cluster.names(Role::server);
-    std::erase_if(holders, [&](const std::string& name) { return volume_bytes(cluster, name) < 40 * kChunk; });
+    std::erase_if(holders,
+                  [&](const std::string& name) { return volume_bytes(cluster, name) < 40 * kChunk; });
     ASSERT_FALSE(holders.empty());
     desk.pause();
     cluster.kill(holders.front());
@@ -292,7 +293,8 @@ TEST(ChangingRoster, TheDraftOfASleepingWriterCountsAsShort) {
     desk.resume();
     cluster.kill("w0");
   });
-  if (!counted) GTEST_SKIP() << "expected failure: the count of short files lacks the uploads of silent writers";
+  if (!counted)
+    GTEST_SKIP() << "expected failure: the count of short files lacks the uploads of silent writers";
 }
 
 TEST(ChangingRoster, ADraftOutlivesRetirementsWhileItsWriterSleeps) {

@@ -157,12 +157,21 @@ Result<Salvage::Survey> Salvage::survey() {
                           : void(survey.homes.emplace(home.directory(), home));
     }
   };
+  const proto::MendingStub stub(context_.kernel());
+  proto::GivenUpFiles wanted;
+  wanted.set_group(group_.id());
+  wanted.mutable_sequences()->Add(lost.begin(), lost.end());
+  // All groups must be noting renames before any is read.
+  std::map<GroupId, proto::MentionsCursor> cursors;
   WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
-    proto::MentionsCursor cursor;
-    cursor.set_group(group_.id());
-    for (;; context_.loop().sleep_for(kPagePause)) {
-      const proto::Mentions page = WICK_TRY(
-          proto::MendingStub(context_.kernel()).list(context_.keys.server_pass(), cursor, to(group)));
+    proto::MentionsCursor cursor = WICK_TRY(stub.begin(context_.keys.server_pass(), wanted, to(group)));
+    cursors[group] = std::move(cursor);
+    return {};
+  }));
+  WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
+    if (!cursors.contains(group)) return fail(Code::busy, "a group has been added meanwhile");
+    for (proto::MentionsCursor cursor = cursors[group];; context_.loop().sleep_for(kPagePause)) {
+      const proto::Mentions page = WICK_TRY(stub.list(context_.keys.server_pass(), cursor, to(group)));
       take(page);
       if (page.next().empty()) return {};
       cursor.set_from(page.next());

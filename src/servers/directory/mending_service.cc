@@ -12,13 +12,24 @@ namespace {
 
 constexpr size_t kPageSize = 512;
 constexpr std::string_view kShelterName = "lost+found";
-static_assert(key::kDirectories < key::kEntries && key::kEntries < key::kHistory);
+static_assert(key::kParts < key::kDirectories && key::kDirectories < key::kEntries &&
+              key::kEntries < key::kHistory);
 
 void add_home(proto::Mentions& page, uint64_t directory, uint64_t parent, std::string_view name) {
   proto::DirectoryHome& home = *page.add_homes();
   home.set_directory(directory);
   home.set_parent(parent);
   home.set_name(std::string(name));
+}
+
+void add_file(proto::Mentions& page, const stored::Entry& entry) {
+  if (kind_of(entry) != EntryKind::file) return;
+  proto::NamedFile& file = *page.add_files();
+  file.set_file(entry.object());
+  file.set_reference(entry.reference());
+  file.set_generation(entry.generation());
+  file.set_size(entry.size());
+  file.set_content(entry.content());
 }
 
 void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string_view key,
@@ -30,6 +41,11 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
       add_home(page, object, directory.parent(), {});
     return;
   }
+  if (key.starts_with(key::kParts)) {
+    const stored::Entry entry = parse_record<stored::PreparedPart>(value).step().put().entry();
+    if (group_of(entry.object()) == wanted) add_file(page, entry);
+    return;
+  }
   const bool live = key.starts_with(key::kEntries);
   if (!live && !key.starts_with(key::kHistory)) return;
   const auto entry =
@@ -37,13 +53,7 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
   if (entry.object() == 0 || group_of(entry.object()) != wanted) return;
   if (live && entry.home())
     add_home(page, entry.object(), key::directory_in(key, own), key.substr(key::kPrefixSize));
-  if (kind_of(entry) != EntryKind::file) return;
-  proto::NamedFile& file = *page.add_files();
-  file.set_file(entry.object());
-  file.set_reference(entry.reference());
-  file.set_generation(entry.generation());
-  file.set_size(entry.size());
-  file.set_content(entry.content());
+  add_file(page, entry);
 }
 
 void add_move(Plan& plan, uint64_t directory, uint64_t into) {
@@ -65,11 +75,24 @@ Plan amendment(const proto::DirectoryHome& at, const stored::Entry& entry, bool 
 
 }  // namespace
 
+Result<proto::MentionsCursor> MendingService::begin(Call& /*call*/, const proto::GivenUpFiles& files) {
+  if (files.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+  proto::MentionsCursor cursor;
+  cursor.set_group(files.group());
+  cursor.set_listing(names_.loop().random_below(UINT64_MAX));
+  // It begins within a read, so that no command is half applied.
+  WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
+    names_.searches().for_mending[files.group()] = {cursor.listing(), files};
+    return {};
+  }));
+  return cursor;
+}
+
 Result<proto::Mentions> MendingService::list(Call& /*call*/, const proto::MentionsCursor& cursor) {
   return names_.group().query([&](View& view) -> Result<proto::Mentions> {
     proto::Mentions page;
     size_t seen = 0;
-    view.scan(std::max<std::string_view>(cursor.from(), key::kDirectories), prefix_end(key::kHistory),
+    view.scan(std::max<std::string_view>(cursor.from(), key::kParts), prefix_end(key::kHistory),
               [&](std::string_view key, std::string_view value) {
                 if (seen++ < kPageSize) {
                   add_mention(page, names_.id(), cursor.group(), key, value);
@@ -78,6 +101,12 @@ Result<proto::Mentions> MendingService::list(Call& /*call*/, const proto::Mentio
                 }
                 return page.next().empty();
               });
+    // The listing is looked up only now, since the scan may have blocked.
+    const auto found = names_.searches().for_mending.find(cursor.group());
+    if (found == names_.searches().for_mending.end() || found->second.id != cursor.listing())
+      return fail(Code::not_found, "the listing has been given up");
+    if (!page.next().empty()) return page;
+    for (const auto& [file, entry] : found->second.renamed) add_file(page, entry);
     return page;
   });
 }

@@ -14,6 +14,7 @@ class MendingService : public proto::MendingService {
 
  private:
   Result<void> verify(Call& call) override { return names_.keys().require_server(call.capability); }
+  Result<proto::MentionsCursor> begin(Call& call, const proto::GivenUpFiles& files) override;
   Result<proto::Mentions> list(Call& call, const proto::MentionsCursor& cursor) override;
   Result<proto::Nothing> shelter(Call& call, const proto::NamedFile& file) override;
   Result<proto::Nothing> rehome(Call& call, const proto::DirectoryHome& suspect) override;

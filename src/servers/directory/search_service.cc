@@ -25,7 +25,7 @@ void add_found(proto::SearchPage& page, uint64_t file, uint64_t reference) {
 }  // namespace
 
 void SearchService::keep_searches() {
-  const Finally forget([&] { names_.searches().by_group.clear(); });
+  const Finally forget([&] { names_.searches() = {}; });
   names_.loop().sleep_until(kNever);
 }
 

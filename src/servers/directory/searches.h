@@ -1,11 +1,13 @@
-// The searches for files' entries that this leader is serving. See `NameSearch`.
+// The searches for files' entries that this leader is serving. See `NameSearch` and `Mending`.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <unordered_set>
 
 #include "protocol/cluster.h"
+#include "servers/common/mending.pb.h"
 #include "servers/directory/records.pb.h"
 
 namespace wick::directory {
@@ -16,13 +18,26 @@ struct Search {
   std::set<std::pair<uint64_t, uint64_t>> renamed = {};  // Files, and the references of their entries.
 };
 
+struct MendingSearch {
+  uint64_t id = 0;
+  proto::GivenUpFiles files;
+  std::map<std::pair<uint64_t, uint64_t>, stored::Entry> renamed = {};  // By file and generation.
+};
+
 struct Searches {
   std::map<GroupId, Search> by_group;
+  std::map<GroupId, MendingSearch> for_mending;
 
   void note_rename(const stored::Entry& entry) {
     const auto search = by_group.find(group_of(entry.object()));
     if (search != by_group.end() && search->second.files.contains(entry.object()))
       search->second.renamed.emplace(entry.object(), entry.reference());
+    const auto mending = for_mending.find(group_of(entry.object()));
+    const auto has_it = [&](const proto::NumberRange& range) {
+      return range.after() < sequence_of(entry.object()) && sequence_of(entry.object()) <= range.through();
+    };
+    if (mending != for_mending.end() && std::ranges::any_of(mending->second.files.sequences(), has_it))
+      mending->second.renamed[{entry.object(), entry.generation()}] = entry;
   }
 };
 
