@@ -209,6 +209,27 @@ TEST_P(GoingBack, ANamedFileKeepsItsBytesThoughItsRecordWasGivenUp) {
       {.servers = 4}, GetParam());
 }
 
+TEST_P(GoingBack, AGroupWithOneMemberLeftSavesNothingOnItsDiskAlone) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        for (int number = 0; number < kFolders; ++number) names.make(folder(number));
+        cluster.loop().sleep_for(1s);
+        cluster.kill("s2");
+        give_up(cluster);
+        cluster.loop().sleep_for(10s);
+        for (int number = 0; number < kFolders; ++number)
+          must(names.write(names.at(folder(number) + "/a"), "x"));
+        cluster.machine("s3").stall_disk(3s);
+        const Instant synced = cluster.loop().now() + 3s;
+        must(parallel_for(cluster.loop(), kFolders, kFolders, [&](size_t number) -> Result<void> {
+          WICK_TRY(names.write(names.at(folder(number) + "/b"), "x"));
+          EXPECT_GE(cluster.loop().now(), synced) << folder(number);
+          return {};
+        }));
+      },
+      {.servers = 4}, GetParam());
+}
+
 TEST(Mending, AListingFindsANameThatMovesBehindIt) {
   with_names([&](SimCluster& cluster, NameSpace& names) {
     must(parallel_for(cluster.loop(), 1100, 256, [&](size_t number) -> Result<void> {

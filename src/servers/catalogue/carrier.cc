@@ -52,6 +52,11 @@ Result<proto::UploadProof> Carrier::check_receipts(const proto::UploadProof& pro
 }
 
 std::optional<Places> Carrier::choose_places() {
+  // Until they are delivered, the bytes are only in the group's log, which must therefore be on two disks.
+  const auto is_another = [&](ServerId member) {
+    return member != context_.self && context_.replicas.has_heard(member);
+  };
+  if (std::ranges::none_of(context_.replicas.status(group_.id()).members, is_another)) return std::nullopt;
   const auto map = context_.session.locator().known();
   std::vector<const proto::ServerRecord*> roomy;
   for (const proto::ServerRecord& server : map->servers()) {
