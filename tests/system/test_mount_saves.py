@@ -13,6 +13,7 @@ import subprocess
 import sys
 import threading
 import time
+import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -262,7 +263,7 @@ class SavesTest(MountTest):
             file.write(b" and half")
         self.assertEqual(shell("cat backup; echo; cat f", self.b), "old\nhalf and half")
 
-    def test_an_append_stays_whole_however_long_it_stalls_between_its_parts(self):
+    def check_a_stalled_append(self, here, pieces, size, flags):
         program = """if True:
             import mmap, os, sys
             pieces, size, flags = map(int, sys.argv[2:])
@@ -274,27 +275,33 @@ class SavesTest(MountTest):
         with open(self.a / "source", "wb") as source:
             source.seek(40_000_000)
             source.write(b"a" * 10)
-        calls = [(1, 1 << 21, os.O_WRONLY), (300, 1, os.O_WRONLY), (1, 1 << 21, os.O_RDWR)]
-        for pieces, size, flags in calls:
-            (self.a / "log").write_text("")
-            # The call's last bytes come from a mount that is paused.
-            mount, folder = self.new_mount("w1")
-            command = [sys.executable, "-c", program, *map(str, (folder / "source", pieces, size, flags))]
-            with subprocess.Popen(command, cwd=self.a, stdin=subprocess.PIPE,
-                                  stdout=subprocess.PIPE) as writer:
-                writer.stdout.readline()
-                mount.process.send_signal(signal.SIGSTOP)
-                try:
-                    writer.stdin.write(b"\n")
-                    writer.stdin.flush()
-                    place = Path(f"/proc/{writer.pid}/wchan")
-                    eventually(lambda place=place: "wait_bit" in place.read_text())
-                    time.sleep(3)  # A save is due each second.
-                    append(self.b / "log", "b\n")
-                finally:
-                    mount.process.send_signal(signal.SIGCONT)
-            with self.subTest(pieces=pieces, flags=flags):
-                self.assertCountEqual(map(len, (self.b / "log").read_text().split()), [1, pieces * size + 10])
+        (here / "log").write_text("")
+        # The call's last bytes come from a mount that is paused.
+        mount, folder = self.new_mount("w1")
+        command = [sys.executable, "-c", program, *map(str, (folder / "source", pieces, size, flags))]
+        with subprocess.Popen(command, cwd=here, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+            writer.stdout.readline()
+            mount.process.send_signal(signal.SIGSTOP)
+            try:
+                writer.stdin.write(b"\n")
+                writer.stdin.flush()
+                eventually(lambda: "wait_bit" in Path(f"/proc/{writer.pid}/wchan").read_text())
+                time.sleep(3)  # A save is due each second.
+                append(self.b / "log", "b\n")
+            finally:
+                mount.process.send_signal(signal.SIGCONT)
+        self.assertCountEqual(map(len, (self.b / "log").read_text().split()), [1, pieces * size + 10])
+
+    def test_an_append_stays_whole_however_long_it_stalls_between_its_parts(self):
+        for call in ((1, 1 << 21, os.O_WRONLY), (300, 1, os.O_WRONLY), (1, 1 << 21, os.O_RDWR)):
+            with self.subTest(call=call):
+                self.check_a_stalled_append(self.a, *call)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
+    @known_bug("another machine's line can land inside the append of a writer that the mount cannot inspect")
+    def test_so_does_one_from_outside_the_mounts_pid_namespace(self):
+        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        self.check_a_stalled_append(folder, 1, 1 << 21, os.O_WRONLY)
 
     def test_appends_through_descriptors_that_also_read_stay_whole(self):
         done = threading.Event()
