@@ -19,4 +19,5 @@ any move, so what is saved on them is not on the originals.
 
 **Cost.** Up to 1 s at the first start after a move. One packet a second to each former address, or ten while the server is not serving.
 
-**Test.** `tests/system/test_twins.py`.
+**Test.** `tests/system/test_twins.py`, where the case that was edited by hand is expected to fail. Recording with the data where the server
+last ran would cure it, and has not been tried.

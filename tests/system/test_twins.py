@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 
-from cluster import Cluster, eventually
+from cluster import Cluster, eventually, known_bug
 from machines import MachinesTest
 
 SERVERS = ["s0", "s1", "s2"]
@@ -40,6 +40,15 @@ class Twins(MachinesTest):
             for name, copy in copies.items():
                 self.assertIn("is a copy of it", copy.error("node", "start", name, status=None))
         self.assert_sound()
+
+    @known_bug("a copy whose address was edited by hand does not look for its original")
+    def test_nor_does_one_that_was_given_its_address_by_hand(self) -> None:
+        copy = self.copy_servers()["s1"]
+        self.start_servers()
+        address = f"192.0.2.{list(self.networks).index('copy-s1') + 1}:"
+        for file in (copy.dir / "nodes/s1/node.toml", copy.dir / "servers.toml"):
+            file.write_text(file.read_text().replace("192.0.2.2:", address))
+        self.assertIn("is a copy of it", copy.error("node", "start", "s1", "--timeout", 3, status=None))
 
     def test_nor_beside_one_that_has_moved_since(self) -> None:
         copy = self.copy_servers()["s1"]
