@@ -111,7 +111,8 @@ class Names {
  public:
   explicit Names(const Client& client) : client_(client) {}
 
-  Result<Target> target(std::string_view text) const { return Target::parse(client_.login.root, text); }
+  // A path with no slash in front goes from the working directory if that is in a mount, else from the root.
+  Result<Target> target(std::string_view text) const;
 
   // A target with no names gives an entry for the capability itself, with version 0.
   Result<Entry> lookup(const Target& target);

@@ -26,6 +26,7 @@ Entry save(PyConnection& connection, const py::object& target, const py::object&
       [&, text = text_from(target), bytes = bytes_from(data)](Client& caller) -> Result<Entry> {
         const Client client = for_transfer(caller, bytes.size());
         Names names(client);
+        WICK_TRY(check_fits_file(text));
         const Target place = WICK_TRY(names.target(text));
         const auto draft = Files(client).draft();
         WICK_TRY(draft->write(0, bytes.view()));

@@ -68,6 +68,7 @@ uint64_t link_to(PyConnection& connection, const py::object& target, const py::o
   const Capability capability = value_or_raise(Capability::parse(text_from(object)));
   return connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
     Names names(client);
+    WICK_TRY(check_fits(text, names, {capability}));
     WICK_TRY(check_before_linking(client, capability));
     return WICK_TRY(names.link(WICK_TRY(names.target(text)), capability, {if_version})).version;
   });
@@ -75,6 +76,7 @@ uint64_t link_to(PyConnection& connection, const py::object& target, const py::o
 
 Entry symlink(PyConnection& connection, const py::object& target, const py::object& points_to) {
   const std::string text = text_from(points_to);
+  value_or_raise(check_fits_file(text_from(target)));
   return at(connection, target,
             [&](Names& names, const Target& place) { return names.symlink(place, text); });
 }
@@ -91,6 +93,7 @@ void remove_tree(PyConnection& connection, const py::object& target) {
 
 uint64_t rename(PyConnection& connection, const py::object& from, const py::object& to) {
   const auto move = [text = text_from(to)](Names& names, const Target& place) -> Result<Entry> {
+    WICK_TRY(check_fits(text, names, place));
     return names.rename(place, WICK_TRY(names.target(text)));
   };
   return at(connection, from, move).version;

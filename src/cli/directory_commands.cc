@@ -47,12 +47,6 @@ Result<void> report(const Command& command, const Entry& entry) {
   return command.json() ? print_json(entry_json(entry)) : Result<void>();
 }
 
-// Otherwise `mv FILE /missing/` would make a file of that name, and the next one would replace it.
-Result<void> check_fits(const std::string& new_name, Names& names, const Target& source) {
-  if (!must_be_directory(new_name) || WICK_TRY(names.lookup(source)).kind == EntryKind::directory) return {};
-  return fail(Code::not_directory, "only a directory's name can end in a slash; give the whole new name");
-}
-
 Result<void> print_fields(const Json& fields) {
   std::string text;
   for (const auto& [name, value] : fields.items()) {
@@ -138,7 +132,10 @@ Result<void> ln_command(Command& command) {
   command.parse();
   return with_target(
       command, new_name, [&](Client& client, Names& names, const Target& target) -> Result<void> {
-        if (symbolic) return report(command, WICK_TRY(names.symlink(target, source, options)));
+        if (symbolic) {
+          WICK_TRY(check_fits_file(new_name));
+          return report(command, WICK_TRY(names.symlink(target, source, options)));
+        }
         const Target from = WICK_TRY(names.target(source));
         WICK_TRY(check_fits(new_name, names, from));
         if (from.names.empty()) WICK_TRY(check_before_linking(client, from.start));

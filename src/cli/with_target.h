@@ -5,14 +5,10 @@
 #include <string>
 
 #include "cli/command.h"
+#include "client/connect/target_text.h"
 #include "wick/names.h"
 
 namespace wick::cli {
-
-// As in POSIX, a path that ends like this can only be a directory's.
-inline bool must_be_directory(std::string_view text) {
-  return text.ends_with('/') || text.ends_with("/.") || text.ends_with("/..");
-}
 
 // Puts the target in front of any error, unless it holds a capability, which is a secret.
 inline Result<void> with_target(Command& command, const std::string& text,

@@ -14,6 +14,22 @@ inline bool starts_with_capability(std::string_view target) {
   return Capability::parse(tidy_text(target.substr(0, target.find('/')))).has_value();
 }
 
+// As in POSIX, a path that ends like this can only be a directory's.
+inline bool must_be_directory(std::string_view text) {
+  return text.ends_with('/') || text.ends_with("/.") || text.ends_with("/..");
+}
+
+// Otherwise `mv FILE /missing/` would make a file of that name, and the next one would replace it.
+inline Result<void> check_fits_file(std::string_view new_name) {
+  if (!must_be_directory(new_name)) return {};
+  return fail(Code::not_directory, "only a directory's name can end in a slash; give the whole new name");
+}
+
+inline Result<void> check_fits(std::string_view new_name, Names& names, const Target& source) {
+  if (!must_be_directory(new_name) || WICK_TRY(names.lookup(source)).kind == EntryKind::directory) return {};
+  return check_fits_file(new_name);
+}
+
 // The capability that the target stands for. Only a path costs a lookup.
 inline Result<Capability> capability_at(const Client& client, std::string_view target) {
   Names names(client);
@@ -42,6 +58,8 @@ inline Result<Capability> revoke_at(const Client& client, std::string_view targe
   if (parsed.names.empty() && !starts_with_capability(target)) {
     return fail(Code::invalid, "this would end your own login; if you mean that, give the capability itself");
   }
+  if (!starts_with_capability(target) && WICK_TRY(Target::parse({}, target)).names.empty())
+    return fail(Code::invalid, "this would revoke the folder that you are in; give its whole path");
   return names.revoke(parsed);
 }
 

@@ -3,41 +3,12 @@
 #include <fmt/format.h>
 
 #include "client/connect/target_text.h"
-#include "protocol/outage.h"
+#include "client/jobs/present_folder.h"
 
 namespace wick {
 namespace {
 
-bool is_relative(std::string_view target) {
-  return !target.starts_with('/') && !starts_with_capability(target);
-}
-
 std::string path_of(const Target& target) { return fmt::format("/{}", fmt::join(target.names, "/")); }
-
-// The present folder, under `root`. Nothing outside a mount.
-Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
-                                                  const Capability& root) {
-  if (!submitter.is_in_mount()) return std::nullopt;
-  const auto refuse = [](std::string_view why) {
-    return fail(Code::not_found,
-                fmt::format("the present folder {}; go to it anew, or give whole paths", why));
-  };
-  const std::optional<std::string> path = submitter.directory_under(root);
-  if (!path && submitter.directory.empty()) return refuse("has been moved, removed or unmounted");
-  if (!path) {
-    return fail(Code::invalid,
-                "the present folder is in a mount of another login or cluster; use that login, or "
-                "give whole paths");
-  }
-  if (*path != "/") {
-    const Result<Entry> entry = Names(client).lookup(WICK_TRY(Target::parse(root, *path)));
-    if (!entry && is_outage(entry.error())) return fail(entry.error());
-    // A mount gives a directory its object's number, less the sign bit, as its inode number.
-    if (!entry || (entry->capability.object & INT64_MAX) != submitter.directory_inode)
-      return refuse("is no longer at " + *path);
-  }
-  return KnownFolder{*path, submitter.directory_inode};
-}
 
 Result<Target> find_root(const Client& client, const JobRequest& request) {
   const std::string& text = *request.root;

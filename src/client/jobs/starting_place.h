@@ -1,5 +1,4 @@
-// Where a job starts, and what it sees as its root. Inside a mount, a path that does not start at the top
-// goes from the submitter's present folder. That means the folder itself: its path may by now be another's.
+// Where a job starts, and what it sees as its root.
 #pragma once
 
 #include "client/jobs/request.h"

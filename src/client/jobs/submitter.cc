@@ -60,16 +60,20 @@ std::string mount_source(const Capability& root) {
 }
 
 Submitter Submitter::this_process() {
+  Submitter submitter = whereabouts();
+  submitter.umask = current_umask();
+  for (char** each = environ; *each != nullptr; ++each) submitter.environment.emplace_back(*each);
+  return submitter;
+}
+
+Submitter Submitter::whereabouts() {
   std::error_code removed;
-  Submitter submitter{.umask = current_umask(),
-                      .directory = std::filesystem::current_path(removed),
-                      .mounts = read_mount_table()};
+  Submitter submitter{.directory = std::filesystem::current_path(removed), .mounts = read_mount_table()};
   // With no mask Linux asks the file system nothing, and answers even in another user's mount.
   if (struct statx status{}; statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0) {
     submitter.directory_inode = status.stx_ino;
     submitter.directory_mount = std::to_string(status.stx_mnt_id);
   }
-  for (char** each = environ; *each != nullptr; ++each) submitter.environment.emplace_back(*each);
   return submitter;
 }
 

@@ -16,6 +16,8 @@ std::string mount_source(const Capability& root);
 
 struct Submitter {
   static Submitter this_process();
+  // Only its working directory and mounts, which any thread may read.
+  static Submitter whereabouts();
 
   // The mounts of `root` that a job can be shown. The one that holds the working directory comes first, and
   // then the newest.
@@ -29,7 +31,7 @@ struct Submitter {
   std::vector<std::string> portable_environment() const;
   std::optional<std::string> variable(std::string_view name) const;
 
-  std::vector<std::string> environment;  // NAME=VALUE
+  std::vector<std::string> environment = {};  // NAME=VALUE
   uint32_t umask = 022;
   std::filesystem::path directory;  // Without symlinks. Empty if it has been removed or unmounted.
   uint64_t directory_inode = 0;

@@ -1,0 +1,17 @@
+// Inside a mount, a path that does not start at the top goes from the present folder. That means the folder
+// itself: its path may by now be another's.
+#pragma once
+
+#include "client/jobs/submitter.h"
+#include "wick/jobs.h"
+#include "wick/names.h"
+
+namespace wick {
+
+bool is_relative(std::string_view target);
+
+// The present folder, under `root`. Nothing outside a mount.
+Result<std::optional<KnownFolder>> present_folder(const Client& client, const Submitter& submitter,
+                                                  const Capability& root);
+
+}  // namespace wick

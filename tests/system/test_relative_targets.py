@@ -1,0 +1,60 @@
+"""A target means the same as the path that it looks like, or is refused."""
+
+import os
+import subprocess
+import sys
+
+from cluster import WICK
+from mounts import MountTest, shell
+
+import wick
+
+
+class Targets(MountTest):
+    shape = {"workstations": 2, "processors": 0}
+
+    def typed(self, folder, *words, status=0):
+        done = subprocess.run(list(map(str, words)), env=self.cluster.env, cwd=folder, text=True,
+                              stdin=subprocess.DEVNULL, capture_output=True, timeout=120)
+        self.assertEqual(done.returncode, status, done.stderr)
+        return (done.stderr if status else done.stdout).strip()
+
+    def test_in_a_mount_it_goes_from_the_present_folder(self):
+        self.cluster.run("mkdir", "/cache")
+        self.cluster.run("put", "-", "/gone", input=b"restorable")
+        self.cluster.run("rm", "/gone")
+        shell("mkdir -p shot/cache; echo new > notes", self.a)
+        here = self.a / "shot"
+        self.typed(here, WICK, "rm", "-r", "cache")
+        self.typed(here, WICK, "put", "../notes", ".")
+        self.typed(here, WICK, "mv", "notes", "../moved")
+        self.typed(here, WICK, "forget", "-r", ".")
+        self.typed(here, sys.executable, "-c", "import wick; wick.connect().save('saved', b'x')")
+        self.assertEqual(shell("find . -type f | sort; ls shot", self.b),
+                         "./moved\n./notes\n./shot/saved\nsaved\n")
+        self.cluster.run("stat", "/cache")
+        self.cluster.run("restore", "/gone")
+        self.assertEqual(self.typed(here, WICK, "cap", "restrict", ".", "r"),
+                         self.cluster.text("cap", "restrict", f"{self.name}/shot", "r").strip())
+        self.typed(here, WICK, "cap", "revoke", ".", status=1)
+        self.assertEqual(self.typed(self.cluster.scratch, WICK, "cat", "gone"), "restorable")
+
+    def test_it_is_refused_in_a_folder_that_has_lost_its_path(self):
+        shell("mkdir shot", self.a)
+        script = 'cd shot; mv "$1/shot" "$1/old"; mkdir -p "$1/shot/cache"; "$2" rm -r cache'
+        self.assertIn("present folder", self.typed(self.a, "sh", "-c", script, "sh", self.b, WICK, status=1))
+        self.assertEqual(os.listdir(self.b / "shot"), ["cache"])
+
+    def test_python_gives_no_file_a_name_that_ends_in_a_slash(self):
+        shell("mkdir folder; echo a > a", self.a)
+        with wick.connect(dir=self.cluster.dir) as w:
+            a, done = f"{self.name}/a", f"{self.name}/done/"
+            for call in (lambda: w.rename(a, done), lambda: w.save(done, b"x"), lambda: w.symlink(done, "a"),
+                         lambda: w.link(done, w.lookup(a).capability)):
+                with self.assertRaisesRegex(wick.Error, "slash"):
+                    call()
+            self.cluster.run("ln", "-s", "a", done, status=1)
+            self.assertEqual(sorted(os.listdir(self.b)), ["a", "folder"])
+            w.rename(f"{self.name}/folder", done)
+            w.link(f"{self.name}/link/", w.lookup(done).capability)
+        self.assertEqual(sorted(os.listdir(self.b)), ["a", "done", "link"])
