@@ -127,7 +127,11 @@ Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role
   return ticket;
 }
 
-Result<void> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket, Duration timeout) {
+Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket,
+                                                Duration timeout) {
+  std::vector<std::string> replaced;
+  const auto nodes = WICK_TRY(list_nodes(folder));
+  const bool has_server = !nodes.empty() && nodes.front().role == Role::server;
   std::string wanted = ticket.settings.value_or("");
   if (!ticket.settings) {
     Admin admin = WICK_TRY(admin_by_secret(session, ticket.cluster_secret.value_or(Secret()), timeout));
@@ -139,13 +143,16 @@ Result<void> adopt_settings(Session& session, const Folder& folder, const Ticket
   WICK_TRY(fields.parse(wanted, "the ticket's settings"));
   const ServerSettings own = WICK_TRY(read_settings(folder)).servers;
   const auto adopt = [&](std::string_view key, auto ServerSettings::* field) -> Result<void> {
-    if (own.*field != ServerSettings().*field || own.*field == settings.*field) return {};
+    const bool is_set = own.*field != ServerSettings().*field;
+    if (own.*field == settings.*field || (is_set && has_server)) return {};
+    if (is_set) replaced.emplace_back(key);
     return change_setting(folder, key, to_toml(settings.*field));
   };
   WICK_TRY(adopt("retention", &ServerSettings::retention));
   WICK_TRY(adopt("repair_after", &ServerSettings::repair_after));
   WICK_TRY(adopt("job_memory", &ServerSettings::job_memory));
-  return adopt("jobs_may_use_network", &ServerSettings::jobs_may_use_network);
+  WICK_TRY(adopt("jobs_may_use_network", &ServerSettings::jobs_may_use_network));
+  return replaced;
 }
 
 Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline) {

@@ -37,8 +37,10 @@ Result<Secret> read_cluster_secret(const Folder& folder);
 // Leaves `seeds` to the caller. A server's ticket can be made only where `read_cluster_secret` works.
 Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name);
 
-// Gives this folder the settings that all servers should share, except where it has set its own.
-Result<void> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket, Duration timeout);
+// Gives this folder the settings that all servers should share, and returns the keys that it had set
+// otherwise. Those may date from an earlier join, so they stay only if another server runs from the folder.
+Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket,
+                                                Duration timeout);
 // Exchanges the pool pass in a processor's ticket for one that only this machine has.
 Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline);
 

@@ -102,7 +102,11 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   WICK_TRY(make_folders(folder.nodes()));
   if (ticket.role == Role::processor) WICK_TRY(redeem_ticket(*session, ticket, deadline));
   WICK_TRY(prepare_settings(folder, ticket));
-  if (ticket.role == Role::server) WICK_TRY(adopt_settings(*session, folder, ticket, command.timeout()));
+  if (ticket.role == Role::server) {
+    for (const std::string& key : WICK_TRY(adopt_settings(*session, folder, ticket, command.timeout())))
+      print_error(
+          fmt::format("`{}` in {} has been changed to the cluster's value", key, folder.settings().string()));
+  }
   WICK_TRY(enrol_node(*session, folder, ticket, *address, host_name(), command.timeout()));
   // If this fails, the server writes the login once it can.
   constexpr Duration kTimeForLogin = 5s;

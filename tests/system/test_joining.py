@@ -26,6 +26,23 @@ class Joining(MachinesTest):
             self.assertIs(settings_of(machine)["jobs_may_use_network"], True)
             self.assertNotIn("job_memory", settings_of(machine))
 
+    def test_a_machine_that_joins_again_drops_its_earlier_settings(self) -> None:
+        self.first.write_settings(retention="2d", jobs_may_use_network=True)
+        self.join("server", "b", "c", "d")
+        self.first.run("status", "--wait")
+        machine = self.machines["d"]
+        machine.run("down")
+        self.first.run("node", "expel", "d")
+        for name in "abc":
+            self.machines[name].write_settings(retention="30d", jobs_may_use_network=False)
+            self.machines[name].run("node", "restart", name)
+        self.first.run("status", "--wait")
+        shutil.rmtree(machine.data("d"))
+        said = machine.run("join", self.ticket("server", "d"), "--address", self.next_address()).stderr
+        self.assertEqual(settings_of(machine)["retention"], f"{30 * 24 * 3600}s")
+        self.assertIs(settings_of(machine)["jobs_may_use_network"], False)
+        self.assertIn(b"`retention`", said)
+
     def test_a_processors_ticket_admits_one_machine(self) -> None:
         self.join("server", "b", "c")
         ticket = self.ticket("processor", "blade")
