@@ -21,6 +21,12 @@ TEST(Amounts, TimesTakeAUnitOrAreSeconds) {
   }
 }
 
+TEST(Amounts, ALoneCapitalMMayBeMonths) {
+  for (const char* text : {"1M", " 3 M ", "1.5M"}) EXPECT_CODE(parse_duration(text), Code::invalid) << text;
+  for (const char* text : {"1m", "1MIN", "0H1M", "60000MS"})
+    EXPECT_EQ(must(parse_duration(text)), 1min) << text;
+}
+
 TEST(Amounts, SizesArePowersOf1024) {
   for (const char* text :
        {"1536K", "1.5M", "1.5MB", "1.5MiB", "1572864", "1572864B", "1.5m", "1.5 mb", "1536Ki\r"}) {

@@ -63,6 +63,12 @@ TEST(Frames, RefusesACommandThatWouldMissFrames) {
   }
 }
 
+TEST(Frames, SpacesDoNotGroupThousands) {
+  for (const char* text : {"1 001-1 240", "1\u202F001"})
+    EXPECT_CODE(tidy_frames(text), Code::invalid) << text;
+  EXPECT_EQ(must(tidy_frames("001 002 1, 003 99 100")), "001,002,1,003,99,100");
+}
+
 TEST(Frames, ReadsListsAsTheyAreTypedAndPasted) {
   for (const char* text :
        {"1-2, 5", " 1 - 2 5 ", "1-2;5;", "1-2\r\n5\r\n", "\uFEFF1\u20132,\u00A05", "1-2\t5"}) {

@@ -111,7 +111,12 @@ std::string tidy_text(std::string_view text) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  std::string tidy = lower_case(tidy_text(text));
+  std::string tidy = tidy_text(text);
+  if (tidy.ends_with('M') && tidy.find_first_not_of("0123456789. ") == tidy.size() - 1) {
+    return fail(Code::invalid,
+                fmt::format("'{}' may mean minutes or months; write it like 10m or 30d", tidy));
+  }
+  tidy = lower_case(std::move(tidy));
   if (std::ranges::count(tidy, ':') == 1) {
     return fail(Code::invalid,
                 fmt::format("'{}' may mean hours or minutes; write it like 1h30m or 01:30:00", tidy));

@@ -48,9 +48,9 @@ Result<void> take_range(std::string_view& text, std::vector<int32_t>& frames, si
   return {};
 }
 
-// Such as "1,001", which is more likely one frame than two.
-bool has_thousands_comma(std::string_view text) {
-  for (size_t at = 0; (at = text.find(",0", at)) != std::string_view::npos; ++at) {
+// Such as "1,001" or "1 001", which is more likely one frame than two.
+bool groups_thousands(std::string_view text, char separator) {
+  for (size_t at = 0; (at = text.find(std::string{separator, '0'}, at)) != std::string_view::npos; ++at) {
     const std::string_view before =
         text.substr(0, at).substr(text.substr(0, at).find_last_not_of(kDigits) + 1);
     const std::string_view after = text.substr(at + 1, text.find_first_not_of(kDigits, at + 1) - at - 1);
@@ -63,7 +63,10 @@ bool has_thousands_comma(std::string_view text) {
 
 Result<std::string> tidy_frames(std::string_view typed) {
   const std::string whole = lower_case(tidy_text(typed));
-  if (has_thousands_comma(whole)) {
+  if (groups_thousands(whole, ' '))
+    return fail(Code::invalid,
+                "a space separates frames, so write 1001 and not 1 001; or put a comma before it");
+  if (groups_thousands(whole, ',')) {
     return fail(Code::invalid,
                 "a comma separates frames, so write 1001 and not 1,001; or put a space after it");
   }

@@ -31,6 +31,12 @@ Result<void> read_variable(JobRequest& job, Text text) {
   return add(job.process.environment, text + "=" + *value);
 }
 
+// An unset variable must not start a job at the top of the name space.
+Result<void> read_cwd(JobRequest& job, Text text) {
+  if (text.empty()) return fail(Code::invalid, "it is empty; write / for the top of the name space");
+  return set(job.cwd, text);
+}
+
 Result<void> read_memory(JobRequest& job, Text text) {
   const uint64_t size = WICK_TRY(parse_size(text));
   if (size != 0 && size < (1 << 20)) return fail(Code::invalid, "it is at least 1M; give a unit, as in 8G");
@@ -74,7 +80,7 @@ Result<void> read_tags(JobRequest& job, Text text) {
 
 constexpr JobOption kOptions[] = {
     {"--cwd", "cwd", process, one, "TARGET", "where it starts (default: here, inside a mount; otherwise /)",
-     [](JobRequest& job, Text text) { return set(job.cwd, text); }},
+     read_cwd},
     {"--root", "root", process, one, "TARGET", "the directory that it sees as /wick, instead of your root",
      [](JobRequest& job, Text text) { return set(job.root, text); }},
     {"--env", "env", process, many, "TEXT", "NAME=VALUE, or NAME to pass on yours", read_variable},
