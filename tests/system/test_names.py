@@ -51,6 +51,29 @@ class NameCommands(ClusterTest):
             self.assertIn("your own login", wick.error("cap", "revoke", root))
         wick.error("cap", "restrict", "/assets", "x", status=2)
 
+    def test_restoring_a_tree_tells_of_a_directory_whose_name_has_been_taken(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/remade/out")
+        self.put("/remade/out/frame", b"pixels")
+        wick.run("rm", "-r", "/remade/out")
+        wick.run("mkdir", "/remade/out")
+        for top in ("/remade", "/remade/out"):
+            said = wick.run("restore", "-r", top, status=1).stderr
+            self.assertIn(b"out has taken the name of a removed directory", said)
+            wick.run("restore", "-r", "--within", "0s", top)
+        for top in ("/remade", "/remade/out"):
+            wick.run("mv", "/remade/out", f"/remade/new{len(top)}")
+            self.assertEqual(wick.json("restore", "-r", top), {"restored": 2})
+            self.assertEqual(wick.text("cat", "/remade/out/frame"), "pixels")
+            self.assertEqual(wick.json("restore", "-r", top), {"restored": 0})
+            wick.run("rm", "-r", "/remade/out")
+            wick.run("mkdir", "/remade/out")
+        wick.run("seal", "/remade", "/remade-v1")
+        self.assertEqual(wick.json("restore", "-r", "/remade-v1/out"), {"restored": 0})
+
+    def test_a_job_cannot_start_in_an_empty_target(self) -> None:
+        self.assertIn("empty", self.cluster.error("submit", "--cwd", "", "--", "true", status=2))
+
     def test_history_restore_and_seal(self) -> None:
         wick = self.cluster
         wick.run("mkdir", "-p", "/kit/bin")

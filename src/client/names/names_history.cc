@@ -36,11 +36,20 @@ Result<void> each_version(const Client& client, const Capability& directory, con
   }
 }
 
+bool is_removed_tree(const Version& past) { return past.removed && !past.moved && is_own_tree(past.entry); }
+
+// A directory that has only passed through a name does not hide another that was removed there before.
+bool hides(const Version& later, const Version& earlier) {
+  return !later.moved || !later.entry.home || !is_removed_tree(earlier) ||
+         later.entry.capability.same_object(earlier.entry.capability);
+}
+
 // The one that `restore` brings back by default.
 Result<Version> latest_version(const Client& client, const Capability& directory, const std::string& name) {
   std::optional<Version> last;
   std::optional<Version> finished;
   WICK_TRY(each_version(client, directory, name, [&](Version past) {
+    if (last && !hides(past, *last)) return Result<void>();
     if (!past.unfinished) finished = past;
     last = std::move(past);
     return Result<void>();
@@ -63,6 +72,11 @@ class TreeRestorer {
       if (!is_recent(past)) return 0;
       top = progress_.note(names_.restore(near, past.entry.version));
       ++restored_;
+    } else if (top && !target.names.empty()) {
+      const Capability parent = WICK_TRY(name_calls::resolve_parent(client_, target));
+      const Result<Version> past = latest_version(client_, parent, target.names.back());
+      if (!past && past.error().code != Code::not_found) return fail(past.error());
+      if (past && is_recent(*past)) WICK_TRY(report_if_displaced(Branch(parent), *past));
     }
     if (!top) return fail(top.error());
     if (top->kind == EntryKind::directory && !top->sealed) WICK_TRY(restore_within(Branch(top->capability)));
@@ -74,8 +88,9 @@ class TreeRestorer {
     std::optional<Version> latest;
     WICK_TRY(each_version(client_, branch.directory(), {}, [&](Version past) -> Result<void> {
       if (past.unfinished) return {};
-      if (latest && latest->entry.name != past.entry.name) WICK_TRY(bring_back(branch, *latest));
-      latest = std::move(past);
+      const bool same_name = latest && latest->entry.name == past.entry.name;
+      if (latest && !same_name) WICK_TRY(bring_back(branch, *latest));
+      if (!same_name || hides(past, *latest)) latest = std::move(past);
       return {};
     }));
     if (latest) WICK_TRY(bring_back(branch, *latest));
@@ -95,10 +110,33 @@ class TreeRestorer {
     const NameChange change{past.entry.name, NameChange::Restore{past.entry.version}, {.if_version = 0}};
     const auto result = progress_.note(names_.change(branch.directory(), {&change, 1}));
     if (result) ++restored_;
-    // Nothing is missed if the name is in use again, or if its directory has another name by now.
-    if (result || result.error().code == Code::exists) return {};
+    if (result) return {};
+    if (result.error().code == Code::exists) return report_if_displaced(branch, past);
     if (result.error().code == Code::not_found && WICK_TRY(has_left_history(branch, past.entry))) return {};
     return progress_.pass_over(branch.path(past.entry.name), result.error());
+  }
+
+  // Nothing is missed if a file's name is in use again, or if a directory is back or has another name by now.
+  // But a directory whose name has been taken keeps all that was in it.
+  Result<void> report_if_displaced(const Branch& branch, const Version& past) {
+    if (!is_removed_tree(past)) return {};
+    const std::string path = branch.path(past.entry.name);
+    const Result<Entry> present = names_.lookup({branch.directory(), {past.entry.name}});
+    if (!present)
+      return present.error().code == Code::not_found ? Result<void>()
+                                                     : progress_.pass_over(path, present.error());
+    // Whoever has restored one of the name's directories has chosen among them.
+    bool chosen = false;
+    WICK_TRY(each_version(client_, branch.directory(), past.entry.name, [&](const Version& each) {
+      chosen |= is_removed_tree(each) && each.entry.capability.same_object(present->capability);
+      return Result<void>();
+    }));
+    if (chosen || names_.directory_time(past.entry.capability)) return {};
+    return progress_.pass_over(
+        path,
+        Error{
+            Code::exists,
+            "it has taken the name of a removed directory; to restore that, first rename it with `wick mv`"});
   }
 
   // Each group sweeps at its own time, so a directory may go before the entry for it does.
