@@ -74,7 +74,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     Threads threads(command.loop());
     threads.spawn([&] {
       command.loop().wait_readable(signals.get());
-      command.loop().offload([&] { std::ignore = detach_mount(wanted.folder, true); });
+      command.loop().offload([&] { detach_own_mount(attachment.place); });
     });
     threads.spawn([&] { tend_usage(command.loop(), kRelaxedTending); });
     if (root.st_dev != 0) threads.spawn([&] { leave_once_forsaken(command, client, *mount, root.st_dev); });

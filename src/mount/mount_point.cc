@@ -104,6 +104,14 @@ Result<void> detach_mount(const fs::path& folder, bool lazily) {
               fmt::format("{} is in use; end the programs that use it, or add --lazy", folder.native()));
 }
 
+void detach_own_mount(const MountRecord& own) {
+  for (const MountRecord& mount : read_mount_table()) {
+    // Linux gives an id out again at once, but not a device that is still in use.
+    if (mount.id == own.id && mount.device == own.device && mount_of(mount.folder).id == own.id)
+      std::ignore = detach_mount(mount.folder, true);
+  }
+}
+
 void widen_read_ahead(dev_t device) {
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
       << kReadAheadKiB;

@@ -22,6 +22,8 @@ struct Attachment {
 Result<Attachment> attach_mount(const std::filesystem::path& folder, const std::string& source, bool shared);
 // With `lazily`, those who are using it may finish first. It works even if nothing serves the mount any more.
 Result<void> detach_mount(const std::filesystem::path& folder, bool lazily);
+// Lazily detaches that very mount, wherever it is by now, and never another that has taken its folder.
+void detach_own_mount(const MountRecord& own);
 
 // Whether this process can still see the file system with that device number, in any folder.
 bool is_mounted_here(dev_t device);

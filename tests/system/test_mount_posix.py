@@ -6,6 +6,7 @@ import os
 import random
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -293,6 +294,26 @@ class CommandsTest(MountTest):
 
 
 class UnmountTest(MountTest):
+    def test_ending_an_unmounted_process_leaves_the_folders_next_mount(self) -> None:
+        mount, folder = self.new_mount("w0")
+        with open(folder / "held", "w"):
+            mount.unmount()
+            self.cluster.run("mount", mount.path)
+            self.addCleanup(self.cluster.run, "unmount", "--lazy", mount.path, status=None)
+            mount.process.terminate()
+            # Nothing shows that a signal has been ignored.
+            time.sleep(1)
+        self.assertEqual(mount.process.wait(30), 0)
+        (folder / "later").write_text("saved")
+        self.assertEqual((self.b / "later").read_text(), "saved")
+
+    def test_ending_the_serving_process_unmounts_its_folder(self) -> None:
+        mount, _ = self.new_mount("w0")
+        mount.unmounted = True
+        mount.process.terminate()
+        self.assertEqual(mount.process.wait(30), 0)
+        self.assertEqual(os.listdir(mount.path), [])
+
     def test_the_serving_process_ends_although_another_namespace_has_a_copy_of_the_mount(self) -> None:
         mount, folder = self.new_mount("w0")
         holder = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", "echo; exec cat"]
