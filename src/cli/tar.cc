@@ -144,7 +144,13 @@ Result<std::optional<TarEntry>> TarReader::next() {
     if (end - archive_read_header_position(archive_.get()) < kTarBlock ||
         (end == input_->size && end - input_->zeros_from < kTarBlock))
       return cannot_read("it has no end mark");
-    return std::nullopt;
+    // A header that has become zeros looks like the end mark, but is followed by more.
+    for (const void* bytes = nullptr; input_->zeros_from <= end;) {
+      const la_ssize_t got = Input::read(archive_.get(), input_.get(), &bytes);
+      if (got < 0) return cannot_read(reason(archive_));
+      if (got == 0) return std::nullopt;
+    }
+    return cannot_read("more follows its end mark, so it is damaged or is several streams");
   }
   const bool kept_as_bytes = status == ARCHIVE_WARN && reason(archive_).contains("can't be converted");
   if (status != ARCHIVE_OK && !kept_as_bytes) return cannot_read(reason(archive_));

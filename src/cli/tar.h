@@ -51,7 +51,7 @@ class TarReader {
  public:
   static Result<TarReader> open(int descriptor);
 
-  // Nothing at the end mark. An error if the stream stops short of that.
+  // Nothing at the end mark. An error if the stream stops short of that, or has more than zeros after it.
   Result<std::optional<TarEntry>> next();
   struct Block {
     uint64_t offset = 0;

@@ -88,6 +88,13 @@ class Backup(ClusterTest):
         self.assertIn("not a whole", self.cluster.error("import", "-", "/junk", input=b"junk" * 1000))
         self.assertIn("outside", self.cluster.error("import", "-", "/in", input=tar_of(("../out", b""))))
 
+    def test_zeros_in_the_middle_of_a_stream_are_not_its_end(self) -> None:
+        first, second = tar_of(("first", b"1")), tar_of(("second", b"2"))
+        for zeros in (512, 4096, 3 << 20):
+            stream = first[:1024] + bytes(zeros) + second
+            self.assertIn("more follows", self.cluster.error("import", "-", f"/zeros{zeros}", input=stream))
+        self.cluster.run("import", "-", "/padded", input=first + bytes(3 << 20))
+
     def test_what_a_stream_cannot_hold_is_reported(self) -> None:
         self.cluster.run("mkdir", "-p", "/loop/inner")
         self.cluster.run("ln", "/loop", "/loop/inner/up")
