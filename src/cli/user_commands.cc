@@ -44,6 +44,18 @@ Result<void> revoke_own_root(const Client& client, const std::string& name,
   return {};
 }
 
+// Only an empty file, or an earlier login of the same user, may be replaced.
+Result<void> require_nothing_to_lose(const Client& client, const std::string& name, const Path& path) {
+  std::error_code ignored;
+  if (!is_present(path) || std::filesystem::file_size(path, ignored) == 0) return {};
+  if (const auto earlier = read_toml<LoginFile>(path)) {
+    const Result<Entry> root = Names(client).lookup(home_of(client, name));
+    if (!root && is_outage(root.error())) return fail(root.error());
+    if (root && root->home && root->capability.same_object(earlier->login.root)) return {};
+  }
+  return fail(Code::exists, path.string() + " exists already; remove it, or name another file with --login");
+}
+
 }  // namespace
 
 Result<void> user_add_command(Command& command) {
@@ -65,6 +77,7 @@ Result<void> user_add_command(Command& command) {
 
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
+    if (login_file) WICK_TRY(require_nothing_to_lose(client, name, path));
     const Capability root = WICK_TRY(Names(client).mkdir_with_parents(home_of(client, name))).capability;
     if (auto alive = Names(client).directory_time(root); !alive) {
       if (is_outage(alive.error())) return fail(alive.error());

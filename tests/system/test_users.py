@@ -86,6 +86,18 @@ class Users(ClusterTest):
         self.assertIn("administrator's", cluster.error("user", "add", "usurper", "--login", founders))
         self.assertNotIn("usurper", cluster.text("user", "list"))
 
+    def test_a_new_login_replaces_only_that_users_old_one(self):
+        cluster = self.cluster
+        cluster.run("user", "add", "ann", "--login", "ann.toml")
+        (cluster.scratch / "notes").write_text("notes")
+        for taken in ("ann.toml", "notes"):
+            before = (cluster.scratch / taken).read_text()
+            self.assertIn("exists", cluster.error("user", "add", "bob", "--login", taken))
+            self.assertEqual((cluster.scratch / taken).read_text(), before)
+        cluster.run("user", "remove", "ann")
+        cluster.run("user", "add", "ann", "--login", "ann.toml")
+        cluster.run("ls", env={"WICK_LOGIN": "ann.toml"})
+
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):
             self.assertIn("name", self.cluster.error("user", "add", "--", name))
