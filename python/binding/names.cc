@@ -2,6 +2,8 @@
 #include "wick/names.h"
 
 #include "binding.h"
+#include "client/names/scaffold.h"
+#include "client/names/trees.h"
 
 namespace wick::python {
 namespace {
@@ -100,10 +102,26 @@ uint64_t rename(PyConnection& connection, const py::object& from, const py::obje
 }
 
 Capability seal(PyConnection& connection, const py::object& tree, const py::object& copy) {
-  const auto make = [text = text_from(copy)](Names& names, const Target& place) -> Result<Entry> {
-    return names.seal(place, WICK_TRY(names.target(text)));
+  std::optional<Target> unfinished;
+  const auto make = [&, from = text_from(tree), to = text_from(copy)](Client& client) -> Result<Entry> {
+    Names names(client);
+    Result<Entry> made = trees::seal(in_steps(client), WICK_TRY(names.target(from)),
+                                     WICK_TRY(names.target(to)), {}, &unfinished);
+    unfinished.reset();
+    return made;
   };
-  return at(connection, tree, make, /*walks_tree=*/true).capability;
+  try {
+    return connection.call(make).capability;
+  } catch (const py::error_already_set&) {
+    if (!unfinished) throw;
+    // Ctrl-C has cancelled the call where it stood.
+    connection.call([&](Client& client) {
+      Names names(in_steps(client));
+      std::ignore = Scaffold::remove(names, *unfinished);
+      return Result<void>();
+    });
+    throw;
+  }
 }
 
 // Python's `PastEntry` is an `Entry` with more fields.

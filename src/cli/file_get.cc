@@ -2,7 +2,9 @@
 // part of a file, and nothing in a tree is written through a symlink that was there before.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "cli/file_transfer.h"
@@ -121,8 +123,28 @@ Result<void> make_writable_folder(const Path& path, bool is_top) {
   return {};
 }
 
-// For a device, a pipe or a symlink that the user named, which is written to as cp would. Opening a file
-// empties it, so that waits for the first bytes.
+// The name at the end of a symlink, if a new file can take it without parting from anything: from a hard
+// link, or from the descriptor that /dev/stdout and its like stand for.
+std::optional<Path> replaceable_behind(Path path) {
+  constexpr int kMostLinks = 40;
+  struct stat status = {};
+  // Linux also says here whether this user may follow the link.
+  if (stat(path.c_str(), &status) == 0 ? !S_ISREG(status.st_mode) || status.st_nlink != 1 : errno != ENOENT)
+    return std::nullopt;
+  for (int links = 0; links <= kMostLinks; ++links) {
+    const Path folder = path.parent_path() / ".";
+    struct statfs system = {};
+    if (statfs(folder.c_str(), &system) != 0 || system.f_type == PROC_SUPER_MAGIC) break;
+    std::error_code not_a_link;
+    const Path next = std::filesystem::read_symlink(path, not_a_link);
+    if (not_a_link) return access(folder.c_str(), W_OK) == 0 ? std::optional(path) : std::nullopt;
+    path = path.parent_path() / next;
+  }
+  return std::nullopt;
+}
+
+// For what the user named and cannot be replaced, such as a device or a pipe, which is written to as cp
+// would. Opening a file empties it, so that waits for the first bytes.
 Result<void> write_through(const Client& client, const Entry& entry, const Path& path, Progress& progress) {
   Descriptor output;
   const auto open_once = [&]() -> Result<void> {
@@ -253,6 +275,8 @@ Result<void> get_file(const Client& client, const Entry& entry, const Path& loca
   struct stat status = {};
   if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
     return replace(client, entry, local, progress);
+  if (const std::optional<Path> behind = replaceable_behind(local))
+    return replace(client, entry, *behind, progress);
   return write_through(client, entry, local, progress);
 }
 

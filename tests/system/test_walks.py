@@ -7,7 +7,9 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import tarfile
+import time
 
 from cluster import ClusterTest, eventually, known_bug
 from mounts import Mount
@@ -289,6 +291,35 @@ class Faults(ClusterTest):
     def test_an_interrupted_seal_leaves_nothing(self):
         self.assertEqual(self.names_after_stopping_a_seal(signal.SIGTERM), ["kit"])
 
+    def test_so_does_a_seal_that_has_only_just_begun(self):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
+        w = wick.connect(dir=cluster.dir)
+        cluster.run("fault", "net", "--delay", "20ms")
+        with cluster.start("seal", "/kit", "/copy", stderr=subprocess.DEVNULL) as run:
+            while run.poll() is None and len(list(w.list("/"))) == 1:
+                # It runs in steps shorter than a call, so that it has not yet heard of its first change.
+                run.send_signal(signal.SIGCONT)
+                time.sleep(0.01)
+                run.send_signal(signal.SIGSTOP)
+                time.sleep(0.2)
+            run.terminate()
+            run.send_signal(signal.SIGCONT)
+        self.assertEqual([each.name for each in w.list("/") if each.name != "copy"], ["kit"])
+
+    def test_so_does_a_seal_in_python(self):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
+        cluster.run("fault", "net", "--delay", "20ms")
+        script = """import signal, wick
+signal.signal(signal.SIGINT, signal.default_int_handler)
+wick.connect().seal("/kit", "/copy")"""
+        with subprocess.Popen([sys.executable, "-c", script], env=cluster.env, stderr=subprocess.PIPE) as run:
+            eventually(lambda: ".sealing-" in cluster.text("ls", "/"), what="a part of the copy")
+            run.send_signal(signal.SIGINT)
+            self.assertIn(b"KeyboardInterrupt", run.communicate()[1])
+        self.assertEqual([name for name in cluster.text("ls", "/").split() if name != "copy"], ["kit"])
+
     def test_so_does_an_interrupted_import_of_a_sealed_tree(self):
         cluster = self.new_cluster().up()
         cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
@@ -348,3 +379,28 @@ class Faults(ClusterTest):
             run.send_signal(signal.SIGTERM)
         cluster.run("fault", "heal")
         self.assertEqual([name for name in os.listdir(cluster.scratch) if name != "copy"], [])
+
+    def test_so_does_one_through_a_symlink(self):
+        cluster = self.new_cluster().up()
+        data = os.urandom(20 << 20)
+        cluster.run("put", "-", "/large", input=data)
+        real = cluster.scratch / "real"
+        real.write_text("old")
+        (cluster.scratch / "link").symlink_to("real")
+        cluster.run("fault", "net", "--delay", "100ms")
+        with cluster.start("get", "/large", "link") as run:
+            eventually(lambda: len(os.listdir(cluster.scratch)) > 2 or real.stat().st_size != 3,
+                       what="a partial file")
+            run.terminate()
+        self.assertTrue(real.read_bytes() in (b"old", data))
+        self.assertEqual(sorted(os.listdir(cluster.scratch)), ["link", "real"])
+
+    def test_a_file_keeps_its_mode_through_a_symlink(self):
+        cluster = self.new_cluster().up()
+        (cluster.scratch / "secret").write_text("secret")
+        (cluster.scratch / "secret").chmod(0o400)
+        cluster.run("put", "secret", "/secret")
+        link = cluster.scratch / "link"
+        link.symlink_to("missing")
+        cluster.run("get", "/secret", "link")
+        self.assertEqual((link.is_symlink(), link.stat().st_mode & 0o777), (True, 0o400))

@@ -67,23 +67,37 @@ class TreeRemover {
   TreeProgress& progress_;
 };
 
-Result<void> unless_stopped(Loop& loop, const std::function<Result<void>()>& work,
-                            const std::function<void()>& wait_for_stop) {
-  std::optional<Result<void>> outcome;
-  Signal ended(loop);
-  Threads threads(loop);
-  const auto end = [&](Result<void> result) {
-    if (!outcome) outcome = std::move(result);
-    ended.notify_all();
-  };
-  threads.spawn([&] { end(work()); });
-  threads.spawn([&] {
-    wait_for_stop();
-    end(fail(Code::io, "it was interrupted"));
-  });
-  ended.wait_for([&] { return outcome.has_value(); });
-  return *outcome;
-}
+// Listens for a stop for as long as it exists, but acts on it only where it is asked to.
+class StopWatcher {
+ public:
+  StopWatcher(Loop& loop, const std::function<void()>& wait_for_stop) : loop_(loop) {
+    if (!wait_for_stop) return;
+    watcher_.spawn([this, wait_for_stop] {
+      changed_.notify_all();
+      wait_for_stop();
+      stopped_ = true;
+      changed_.notify_all();
+    });
+    changed_.wait();
+  }
+
+  Result<void> unless_stopped(const std::function<Result<void>()>& work) {
+    std::optional<Result<void>> outcome;
+    Threads worker(loop_);
+    worker.spawn([&] {
+      outcome = work();
+      changed_.notify_all();
+    });
+    changed_.wait_for([&] { return outcome || stopped_; });
+    return outcome ? *outcome : fail(Code::io, "it was interrupted");
+  }
+
+ private:
+  Loop& loop_;
+  bool stopped_ = false;
+  Signal changed_{loop_};
+  Threads watcher_{loop_};
+};
 
 NameChange copy_of(const Entry& entry) {
   NameChange change{entry.name, entry.capability, {.mode = entry.mode, .modified = entry.modified}};
@@ -177,7 +191,7 @@ Result<void> trees::remove(const Client& client, const Target& target, TreeProgr
 Result<void> Names::remove_tree(const Target& target) { return trees::remove(client_, target); }
 
 Result<Entry> trees::seal(const Client& client, const Target& tree, const Target& copy,
-                          const std::function<void()>& wait_for_stop) {
+                          const std::function<void()>& wait_for_stop, std::optional<Target>* unfinished) {
   Names names(client);
   const Entry source = WICK_TRY(names.lookup(tree));
   if (source.kind != EntryKind::directory)
@@ -186,12 +200,14 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
   if (names.lookup({parent, {copy.names.back()}}))
     return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
   Scaffold scaffold(client, parent, copy.names.back());
+  if (unfinished != nullptr) *unfinished = scaffold.place();
+  StopWatcher watcher(client.session.loop(), wait_for_stop);
   const auto build = [&]() -> Result<Entry> {
     const Entry top = WICK_TRY(scaffold.make(source.mode));
     const auto fill = [&] {
       return Sealer(client, top.capability).fill_and_seal(Branch(source.capability), parent, top);
     };
-    WICK_TRY(wait_for_stop ? unless_stopped(client.session.loop(), fill, wait_for_stop) : fill());
+    WICK_TRY(wait_for_stop ? watcher.unless_stopped(fill) : fill());
     return scaffold.finish();
   };
   Result<Entry> named = build();
