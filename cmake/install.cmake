@@ -41,7 +41,9 @@ install(FILES packaging/60-wick.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME wick)
 install(FILES ${CMAKE_BINARY_DIR}/wick.1.gz DESTINATION share/man/man1)
 install(FILES packaging/copyright CHANGELOG.md README.md DESTINATION share/doc/wick)
-install(DIRECTORY docs/ examples DESTINATION share/doc/wick USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+# They lie as they do here, since they link to each other.
+install(DIRECTORY docs examples journal DESTINATION share/doc/wick USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES bench/README.md DESTINATION share/doc/wick/bench)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

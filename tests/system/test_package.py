@@ -1,6 +1,7 @@
 """The packages, away from the checkout and for a user who is not root: each does its part of the main job."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -93,6 +94,16 @@ class Packages(unittest.TestCase):
     def test_the_manual_has_the_upgrade_steps_and_the_known_issues(self) -> None:
         self.assertIn("Upgrading from", self.as_user("cat", "usr/share/doc/wick/CHANGELOG.md"))
         self.assertIn("Known issues", self.as_user("cat", "usr/share/doc/wick/README.md"))
+
+    def test_the_manuals_links_lead_somewhere(self) -> None:
+        top = self.home / "usr/share/doc/wick"
+        pages = [page for page in top.rglob("*.md")
+                 if not {"journal", "bench"} & set(page.relative_to(top).parts)]
+        self.assertGreater(len(pages), 10)
+        dead = [(page.name, link) for page in pages
+                for link in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+                if not (page.parent / link).exists()]
+        self.assertEqual(dead, [])
 
     def test_the_man_page_and_completion(self) -> None:
         page = self.as_user("man", "-l", "usr/share/man/man1/wick.1.gz")
