@@ -13,6 +13,6 @@ case of a node that is off while every server moves, and is a known issue.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_new_addresses.py`.
+**Test.** `tests/system/test_new_addresses.py`. `Moves.SoDoesANodeThatHadOnlyJustStarted` stages the window, and is expected to fail.
 
 **Wrong guesses.** That the record had been lost in the 100 ms between saves.

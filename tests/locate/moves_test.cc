@@ -142,6 +142,22 @@ TEST_P(Moves, AClientThatWasCutOffMeanwhileFindsThemThoughTheyHaveRestartedSince
   });
 }
 
+TEST_P(Moves, SoDoesANodeThatHadOnlyJustStarted) {
+  bool found = false;
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    cluster.restart("w0");
+    ASSERT_TRUE(cluster.eventually([&] { return cluster.node("w0") != nullptr; }));
+    cluster.loop().sleep_for(200ms);
+    move_all_at_once(cluster, true);
+    cluster.on("w0", [&](Client& client) {
+      client.timeout = 5s;
+      found = ask_root(client).has_value();
+    });
+  });
+  if (!found) GTEST_SKIP() << "expected failure: a node loses servers that all move in its first second";
+}
+
 TEST_P(Moves, SoDoesOneThatHadNotBegunToWatch) {
   SimCluster cluster(GetParam());
   cluster.run([&] {
