@@ -16,4 +16,8 @@ records.
 **Cost.** One more round trip for a bare file, unless its group has answered within a second. Making a directory where a
 tree was renamed away still needs every group, since its versions must start above all of theirs.
 
-**Test.** `tests/directory/stalls_test.cc`.
+**Still open.** That last wait. The old tree's versions rise for as long as it lives, in groups that its old parent does not know, and the
+silent group may be serving the other side of a partition. So nothing that the other groups hold bounds them. The rename could ask every
+group instead, but would then stall itself, and miss changes that were on their way.
+
+**Test.** `tests/directory/stalls_test.cc`, where that case is expected to fail.
