@@ -1,5 +1,6 @@
 // All servers move at once, and can find each other only through the sessions that they share.
 
+#include "client/connect/admin.h"
 #include "client/locate/locator.h"
 #include "support/sim_cluster.h"
 
@@ -53,6 +54,49 @@ TEST_P(AllMove, CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode) {
     move_with_old_seeds(cluster, cluster.names(Role::server));
     cluster.wait_until_serving(5s);
   });
+}
+
+// Both must be down. Each then starts at the other's address, and under its name in the simulator.
+void swap_machines(SimCluster& cluster, const std::string& one, const std::string& other) {
+  sim::Machine& spare = cluster.world().add_machine("spare");
+  spare.copy_disk_of(cluster.machine(one));
+  cluster.machine(one).copy_disk_of(cluster.machine(other));
+  cluster.machine(other).copy_disk_of(spare);
+  std::swap(cluster.config(one), cluster.config(other));
+}
+
+// s1 is given the address that `taken` had, and the others get new ones.
+void expect_found_at_address_of(SimCluster& cluster, const std::string& taken) {
+  cluster.loop().sleep_for(10s);
+  // Nobody's settings name a fourth server.
+  for (const std::string& name : cluster.names(Role::server)) cluster.config(name).peers.resize(3);
+  ClusterAddress old = cluster.address();
+  old.seeds.resize(3);
+  cluster.restart("w0");
+  cluster.config("w0").cluster = old;
+  cluster.loop().sleep_for(30s);
+  for (const std::string& name : cluster.names(Role::server)) cluster.kill(name);
+  swap_machines(cluster, "s1", taken);
+  for (const std::string& name : cluster.names(Role::server)) {
+    if (name != taken) cluster.machine(name).move();
+    if (cluster.config(name).name == "s3") continue;
+    cluster.start(name);
+    cluster.config(name).cluster = old;
+  }
+  cluster.wait_until_serving(8s);
+}
+
+TEST_P(AllMove, OneMayGetTheAddressOfAServerThatHasGone) {
+  SimCluster cluster(GetParam(), {.servers = 4});
+  cluster.run([&] {
+    must(must(Admin::of(cluster.client())).set_server_state("s3", proto::ServerRecord::GONE));
+    expect_found_at_address_of(cluster, "s3");
+  });
+}
+
+TEST_P(AllMove, OrTheAddressOfAnotherThatMoves) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] { expect_found_at_address_of(cluster, "s2"); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AllMove, testing::ValuesIn(seeds(3)));

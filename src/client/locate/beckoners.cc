@@ -64,7 +64,7 @@ proto::MapQuery Beckoners::rumours() const {
 }
 
 bool Beckoners::is_listed(Address address) const {
-  return std::ranges::count(locator_.known()->servers(), address.packed(), &proto::ServerRecord::address) > 0;
+  return find_server_at(*locator_.known(), address) != nullptr;
 }
 
 // A copy is not followed even when the cluster is down. But a server may really move to its address later.
@@ -106,8 +106,8 @@ void Beckoners::direct(Address beckoner, const std::set<ServerId>& present) {
 
 Result<proto::ServerRecord> Beckoners::identify(Address beckoner) {
   const proto::ClusterMap map = WICK_TRY(ask_aside(cluster_port_, beckoner, {}, kPatienceWithBeckoner));
-  const auto self = std::ranges::find(map.servers(), beckoner.packed(), &proto::ServerRecord::address);
-  if (self == map.servers().end()) return fail(Code::not_found);
+  const proto::ServerRecord* self = find_server_at(map, beckoner);
+  if (self == nullptr) return fail(Code::not_found);
   return *self;
 }
 

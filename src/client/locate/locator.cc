@@ -263,9 +263,8 @@ class MapLocator final : public Locator {
   // them, or it would ask itself.
   void ask_a_seed_off_the_map() {
     std::vector<Address> seeds = search_.seeds();
-    for (const proto::ServerRecord& server : map_->servers())
-      std::erase(seeds, Address::unpack(server.address()));
-    std::erase_if(seeds, [this](Address seed) { return is_vacated(seed); });
+    std::erase_if(
+        seeds, [this](Address seed) { return find_server_at(*map_, seed) != nullptr || is_vacated(seed); });
     if (seeds.empty()) return;
     kernel_.hint(cluster_.port, seeds[loop_.random_below(seeds.size())]);
     std::ignore = refresh(loop_.now() + kQueryPatience);

@@ -29,6 +29,13 @@ std::vector<const proto::ServerRecord*> present_servers(Loop& loop, const proto:
   return servers;
 }
 
+const proto::ServerRecord* find_server_at(const proto::ClusterMap& map, Address address) {
+  for (const proto::ServerRecord& server : map.servers()) {
+    if (server.address() == address.packed() && server.state() != proto::ServerRecord::GONE) return &server;
+  }
+  return nullptr;
+}
+
 MapWatch::MapWatch(Kernel& kernel, Locator& locator, std::function<void()> when_lost)
     : kernel_(kernel),
       loop_(kernel.loop()),

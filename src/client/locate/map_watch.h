@@ -28,6 +28,10 @@ void insert_anywhere(Loop& loop, std::vector<T>& items, T item) {
 // In random order, so that clients spread over the servers.
 std::vector<const proto::ServerRecord*> present_servers(Loop& loop, const proto::ClusterMap& map);
 
+// Null if there is none. One that has gone keeps its last address, which may be another's by now, and does
+// not count.
+const proto::ServerRecord* find_server_at(const proto::ClusterMap& map, Address address);
+
 class MapWatch {
  public:
   // `when_lost` looks for servers that the map does not lead to, and may block.
