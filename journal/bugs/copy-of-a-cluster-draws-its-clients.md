@@ -16,4 +16,4 @@ later outage does not hand it over. It asks through a kernel of its own, since a
 
 **Cost.** When all servers move at once, sessions follow 0.7 s later.
 
-**Test.** tests/locate/copies_test.cc.
+**Test.** tests/locate/copies_test.cc, where that last case is expected to fail.
