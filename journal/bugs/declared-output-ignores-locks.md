@@ -16,4 +16,5 @@ was written under a lock replaces only the version that the task saw then.
 **Test.** `tests/system/test_output_races.py`.
 
 **Wrong guesses.** Keeping the lock until the task ends would stall a database for a whole render. Taking every lock again would fail
-good frames whose lock only guards a device.
+good frames whose lock only guards a device. At first only lookups and opens under the lock counted as seeing a version, which missed an
+output that is opened first and then locked.

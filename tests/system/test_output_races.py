@@ -88,3 +88,22 @@ class OutputRacesTest(MountTest):
         (self.a / "go").touch()
         self.assertEqual(task.wait(), 0)
         self.assertEqual((self.b / "frame").read_text(), "new\n")
+
+    def test_of_two_tasks_that_open_an_output_and_then_lock_it_one_fails(self) -> None:
+        (self.a / "add.py").write_text("""if True:
+            import fcntl, sys
+            with open("list", sys.argv[1]) as file, open(sys.argv[3], "a") as lock:
+                getattr(fcntl, sys.argv[2])(lock, fcntl.LOCK_EX)
+                file.seek(0)
+                text = file.read()
+                file.seek(0)
+                file.truncate()
+                file.write(text + "+")
+                file.flush()""")
+        for old, way in (("old", "r+ flock list"), ("old", "r+ lockf list"), ("old", "a+ flock lock"),
+                         ("", "a+ flock list")):
+            shell("rm -f go list; [ -z $1 ] || printf $1 > list", self.a, old)
+            tasks = [self.start_task(f"python3 add.py {way}", "list") for _ in range(2)]
+            (self.a / "go").touch()
+            self.assertCountEqual([task.wait() for task in tasks], [0, 125], way)
+            self.assertEqual((self.b / "list").read_text(), old + "+")

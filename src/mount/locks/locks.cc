@@ -135,6 +135,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   for (const InodeRef& other : read_under_locks(process)) {
     if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other);
   }
+  see_open_outputs(inode);
   share_drafts(*inode, process);
   if (inode->writing) inode->writing->may_be_named_late = false;
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
@@ -203,6 +204,19 @@ void Locks::saw(const Place& place, const Inode* found, bool reads) {
   if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
   if (found == nullptr || !found->unpublished())
     seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
+}
+
+// An output that was opened before the lock is read under it with no further lookup.
+void Locks::see_open_outputs(const InodeRef& locked) {
+  if (!tree_.processes.for_job()) return;
+  std::vector<InodeRef> files = tree_.drafts.open_files();
+  std::erase_if(files, [](const InodeRef& each) { return !each->writing->writers.is_mappable(); });
+  files.push_back(locked);
+  for (const InodeRef& each : files) {
+    const Place place = {each->parent, each->entry.name};
+    if (place.parent && tree_.outputs.covers(place) && !(each->unpublished() && each->writing->replaces()))
+      seen_.saw(place, each->entry.version, true);
+  }
 }
 
 void Locks::note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind) {

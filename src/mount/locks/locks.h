@@ -83,6 +83,7 @@ class Locks {
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
                        const OpenDrafts& open, Pages pages);
+  void see_open_outputs(const InodeRef& locked);
   void note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind);
   Result<void> take_for_outputs(const File& file, const InodeRef& inode);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
