@@ -13,6 +13,8 @@ at those of all the servers, and wherever the roster lists it now. If that answe
 just then, a server goes on calling its former addresses while it runs, and if one answers, the one whose log has fewer frames stops.
 
 At first the one that had moved always stopped. After a real migration, switching an old machine on would then have put its old data in charge.
+The second version still did, as the independent check of the fix found: the old disk caught up, and its count then jumped ahead. A jump now
+counts only after 10 s, and the server that gives way leaves a mark that keeps it from starting again.
 
 **What it cannot tell.** A copy at the original's very address, or one whose `node.toml` and `servers.toml` were both given its address by hand. And copies that are started while the originals are off are the cluster, as after
 any move, so what is saved on them is not on the originals.

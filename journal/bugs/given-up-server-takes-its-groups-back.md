@@ -11,6 +11,9 @@ and the job queue again, from the history that had been given up, while the surv
 takes one only while it is blank. With data, it stops and says what to do. A new era was passed over, since it would make every other
 server's absence stall the cluster just when one has been lost.
 
+At first the survivors still ignored a server that had come back blank, until they were restarted, as the independent check of the fix found.
+A group now takes it back once it has dropped it as a voter.
+
 **What it cannot tell.** Servers that return as a majority and reach no survivor go on until they do.
 
 **Cost.** A few bytes in each envelope for each server that was ever given up. A server that returns must fetch its groups again. It keeps its files.

@@ -77,6 +77,18 @@ class GoingBack(ClusterTest):
             eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
             self.assertEqual(cluster.text("cat", "/file"), "kept" * 20_000)
 
+    def test_one_that_comes_back_gets_its_groups_from_survivors_that_kept_running(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("down")
+        cluster.run("node", "start", "s0", "s1", "w0", "--give-up-on", "s2")
+        shutil.rmtree(cluster.data("s2") / "replica")
+        cluster.run("node", "start", "s2")
+        eventually(lambda: any(group["leader"] == "s2" for group in cluster.json("status")["groups"]))
+        eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
+        cluster.run("fault", "kill", "s1")
+        for folder in FOLDERS:
+            cluster.run("mkdir", folder)
+
     def test_users_can_be_removed_and_lost_ones_are_shut_out(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("node", "stop", "s2")

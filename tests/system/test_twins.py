@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 
 from cluster import Cluster, eventually, known_bug
@@ -73,7 +74,14 @@ class Twins(MachinesTest):
         original, self.machines["s1"] = self.machines["s1"], copy
         self.start_servers()
         self.desk.run("mkdir", "/moved")
-        original.run("node", "start", "s1", "--timeout", 1, status=None)
+        # The original has time to catch up from the others before the two meet.
+        pid = int(copy.nodes()["s1"]["pid"])
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            original.run("node", "start", "s1")
+        finally:
+            os.kill(pid, signal.SIGCONT)
         eventually(lambda: "has later data" in (original.dir / "nodes/s1/log").read_text())
+        self.assertIn("has given way", original.error("node", "start", "s1", status=None))
         self.assertNotIn("is a copy of it", (copy.dir / "nodes/s1/log").read_text())
         self.assert_sound()

@@ -17,6 +17,10 @@ constexpr Duration kPatience = 1s;
 // serve.
 constexpr Duration kGapWhileWaiting = 100ms;
 
+Path twin_mark(const Folder& folder, const NodeConfig& config) {
+  return folder.node(config.name) / "gave-way";
+}
+
 std::vector<Address> former_addresses(Loop& loop, const Folder& folder, const NodeConfig& config) {
   NodeFile file;
   loop.offload([&] { file = read_node_file(folder, config.name).value_or(NodeFile()); });
@@ -77,6 +81,12 @@ class TwinSearch {
 }  // namespace
 
 Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
+  if (const Path mark = twin_mark(folder, config); is_present(mark)) {
+    return fail(Code::exists,
+                fmt::format("{} has given way to a copy of it on another machine; if that one is gone "
+                            "for good, remove {}",
+                            config.name, mark.string()));
+  }
   if (std::ranges::count(config.cluster.seeds, config.address) > 0) return {};
   const std::vector<Address> former = former_addresses(loop, folder, config);
   std::error_code error;
@@ -101,12 +111,20 @@ Error await_twin(ServerNode& node, const Folder& folder, const NodeConfig& confi
   Loop& loop = node.session().loop();
   const std::vector<Address> former = former_addresses(loop, folder, config);
   TwinSearch search(loop, config, &node);
-  for (Instant next = former.empty() ? kNever : loop.now();;) {
-    loop.sleep_until(next);
-    next = loop.now() + (node.waiting_for().empty() ? kPatience : kGapWhileWaiting);
-    for (const Address address : former) search.ask_at(address);
-    if (const Result<void> alone = search.verdict(next); !alone) return alone.error();
+  Result<void> alone;
+  for (Instant next = loop.now(); alone; loop.sleep_for(kGapWhileWaiting)) {
+    if (!former.empty() && loop.now() >= next) {
+      next = loop.now() + (node.waiting_for().empty() ? kPatience : Duration());
+      for (const Address address : former) search.ask_at(address);
+    }
+    alone = search.verdict(loop.now());
+    if (node.context().replicas.is_outrun())
+      alone = fail(Code::exists,
+                   "a copy of this server runs on another machine, and has later data than this one");
   }
+  // If it were started again it could catch up, and then pass for the later of the two.
+  loop.offload([&] { std::ignore = replace_file(twin_mark(folder, config), "", Access::everyone); });
+  return alone.error();
 }
 
 }  // namespace wick

@@ -44,6 +44,7 @@ class Eras {
 
   void set_roster(const proto::ClusterMap& roster) { roster_ = roster; }
   void give_up_on(ServerId server) { given_up_.insert(server); }
+  void take_back(ServerId server) { given_up_.erase(server); }
 
   // Whether the sender is of this era.
   bool hear(const Envelope& envelope);

@@ -154,6 +154,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (server == host_.self) return;
     eras_.give_up_on(server);
     bans_.ban(server);
+    lost_.insert(server);
     for (const auto& member : members_) member->raft().give_up_on(server);
   }
 
@@ -171,11 +172,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   uint64_t era() const override { return eras_.number(); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
   uint64_t progress() const override { return witness_.progress(); }
+  bool is_outrun() const override { return outrun_; }
 
-  std::string refusal() const override {
-    if (outrun_) return "a copy of this server runs on another machine, and has later data than this one";
-    return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal();
-  }
+  std::string refusal() const override { return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal(); }
 
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
@@ -221,7 +220,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& twin) override {
-    outrun_ |= twin.progress() > progress();
+    outrun_ |= twin.progress() > witness_.settled_progress();
     TwinVerdict verdict;
     verdict.set_gives_way(outrun_);
     return verdict;
@@ -280,7 +279,17 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return !outrun_ && eras_.hear(envelope) && bans_.hear(envelope);
   }
 
+  // It is heard only once it has dropped the data that was given up.
+  void take_back(const Envelope& envelope) {
+    eras_.take_back(envelope.from());
+    for (const auto& member : members_) {
+      const bool leads = std::ranges::count(envelope.leaderships(), member->id(), &Leadership::group) > 0;
+      member->raft().take_back(envelope.from(), leads);
+    }
+  }
+
   void deliver(const Envelope& envelope) {
+    if (lost_.contains(envelope.from())) take_back(envelope);
     if (witness_.hear(envelope)) distrust_disk();
     if (!eras_.is_open()) return;
     const Instant now = loop_.now();
@@ -372,6 +381,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
   std::function<void()> on_new_era_;
+  std::set<ServerId> lost_;  // Those that have been given up since this start.
   bool running_ = false;
   bool outrun_ = false;  // By a twin.
   uint64_t roster_version_ = 0;

@@ -83,6 +83,8 @@ class Replicas {
   virtual std::string refusal() const = 0;
   // How far its log has got. See witness.h.
   virtual uint64_t progress() const = 0;
+  // A copy of this server has got further, so this one must stop. See node/local/twins.h.
+  virtual bool is_outrun() const = 0;
 
   // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
   virtual bool store_checked() const = 0;

@@ -18,6 +18,7 @@ namespace {
 
 // A server that is away may have heard of more than those that have answered, but not of this much more.
 constexpr uint64_t kJump = uint64_t{1} << 36;
+constexpr Duration kTimeToMeetTwin = 10s;
 constexpr Duration kSavePause = 1s;
 
 }  // namespace
@@ -60,7 +61,11 @@ void Witness::tell(Envelope& envelope, bool of_all_servers) const {
 // since recovered is not taken for old again.
 uint64_t Witness::begin_frame(bool counts) {
   if (!counts) return progress_;
-  if (std::exchange(behind_, false)) progress_ = known_.progress[self_] + kJump;
+  if (std::exchange(behind_, false)) {
+    before_jump_ = settled_progress();
+    settled_at_ = loop_.now() + kTimeToMeetTwin;
+    progress_ = known_.progress[self_] + kJump;
+  }
   return ++progress_;
 }
 

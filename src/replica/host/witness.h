@@ -49,6 +49,8 @@ class Witness {
   const Witnessed::Ranks& ranks() const { return known_.ranks; }
 
   uint64_t progress() const { return progress_; }
+  // The same, but for a few seconds after a jump it is still what the old disk had.
+  uint64_t settled_progress() const { return loop_.now() < settled_at_ ? before_jump_ : progress_; }
   // The disk is old, and its progress will jump past what is known at the next frame that counts.
   bool is_behind() const { return behind_; }
   // The progress to write in the next frame. It `counts` if the server may be promising anything.
@@ -67,6 +69,8 @@ class Witness {
   Witnessed known_;
   Witnessed saved_;
   uint64_t progress_ = 0;  // That of the latest frame, which may not be synced or even begun yet.
+  uint64_t before_jump_ = 0;
+  Instant settled_at_ = Instant::min();
   bool behind_ = false;
   bool failing_ = false;
   Semaphore saving_;

@@ -102,6 +102,9 @@ class Raft {
   void prefer(ServerId leader) { preferred_ = leader; }
   // The operator's word that a server is gone for good: majorities are counted without it.
   void give_up_on(ServerId server) { given_up_.insert(server); }
+  // That server has come back without its old data. Majorities must not change under a group that still has
+  // it as a voter, so this waits for it to be dropped, unless it `leads` and so has been added again.
+  void take_back(ServerId server, bool leads);
   void set_heirs(Heirs heirs) { heirs_ = std::move(heirs); }
   // The answers that it has had so far may be from servers that are now kept out.
   void enter_era(Heirs heirs, Instant now);

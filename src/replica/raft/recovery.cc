@@ -43,6 +43,11 @@ void Raft::enter_era(Heirs heirs, Instant now) {
   begin_round(std::min(phase_, Phase::announcing), now);
 }
 
+void Raft::take_back(ServerId server, bool leads) {
+  const bool knows_members = phase_ == Phase::dormant || (phase_ == Phase::recovered && !changing_members());
+  if (leads || (knows_members && !among(log_.members().voters(), server))) given_up_.erase(server);
+}
+
 void Raft::meet(ServerId server, Instant now) {
   if (server == self_) return;
   if (phase_ == Phase::dormant) begin_round(Phase::numbering, now);
