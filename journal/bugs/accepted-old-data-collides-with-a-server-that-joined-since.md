@@ -16,6 +16,9 @@ or is given up, and the era names the very disks that did. Servers ignore the en
 took no part stops and says what to do. Within the era, a group that has gone back asks every server before it goes on, so it starts from
 the latest log that can ever reach it.
 
+At first a founder with no data, started ahead of the rest, began an era alone and kept them out, as the independent check of the fix found.
+A blank server now waits for a roster.
+
 **Why it is safe.** A collision needs a disk with entries that the group did not know of when it went on. A disk enters the era only blank,
 or with a token that it saved at that very start, and each of those has answered. The clock only decides which side stops.
 

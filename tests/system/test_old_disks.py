@@ -117,6 +117,15 @@ class Founder(ClusterTest):
             founder.run("node", action, "v0")
             founder.run("mkdir", f"/{action}")
 
+    def test_it_accepts_nothing_alone_if_it_has_no_data(self) -> None:
+        machines = self.go_back("nodes/v0/data")
+        shutil.rmtree(machines[0].data("v0") / "replica")
+        for number, machine in enumerate(machines):
+            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
+        machines[0].run("node", "start", "v0", "--timeout", 3, status=None)
+        eventually(lambda: "has the roster" in machines[0].nodes()["v0"]["waiting_for"])
+        self.assert_recovers(machines)
+
     @known_bug("a founder whose whole machine is old serves it until it hears from another server")
     def test_it_serves_nothing_old_if_its_whole_machine_goes_back(self) -> None:
         founder = self.go_back(".")[0]

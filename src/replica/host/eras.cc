@@ -97,7 +97,10 @@ bool Eras::is_choosing() const {
 
 // Data that is ahead of the roster would wait for servers that are kept out, or hold groups whose numbers
 // will be used again.
-bool Eras::is_ready() const { return token_ != 0 && handlers_.fits(roster_); }
+bool Eras::is_ready() const { return token_ != 0 && handlers_.fits(roster_) && !lacks_roster(); }
+
+// It knows only the servers of the day that it joined, and a founder only itself.
+bool Eras::lacks_roster() const { return roster_.version() == 0 && handlers_.is_blank(); }
 
 bool Eras::is_heir_of(const Era& era) const {
   return std::ranges::any_of(era.heirs(), [&](const Era::Heir& heir) {
@@ -193,6 +196,7 @@ std::string Eras::waiting_for() const {
            "were made, or move this one's data/replica away";
   }
   if (is_open()) return "";
+  if (lacks_roster()) return "a server that has the roster, since this one has no data";
   std::vector<std::string_view> names;
   for (const ServerId server : unready()) names.push_back(present(server)->name());
   if (names.empty()) return "the servers to agree on accepting old data";

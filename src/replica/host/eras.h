@@ -64,6 +64,7 @@ class Eras {
   void hear_of_other(ServerId from, const Era& era);
   bool is_choosing() const;
   bool is_ready() const;
+  bool lacks_roster() const;
   bool is_heir_of(const Era& era) const;
   const proto::ServerRecord* present(ServerId server) const;
   std::vector<ServerId> needed() const;
