@@ -15,7 +15,8 @@ first. If it is given up, the task fails and names it. `fdinfo` tells all this o
 
 A process that replaces its own input with a file or `/dev/null` holds exactly what a background process does, and is treated as one.
 
-**Cost.** A server that is left behind with a spent pipe as its input now fails the task after 30 s, or keeps it going if it is busy.
+**Cost.** A server that is left behind with a spent pipe as its input now fails the task after 30 s, or 10 minutes if it is busy,
+unless it bears a background process's mark.
 
 **Test.** The tests of filters in `tests/system/test_run_in_place.py`.
 

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -41,6 +42,7 @@ struct OpenFile {
 
 struct Leftover {
   pid_t parent = 0;
+  pid_t session = 0;
   std::pair<uint64_t, pid_t> started;  // Process ids order those that started within one tick.
   std::string name;
   std::map<int, OpenFile> files;
@@ -60,7 +62,7 @@ std::optional<OpenFile> read_open_file(const fs::path& fdinfo) {
 }
 
 std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
-  constexpr int kFieldsBeforeStart = 17;  // After the parent.
+  constexpr int kFieldsBeforeStart = 15;  // After the session.
   const std::string text = read_file(AT_FDCWD, folder / "stat");
   const size_t name_at = text.find('(') + 1;
   const size_t name_end = text.rfind(')');
@@ -68,7 +70,7 @@ std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
   Leftover process{.started = {0, pid}, .name = text.substr(name_at, name_end - name_at)};
   std::istringstream fields(text.substr(name_end + 1));
   std::string skipped;
-  fields >> skipped >> process.parent;
+  fields >> skipped >> process.parent >> skipped >> process.session;
   for (int field = 0; field < kFieldsBeforeStart; ++field) fields >> skipped;
   fields >> process.started.first;
   // The first thread may have exited.
@@ -81,6 +83,16 @@ std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
     return !process.files.empty();
   });
   return process;
+}
+
+// A shell without job control does this for a command that it starts with `&`.
+bool ignores_keyboard(pid_t pid) {
+  constexpr uint64_t kBoth = 1U << (SIGINT - 1) | 1U << (SIGQUIT - 1);
+  const std::string status = read_file(AT_FDCWD, "/proc/" + std::to_string(pid) + "/status");
+  constexpr std::string_view kLabel = "\nSigIgn:";
+  const size_t at = status.find(kLabel);
+  return at != std::string::npos &&
+         (std::strtoull(&status[at + kLabel.size()], nullptr, 16) & kBoth) == kBoth;
 }
 
 std::set<uint64_t> mounts_of_name_space() {
@@ -120,7 +132,7 @@ struct Probe {
 
 class Census {
  public:
-  explicit Census(const JobStreams& streams) : streams_(streams) {
+  Census(const JobStreams& streams, pid_t command) : streams_(streams), command_(command) {
     any_numbered_in("/proc", [&](const fs::path& folder) {
       const pid_t pid = std::atoi(folder.filename().c_str());
       if (auto process = pid == kKeeper ? std::nullopt : read_process(folder, pid))
@@ -145,6 +157,7 @@ class Census {
       const std::optional<Input> input = spent_input_of(orphan, group);
       const auto holds_result = [&](pid_t pid) { return this->holds_result(processes_.at(pid)); };
       if (!input || (input->unread == 0 && std::ranges::none_of(group, holds_result))) continue;
+      if (is_background(orphan, *input)) continue;
       members.insert(group.begin(), group.end());
       awaited.insert(input->kept_open_by.begin(), input->kept_open_by.end());
       found.unread += input->unread;
@@ -161,7 +174,16 @@ class Census {
   struct Input {
     uint64_t unread = 0;
     std::vector<pid_t> kept_open_by;
+    bool is_named = false;  // A filter on a named pipe can only be started with `&`.
   };
+
+  bool is_background(pid_t pid, const Input& input) {
+    const Leftover& process = processes_.at(pid);
+    // A watchdog that is called off leaves its `sleep` behind, which has no mark but will never write.
+    if (process.name == "sleep" && children_[pid].empty()) return true;
+    return input.unread == 0 && input.kept_open_by.empty() && !input.is_named &&
+           (process.session != command_ || ignores_keyboard(pid));
+  }
 
   bool is_jobs_stream(const OpenFile& file) const {
     return file.id.mount == pipes_ && std::ranges::count(streams_, file.id.inode) > 0;
@@ -205,7 +227,7 @@ class Census {
       const Probe probe(pid, number);
       const bool is_unnamed = file.id.mount == pipes_;
       // Processes inherit pipes and sockets that they never look at.
-      if (number != STDIN_FILENO && !(is_unnamed ? probe.unread > 0 : probe.is_pipe)) continue;
+      if (number != STDIN_FILENO && (is_unnamed || !probe.is_pipe)) continue;
       std::vector<pid_t> writers;
       if (is_unnamed || probe.is_pipe) writers = writers_[file.id];
       // A pipeline starts its writers first, so one that came later has only inherited the pipe.
@@ -216,12 +238,14 @@ class Census {
         continue;
       if (!input) input.emplace();
       input->unread += probe.unread;
+      input->is_named |= probe.is_pipe && !is_unnamed;
       std::ranges::copy(writers, std::back_inserter(input->kept_open_by));
     }
     return input;
   }
 
   JobStreams streams_;
+  pid_t command_;  // It leads the job's session.
   uint64_t pipes_ = mount_of_pipes();
   std::set<uint64_t> name_space_ = mounts_of_name_space();
   std::map<pid_t, Leftover> processes_;
@@ -232,6 +256,6 @@ class Census {
 
 }  // namespace
 
-Filters find_filters(const JobStreams& streams) { return Census(streams).filters(); }
+Filters find_filters(const JobStreams& streams, pid_t command) { return Census(streams, command).filters(); }
 
 }  // namespace wick::process

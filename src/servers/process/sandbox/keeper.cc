@@ -294,7 +294,7 @@ class Keeper {
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return true;
     if (!stragglers_) {
-      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_);
+      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_, command_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
     }
     return !paused_ && judge_stragglers();

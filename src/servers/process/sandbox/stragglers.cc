@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 // Once the reader of the job's output has held them up for this long, their time stops running.
 constexpr std::chrono::seconds kCountedStall(1);
 constexpr std::chrono::seconds kPatienceWithIdleFilter(30);
+constexpr std::chrono::minutes kPatienceWithBusyFilter(10);
 constexpr std::chrono::milliseconds kShortestPause(2);
 constexpr std::chrono::milliseconds kLongestPause(50);
 // More than this between two looks means that the job was paused.
@@ -93,7 +94,7 @@ bool Stragglers::may_be_killed() {
   const bool others_are_due = at_rest || worked_ > kPatience;
   if (!others_are_due && !awaits_filter_) return false;
 
-  const Filters filters = find_filters(streams_);
+  const Filters filters = find_filters(streams_, command_);
   const auto works = [&](pid_t pid) { return working.contains(pid); };
   awaits_filter_ = !filters.members.empty();
   if (others_are_due && (!awaits_filter_ || filters.awaits_others))
@@ -110,9 +111,10 @@ bool Stragglers::may_be_killed() {
       for (const pid_t pid : filters.others) kill(pid, signal);
     }
   }
-  if (std::exchange(unread_, filters.unread) != filters.unread) idled_ = {};
+  if (std::exchange(unread_, filters.unread) != filters.unread) idled_ = lasted_ = {};
+  if (!held_up) lasted_ += step;
   if (!held_up && std::ranges::none_of(filters.members, works)) idled_ += step;
-  if (idled_ > kPatienceWithIdleFilter) stuck_filter_ = filters.name;
+  if (idled_ > kPatienceWithIdleFilter || lasted_ > kPatienceWithBusyFilter) stuck_filter_ = filters.name;
   return stuck_filter_.has_value();
 }
 

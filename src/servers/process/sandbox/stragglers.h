@@ -15,7 +15,8 @@ namespace wick::process {
 class Stragglers {
  public:
   // `outputs` are the reading ends of the pipes that take the job's output and errors.
-  Stragglers(std::array<int, 2> outputs, const JobStreams& streams) : outputs_(outputs), streams_(streams) {}
+  Stragglers(std::array<int, 2> outputs, const JobStreams& streams, pid_t command)
+      : outputs_(outputs), streams_(streams), command_(command) {}
 
   // Whether all that are left may be killed. It kills the others itself if a filter is waiting for them.
   bool may_be_killed();
@@ -38,13 +39,15 @@ class Stragglers {
 
   std::array<int, 2> outputs_;
   JobStreams streams_;
+  pid_t command_;
   std::optional<uint64_t> switches_at_rest_;
   bool still_ = false;
   Clock::time_point began_ = Clock::now();
   Clock::time_point last_stirred_ = began_;
   Clock::time_point last_look_ = began_;
   Clock::duration worked_ = {};
-  Clock::duration idled_ = {};  // By the filters, since they last took input.
+  Clock::duration idled_ = {};   // By the filters, since they last took input.
+  Clock::duration lasted_ = {};  // Likewise, whether they were idle or not.
   uint64_t unread_ = 0;
   bool awaits_filter_ = false;
   bool cut_off_ = false;
