@@ -2,6 +2,7 @@
 
 import subprocess
 
+from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -107,3 +108,12 @@ class OutputRacesTest(MountTest):
             (self.a / "go").touch()
             self.assertCountEqual([task.wait() for task in tasks], [0, 125], way)
             self.assertEqual((self.b / "list").read_text(), old + "+")
+
+    @known_bug("tasks that rewrite one output under a lock file made with O_EXCL lose each other's updates")
+    def test_so_does_one_of_two_that_make_a_lock_file(self) -> None:
+        (self.a / "list").write_text("old")
+        update = "(set -C; : > lock); text=$(cat list); printf $text+ > list; rm lock"
+        tasks = [self.start_task(update, "list") for _ in range(2)]
+        (self.a / "go").touch()
+        succeeded = [task.wait() for task in tasks].count(0)
+        self.assertEqual((self.b / "list").read_text(), "old" + "+" * succeeded)
