@@ -1,6 +1,7 @@
 """Real servers with bad sectors among their files."""
 
 import os
+import re
 import shutil
 import time
 from pathlib import Path
@@ -24,9 +25,21 @@ class BadVolumeTest(FailingDiskTest):
         self.await_health()
         self.check_contents(without="s2")
 
+    def needed_bytes(self, volume: Path) -> int:
+        """An offset near its middle, in a file that has no third copy from a slow upload."""
+        others = [b"".join(map(Path.read_bytes, self.volumes(name))) for name in SERVERS if name != VICTIM]
+        held = volume.read_bytes()
+        full_chunks = re.finditer(rb"WKV1\x00\x04\x00\x00(.{16})", held, re.DOTALL)
+        needed = [each.end() + 4096 for each in full_chunks if not all(each[1] in other for other in others)]
+        return min(needed, key=lambda offset: abs(offset - len(held) // 2))
+
     def test_in_a_volume_of_a_running_server(self) -> None:
+        volume = largest(self.volumes(VICTIM))
+        offset = self.needed_bytes(volume)
         self.own.run("up")
-        spoil(largest(self.volumes(VICTIM)))
+        # A server that meets the sector while it still reads its volumes at the start mends it another way.
+        self.await_health()
+        spoil(volume, offset)
         self.check_contents()
         eventually(lambda: b"mended blob" in (self.own.data(VICTIM).parent / "log").read_bytes(), 60)
         self.await_health()
