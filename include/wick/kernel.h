@@ -185,6 +185,8 @@ class Kernel {
   // Names the few kernels that this one works with, in place of those named before. However many others
   // call, packets and calls from these do not wait behind theirs, and calls to these are never held back.
   virtual void favour(std::vector<Address> peers) = 0;
+  // Whether nothing comes straight from that one of them. Calls may still reach it through another.
+  virtual bool is_cut_off(Address /*peer*/) const { return false; }
 
   // A paused virtual machine's clock stops, so its leases seem to last. Servers' packets reveal that.
   // This says that a lease from `witness`, which was asked for at `asked`, is believed until `until`.

@@ -12,9 +12,13 @@ heard more for 2 s, and never gives way to a preferred leader that hears fewer. 
 
 **Cost.** Calls wait about 4 s after the cut, and the cut's two ends lead nothing while it lasts.
 
-**Still open.** If several links are cut so that no member of a group reaches everybody, calls may fail. With seven servers that each
-lose a link, 4 saves of 30 timed out. Groups have different members, so in general no choice of leaders lets them all reach each
-other, and a third server would have to pass calls on. That was not built. Most such calls ask for leases, and the check for
-[a stopped clock](../stopped-clocks.md) needs packets straight from the server that granted them.
+**Fix, for several links.** With seven servers that each lost a link, 4 saves of 30 still timed out. Groups have different members, so in
+general no choice of leaders lets them all reach each other. A server now [sends its packets through a third](../../docs/internals/kernel.md#detours).
+Passing on calls instead would have broken the check for [a stopped clock](../stopped-clocks.md), which needs the packets of the server that
+granted a lease. Leaders still leave the ends of a cut where they can.
 
-**Test.** tests/locate/cut_links_test.cc. `SeveralCutLinks.SavesGoOn` is expected to fail.
+**Its cost.** Packets for a server that is down are sent twice, and passed on once. Bulk on a detour is sent packet by packet, through the
+third server's first loop. There is no detour between two servers with no common neighbour, nor between the few pairs whose addresses' 16-bit
+hashes collide with another server's.
+
+**Test.** tests/locate/cut_links_test.cc.

@@ -20,6 +20,11 @@ SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const Ker
   });
 }
 
+SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Detours> socket, const KernelLimits& limits)
+    : SocketKernel(loop, std::move(socket), limits, kServersLabel) {
+  detours_ = &dynamic_cast<const Detours&>(endpoint_.socket());
+}
+
 Result<Message> SocketKernel::trans(const Capability& capability, Operation operation, Message request,
                                     const CallOptions& options) {
   if (request.body.size() + request.bulk.size() > kMaxMessageSize) {

@@ -8,6 +8,7 @@
 
 #include "kernel/calling/route.h"
 #include "kernel/clock/clock_check.h"
+#include "kernel/detours.h"
 #include "kernel/serving/acceptor.h"
 #include "wick/kernel.h"
 
@@ -26,6 +27,8 @@ class SocketKernel final : public Kernel {
  public:
   SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits,
                std::optional<Label> label);
+  // For a server.
+  SocketKernel(Loop& loop, std::unique_ptr<Detours> socket, const KernelLimits& limits);
 
   // Call it before the first `listen`.
   void set_feeder(std::unique_ptr<InboxFeeder> feeder) { feeder_ = std::move(feeder); }
@@ -45,6 +48,7 @@ class SocketKernel final : public Kernel {
     endpoint_.send_hint(address, PacketType::beckon, token);
   }
   void favour(std::vector<Address> peers) override { endpoint_.favour(std::move(peers)); }
+  bool is_cut_off(Address peer) const override { return detours_ != nullptr && detours_->is_cut_off(peer); }
 
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override;
   void settle_clock(const Request& request) override { clock_check_.settle(request.clock_level_since); }
@@ -56,6 +60,7 @@ class SocketKernel final : public Kernel {
   void tidy();
 
   Endpoint endpoint_;
+  const Detours* detours_ = nullptr;  // The socket, if it is one.
   ClockCheck clock_check_;
   Acceptor acceptor_;
   ClientState client_;

@@ -92,7 +92,7 @@ class SteeredSocket final : public Socket {
 }  // namespace
 
 size_t Steering::loop_for(std::span<const uint8_t> datagram) const {
-  if (datagram.size() < spread_offset + sizeof(uint32_t)) return 0;
+  if (datagram.size() < spread_offset + sizeof(uint32_t) || (datagram[0] & unsteered) != 0) return 0;
   const auto* bytes = reinterpret_cast<const char*>(datagram.data());
   const auto labelled = by_label.find(get_big_endian<uint16_t>(bytes + label_offset));
   const Range& range = labelled != by_label.end() ? labelled->second : otherwise;

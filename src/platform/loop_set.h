@@ -27,6 +27,7 @@ struct Steering {
   uint32_t spread_offset = 0;  // After the label.
   std::map<uint16_t, Range> by_label = {};
   Range otherwise = {};
+  uint8_t unsteered = 0;  // A datagram whose first byte has any of these bits is for loop 0 too.
 };
 
 // Loop 0 is the one that made the set. Until `start`, it may also make things on the others.

@@ -21,7 +21,8 @@ Steering steering_for(const ShardPlan& plan) {
   const auto calls = static_cast<uint32_t>(plan.for_calls);
   // The label and the spread are the first two and the last four bytes of the channel's id.
   Steering steering{.label_offset = kernel::kPrefixSize - sizeof(kernel::ChannelId),
-                    .spread_offset = kernel::kPrefixSize - 4};
+                    .spread_offset = kernel::kPrefixSize - 4,
+                    .unsteered = kernel::kPassOn | kernel::kPassedOn};
   steering.by_label[kernel::kServersLabel] = {};
   if (bulk > 0) steering.by_label[kernel::label_for(plan.bulk_port)] = {1, bulk};
   if (calls > 0) steering.otherwise = {1 + bulk, calls};

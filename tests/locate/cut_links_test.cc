@@ -1,4 +1,4 @@
-// One link between two servers is cut. Every group keeps a majority, so calls must go on.
+// Links between servers are cut. Every group keeps a majority, so calls must go on.
 
 #include "support/sim_cluster.h"
 #include "wick/files.h"
@@ -38,24 +38,58 @@ TEST_P(CutLinks, SavesGoOnAndTheLeadersComeBackAfterwards) {
   });
 }
 
+int64_t passed_on(SimCluster& cluster) { return cluster.world().total("kernel_packets_passed_on_total"); }
+
 // Every server loses a link, so none can lead and reach all the others.
-TEST(SeveralCutLinks, SavesGoOn) {
-  SimCluster cluster(1, {.servers = 7});
-  int failed = 0;
+TEST_P(CutLinks, SavesGoOnThoughEveryServerLosesOne) {
+  SimCluster cluster(GetParam(), {.servers = 7, .server_cores = GetParam() % 3 == 0 ? 4U : 1U});
   cluster.run([&] {
     cluster.loop().sleep_for(10s);
+    EXPECT_EQ(passed_on(cluster), 0);
     const std::vector<std::string> servers = cluster.names(Role::server);
     for (size_t index = 0; index < servers.size(); index += 2) {
       sim::Machine& one = cluster.machine(servers[index]);
       sim::Machine& other = cluster.machine(servers[(index + 1) % servers.size()]);
       cluster.world().cut_link(one, other);
-      cluster.world().cut_link(other, one);
+      if (GetParam() % 2 == 1) cluster.world().cut_link(other, one);
     }
     cluster.loop().sleep_for(10s);
     for (int count = 0; count < 40; ++count)
-      failed += Files(cluster.client()).create(Bytes(std::string(100'000, 'x'))) ? 0 : 1;
+      EXPECT_OK(Files(cluster.client()).create(Bytes(std::string(100'000, 'x'))));
+
+    cluster.world().heal();
+    cluster.loop().sleep_for(5s);
+    const int64_t healed = passed_on(cluster);
+    cluster.loop().sleep_for(5s);
+    EXPECT_EQ(passed_on(cluster), healed);
   });
-  if (failed > 0) GTEST_SKIP() << "expected failure: with several links cut, calls fail beside a majority";
+}
+
+// Links fail and mend at random, in either direction, but all keep theirs to one server.
+TEST_P(CutLinks, AndThoughTheCutsKeepChanging) {
+  SimCluster cluster(GetParam(), {.servers = 7, .server_cores = GetParam() % 2 == 0 ? 4U : 1U});
+  cluster.run([&] {
+    cluster.world().network().loss = 0.02;
+    std::vector<File> saved;
+    for (int round = 0; round < 4; ++round) {
+      cluster.world().heal();
+      std::vector<std::string> others = cluster.names(Role::server);
+      others.erase(others.begin() + cluster.loop().random_below(others.size()));
+      for (const std::string& from : others) {
+        for (const std::string& to : others) {
+          if (from != to && cluster.loop().random_below(3) == 0)
+            cluster.world().cut_link(cluster.machine(from), cluster.machine(to));
+        }
+      }
+      for (int count = 0; count < 20; ++count) {
+        saved.push_back(must(Files(cluster.client()).create(Bytes(std::string(100'000, 'x')))));
+        cluster.loop().sleep_for(250ms);
+      }
+      for (const File& file : saved)
+        EXPECT_OK(
+            object::info(cluster.client().session.kernel(), file.capability, cluster.client().deadline()));
+    }
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CutLinks, testing::ValuesIn(seeds(6)));

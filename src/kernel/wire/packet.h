@@ -35,6 +35,12 @@ enum class PacketType : uint8_t {
   beckon = 9,
 };
 
+// The high bits of a packet's type are for detours between servers. See kernel/detours.h.
+inline constexpr uint8_t kPassOn = 0x80;    // The label names the peer that it is for.
+inline constexpr uint8_t kPassedOn = 0x40;  // The label names the peer that it is from.
+inline constexpr uint8_t kUnheard = 0x20;   // The sender gets nothing straight from the receiver.
+inline constexpr uint8_t kTypeBits = 0x1f;
+
 inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);
 inline constexpr size_t kHintSize = kPrefixSize + 1;
 inline constexpr size_t kCookiePacketSize = kPrefixSize + sizeof(Cookie);

@@ -205,6 +205,11 @@ Duration Peers::absence(ServerId server) const {
   return found == peers_.end() ? Duration() : found->second.absence;
 }
 
+bool Peers::is_cut_off(ServerId server) const {
+  const std::optional<Address> at = address(server);
+  return at && kernel_.is_cut_off(*at);
+}
+
 bool Peers::has_heard(ServerId server) const {
   const auto found = peers_.find(server);
   return server == self_ || (found != peers_.end() && found->second.heard);

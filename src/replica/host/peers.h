@@ -52,6 +52,8 @@ class Peers {
   Duration silence(ServerId server) const;
   Duration absence(ServerId server) const;
   bool has_heard(ServerId server) const;
+  // Whether it can be reached only through another server, if at all.
+  bool is_cut_off(ServerId server) const;
 
  private:
   struct Peer {

@@ -1,5 +1,5 @@
-// Counts the servers that may lead a group and that this one does not hear from. A dead server raises
-// everybody's count, but a cut link only those of its two ends.
+// Counts the servers that may lead a group and that this one does not hear from directly. A dead server
+// raises everybody's count, but a cut link only those of its two ends.
 #pragma once
 
 #include <set>
@@ -17,7 +17,7 @@ class Unheard {
     std::set<ServerId> silent;
     for (const std::vector<ServerId>& members : placement) {
       for (const ServerId server : members) {
-        if (peers.silence(server) >= kSilence) silent.insert(server);
+        if (peers.silence(server) >= kSilence || peers.is_cut_off(server)) silent.insert(server);
       }
     }
     return count_ = silent.size();

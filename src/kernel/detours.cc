@@ -1,0 +1,134 @@
+#include "kernel/detours.h"
+
+#include <algorithm>
+#include <array>
+
+#include "kernel/secure/handshake.h"
+#include "kernel/wire/packet.h"
+#include "wick/bytes.h"
+
+namespace wick::kernel {
+namespace {
+
+constexpr Duration kCutAfter = 1s;
+// How long a packet that came by a detour speaks for it. Servers talk several times within this.
+constexpr Duration kDetourMemory = 600ms;
+// How often another way is tried: the next peer if the detour does not work, and the link itself if it does.
+constexpr Duration kTryGap = 200ms;
+
+Label label_of(Address peer) { return peer.packed() * 0x9e3779b97f4a7c15 >> 48; }
+Label label_in(std::span<const uint8_t> datagram) {
+  return Reader(view_of(datagram.subspan(1))).number<Label>();
+}
+
+void mark(std::span<uint8_t> datagram, uint8_t type, Label label) {
+  Writer(datagram.data()).number(type).number(label);
+}
+
+}  // namespace
+
+Detours::Detours(Loop& loop, std::unique_ptr<Socket> socket)
+    : loop_(loop), socket_(std::move(socket)), passed_on_(loop.counter("kernel_packets_passed_on_total")) {}
+
+bool Detours::Peer::is_unheard(Instant now) const { return unanswered_since <= now - kCutAfter; }
+
+bool Detours::is_cut_off(Address peer) const {
+  const auto found = std::ranges::find(peers_, peer, &Peer::address);
+  return found != peers_.end() && found->is_cut_off(loop_.now());
+}
+
+void Detours::set_receiver(Receiver receiver) {
+  receiver_ = std::move(receiver);
+  socket_->set_receiver(std::bind_front(&Detours::receive, this));
+}
+
+void Detours::favour(std::span<const Address> senders) {
+  std::erase_if(peers_, [&](const Peer& peer) { return std::ranges::count(senders, peer.address) == 0; });
+  for (const Address sender : senders) {
+    if (find(sender) == nullptr) peers_.push_back({sender});
+  }
+  socket_->favour(senders);
+}
+
+Detours::Peer* Detours::find(Address address) {
+  const auto found = std::ranges::find(peers_, address, &Peer::address);
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+// Notes that a packet is about to go there.
+Detours::Peer* Detours::needing_detour(Address to) {
+  Peer* peer = find(to);
+  if (peer == nullptr) return nullptr;
+  const Instant now = loop_.now();
+  peer->unanswered_since = std::min(peer->unanswered_since, now);
+  return peer->is_cut_off(now) ? peer : nullptr;
+}
+
+void Detours::send(Address to, std::span<const uint8_t> datagram) {
+  if (Peer* peer = needing_detour(to)) return send_round(*peer, datagram);
+  socket_->send(to, datagram);
+}
+
+void Detours::send_many(Address to, std::span<const uint8_t> bytes, size_t size) {
+  Peer* peer = needing_detour(to);
+  if (peer == nullptr) return socket_->send_many(to, bytes, size);
+  for (size_t at = 0; at < bytes.size(); at += size)
+    send_round(*peer, bytes.subspan(at, std::min(size, bytes.size() - at)));
+}
+
+void Detours::send_written(Address to, size_t size, BurstWriter write) {
+  if (needing_detour(to) != nullptr) return write_and_send(to, size, write);
+  socket_->send_written(to, size, std::move(write));
+}
+
+// Until a detour has been seen to work the link gets every packet too, since the peer may only be down.
+void Detours::send_round(Peer& peer, std::span<const uint8_t> datagram) {
+  const Instant now = loop_.now();
+  const bool proven = now < peer.proven_until;
+  if (!proven && now >= peer.next_via) choose_via(peer, now);
+  const bool possible = peer.via != Address() && label_in(datagram) == kServersLabel;
+  if (!possible || !proven || now >= peer.next_direct) {
+    peer.next_direct = now + kTryGap;
+    socket_->send(peer.address, datagram);
+  }
+  if (!possible) return;
+  std::array<uint8_t, kMaxDatagram> room;
+  const std::span copy(room.begin(), std::ranges::copy(datagram, room.begin()).out);
+  mark(copy, copy[0] | kPassOn | (peer.is_unheard(now) ? kUnheard : 0), label_of(peer.address));
+  socket_->send(peer.via, copy);
+}
+
+// It takes the peers that answer in turn.
+void Detours::choose_via(Peer& peer, Instant now) {
+  peer.next_via = now + kTryGap;
+  const Peer* last = find(std::exchange(peer.via, {}));
+  const size_t first = (last != nullptr ? last : &peer) - peers_.data() + 1;
+  for (size_t step = 0; step < peers_.size() && peer.via == Address(); ++step) {
+    const Peer& next = peers_[(first + step) % peers_.size()];
+    if (&next != &peer && !next.is_cut_off(now)) peer.via = next.address;
+  }
+}
+
+// Packets are passed on only from one peer to another, and only once, so a stranger can reflect nothing.
+void Detours::receive(Address from, std::span<uint8_t> datagram) {
+  Peer* near = find(from);
+  if (near != nullptr) near->unanswered_since = kNever;
+  if (near == nullptr || datagram.size() < kHintSize || (datagram[0] & (kPassOn | kPassedOn)) == 0)
+    return receiver_(from, datagram);
+  const auto far =
+      std::ranges::find(peers_, label_in(datagram), [](const Peer& peer) { return label_of(peer.address); });
+  if (far == peers_.end() || &*far == near) return;
+  const uint8_t type = datagram[0];
+  if ((type & kPassOn) != 0) {
+    ++passed_on_;
+    mark(datagram, (type & ~kPassOn) | kPassedOn, label_of(from));
+    return socket_->send(far->address, datagram);
+  }
+  far->via = from;
+  far->proven_until = loop_.now() + kDetourMemory;
+  if ((type & kUnheard) != 0) far->asked_until = far->proven_until;
+  mark(datagram, type & kTypeBits, kServersLabel);
+  receiver_(far->address, datagram);
+}
+
+}  // namespace wick::kernel
