@@ -13,9 +13,11 @@ while the node runs, the node goes back. It also goes to another address on that
 **Wrong guess.** Asking a server to answer first, as a running node does, cannot work when all the servers start together.
 The first fix took any address in the old range. The same check then showed that a bridge for containers drew sound servers away.
 
-**Still open.** A live interface with exactly the former address draws the node, though it may be unrelated. Staying whenever other
-servers answer would be wrong too, since they may all have started early and met on the management network.
+**Fix, later.** Any live interface with exactly the former address still drew the node. Staying whenever other servers answer would be wrong,
+since they may all have started early and met on the management network. So `node.toml` also names the interface that had the address. While
+that has any address, the network is not late, and the node goes to no former address on another. A node that already has former addresses when
+it is upgraded names none, and behaves as before.
 
 **Cost.** Going back is a restart, so a processor's running jobs lose their attempts.
 
-**Test.** tests/system/test_new_addresses.py, where that last case is expected to fail.
+**Test.** tests/system/test_new_addresses.py.

@@ -8,11 +8,11 @@
 had joined, so on an idle machine none of them had heard of it. With all three stopped at once, 32 runs of 32 failed,
 and none failed once a server knew the node.
 
-**Fix.** The test waits until a server has recorded the node. Its limit is unchanged. The window itself remains, as a
-case of a node that is off while every server moves, and is a known issue.
+**Fix.** The test waits until a server has recorded the node. Its limit is unchanged. A workstation now also calls 50 ms after its start, which leaves that and the
+tenth of a second in which a server saves it. Calling at once left a channel to every server when all started together.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_new_addresses.py`. `Moves.SoDoesANodeThatHadOnlyJustStarted` stages the window, and is expected to fail.
+**Test.** `tests/system/test_new_addresses.py`. `Moves.SoDoesANodeThatHadOnlyJustStarted` stages the window.
 
 **Wrong guesses.** That the record had been lost in the 100 ms between saves.

@@ -1,6 +1,8 @@
 // What all roles share.
 #include "node/node.h"
 
+#include "client/locate/map_watch.h"
+#include "protocol/locate.wick.h"
 #include "wick/version.h"
 
 namespace wick {
@@ -57,7 +59,20 @@ Result<std::unique_ptr<Session>> open_node_session(Loop& loop, const NodeConfig&
 }
 
 Result<std::unique_ptr<Node>> start_workstation(Loop& loop, const NodeConfig& config) {
-  return std::make_unique<Node>(WICK_TRY(open_node_session(loop, config)), config);
+  // Servers that start at the same moment are not listening yet, and the call would try every one of them.
+  static constexpr Duration kFirstCallAfter = 50ms;
+  std::unique_ptr<Session> session = WICK_TRY(open_node_session(loop, config));
+  // Servers that all move can tell only the nodes that have called them. The map is not kept, since after a
+  // power cut it would name no leaders yet.
+  session->background().spawn([&own = *session, port = config.cluster.port] {
+    own.loop().sleep_for(kFirstCallAfter);
+    proto::MapQuery query;
+    query.set_token(own.locator().token());
+    // Even a server with no roster takes a watch, and keeps its caller on disk.
+    query.set_wait_ms(1);
+    std::ignore = proto::FinderStub(own.kernel()).get_map({port}, query, {own.loop().now() + kQueryPatience});
+  });
+  return std::make_unique<Node>(std::move(session), config);
 }
 
 }  // namespace wick

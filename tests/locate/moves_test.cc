@@ -143,7 +143,6 @@ TEST_P(Moves, AClientThatWasCutOffMeanwhileFindsThemThoughTheyHaveRestartedSince
 }
 
 TEST_P(Moves, SoDoesANodeThatHadOnlyJustStarted) {
-  bool found = false;
   SimCluster cluster(GetParam());
   cluster.run([&] {
     cluster.restart("w0");
@@ -152,10 +151,9 @@ TEST_P(Moves, SoDoesANodeThatHadOnlyJustStarted) {
     move_all_at_once(cluster, true);
     cluster.on("w0", [&](Client& client) {
       client.timeout = 5s;
-      found = ask_root(client).has_value();
+      EXPECT_OK(ask_root(client));
     });
   });
-  if (!found) GTEST_SKIP() << "expected failure: a node loses servers that all move in its first second";
 }
 
 TEST_P(Moves, SoDoesOneThatHadNotBegunToWatch) {

@@ -160,7 +160,6 @@ class NewAddresses(MachinesTest):
     def test_another_interface_in_a_former_range_does_not_draw_a_node_away(self):
         self.expect_no_move_to("198.51.100.254")
 
-    @known_bug("a node goes back to a former address, even if that is now on an unrelated interface")
     def test_nor_does_one_that_has_the_former_address_itself(self):
         self.expect_no_move_to("198.51.100.2")
 

@@ -45,6 +45,8 @@ struct NodeFile {
   // The addresses, oldest first, that were missing at a start. The node goes back to one whose network
   // returns.
   std::optional<std::vector<std::string>> former_addresses;
+  // The one that had the address at the last start with no former addresses.
+  std::optional<std::string> interface;
 };
 
 // nodes/NAME/identity.toml

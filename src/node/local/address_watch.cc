@@ -19,13 +19,6 @@ namespace {
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kProbePatience = 2s;
 
-// Empty if no interface has the address.
-std::string interface_with(uint32_t ip) {
-  const std::vector<OwnAddress> all = own_addresses();
-  const auto own = std::ranges::find(all, ip, &OwnAddress::ip);
-  return own == all.end() ? "" : own->interface;
-}
-
 bool reaches_a_server(Loop& loop, uint32_t own_ip, const ClusterAddress& cluster) {
   const auto session = Session::open(loop, cluster, {.address = {own_ip}});
   return session && (*session)->locator().map(loop.now() + kProbePatience);

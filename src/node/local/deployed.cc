@@ -120,10 +120,19 @@ std::vector<OwnAddress> own_addresses() {
   return addresses;
 }
 
+std::string interface_with(uint32_t ip) {
+  const std::vector<OwnAddress> all = own_addresses();
+  const auto own = std::ranges::find(all, ip, &OwnAddress::ip);
+  return own == all.end() ? "" : own->interface;
+}
+
 std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Address> servers) {
   if (!file.former_addresses) return std::nullopt;
   std::vector<OwnAddress> all = own_addresses();
   std::erase_if(all, [](const OwnAddress& own) { return !own.running; });
+  // If the node's own interface has an address, its network is not late, and no other can stand for it.
+  if (std::ranges::any_of(all, [&](const OwnAddress& own) { return own.interface == file.interface; }))
+    std::erase_if(all, [&](const OwnAddress& own) { return own.interface != file.interface; });
   // Any bridge or tunnel may come to use the range, so another address in it counts only if a server is
   // there.
   const auto leads_to_a_server = [&](const OwnAddress& own) {
@@ -164,7 +173,14 @@ Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
     file.former_addresses->push_back(config.address.text());
   }
   if (const std::optional<NodeFile> back = back_on_former_network(file, {})) return move_to(*back);
-  if (!is_gone) return {};
+  if (!is_gone) {
+    const std::string interface = interface_with(config.address.ip);
+    if (file.former_addresses || interface.empty() || std::exchange(file.interface, interface) == interface)
+      return {};
+    // It is only a hint, so a full disk must not stop the node.
+    std::ignore = replace_file(folder.node_file(config.name), toml_text(file), Access::everyone);
+    return {};
+  }
   // The seeds' host names come first, since the addresses that the folder knows may all be on the old
   // network.
   std::vector<Address> servers =

@@ -38,6 +38,8 @@ struct OwnAddress {
   bool is_on_network_of(uint32_t other) const { return (ip & mask) == (other & mask); }
 };
 std::vector<OwnAddress> own_addresses();
+// Empty if no interface has the address.
+std::string interface_with(uint32_t ip);
 
 // If the machine is again on a network that the node had to leave, the node's file as it should be there.
 std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Address> servers);
