@@ -131,6 +131,23 @@ class ReadingTest(MountTest):
     def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
         self.check_a_follower_beside_a_busy_writer("a+b")
 
+    @known_bug("a lock puts a merged log's lines into their saved order under a reader that shares its inode")
+    def test_a_follower_beside_a_writer_that_locks_the_log_misses_no_line(self):
+        log = self.a / "log"
+        log.touch()
+        with open(log, "rb", buffering=0) as follower, open(log, "ab", buffering=0) as own:
+            own.write(b"own\n")
+            followed = follower.read()
+            shell("echo other >> log", self.b)
+            fcntl.flock(own, fcntl.LOCK_EX)
+            shell("echo last >> log", self.b)
+            own.write(b"locked\n")
+            followed += follower.read()
+            fcntl.flock(own, fcntl.LOCK_UN)
+            fcntl.flock(own, fcntl.LOCK_EX)
+            followed += follower.read()
+        self.assertCountEqual(followed.split(), [b"own", b"other", b"locked", b"last"])
+
     def give_number_of_f_to(self, twin):
         command = [BUILD / "twin_file", f"{self.name}/f", f"{self.name}/{twin}"]
         subprocess.run(command, env=self.cluster.env, check=True)
