@@ -23,3 +23,8 @@ takes 2 s if that has died. A task that has used over 65,536 files keeps its tim
 **Wrong guesses.** Always giving the time of the task's end made the output look newer than a source that was edited meanwhile, and
 changed times that the job had recorded. It was then argued that no one time is right if a source is edited and something is also built
 from the old version. That is true, but an output that looks out of date is enough.
+
+At first only files that were opened read-only counted as sources, so the new time hid an edit of a database, of a file that the task had
+given a mode, or of a symlink or folder on the way. The independent check of the fix found that, and `tests/system/test_moved_outputs.py` has it.
+
+**Still open** for a time that the job has set, as `mv` from `/tmp` does. It cannot be told from one that was chosen on purpose.

@@ -41,12 +41,16 @@ bool OutputTimes::has_room() {
   return !lost_track_;
 }
 
+// The directories above it count too, since replacing one gives the path another file.
 void OutputTimes::note_read(const Inode& inode) {
-  if (tree_.outputs.empty() || !inode.parent || inode.entry.sealed) return;
-  const Place place = {inode.parent, inode.entry.name};
-  if (own_.contains(place.key()) || tree_.outputs.covers(place) || !has_room()) return;
-  sources_.try_emplace(place.key(), inode.parent->entry.capability, inode.entry.capability.object,
-                       inode.entry.modified);
+  if (tree_.outputs.empty()) return;
+  for (const Inode* at = &inode; at->parent && has_room(); at = at->parent.get()) {
+    const Place place = {at->parent, at->entry.name};
+    if (sources_.contains(place.key())) return;
+    if (at->parent->entry.sealed || own_.contains(place.key()) || tree_.outputs.covers(place)) continue;
+    sources_.try_emplace(place.key(), at->parent->entry.capability, at->entry.kind,
+                         at->entry.capability.object, at->entry.modified);
+  }
 }
 
 void OutputTimes::note_change(const Place& place) {
@@ -64,8 +68,12 @@ int64_t OutputTimes::last_edit() {
         const auto& [key, source] = sources[index];
         const std::optional<Entry> now =
             WICK_TRY(tree_.committer.lookup(tree_.client, source.directory, key.second)).value;
-        if (now && (now->capability.object != source.object || now->modified != source.modified))
-          latest = std::max(latest, now->modified);
+        const bool is_same_kind = now && now->kind == source.kind;
+        if (is_same_kind && now->capability.object == source.object &&
+            (source.kind == EntryKind::directory || now->modified == source.modified))
+          return {};
+        // Only a file's own entry tells the time of what its path leads to now.
+        latest = std::max(latest, is_same_kind && source.kind == EntryKind::file ? now->modified : INT64_MAX);
         return {};
       });
   return known ? latest : INT64_MAX;

@@ -24,7 +24,7 @@ class OutputTimes {
 
   // Before the first change to an output that has an old version. Blocks, but not for long.
   void watch(const Place& output);
-  // For a file that the job opens for reading, and for any other name that it changes.
+  // For a file or symlink that the job may read, and for a name to which it gives other contents.
   void note_read(const Inode& inode);
   void note_change(const Place& place);
 
@@ -40,6 +40,7 @@ class OutputTimes {
   };
   struct Source {
     Capability directory;
+    EntryKind kind = EntryKind::file;
     uint64_t object = 0;
     int64_t modified = 0;
   };

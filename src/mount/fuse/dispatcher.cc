@@ -107,16 +107,20 @@ void start(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   start_even_if_fenced(raw, until_fenced, std::forward<Arguments>(arguments)...);
 }
 
-void add_place(std::vector<Place>& /*places*/, const auto& /*other*/) {}
-void add_place(std::vector<Place>& places, const Place& place) { places.push_back(place); }
-void add_place(std::vector<Place>& places, const InodeRef& inode) {
+void add_place(Tree& /*tree*/, std::vector<Place>& /*places*/, const auto& /*other*/) {}
+void add_place(Tree& tree, std::vector<Place>& places, const Place& place) {
+  tree.output_times.note_change(places.emplace_back(place));
+}
+// A file that is only opened for writing, or given a mode, is still one of the job's sources.
+void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
   places.push_back({inode->parent, inode->entry.name});
+  if (inode->parent && has_new_bytes(*inode)) tree.output_times.note_change(places.back());
 }
 
 Result<void> before_change(Tree& tree, const auto&... arguments) {
   if (tree.outputs.empty()) return {};
   std::vector<Place> places;
-  (add_place(places, arguments), ...);
+  (add_place(tree, places, arguments), ...);
   return guard_outputs(tree, places);
 }
 
@@ -285,6 +289,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.setattr = on_setattr;
   on.access = [](fuse_req_t raw, Id id, int access) { start(raw, check_access, inode_at(raw, id), access); };
   on.readlink = [](fuse_req_t raw, Id id) {
+    dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     fuse_reply_readlink(raw, inode_at(raw, id)->entry.content.c_str());
   };
   on.mknod = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, dev_t) {
@@ -308,6 +313,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
                  flags);
   };
   on.link = [](fuse_req_t raw, Id id, Id parent, const char* name) {
+    dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     // The first name keeps its bytes, so it is no argument of the change.
     const auto link = [inode = changing_inode(raw, id)](Tree& tree, Request& request, const Place& place) {
       return make_link(tree, request, inode, place);
@@ -338,8 +344,9 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.open = [](fuse_req_t raw, Id id, fuse_file_info* file) {
     const bool only_reads = (file->flags & (O_ACCMODE | O_TRUNC | O_CREAT)) == O_RDONLY;
+    if ((file->flags & O_ACCMODE) != O_WRONLY)
+      dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     if (!only_reads) return start_change(raw, open_file, changing_inode(raw, id), file->flags);
-    dispatcher(raw).tree.output_times.note_read(*inode_at(raw, id));
     start(raw, open_file, inode_at(raw, id), file->flags);
   };
   on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {

@@ -30,7 +30,6 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       WICK_TRY(tree.outputs.recognise(place));
     if (!tree.outputs.covers(place)) {
       changes_others = true;
-      tree.output_times.note_change(place);
       WICK_TRY(finish_removal(tree, place));
     } else if (has_old_version(tree, place)) {
       outputs.push_back(place);
