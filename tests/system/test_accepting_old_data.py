@@ -2,7 +2,7 @@
 
 import shutil
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from test_old_disks import FOLDERS, replace
 
 FOUNDERS = ["s0", "s1", "s2"]
@@ -111,3 +111,28 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster.run("down")
         cluster.run("up")
         cluster.run("stat", "/after")
+
+
+class OneCopyOfThree(ClusterTest):
+    shape = None
+
+    def leave_only_s2(self) -> Cluster:
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "/kept")
+        cluster.run("node", "restart", "s2")
+        cluster.run("down")
+        for name in ("s0", "s1"):
+            shutil.rmtree(cluster.data(name) / "replica")
+        accept(cluster, *FOUNDERS)
+        return cluster
+
+    def test_it_goes_on_if_the_blank_servers_are_given_up(self) -> None:
+        cluster = self.leave_only_s2()
+        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1")
+        cluster.run("up")
+        eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
+        self.assertEqual(cluster.text("ls", "/"), "kept")
+
+    @known_bug("accepting old data stalls the groups in which most members are blank")
+    def test_it_goes_on_unaided(self) -> None:
+        self.leave_only_s2().run("up", "--timeout", 10)
