@@ -14,5 +14,6 @@ tenth of a second in which a server saves it. Calling at once left a channel to 
 **Cost.** None.
 
 **Test.** `tests/system/test_new_addresses.py`. `Moves.SoDoesANodeThatHadOnlyJustStarted` stages the window.
+`EvenIfTheClusterHadOnlyJustBeenFounded` does the same in a cluster's first second, and is expected to fail.
 
 **Wrong guesses.** That the record had been lost in the 100 ms between saves.
