@@ -123,13 +123,21 @@ Result<void> make_writable_folder(const Path& path, bool is_top) {
   return {};
 }
 
-// The name at the end of a symlink, if a new file can take it without parting from anything: from a hard
-// link, or from the descriptor that /dev/stdout and its like stand for.
-std::optional<Path> replaceable_behind(Path path) {
+// Whether a new file would lose nothing of the old one: its other names, its owner, a mount on it, or its
+// mode where the entry has none.
+bool can_stand_in(const Entry& entry, const struct statx& old) {
+  return S_ISREG(old.stx_mode) && old.stx_nlink == 1 && old.stx_uid == geteuid() &&
+         old.stx_gid == getegid() && (old.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && entry.version != 0;
+}
+
+// The name at the end of a symlink, if a new file can take it. It cannot take the place of the descriptor
+// that /dev/stdout and its like stand for.
+std::optional<Path> replaceable_behind(const Entry& entry, Path path) {
   constexpr int kMostLinks = 40;
-  struct stat status = {};
+  struct statx old = {};
   // Linux also says here whether this user may follow the link.
-  if (stat(path.c_str(), &status) == 0 ? !S_ISREG(status.st_mode) || status.st_nlink != 1 : errno != ENOENT)
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS, &old) == 0 ? !can_stand_in(entry, old)
+                                                                     : errno != ENOENT)
     return std::nullopt;
   for (int links = 0; links <= kMostLinks; ++links) {
     const Path folder = path.parent_path() / ".";
@@ -275,7 +283,7 @@ Result<void> get_file(const Client& client, const Entry& entry, const Path& loca
   struct stat status = {};
   if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
     return replace(client, entry, local, progress);
-  if (const std::optional<Path> behind = replaceable_behind(local))
+  if (const std::optional<Path> behind = replaceable_behind(entry, local))
     return replace(client, entry, *behind, progress);
   return write_through(client, entry, local, progress);
 }

@@ -138,6 +138,17 @@ class NewAddresses(MachinesTest):
         self.assertNotIn("198.51.100", (machine.dir / "nodes/s1/log").read_text())
 
     def test_servers_that_start_before_their_network_go_back_to_it(self):
+        self.expect_return_after_an_early_start()
+
+    def test_also_if_they_once_lived_on_the_interface_that_is_up(self):
+        for name in ["s0", "s1", "s2"]:
+            file = self.machines[name].dir / f"nodes/{name}/node.toml"
+            kept = [line for line in file.read_text().splitlines() if not line.startswith("interface")]
+            kept += ['interface = "other"', 'former_addresses = ["203.0.113.9:7447"]\n']
+            file.write_text("\n".join(kept))
+        self.expect_return_after_an_early_start()
+
+    def expect_return_after_an_early_start(self):
         self.desk.run("put", "-", "/note", input=b"hello")
         servers = ["s0", "s1", "s2"]
         for name in servers:
@@ -163,11 +174,15 @@ class NewAddresses(MachinesTest):
     def test_nor_does_one_that_has_the_former_address_itself(self):
         self.expect_no_move_to("198.51.100.2")
 
-    def expect_no_move_to(self, address):
+    @known_bug("only the oldest former address is tied to its interface")
+    def test_nor_after_a_second_renumbering(self):
+        self.expect_no_move_to("198.51.100.2", older='"203.0.113.9:7447", ')
+
+    def expect_no_move_to(self, address, older=""):
         machine = self.machines["s1"]
         machine.run("down")
         file = machine.dir / "nodes/s1/node.toml"
-        file.write_text(file.read_text() + 'former_addresses = ["198.51.100.2:7447"]\n')
+        file.write_text(file.read_text() + f'former_addresses = [{older}"198.51.100.2:7447"]\n')
         self.ip(self.networks["s1"], "link add other type veth peer name beyond", "link set other up",
                 f"address add {address}/24 dev other", "link set beyond up")
         machine.run("node", "start", "s1", "--timeout", 5, status=None)

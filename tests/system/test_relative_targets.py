@@ -39,6 +39,15 @@ class Targets(MountTest):
         self.typed(here, WICK, "cap", "revoke", ".", status=1)
         self.assertEqual(self.typed(self.cluster.scratch, WICK, "cat", "gone"), "restorable")
 
+    def test_dots_lead_to_a_folder_but_are_no_name_to_change(self):
+        shell("mkdir -p shot/empty take deep/er; touch f deep/v shot/v; ln -s ../deep/er shot/l", self.a)
+        before = shell("find . | sort", self.b)
+        for words in (["mv", "../../take", "."], ["ln", "../../f", "."], ["rm", "-r", ".."], ["rm", "."],
+                      ["rm", "-r", "../."], ["rm", "../l/../v"], ["cap", "revoke", ".."]):
+            self.typed(self.a / "shot/empty", WICK, *words, status=1)
+        self.assertEqual(shell("find . | sort", self.b), before)
+        self.assertEqual(self.typed(self.a / "shot/empty", WICK, "ls", "..").split(), ["empty", "l", "v"])
+
     def test_it_is_refused_in_a_folder_that_has_lost_its_path(self):
         shell("mkdir shot", self.a)
         script = 'cd shot; mv "$1/shot" "$1/old"; mkdir -p "$1/shot/cache"; "$2" rm -r cache'

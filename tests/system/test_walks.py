@@ -11,7 +11,7 @@ import sys
 import tarfile
 import time
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import WICK, ClusterTest, eventually, known_bug
 from mounts import Mount
 from test_backup import tar_of
 
@@ -394,6 +394,25 @@ wick.connect().seal("/kit", "/copy")"""
             run.terminate()
         self.assertTrue(real.read_bytes() in (b"old", data))
         self.assertEqual(sorted(os.listdir(cluster.scratch)), ["link", "real"])
+
+    def test_the_file_behind_a_symlink_keeps_what_the_copy_does_not_bring(self):
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/f", input=b"new")
+        real = cluster.scratch / "real"
+        real.write_text("old")
+        real.chmod(0o600)
+        (cluster.scratch / "link").symlink_to("real")
+        cluster.run("get", wick.connect(dir=cluster.dir).lookup("/f").capability, "link")
+        self.assertEqual((real.read_text(), real.stat().st_mode & 0o777), ("new", 0o600))
+        if os.geteuid() == 0:
+            os.chown(real, 1234, 1234)
+            cluster.run("get", "/f", "link")
+            self.assertEqual(real.stat().st_uid, 1234)
+            os.chown(real, 0, os.getegid())
+            script = 'touch source; mount --bind source real; "$0" get /f link'
+            subprocess.run(["unshare", "--mount", "sh", "-ec", script, WICK], cwd=cluster.scratch,
+                           env=cluster.env, check=True)
+            self.assertEqual((cluster.scratch / "source").read_text(), "new")
 
     def test_a_file_keeps_its_mode_through_a_symlink(self):
         cluster = self.new_cluster().up()

@@ -56,10 +56,10 @@ inline Result<Capability> revoke_at(const Client& client, std::string_view targe
   Names names(client);
   const Target parsed = WICK_TRY(names.target(target));
   if (parsed.names.empty() && !starts_with_capability(target)) {
-    return fail(Code::invalid, "this would end your own login; if you mean that, give the capability itself");
+    return fail(Code::invalid,
+                "this would end your own login, or the folder that you are in; if you mean that, give the "
+                "capability itself");
   }
-  if (!starts_with_capability(target) && WICK_TRY(Target::parse({}, target)).names.empty())
-    return fail(Code::invalid, "this would revoke the folder that you are in; give its whole path");
   return names.revoke(parsed);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "client/connect/target_text.h"
 #include "protocol/outage.h"
 
@@ -41,7 +43,18 @@ Result<Target> Names::target(std::string_view text) const {
   if (!is_relative(text)) return from_top;
   const std::optional<KnownFolder> here = WICK_TRY(present_folder(client_, Submitter::whereabouts(), root));
   if (!here) return from_top;
-  return Target::parse(root, fmt::format("{}/{}", here->path, text));
+  bool has_name = false;
+  for (const auto part : text | std::views::split('/')) {
+    const std::string_view name(part);
+    // The name before it may be a symlink, which other programs in this folder would follow.
+    if (name == ".." && has_name)
+      return fail(Code::invalid, "in a mount, `..` can only begin a relative target; give the whole path");
+    has_name |= !name.empty() && name != "." && name != "..";
+  }
+  Target target = WICK_TRY(Target::parse(root, fmt::format("{}/{}", here->path, text)));
+  if (has_name || target.names.empty()) return target;
+  // As in POSIX, dots lead to a directory, but are no name that can be removed or replaced.
+  return Target{WICK_TRY(Names(client_).lookup(target)).capability};
 }
 
 }  // namespace wick

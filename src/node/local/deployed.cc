@@ -130,9 +130,9 @@ std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Ad
   if (!file.former_addresses) return std::nullopt;
   std::vector<OwnAddress> all = own_addresses();
   std::erase_if(all, [](const OwnAddress& own) { return !own.running; });
-  // If the node's own interface has an address, its network is not late, and no other can stand for it.
-  if (std::ranges::any_of(all, [&](const OwnAddress& own) { return own.interface == file.interface; }))
-    std::erase_if(all, [&](const OwnAddress& own) { return own.interface != file.interface; });
+  // If the oldest address's interface has an address, its network is not late, and no other can stand for it.
+  std::vector<OwnAddress> for_oldest = all;
+  std::erase_if(for_oldest, [&](const OwnAddress& own) { return own.interface != file.interface; });
   // Any bridge or tunnel may come to use the range, so another address in it counts only if a server is
   // there.
   const auto leads_to_a_server = [&](const OwnAddress& own) {
@@ -143,13 +143,14 @@ std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Ad
   for (auto former = formers.begin(); former != formers.end(); ++former) {
     const std::optional<Address> address = Address::parse(*former);
     if (!address) continue;
-    auto own = std::ranges::find(all, address->ip, &OwnAddress::ip);
-    if (own == all.end()) {
-      own = std::ranges::find_if(all, [&](const OwnAddress& one) {
+    const auto& choices = former == formers.begin() && !for_oldest.empty() ? for_oldest : all;
+    auto own = std::ranges::find(choices, address->ip, &OwnAddress::ip);
+    if (own == choices.end()) {
+      own = std::ranges::find_if(choices, [&](const OwnAddress& one) {
         return one.is_on_network_of(address->ip) && leads_to_a_server(one);
       });
     }
-    if (own == all.end()) continue;
+    if (own == choices.end()) continue;
     file.address.ip = own->ip;
     formers.erase(former, formers.end());
     if (formers.empty()) file.former_addresses.reset();
@@ -168,8 +169,10 @@ Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
   const bool is_gone = !check_free({config.address.ip});
   if (is_gone) {
     if (!file.former_addresses) file.former_addresses.emplace();
-    if (file.former_addresses->size() == kMostFormerAddresses)
+    if (file.former_addresses->size() == kMostFormerAddresses) {
       file.former_addresses->erase(file.former_addresses->begin());
+      file.interface.reset();
+    }
     file.former_addresses->push_back(config.address.text());
   }
   if (const std::optional<NodeFile> back = back_on_former_network(file, {})) return move_to(*back);
