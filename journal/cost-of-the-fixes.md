@@ -21,3 +21,16 @@ below are likely but not confirmed.
   replaces it.
 
 Large builds, which remove many temporary files, and large transfers were not measured again.
+
+## The fixes after `1d645ad`
+
+Commits `1d645ad` and `81cdf6d` ran in turn in the same way, on another such machine. No job or call failed.
+
+| Job overhead in milliseconds | Before, p50 | Before, p99 | After, p50 | After, p99 |
+| --- | --- | --- | --- | --- |
+| First pair, whose first run was the machine's first | 90.3 | 289 | 67.1 | 166 |
+| Second | 68.9 | 174 | 67.8 | 175 |
+| Third | 64.7 | 167 | 72.6 | 185 |
+
+The ranges overlap, so three pairs show no cost, though the third pair was 8 ms worse at the median. The machine spent about 1% more
+CPU time. Jobs that overwrite a declared output take one or two more commits, and that was not measured by itself.
