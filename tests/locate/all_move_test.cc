@@ -35,18 +35,23 @@ TEST_P(AllMove, AServerThatKnowsOfNoOtherFindsThem) {
   });
 }
 
+// Each of these threads opens one session after another.
+void keep_sessions(SimCluster& cluster, Threads& threads, int count, Duration life) {
+  while (count-- > 0) {
+    threads.spawn([&cluster, life] {
+      while (true) {
+        const auto session = must(Session::open(cluster.loop(), cluster.address(), {}));
+        cluster.loop().sleep_for(life);
+      }
+    });
+  }
+}
+
 TEST_P(AllMove, CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode) {
   SimCluster cluster(GetParam(), {.workstations = 0});
   cluster.run([&] {
     Threads commands(cluster.loop());
-    for (int count = 0; count < 30; ++count) {
-      commands.spawn([&] {
-        while (true) {
-          const auto session = must(Session::open(cluster.loop(), cluster.address(), {}));
-          cluster.loop().sleep_for(1s);
-        }
-      });
-    }
+    keep_sessions(cluster, commands, 30, 1s);
     cluster.loop().sleep_for(20s);
     cluster.start(cluster.add(Role::workstation));
     cluster.loop().sleep_for(20s);
@@ -97,6 +102,39 @@ TEST_P(AllMove, OneMayGetTheAddressOfAServerThatHasGone) {
 TEST_P(AllMove, OrTheAddressOfAnotherThatMoves) {
   SimCluster cluster(GetParam());
   cluster.run([&] { expect_found_at_address_of(cluster, "s2"); });
+}
+
+TEST_P(AllMove, NorDoTheyIfItStartedWhileOtherSessionsFilledTheSample) {
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  cluster.run([&] {
+    Threads programs(cluster.loop());
+    keep_sessions(cluster, programs, 30, 1h);
+    cluster.loop().sleep_for(45s);
+    Threads commands(cluster.loop());
+    keep_sessions(cluster, commands, 30, 1s);
+    cluster.loop().sleep_for(5s);
+    cluster.start(cluster.add(Role::workstation));
+    cluster.loop().sleep_for(5s);
+    programs.cancel();
+    cluster.loop().sleep_for(30s);
+    commands.cancel();
+    move_with_old_seeds(cluster, cluster.names(Role::server));
+    cluster.wait_until_serving(5s);
+  });
+}
+
+TEST_P(AllMove, OnlyAFewOfACrowdMustShowThatTheyLast) {
+  constexpr int kCrowd = 200;
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  cluster.run([&] {
+    cluster.loop().sleep_for(10s);
+    Threads programs(cluster.loop());
+    keep_sessions(cluster, programs, kCrowd, 1h);
+    cluster.loop().sleep_for(2s);
+    const int64_t before = cluster.world().total("locate_requests_total");
+    cluster.loop().sleep_for(20s);
+    EXPECT_LE(cluster.world().total("locate_requests_total") - before, kCrowd / 5);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AllMove, testing::ValuesIn(seeds(3)));

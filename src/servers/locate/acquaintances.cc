@@ -17,7 +17,9 @@ constexpr int kSampleSize = 8;
 constexpr Duration kWatcherLife = 10min;
 // By then a session has either ended or begun to watch.
 constexpr Duration kAskerLife = 5s;
-constexpr Duration kFirstWatchWait = 3s;
+constexpr Duration kTrialAfter = 3s;
+// A crowd asks too often for the watchers to be counted each time.
+constexpr Duration kCountLife = 1s;
 constexpr Duration kLongestWait = 2min;
 // A watch is renewed within this time of its answer.
 constexpr Duration kTimeToRenew = 2s;
@@ -39,7 +41,7 @@ Acquaintances::Acquaintances(const ServerContext& context)
 }
 
 Duration Acquaintances::on_query(Address from, const proto::MapQuery& query) {
-  Duration wait = std::min<Duration>(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(query.wait_ms()), kLongestWait);
   if (query.token() == 0 || from == context_.kernel().address()) return wait;
   proto::Acquaintance record;
   record.set_address(from.packed());
@@ -53,9 +55,34 @@ Duration Acquaintances::on_query(Address from, const proto::MapQuery& query) {
   const Instant now = context_.loop().now();
   known->first_watch = std::min(known->first_watch, now);
   known->lasted = now - known->first_watch;
-  if (known->lasted < kFirstWatchWait) wait = std::min(wait, kFirstWatchWait - known->lasted);
   known->watching_until = now + wait + kTimeToRenew;
   return wait;
+}
+
+Instant Acquaintances::next_trial(uint64_t token) const {
+  const auto found = known_.find(token);
+  if (found == known_.end()) return kNever;
+  const Known& known = found->second;
+  if (known.first_watch == kNever || known.lasted >= kTrialAfter) return kNever;
+  const Instant now = context_.loop().now();
+  return (now < known.first_watch + kTrialAfter ? known.first_watch : now) + kTrialAfter;
+}
+
+bool Acquaintances::put_on_trial(uint64_t token) {
+  if (next_trial(token) == kNever || !needs_trials()) return false;
+  known_.at(token).watching_until = context_.loop().now() + kTimeToRenew;
+  return true;
+}
+
+// They fill the sample, and show what a crowded table can drop.
+bool Acquaintances::needs_trials() {
+  if (known_.size() >= kRoomForAskers) return true;
+  const Instant now = context_.loop().now();
+  if (now < no_trials_until_) return false;
+  const auto lasts = [](const Known* known) { return known->lasted >= kTrialAfter; };
+  if (std::ranges::count_if(watchers(), lasts) < kSampleSize) return true;
+  no_trials_until_ = now + kCountLife;
+  return false;
 }
 
 // Null if there is no room.
@@ -78,7 +105,7 @@ Acquaintances::Known* Acquaintances::note(const proto::Acquaintance& record) {
   return &known;
 }
 
-proto::Acquaintances Acquaintances::sample() const {
+std::vector<const Acquaintances::Known*> Acquaintances::watchers() const {
   const auto map = context_.session.locator().known();
   std::vector<const Known*> watchers;
   for (const auto& [token, known] : known_) {
@@ -87,10 +114,15 @@ proto::Acquaintances Acquaintances::sample() const {
         std::ranges::count(map->servers(), known.record.address(), &proto::ServerRecord::address) == 0)
       watchers.push_back(&known);
   }
-  const auto chosen = watchers.begin() + std::min<ptrdiff_t>(kSampleSize, std::ssize(watchers));
-  std::ranges::partial_sort(watchers, chosen, std::greater(), &Known::lasted);
+  return watchers;
+}
+
+proto::Acquaintances Acquaintances::sample() const {
+  std::vector<const Known*> all = watchers();
+  const auto chosen = all.begin() + std::min<ptrdiff_t>(kSampleSize, std::ssize(all));
+  std::ranges::partial_sort(all, chosen, std::greater(), &Known::lasted);
   proto::Acquaintances few;
-  for (auto each = watchers.begin(); each != chosen; ++each) *few.add_all() = (*each)->record;
+  for (auto each = all.begin(); each != chosen; ++each) *few.add_all() = (*each)->record;
   return few;
 }
 
@@ -138,7 +170,7 @@ void Acquaintances::keep_saved() {
     const bool crowded = known_.size() >= kRoomForAskers;
     const auto is_dispensable = [&](const auto& each) {
       const Known& known = each.second;
-      const bool has_ended = known.lasted < kFirstWatchWait && known.watching_until <= loop.now();
+      const bool has_ended = known.lasted < kTrialAfter && known.watching_until <= loop.now();
       return known.expires <= loop.now() || (crowded && has_ended && !known.record.left_behind());
     };
     unsaved_ |= std::erase_if(known_, is_dispensable) > 0;

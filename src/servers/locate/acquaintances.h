@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "protocol/locate.pb.h"
 #include "servers/common/context.h"
@@ -15,9 +16,13 @@ class Acquaintances {
  public:
   explicit Acquaintances(const ServerContext& context);
 
-  // Gives the time for which the query may wait. A first watch is short, since only its renewal tells a
-  // session that lasts from a command that has ended.
+  // Gives the time for which the query may wait.
   Duration on_query(Address from, const proto::MapQuery& query);
+  // Only the renewal of a watch tells a session that lasts from a command that has ended, so a *trial* ends
+  // one early. This gives the time at which to call `put_on_trial`, or `kNever`.
+  Instant next_trial(uint64_t token) const;
+  // Whether to end the session's watch now. A crowd is spared once enough of it is known to last.
+  bool put_on_trial(uint64_t token);
   // The longest-lived of those that watch this server itself.
   proto::Acquaintances sample() const;
   // Takes another server's sample. Servers that all move find each other through the sessions that they
@@ -33,6 +38,8 @@ class Acquaintances {
     Duration lasted{};  // From its first watch here to its latest.
   };
 
+  bool needs_trials();
+  std::vector<const Known*> watchers() const;
   Known* note(const proto::Acquaintance& record);
   Result<void> load();
   Result<void> save(bool sync);
@@ -41,6 +48,7 @@ class Acquaintances {
 
   const ServerContext& context_;
   std::map<uint64_t, Known> known_;  // By token.
+  Instant no_trials_until_ = Instant::min();
   std::unique_ptr<DiskFile> file_;
   bool unsaved_ = false;
   bool has_new_watcher_ = false;

@@ -130,9 +130,13 @@ Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& que
   const Duration wait = acquaintances_.on_query(call.from, query);
   if (!query.rumours().empty()) note_rumours(query);
   if (wait > 0ms) {
-    map_changed_.wait_for(
-        [&] { return has_news(*context_.session.locator().known(), query) || has_new_leader(query); },
-        context_.loop().now() + wait);
+    const auto has_any = [&] {
+      return has_news(*context_.session.locator().known(), query) || has_new_leader(query);
+    };
+    const Instant end = context_.loop().now() + wait;
+    while (!map_changed_.wait_for(has_any, std::min(end, acquaintances_.next_trial(query.token())))) {
+      if (context_.loop().now() >= end || acquaintances_.put_on_trial(query.token())) break;
+    }
   } else {
     // A watcher has a map already, and takes only what is newer, such as the news that this server has gone.
     WICK_TRY(require_place_in_roster());
