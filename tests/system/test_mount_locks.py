@@ -226,6 +226,33 @@ class BetweenWorkstations(MountTest):
         found = shell("sqlite3 wal.db 'select x from t; pragma integrity_check'", self.b)
         self.assertEqual(found, "1\n2\n3\n4\nok\n")
 
+    def test_killing_an_idle_connection_fails_no_commit_of_another(self):
+        survivor, victim = Holder(self, self.a), Holder(self, self.a)
+        shell("sqlite3 rows.db 'create table t(x)'", self.a)
+        for each in (survivor, victim):
+            self.assertEqual(each("d = sqlite3.connect('rows.db', isolation_level=None)"), "ok")
+            self.assertEqual(each("d.execute('pragma synchronous=off')"), "ok")
+            self.assertEqual(each("d.execute('insert into t values (1)')"), "ok")
+        # The row is too large for SQLite's cache, so a part of it is written before the commit.
+        self.assertEqual(survivor("d.execute('begin')"), "ok")
+        self.assertEqual(survivor("d.execute('insert into t values (zeroblob(5e6))')"), "ok")
+        victim.process.kill()
+        victim.process.wait()
+        self.assertEqual(survivor("d.execute('commit')"), "ok")
+        found = shell("sqlite3 rows.db 'select count(x) from t; pragma integrity_check'", self.b)
+        self.assertEqual(found, "3\nok\n")
+
+    def test_a_death_still_counts_if_its_process_wrote_beside_the_holder(self):
+        survivor, victim = Holder(self, self.a), Holder(self, self.a)
+        (self.a / "f").write_text("old")
+        self.assertEqual(survivor("f = os.open('f', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(victim("f = os.open('f', os.O_RDWR); os.write(f, b'ha')"), "ok")
+        self.assertEqual(survivor("os.pwrite(f, b'x', 3)"), "ok")
+        victim.process.kill()
+        victim.process.wait()
+        self.assertEqual(survivor("fcntl.lockf(f, fcntl.LOCK_UN)"), "EIO")
+        self.assertEqual((self.b / "f").read_text(), "old")
+
     def test_a_read_only_connection_sees_a_checkpoint(self):
         count = "d.execute('select count(x) from t').fetchall()"
         for reads_first, synchronous in ((True, "off"), (False, "normal")):

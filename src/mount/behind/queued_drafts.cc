@@ -97,6 +97,14 @@ bool QueuedDrafts::can_save(const Inode& inode) const {
       !directory.allows(kRead | kWrite)) {
     return false;
   }
+  // A claim knows nothing of a queued version yet, so it cannot check a change to the one before.
+  const auto is_newer = [&](const InodeRef& other) {
+    return other->writing && other->writing->is(DraftState::queued) &&
+           other->writing->continued_by.lock().get() != &inode;
+  };
+  if (!writing.replaces() &&
+      std::ranges::any_of(tree_.inodes.at_name(*inode.parent, inode.entry.name), is_newer))
+    return false;
   const ClaimedRef claimed = tree_.claimed.find_open(directory);
   if (!claimed) {
     const ClaimedNameRef name = tree_.claimed_names.find(directory, inode.entry.name);

@@ -145,7 +145,7 @@ void Drafts::create(Inode& inode) {
   inode.writing->become(DraftState::changed);
 }
 
-Result<Draft*> Drafts::begin_change(Inode& inode) {
+Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
   Writing& writing = *inode.writing;
   if (writing.is(DraftState::failed)) return fail(*writing.failure);
   if (inode.entry.links > 1)
@@ -157,6 +157,8 @@ Result<Draft*> Drafts::begin_change(Inode& inode) {
   writing.upload.reset();
   writing.close_covered = false;
   writing.failed_close.reset();
+  if (writing.is(DraftState::saved)) writing.writers.forget_changes();
+  writing.writers.changed_by(thread);
   if (!writing.spoiled()) writing.become(DraftState::changed);
   return writing.draft.get();
 }
@@ -184,7 +186,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
       std::ignore = publish_so_far(other);
   }
   if (!call.turn) call.turn = take_turn(loop_, inode);
-  Draft* draft = WICK_TRY(begin_change(inode));
+  Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   if (!appends) writing->changed_in_place(write.handle);
   // Linux may not have heard that a lock has brought a longer version.
   const uint64_t offset = appends ? inode.entry.size : write.offset;
@@ -219,7 +221,7 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   if (!inode.writing) return fail(Code::io, "the file is closed");
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
-  Draft* draft = WICK_TRY(begin_change(inode));
+  Draft* draft = WICK_TRY(begin_change(inode, thread));
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.edits.reset();
@@ -550,6 +552,17 @@ void Drafts::finish_open_files() {
     if (!finish(*inode)) failures_.keep(*inode);
   }
   std::erase_if(held_, [](const auto& item) { return !item.second->parent; });
+  refuse_rivals();
+}
+
+// A name takes one version, and nothing says which of two the job has meant.
+void Drafts::refuse_rivals() {
+  std::set<PlaceKey> names;
+  for (const InodeRef& inode : held_files()) {
+    if (inode->unpublished() && inode->parent &&
+        !names.insert(Place{inode->parent, inode->entry.name}.key()).second)
+      failures_.spoil(*inode, DraftState::failed, {Code::io, "the job has changed two versions of it"});
+  }
 }
 
 std::vector<InodeRef> Drafts::held_files() const { return values_of(held_); }

@@ -118,7 +118,7 @@ class Drafts {
   void connection_ended();
 
  private:
-  Result<Draft*> begin_change(Inode& inode);
+  Result<Draft*> begin_change(Inode& inode, pid_t thread);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;
   bool is_declared(const Inode& inode) const;
@@ -128,6 +128,7 @@ class Drafts {
   Result<void> save_closed(Inode& inode);
   void cover_close_again(Inode& inode);
   Result<void> finish(Inode& inode, bool outlasts_outage = false);
+  void refuse_rivals();
 
   Client client_;
   Loop& loop_;

@@ -57,6 +57,23 @@ void Writers::written_through_mapping() {
   last_ = Event::mapped;
 }
 
+void Writers::changed_by(pid_t thread) {
+  if (const auto known = threads_.find(thread); known != threads_.end()) known->second.has_changed_it = true;
+}
+
+void Writers::forget_changes() {
+  for (Thread& thread : threads_ | std::views::values) thread.has_changed_it = false;
+}
+
+std::set<pid_t> Writers::changers() const {
+  std::set<pid_t> all;
+  if (!all_known_ || is_log_) return all;
+  for (const Thread& thread : threads_ | std::views::values) {
+    if (thread.has_changed_it) all.insert(thread.process);
+  }
+  return all;
+}
+
 Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (last_ == Event::mapped) last_ = Event::other;
   if (thread == 0) return Close::by_writer;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "mount/drafts/processes.h"
@@ -31,6 +32,10 @@ class Writers {
   void written_by(pid_t thread);
   void resized_by(pid_t thread, uint64_t size);
   void written_through_mapping();
+  // For a write or a truncation that has been noted, once it has the file's turn.
+  void changed_by(pid_t thread);
+  // For when all changes so far have been saved.
+  void forget_changes();
   // Blocks only if a process that inherited the file is dying, or if the closer may keep a mapping.
   Close closed_by(pid_t thread, bool empty);
   // Finds out, once, whether a file that nobody has written is its opener's standard error. Blocks.
@@ -52,6 +57,8 @@ class Writers {
   bool is_mappable() const { return mappable_; }
   bool includes(pid_t process) const;
   std::vector<pid_t> processes() const;
+  // The processes whose changes are unsaved. Empty if they are not all known, or if it is a log.
+  std::set<pid_t> changers() const;
 
  private:
   enum class Event : uint8_t { other, mapped, heir_killed };
@@ -59,6 +66,7 @@ class Writers {
     pid_t process = 0;
     uint64_t writes = 0;
     Instant checked = {};  // When its standard error was last looked at.
+    bool has_changed_it = false;
   };
 
   Thread& note(pid_t thread);

@@ -196,7 +196,8 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return tree.locks.flush(*inode, owner, [&] {
-      return access != Access::read ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
+      if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
+      return tree.drafts.flush(*inode, request.thread());
     });
   };
   start_even_if_fenced(raw, flush, inode_at(raw, id));

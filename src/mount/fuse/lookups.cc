@@ -95,15 +95,34 @@ bool apply_attributes(Inode& inode, const NameOptions& options) {
   return true;
 }
 
+// The version that the job is writing at the inode's name, if that is another.
+InodeRef rewritten_version(const Tree& tree, const Inode& inode) {
+  if (inode.unpublished()) return nullptr;
+  for (const InodeRef& other : tree.inodes.at_name(*inode.parent, inode.entry.name)) {
+    if (other->unpublished() ||
+        (other->being_written() && !other->writing->spoiled() && !inode.being_written()))
+      return other;
+  }
+  return nullptr;
+}
+
 Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
   if (tree.behind.set_attributes(inode, options)) return apply_attributes(inode, options);
   if (!inode.unpublished() || inode.writing->closing) tree.drafts.wait_for_releases();
-  const auto turn = take_turn(tree.loop, inode);
+  auto turn = take_turn(tree.loop, inode);
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
   const InodeRef parent = inode.parent;
   const bool spoiled = inode.writing && inode.writing->spoiled();
-  if (parent && !inode.directory && !spoiled && tree.outputs.covers({parent, inode.entry.name}))
+  if (parent && !inode.directory && !spoiled && tree.outputs.covers({parent, inode.entry.name})) {
+    // As a draft, the old version would compete with the new one for the name.
+    if (const InodeRef newer = rewritten_version(tree, inode)) {
+      turn = {};
+      if (newer->serial == inode.serial) WICK_TRY(change_attributes(tree, *newer, options));
+      tree.kernel_cache.drop_attributes(*newer);
+      return apply_attributes(inode, options);
+    }
     tree.drafts.adopt(inode);
+  }
   if (parent && !inode.unpublished() && !spoiled) {
     const Result<void> changed = tree.publisher.set_saved_attributes(inode, options);
     // Linux may have the name from an inode of a later version, unless it is a directory's.

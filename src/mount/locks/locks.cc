@@ -277,6 +277,23 @@ bool Locks::is_range_locked(const Inode& inode) const {
                              [&](const Holder& holder) { return holder.inode.get() == &inode; });
 }
 
+bool Locks::is_bystander(const Inode& inode, pid_t thread) const {
+  if (files_.empty() || thread == 0 || !inode.unpublished()) return false;
+  std::set<pid_t> changers = inode.writing->writers.changers();
+  const pid_t process = tree_.processes.process_of(thread);
+  if (changers.empty() || !inode.writing->writers.includes(process)) return false;
+  for (const FileLock::Kind kind : {kFcntl, kFlock}) {
+    const auto found = files_.find({inode.serial, kind});
+    if (found == files_.end()) continue;
+    for (const auto& [owner, holder] : found->second->holders) {
+      if (!gives_up_exclusive(found->second->lock.held_by(owner), {})) continue;
+      if (processes_of(holder).contains(process)) return false;
+      if (holder.inode.get() == &inode) changers.erase(holder.process);
+    }
+  }
+  return changers.empty();
+}
+
 // In WAL mode, SQLite keeps one lock on the database throughout, and guards its pages with locks on another
 // file.
 std::vector<InodeRef> Locks::read_under_locks(pid_t process) const {

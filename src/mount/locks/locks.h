@@ -49,6 +49,9 @@ class Locks {
 
   // Whether a process holds an `fcntl` lock that it took through this inode.
   bool is_range_locked(const Inode& inode) const;
+  // Whether the thread's process has opened the file, but all that is unsaved has been written by others, who
+  // hold exclusive locks on it. Their unlocks or deaths then decide, and its own close or death says nothing.
+  bool is_bystander(const Inode& inode, pid_t thread) const;
 
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
