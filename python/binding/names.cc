@@ -2,7 +2,6 @@
 #include "wick/names.h"
 
 #include "binding.h"
-#include "client/names/scaffold.h"
 #include "client/names/trees.h"
 
 namespace wick::python {
@@ -101,23 +100,41 @@ uint64_t rename(PyConnection& connection, const py::object& from, const py::obje
   return at(connection, from, move).version;
 }
 
+// Ctrl-C cancels a call where it stands, and a change that was on its way could then land after any cleaning
+// up. So the seal has a thread of its own, which is asked to stop.
 Capability seal(PyConnection& connection, const py::object& tree, const py::object& copy) {
-  std::optional<Target> unfinished;
+  struct Sealing {
+    explicit Sealing(Loop& loop) : changed(loop) {}
+    Result<Entry> wait() {
+      changed.wait_for([this] { return outcome.has_value(); });
+      return *outcome;
+    }
+
+    Signal changed;
+    bool stopped = false;
+    std::optional<Result<Entry>> outcome;
+  };
+  std::shared_ptr<Sealing> sealing;
   const auto make = [&, from = text_from(tree), to = text_from(copy)](Client& client) -> Result<Entry> {
     Names names(client);
-    Result<Entry> made = trees::seal(in_steps(client), WICK_TRY(names.target(from)),
-                                     WICK_TRY(names.target(to)), {}, &unfinished);
-    unfinished.reset();
-    return made;
+    const Target source = WICK_TRY(names.target(from));
+    const Target target = WICK_TRY(names.target(to));
+    sealing = std::make_shared<Sealing>(client.session.loop());
+    client.session.background().spawn([sealing, client = in_steps(client), source, target] {
+      const auto wait_for_stop = [&] { sealing->changed.wait_for([&] { return sealing->stopped; }); };
+      sealing->outcome = trees::seal(client, source, target, wait_for_stop);
+      sealing->changed.notify_all();
+    });
+    return sealing->wait();
   };
   try {
     return connection.call(make).capability;
   } catch (const py::error_already_set&) {
-    if (!unfinished) throw;
-    // Ctrl-C has cancelled the call where it stood.
-    connection.call([&](Client& client) {
-      Names names(in_steps(client));
-      std::ignore = Scaffold::remove(names, *unfinished);
+    if (!sealing) throw;
+    connection.call([&](Client&) {
+      sealing->stopped = true;
+      sealing->changed.notify_all();
+      std::ignore = sealing->wait();
       return Result<void>();
     });
     throw;

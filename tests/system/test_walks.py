@@ -320,6 +320,21 @@ wick.connect().seal("/kit", "/copy")"""
             self.assertIn(b"KeyboardInterrupt", run.communicate()[1])
         self.assertEqual([name for name in cluster.text("ls", "/").split() if name != "copy"], ["kit"])
 
+    def test_so_does_one_in_python_whose_first_change_is_on_its_way(self):
+        cluster = self.new_cluster().up()
+        cluster.run("mkdir", "-p", "/kit" + "/d" * 100)
+        cluster.run("fault", "net", "--delay", "20ms")
+        # Over the turns, the signal falls into each of the first round trips.
+        script = """import contextlib, signal, wick
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+w = wick.connect()
+for turn in range(1, 16):
+    with contextlib.suppress(KeyboardInterrupt):
+        signal.setitimer(signal.ITIMER_REAL, turn * 0.03)
+        w.seal("/kit", f"/copy{turn}")"""
+        subprocess.run([sys.executable, "-c", script], env=cluster.env, check=True)
+        self.assertNotIn(".sealing-", cluster.text("ls", "/"))
+
     def test_so_does_an_interrupted_import_of_a_sealed_tree(self):
         cluster = self.new_cluster().up()
         cluster.run("mkdir", "-p", "/kit" + "/d" * 100)

@@ -191,7 +191,7 @@ Result<void> trees::remove(const Client& client, const Target& target, TreeProgr
 Result<void> Names::remove_tree(const Target& target) { return trees::remove(client_, target); }
 
 Result<Entry> trees::seal(const Client& client, const Target& tree, const Target& copy,
-                          const std::function<void()>& wait_for_stop, std::optional<Target>* unfinished) {
+                          const std::function<void()>& wait_for_stop) {
   Names names(client);
   const Entry source = WICK_TRY(names.lookup(tree));
   if (source.kind != EntryKind::directory)
@@ -200,7 +200,6 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
   if (names.lookup({parent, {copy.names.back()}}))
     return fail(Code::exists, quoted_name(copy.names.back()) + " exists already");
   Scaffold scaffold(client, parent, copy.names.back());
-  if (unfinished != nullptr) *unfinished = scaffold.place();
   StopWatcher watcher(client.session.loop(), wait_for_stop);
   const auto build = [&]() -> Result<Entry> {
     const Entry top = WICK_TRY(scaffold.make(source.mode));

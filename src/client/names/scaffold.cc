@@ -36,19 +36,19 @@ Result<Entry> Scaffold::finish() {
   return named;
 }
 
-Result<void> Scaffold::remove(Names& names, const Target& place) {
-  Result<void> removed = names.remove_tree(place);
+Result<void> Scaffold::remove() {
+  Result<void> removed = names_.remove_tree(place_);
   // Changes that were on their way when the builder stopped may have got in the way.
   for (int tries = 1; tries < kRemovals && !removed &&
                       (removed.error().code == Code::incomplete || spoils_one_name(removed.error()));
        ++tries)
-    removed = names.remove_tree(place);
+    removed = names_.remove_tree(place_);
   return removed;
 }
 
 Error Scaffold::abandon(Error error) {
   if (stage_ == Stage::absent) return error;
-  const Result<void> removed = remove(names_, place_);
+  const Result<void> removed = remove();
   const bool gone = removed || (stage_ == Stage::exists && removed.error().code == Code::not_found);
   if (gone || stage_ == Stage::may_be_named) return error;
   return {Code::incomplete,

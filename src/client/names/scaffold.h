@@ -18,11 +18,11 @@ class Scaffold {
   Result<Entry> finish();
   // Removes whatever there is of the tree after an error, and gives the error that is true afterwards.
   Error abandon(Error error);
-  // Removes the tree of a builder that has stopped.
-  static Result<void> remove(Names& names, const Target& place);
 
  private:
   enum class Stage : uint8_t { absent, may_exist, exists, may_be_named };
+
+  Result<void> remove();
 
   Names names_;
   Target place_;

@@ -11,10 +11,8 @@ Result<void> remove(const Client& client, const Target& target, TreeProgress::Re
 Result<uint64_t> restore(const Client& client, const Target& target, std::optional<Duration> within,
                          TreeProgress::Report report = {});
 Result<void> forget(const Client& client, const Target& target, TreeProgress::Report report = {});
-// If `wait_for_stop` returns first, it removes the unfinished copy and fails. A caller that may cancel the
-// thread instead learns from `unfinished` what to give to `Scaffold::remove`.
+// If `wait_for_stop` returns first, it removes the unfinished copy and fails.
 Result<Entry> seal(const Client& client, const Target& tree, const Target& copy,
-                   const std::function<void()>& wait_for_stop = {},
-                   std::optional<Target>* unfinished = nullptr);
+                   const std::function<void()>& wait_for_stop = {});
 
 }  // namespace wick::trees
