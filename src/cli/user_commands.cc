@@ -1,5 +1,7 @@
 // wick user add, remove and list. A user is an account with a file pass and a run pass, and a root directory
 // of their own, which the administrator sees as /users/NAME.
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "cli/command.h"
@@ -68,6 +70,10 @@ Result<void> user_add_command(Command& command) {
   WICK_TRY(check_user_name(name));
   const Path path = login_file ? std::filesystem::absolute(*login_file)
                                : command.folder().path / "logins" / (name + ".toml");
+  // Reading a pipe would hang, and the new file would take the place of a device or of a link such as
+  // /dev/stdout.
+  if (struct stat status{}; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode))
+    return fail(Code::exists, path.string() + " is not a plain file; name another with --login");
   // A user's login can be made again, but not the founder's.
   if (const auto earlier = read_toml<LoginFile>(path); earlier && earlier->login.admin_pass)
     return fail(Code::exists, path.string() + " is an administrator's login; name another file with --login");

@@ -1,5 +1,6 @@
 """Logins, sharing and removal."""
 
+import os
 import stat
 import tomllib
 from pathlib import Path
@@ -97,6 +98,16 @@ class Users(ClusterTest):
         cluster.run("user", "remove", "ann")
         cluster.run("user", "add", "ann", "--login", "ann.toml")
         cluster.run("ls", env={"WICK_LOGIN": "ann.toml"})
+
+    def test_a_login_takes_the_place_of_nothing_but_a_plain_file(self):
+        cluster = self.cluster
+        os.mkfifo(cluster.scratch / "pipe")
+        (cluster.scratch / "stdout").symlink_to("/proc/self/fd/1")
+        (cluster.scratch / "empty").touch()
+        (cluster.scratch / "link").symlink_to("empty")
+        for name in ("link", "pipe", "stdout"):
+            self.assertIn("plain file", cluster.error("user", "add", "piped", "--login", name))
+        self.assertNotIn("piped", cluster.text("user", "list"))
 
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):
