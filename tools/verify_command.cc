@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "node/disk/witness_files.h"
 #include "servers/process/sandbox/launcher.h"
 #include "tools/verify/real_testbed.h"
 #include "tools/verify/trial.h"
@@ -125,7 +126,9 @@ Result<void> verify_afresh(Command& command, Request request, const std::optiona
   bool keep = false;
   const Finally cleaning([&] {
     std::error_code ignored;
-    if (!keep) std::filesystem::remove_all(folder.path, ignored);
+    if (keep) return;
+    remove_witnesses_from_memory(folder.path);
+    std::filesystem::remove_all(folder.path, ignored);
   });
   if (!command.json()) {
     WICK_TRY(print_line(fmt::format("seed {}: {} servers in {}, with faults for {} s", request.trial.seed,

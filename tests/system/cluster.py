@@ -5,6 +5,7 @@ build folder, $WICK_KEEP keeps the clusters' folders, with their logs, and $WICK
 take minutes.
 """
 
+import contextlib
 import functools
 import json
 import os
@@ -82,6 +83,16 @@ def pids_of(command: str) -> list[int]:
                 found.append(int(process.name))
         except OSError:
             pass
+    return found
+
+
+def witnesses_in_memory(folder: Path) -> list[Path]:
+    """Those of the nodes at or below this folder."""
+    found = []
+    for file in Path("/dev/shm").glob("wick-witness-*"):
+        with contextlib.suppress(OSError):
+            if f"\n{folder.resolve()}" in file.read_text():
+                found.append(file)
     return found
 
 
@@ -165,12 +176,18 @@ class Cluster:
     def data(self, name: str) -> Path:
         return self.dir / "nodes" / name / "data"
 
+    def delete(self) -> None:
+        """Deletes the folders, and what the stopped servers have in memory."""
+        for file in witnesses_in_memory(self.root):
+            file.unlink(missing_ok=True)
+        shutil.rmtree(self.root, ignore_errors=True)
+
     def close(self) -> None:
         """Stops the nodes, and fails the test if one of them had crashed."""
         self.run("down")
         logs = {log.parent.name: log.read_bytes() for log in self.dir.glob("nodes/*/log")}
         if not os.environ.get("WICK_KEEP"):
-            shutil.rmtree(self.root, ignore_errors=True)
+            self.delete()
         for name, log in logs.items():
             if any(mark in log for mark in CRASH_MARKS):
                 raise AssertionError(f"{name} crashed:\n{log[-8000:].decode(errors='replace')}")

@@ -1,7 +1,6 @@
 """The fixture for tests of disks that give EIO: three servers, each on a `failing_disk`."""
 
 import os
-import shutil
 import subprocess
 import unittest
 from collections.abc import Iterable
@@ -30,7 +29,7 @@ class FailingDiskTest(ClusterTest):
     def setUp(self) -> None:
         """Leaves a stopped cluster with names in its tables and files in its volumes."""
         cluster = self.own = Cluster()
-        self.addCleanup(shutil.rmtree, cluster.root, ignore_errors=True)
+        self.addCleanup(cluster.delete)
         cluster.up()
         self.tree = cluster.scratch / "tree"
         self.tree.mkdir()

@@ -1,7 +1,6 @@
 """The short form of the outside check in tests/promises, and proof that its judge can fail."""
 
 import os
-import shutil
 import subprocess
 import sys
 import unittest
@@ -36,7 +35,7 @@ class Promises(unittest.TestCase):
                                    env=place.env, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         cls.events = load(place.dir)
         if cls.check.returncode == 0:
-            shutil.rmtree(place.root)
+            place.delete()
 
     def test_they_hold_under_every_fault(self) -> None:
         self.assertEqual(self.check.returncode, 0, f"{self.check.stdout}\nKept in {self.check.args[2]}")
@@ -140,7 +139,7 @@ class SeveralRecorders(unittest.TestCase):
 
     def test_records_from_two_clocks_hold_only_once_they_are_merged(self) -> None:
         place = Cluster()
-        self.addCleanup(shutil.rmtree, place.root)
+        self.addCleanup(place.delete)
         subprocess.run(["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec",
                         self.SCRIPT, sys.executable, CHECK], env=place.env, check=True, timeout=300)
         folders = [place.dir / "a", place.dir / "b"]

@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -183,7 +182,7 @@ class SettingsTest(ClusterTest):
 
     def expect_a_job_to_work(self, unshare, script=JOB):
         cluster = Cluster()
-        self.addCleanup(shutil.rmtree, cluster.root)
+        self.addCleanup(cluster.delete)
         command = ["unshare", *unshare, "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
                    "sh", "-ec", f"ip link set lo up; {script}"]
         result = subprocess.run(command, env=cluster.env, capture_output=True, text=True, timeout=120)

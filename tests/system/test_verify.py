@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, witnesses_in_memory
 
 
 class VerifyTest(ClusterTest):
@@ -43,6 +43,7 @@ class VerifyTest(ClusterTest):
                      for event in record if event["outcome"] == "ok"}
         self.assertLessEqual({("lookup", True), ("attempt", False), ("execution", False)}, succeeded)
         self.assertEqual((pids(), self.cluster.text("ls", "/")), (before, ""))
+        self.assertEqual(witnesses_in_memory(self.temporary), [])
         self.assert_clean()
 
     def test_an_interruption_leaves_nothing(self) -> None:

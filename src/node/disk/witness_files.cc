@@ -7,6 +7,7 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <limits>
 #include <sstream>
@@ -105,10 +106,12 @@ class WitnessFiles {
 
 }  // namespace
 
-void remove_witness_from_memory(const Folder& folder, const std::string& name) {
+void remove_witnesses_from_memory(const Path& folder) {
   std::error_code error;
-  const Path gone = fs::canonical(folder.node(name), error);
-  if (!error) remove_from_memory(fs::file_time_type::max(), [&](const Path& node) { return node == gone; });
+  const Path gone = fs::canonical(folder, error);
+  if (error) return;
+  remove_from_memory(fs::file_time_type::max(),
+                     [&](const Path& node) { return std::ranges::mismatch(gone, node).in1 == gone.end(); });
 }
 
 Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config) {

@@ -12,7 +12,7 @@ namespace wick {
 // A file that is missing, damaged or another node's witnesses nothing. The operator's file
 // nodes/NAME/accept-old-data is removed, so that it holds for this start only.
 Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config);
-// For a server that has left the cluster.
-void remove_witness_from_memory(const Folder& folder, const std::string& name);
+// Those of the servers at or below the folder, which have left the cluster or are about to be deleted.
+void remove_witnesses_from_memory(const Path& folder);
 
 }  // namespace wick

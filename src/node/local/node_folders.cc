@@ -165,7 +165,7 @@ Result<void> write_node(const Folder& folder, const NodeConfig& config) {
 }
 
 Result<void> mark_expelled(const Folder& folder, const std::string& name) {
-  remove_witness_from_memory(folder, name);
+  remove_witnesses_from_memory(folder.node(name));
   if (::rename(folder.node_file(name).c_str(), folder.expelled_mark(name).c_str()) == 0 || errno == ENOENT)
     return {};
   return system_error("cannot rename " + folder.node_file(name).string());
