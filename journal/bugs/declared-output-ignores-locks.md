@@ -11,8 +11,7 @@ condition, although the lock's earlier holder's change had been hidden from its 
 **Fix.** A lock is taken again for the outputs' step if it was on an output, or if an output was read and written under it. An output that
 was written under a lock replaces only the version that the task saw then.
 
-**Still open.** The mount cannot tell a lock file that is made with `O_EXCL` from any other file, so that guards nothing. It has an expected
-failure. Making every output that was read conditional would mend it, but would fail tasks that only look before they overwrite. That was not tried.
+Lock files have [their own entry](lock-file-does-not-guard-an-output.md).
 
 **Cost.** Such a task waits for the lock's present holder, and fails after 30 s or if that holder changes the output.
 

@@ -16,7 +16,7 @@ whatever was built from the old version.
 
 **Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes at its close.
 A task waits for one commit when it first changes an output that exists, and the first look at that name asks its processor, which
-takes 2 s if that has died. A task that has used over 65,536 files keeps its times.
+takes 2 s if that has died. A task that has read over 65,536 files keeps its times.
 
 **Test.** `tests/system/test_mount_saves.py`.
 
@@ -27,4 +27,4 @@ from the old version. That is true, but an output that looks out of date is enou
 At first only files that were opened read-only counted as sources, so the new time hid an edit of a database, of a file that the task had
 given a mode, or of a symlink or folder on the way. The independent check of the fix found that, and `tests/system/test_moved_outputs.py` has it.
 
-**Still open** for a time that the job has set, as `mv` from `/tmp` does. It cannot be told from one that was chosen on purpose.
+Times that the job has set have [their own entry](moved-in-output-keeps-an-old-time.md).

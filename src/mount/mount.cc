@@ -30,6 +30,7 @@ class FuseMount final : public Mount {
   void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.outputs.declare(outputs, mounts);
+    tree.output_times.begin();
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 
@@ -44,7 +45,8 @@ class FuseMount final : public Mount {
     const Finally unlock([&] { tree.locks.end_guard(); });
     return mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
-      const Result<void> guarded = tree.locks.guard_outputs();
+      Result<void> guarded = tree.locks.guard_outputs();
+      if (guarded) guarded = tree.output_updates.guard();
       if (!guarded) tree.drafts.failures().note(guarded.error());
       return guarded.has_value();
     });

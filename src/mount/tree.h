@@ -5,8 +5,10 @@
 #include "mount/behind/behind.h"
 #include "mount/drafts/drafts.h"
 #include "mount/drafts/dropped_outputs.h"
+#include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/open_changes.h"
 #include "mount/drafts/output_times.h"
+#include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/fuse/connection.h"
@@ -56,6 +58,8 @@ struct Tree {
   Behind behind{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
+  OutputUpdates output_updates{*this};
+  MovedInputs moved_inputs{*this};
 };
 
 }  // namespace wick::mount

@@ -1,9 +1,12 @@
 """Declared outputs whose paths the job itself changes."""
 
 import os
+import unittest
 
-from cluster import eventually, known_bug
+from cluster import SANITIZED, ClusterTest, eventually, known_bug
 from mounts import MountTest, shell
+
+MANY_LINKS = "mkdir many; seq 66000 | xargs ln -s -t many"
 
 
 class MovedOutputs(MountTest):
@@ -37,11 +40,12 @@ class MovedOutputs(MountTest):
         self.assertFalse(os.path.samefile(self.b / "o", self.b / "o.bak"))
         self.assertEqual(shell("stat -c %h o snapshot o.bak; cat o.bak", self.b), "2\n2\n1\none\n")
 
-    def hold_output(self, script, meanwhile):
+    def hold_output(self, script, meanwhile, *flags):
         """Runs a job that writes `out`, and does something on a workstation before it ends."""
         script += "; touch written; until [ -e go ]; do sleep .05; done; rm written go"
-        job = self.cluster.text("submit", "--cwd", self.name, "--output=out", "--", "sh", "-ec", script)
-        eventually((self.b / "written").exists)
+        job = self.cluster.text("submit", "--cwd", self.name, "--output=out", *flags, "--", "sh", "-ec",
+                                script)
+        eventually((self.b / "written").exists, seconds=600)
         shell(f"cp out built; {meanwhile}; touch go", self.b)
         self.cluster.run("wait", job)
 
@@ -56,13 +60,84 @@ class MovedOutputs(MountTest):
                 self.hold_output(script, edit)
                 self.assertLess((self.b / "out").stat().st_mtime_ns, (self.b / source).stat().st_mtime_ns)
 
-    @known_bug("an output whose time its job has set looks older than what was built from its old version")
     def test_an_output_that_is_moved_in_from_tmp_is_newer_than_what_was_built_meanwhile(self):
         shell("echo old > out", self.a)
         self.hold_output("echo new > /tmp/t; mv /tmp/t out", ":")
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
+    @known_bug("an output that is given an older file's time looks older than what was built meanwhile")
+    def test_so_is_one_that_is_copied_with_its_time(self):
+        shell("echo old > out; echo new > in; touch -d '2 hours ago' out; touch -d '1 hour ago' in", self.a)
+        self.hold_output("cp -p in out", ":")
+        self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+
+    def test_so_is_that_of_a_job_that_changes_very_many_names(self):
+        shell("echo old > out", self.a)
+        self.hold_output(f"{MANY_LINKS}; echo newer > out", ":")
+        self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+
+    @unittest.skipIf(SANITIZED, "it takes minutes")
+    @known_bug("the output of a job that has read over 65,536 files keeps the time of its last write")
+    def test_so_is_that_of_a_job_that_reads_very_many(self):
+        shell("echo old > out", self.a)
+        self.job(MANY_LINKS)
+        self.hold_output("find many -type l | xargs cat 2> /dev/null || echo new > out", ":")
+        self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+
+    def test_a_removed_output_whose_folder_has_moved_spares_anothers_later_save(self):
+        for meanwhile, left in (("echo theirs > old/f", ["f"]), ("touch old/f", [])):
+            shell("rm -rf ./*; mkdir d; echo old | tee out > d/f", self.a)
+            self.hold_output("rm d/f; mv d old; mkdir d; echo new > d/f", meanwhile, "--output=d/f")
+            self.assertEqual(os.listdir(self.b / "old"), left)
+
+    def test_a_file_that_a_failed_job_moved_onto_its_output_comes_back(self):
+        describe = "stat -c '%a %y %i %h' in; cat in"
+        for before in (":", "echo old > out", "ln in twin"):
+            for script in ("mv in out", "mv in out; echo more >> out", "mv in out; rm out"):
+                with self.subTest(before=before, script=script):
+                    shell(f"rm -f ./*; echo only > in; chmod 640 in; {before}", self.a)
+                    names, described = sorted(os.listdir(self.b)), shell(describe, self.b)
+                    self.job(f"{script}; exit 1", "--output=out", status=1)
+                    self.assertEqual(sorted(os.listdir(self.b)), names)
+                    self.assertEqual(shell(describe, self.b), described)
+        self.job("[ -e in ]; mv in out; [ $WICK_ATTEMPT != 1 ]", "--output=out", "--retries=1")
+        self.assertEqual(shell("ls; cat out", self.b), "out\ntwin\nonly\n")
+
+    def test_so_it_does_if_the_job_is_killed(self):
+        for verb, *rest in (("kill",), ("signal", "KILL")):
+            shell("rm -f ./*; echo only > in", self.a)
+            job = self.cluster.text("submit", "--cwd", self.name, "--output=out", "--", "sh", "-ec",
+                                    "mv in out; touch moved; exec sleep 600")
+            eventually((self.b / "moved").exists)
+            self.cluster.run(verb, job, *rest)
+            self.cluster.run("wait", job, status=None)
+            eventually((self.b / "in").exists)
+            self.assertEqual(shell("ls; cat in", self.b), "in\nmoved\nonly\n")
+
+    def test_it_does_not_if_the_job_made_it_or_moved_it_on_or_used_its_name(self):
+        for script, left in (("echo own > t; sync t; mv t out", "in:only\n"),
+                             ("mv in out; mv out other", "other:only\n"),
+                             ("mv in out; mv out other; mv other out", "other:only\n"),
+                             ("mv in out; echo next > in", "in:next\n")):
+            shell("rm -f ./*; echo only > in", self.a)
+            self.job(f"{script}; exit 1", "--output=out", status=1)
+            self.assertEqual(shell("grep -H . *", self.b), left)
+
     @known_bug("a job cannot put a symlink where it has removed its outputs' folder")
     def test_a_symlink_may_take_the_place_of_a_removed_folder_of_outputs(self):
         shell("mkdir out; echo old > out/f", self.a)
         self.job("mkdir v2; echo new > v2/f; rm -rf out; ln -s v2 out", "--output=out/f")
+
+
+class LostMover(ClusterTest):
+    shape = {"processors": 2}
+
+    @known_bug("a file that was moved onto an output is only in the history if the processor is lost")
+    def test_a_file_comes_back_although_the_processor_is_lost(self):
+        self.cluster.run("put", "-", "/in", input=b"only\n")
+        job = self.cluster.text("submit", "--output", "/out", "--", "sh", "-ec",
+                                "mv in out; printenv WICK_NODE > node; exec sleep 600")
+        eventually(lambda: self.cluster.run("cat", "/node", status=None).stdout)
+        self.cluster.run("fault", "kill", self.cluster.text("cat", "/node"))
+        self.cluster.run("wait", job, status=None)
+        self.assertEqual(self.cluster.text("cat", "/in"), "only")

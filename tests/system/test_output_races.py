@@ -2,7 +2,6 @@
 
 import subprocess
 
-from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -109,11 +108,61 @@ class OutputRacesTest(MountTest):
             self.assertCountEqual([task.wait() for task in tasks], [0, 125], way)
             self.assertEqual((self.b / "list").read_text(), old + "+")
 
-    @known_bug("tasks that rewrite one output under a lock file made with O_EXCL lose each other's updates")
     def test_so_does_one_of_two_that_make_a_lock_file(self) -> None:
-        (self.a / "list").write_text("old")
-        update = "(set -C; : > lock); text=$(cat list); printf $text+ > list; rm lock"
-        tasks = [self.start_task(update, "list") for _ in range(2)]
-        (self.a / "go").touch()
-        succeeded = [task.wait() for task in tasks].count(0)
-        self.assertEqual((self.b / "list").read_text(), "old" + "+" * succeeded)
+        read = "text=$(cat list || true)"
+        updates = [f"{take}; {read}; {write}; {release}" for take, write, release in (
+            ("(set -C; : > lock)", "printf $text+ > list", "rm lock"),
+            ("mkdir lock", "printf $text+ > lock/new; mv lock/new list", "rmdir lock"),
+            ("ln -s me lock", "rm -f list; printf $text+ > list", "rm lock"),
+            (": > me; ln me lock", "printf $text+ > list", "mv lock gone; rm gone me"),
+            ("(set -C; : > list.lock)", "printf $text+ > list.lock", "mv list.lock list"))]
+        for old in ("old", ""):
+            for update in updates:
+                with self.subTest(update, old=old):
+                    shell("rm -f go list; [ -z $1 ] || printf $1 > list", self.a, old)
+                    tasks = [self.start_task(update, "list") for _ in range(2)]
+                    (self.a / "go").touch()
+                    self.assertCountEqual([task.wait() for task in tasks], [0, 125])
+                    self.assertEqual((self.b / "list").read_text(), old + "+")
+
+    def test_a_task_fails_if_what_it_read_was_replaced_before_it_wrote(self) -> None:
+        wait = "echo; until [ -e later ]; do sleep 0.05; done"
+        for script in (f"cat list > /tmp/t; {wait}; cat /tmp/t > list",
+                       f"cat list > /tmp/t; {wait}; dd if=/tmp/t of=list conv=notrunc",
+                       f"mv list aside; {wait}; cat aside > list",
+                       f"mkdir lock; cat list > /tmp/t; {wait}; cat list; cp /tmp/t list; rmdir lock",
+                       f"mkdir lock; cat list > /tmp/t; cat /tmp/t >> list; rmdir lock; {wait}"):
+            with self.subTest(script):
+                shell("rm -f later; touch go; printf old > list", self.a)
+                task = self.start_task(script, "list")
+                shell("printf theirs > list; touch later", self.a)
+                self.assertEqual(task.wait(), 125)
+                self.assertEqual((self.b / "list").read_text(), "theirs")
+
+    def test_so_it_does_if_it_has_claimed_the_folder_by_then(self) -> None:
+        ending = "echo; until [ -e later ]; do sleep 0.05; done; for n in $(seq 50); do echo > own/$n; done"
+        for lock in ("flock lock", ""):
+            shell("rm -rf later own; mkdir own; touch go; printf old > own/list", self.a)
+            task = self.start_task(f"{lock} sh -c 'cat own/list > t; mv t own/list'; {ending}", "own/list")
+            shell("printf theirs > own/list; touch later", self.a)
+            self.assertEqual(task.wait(), 125, lock)
+            self.assertEqual((self.b / "own/list").read_text(), "theirs")
+
+    def test_a_task_succeeds_if_it_undoes_nothing_that_it_built_on(self) -> None:
+        wait = "echo; until [ -e later ]; do sleep 0.05; done"
+        theirs = "printf theirs > list"
+        for old, script, meanwhile, text in (
+                ("old", f"grep -q old list; printf ours > list; {wait}", "touch list; chmod +x list", "ours"),
+                ("old", f"mkdir d; grep -q old list; {wait}; grep -q theirs list; printf ours > list",
+                 theirs, "ours"),
+                ("old", f"grep -q old list; printf + >> list; {wait}", "printf - >> list", "old-+"),
+                ("old", f"mkdir lock; printf ours > list; rmdir lock; {wait}", theirs, "ours"),
+                ("", f"mkdir lock; printf + >> list; rmdir lock; {wait}", theirs, "theirs+"),
+                ("", f"printf ours > list; mkdir d; rmdir d; {wait}", theirs, "ours"),
+                ("", f"t=$(mktemp -p .); {wait}; printf ours > $t; mv $t list", theirs, "ours")):
+            with self.subTest(script):
+                shell("rm -rf ./*; touch go; [ -z $1 ] || printf $1 > list", self.a, old)
+                task = self.start_task(script, "list")
+                shell(f"{meanwhile}; touch later", self.a)
+                self.assertEqual(task.wait(), 0)
+                self.assertEqual((self.b / "list").read_text(), text)

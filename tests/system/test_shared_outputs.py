@@ -1,6 +1,6 @@
 """Declared outputs that more than one attempt writes."""
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
 # `mv` tries this first. If it is told of a file that `stat` then does not find, it fails at random.
@@ -93,6 +93,13 @@ class SharedOutputs(ClusterTest):
         self.job("echo newer > out; touch stamp; exit 1", "--output", "out", status=1)
         self.job("touch out")
         self.job(STAMPED, "--output", "out")
+
+    @known_bug("another task's append clears the mark that a failed task's dropped lines have left")
+    def test_a_retry_that_skips_its_lines_fails_although_another_has_appended(self):
+        script = "[ -e stamp ] || { echo ours >> out; touch stamp; exit 1; }"
+        self.job(script, "--output=out", status=1)
+        self.job("echo theirs >> out", "--output=out")
+        self.job(script, "--output=out", status=125)
 
     def test_an_output_that_a_failed_job_only_opened_stays_good(self):
         self.job(": >> out; chmod +x out; touch stamp; ln out copy; exit 1", "--output", "out", status=1)

@@ -101,9 +101,15 @@ std::string DeclaredOutputs::path_of(Place place) const {
   return path;
 }
 
-void DeclaredOutputs::hide(const Place& place, std::optional<uint64_t> directory) {
-  if (directory) removed_.insert_or_assign(*directory, place);
+Result<void> DeclaredOutputs::hide(const Place& place, std::optional<uint64_t> directory) {
+  if (directory) {
+    removed_.insert_or_assign(*directory, place);
+  } else {
+    const auto found = WICK_TRY(committer_.lookup(client_, place.parent->entry.capability, place.name));
+    when_hidden_[place.key()] = found.value.value_or(Entry());
+  }
   hidden_.emplace(place.key(), place);
+  return {};
 }
 
 bool DeclaredOutputs::hides(const Inode& directory, const std::string& name) const {
@@ -120,7 +126,10 @@ bool DeclaredOutputs::hides_any_in(const Inode& directory) const {
   return first != hidden_.end() && first->first.first == directory.entry.capability.object;
 }
 
-void DeclaredOutputs::show(const Place& place) { hidden_.erase(place.key()); }
+void DeclaredOutputs::show(const Place& place) {
+  hidden_.erase(place.key());
+  when_hidden_.erase(place.key());
+}
 
 std::vector<std::string> DeclaredOutputs::hidden_paths() const {
   std::vector<std::string> found;
@@ -144,6 +153,29 @@ std::vector<Place> DeclaredOutputs::hidden_journals() const {
   return found;
 }
 
+Result<void> DeclaredOutputs::remove(const Place& hidden) {
+  const auto found = when_hidden_.find(hidden.key());
+  if (found == when_hidden_.end()) {
+    WICK_TRY(committer_.change(hidden.target(), Removal::any));
+    return {};
+  }
+  const Entry old = found->second;
+  // A new mode or time gives the same file another version.
+  const auto is_old = [&](const Entry& entry) {
+    return entry.kind == old.kind && entry.capability.object == old.capability.object &&
+           entry.content == old.content;
+  };
+  for (const Instant deadline = client_.deadline();;) {
+    const std::optional<Entry> current = WICK_TRY(committer_.current(hidden.target()));
+    if (!current || !is_old(*current)) return {};
+    const Result<Entry> removed =
+        committer_.change(hidden.target(), Removal::any, {.if_version = current->version});
+    if (removed) return {};
+    if (removed.error().code != Code::version_conflict || client_.session.loop().now() > deadline)
+      return fail(removed.error());
+  }
+}
+
 Result<void> DeclaredOutputs::remove_hidden(std::string_view path) {
   // In this order a directory comes after what is in it.
   std::map<std::string, Place, std::greater<>> wanted;
@@ -151,7 +183,7 @@ Result<void> DeclaredOutputs::remove_hidden(std::string_view path) {
     if (std::string own = path_of(place); is_within(own, path)) wanted.emplace(std::move(own), place);
   }
   for (const Place& place : wanted | std::views::values) {
-    const Result<Entry> removed = committer_.change(place.target(), Removal::any);
+    const Result<void> removed = remove(place);
     if (!removed && removed.error().code != Code::not_found) return fail(removed.error());
     show(place);
   }

@@ -39,8 +39,8 @@ class DeclaredOutputs {
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
 
-  // `directory` is the object that the entry stands for, if it is one.
-  void hide(const Place& place, std::optional<uint64_t> directory);
+  // `directory` is the object that the entry stands for, if it is one. Blocks.
+  Result<void> hide(const Place& place, std::optional<uint64_t> directory);
   bool hides(const Inode& directory, const std::string& name) const;
   bool hides_file(const Place& place) const;
   bool hides_any_in(const Inode& directory) const;
@@ -50,13 +50,15 @@ class DeclaredOutputs {
   std::vector<std::string> hidden_paths() const;
   // The hidden entries that are the journals of outputs.
   std::vector<Place> hidden_journals() const;
-  // Removes the hidden entries at or below the path from the servers. Blocks.
+  // Removes the hidden entries at or below the path from the servers, but no file that another has saved
+  // there since. Blocks.
   Result<void> remove_hidden(std::string_view path);
 
  private:
   std::string path_of(Place place) const;
   Result<bool> is_in(std::string_view path, const Capability& directory);
   Result<Entry> look_up(const std::string& path);
+  Result<void> remove(const Place& hidden);
 
   const Client& client_;
   Committer& committer_;
@@ -65,7 +67,8 @@ class DeclaredOutputs {
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
   std::map<PlaceKey, std::vector<std::string>> recognised_;
   std::map<PlaceKey, Place> hidden_;
-  std::map<uint64_t, Place> removed_;  // Where each hidden directory was, by its object number.
+  std::map<PlaceKey, Entry> when_hidden_;  // What the servers had then, if it was no directory.
+  std::map<uint64_t, Place> removed_;      // Where each hidden directory was, by its object number.
 };
 
 }  // namespace wick::mount

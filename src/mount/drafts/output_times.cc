@@ -12,8 +12,19 @@ constexpr size_t kCallsAtOnce = 16;
 constexpr Duration kPatienceWithClaim = 2s;
 // Two tasks may each be waiting for the other's claim, so the wait is short.
 constexpr Duration kLongestHold = 1s;
+// Linux gives local files the time of its last tick.
+constexpr Duration kLongestTick = 10ms;
 
 }  // namespace
+
+void OutputTimes::begin() {
+  began_ = std::min(tree_.loop.wall_time(), tree_.committer.wall_time()) - kLongestTick.count();
+}
+
+// A time since the job began is that of one of its writes, which `mv` from `/tmp` has carried over.
+bool OutputTimes::has_chosen_time(const Inode& inode) const {
+  return inode.time_set && !inode.only_touched && inode.entry.modified < began_;
+}
 
 void OutputTimes::watch(const Place& output) {
   if (const auto [at, is_new] = watches_.try_emplace(output.key(), output); is_new) claim(at->second);
@@ -37,7 +48,7 @@ void OutputTimes::claim(Watch& watch) {
 }
 
 bool OutputTimes::has_room() {
-  lost_track_ |= sources_.size() + own_.size() >= kMostTracked;
+  lost_track_ |= sources_.size() >= kMostTracked;
   return !lost_track_;
 }
 
@@ -55,7 +66,8 @@ void OutputTimes::note_read(const Inode& inode) {
 
 void OutputTimes::note_change(const Place& place) {
   sources_.erase(place.key());
-  if (has_room()) own_.insert(place.key());
+  // One that is left out counts as a source if the job reads it later, which does no harm.
+  if (own_.size() < kMostTracked) own_.insert(place.key());
 }
 
 int64_t OutputTimes::last_edit() {
@@ -81,8 +93,8 @@ int64_t OutputTimes::last_edit() {
 
 void OutputTimes::stamp(std::span<const InodeRef> held) {
   std::vector<InodeRef> outputs;
-  std::ranges::copy_if(held, std::back_inserter(outputs), [](const InodeRef& inode) {
-    return has_new_bytes(*inode) && !(inode->time_set && !inode->only_touched);
+  std::ranges::copy_if(held, std::back_inserter(outputs), [&](const InodeRef& inode) {
+    return has_new_bytes(*inode) && !has_chosen_time(*inode);
   });
   std::ranges::sort(outputs, {}, [](const InodeRef& inode) { return inode->entry.modified; });
   const auto was_seen = [&](const InodeRef& inode) {

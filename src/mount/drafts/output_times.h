@@ -22,6 +22,8 @@ class OutputTimes {
  public:
   OutputTimes(Tree& tree, Loop& loop) : tree_(tree), committed_(loop) {}
 
+  // Before the job starts.
+  void begin();
   // Before the first change to an output that has an old version. Blocks, but not for long.
   void watch(const Place& output);
   // For a file or symlink that the job may read, and for a name to which it gives other contents.
@@ -47,10 +49,12 @@ class OutputTimes {
 
   void claim(Watch& watch);
   bool has_room();
+  bool has_chosen_time(const Inode& inode) const;
   // The latest time of a source that has changed since it was read.
   int64_t last_edit();
 
   Tree& tree_;
+  int64_t began_ = 0;
   bool committing_ = false;
   Signal committed_;
   std::map<PlaceKey, Watch> watches_;

@@ -11,6 +11,7 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
   tree_.output_times.end();
   if (!published_ || !saved) tree_.dropped_outputs.after_failure();
+  if (!published_ && (saved || saved.error().code != Code::outcome_unknown)) tree_.moved_inputs.put_back();
   tree_.inputs.add_waits(tree_.waits);
   if (command_succeeded) tree_.inputs.finish();
   for (const InodeRef& inode : tree_.drafts.held_files()) {

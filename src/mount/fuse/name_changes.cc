@@ -45,6 +45,7 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request, place);
   return change_names(tree, request, place, place, [&]() -> Result<bool> {
     const InodeRef inode = WICK_TRY(make());
+    tree.output_updates.made_exclusively(place);
     tree.kernel_cache.changed(place.parent, place.name);
     place.parent->directory->cached_names.erase(place.name);
     return tree.replies.answer(request, place.parent, place.name, {inode});
@@ -125,9 +126,8 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
   if (removal == Removal::only_directory ? WICK_TRY(has_only_hidden_entries(tree, there))
                                          : tree.outputs.covers(place)) {
     const bool is_directory = removal == Removal::only_directory;
-    tree.outputs.hide(
+    return tree.outputs.hide(
         place, is_directory ? std::optional(there.inodes.back()->entry.capability.object) : std::nullopt);
-    return {};
   }
   Result<Entry> removed = tree.committer.change(place.target(), removal);
   if (!removed && !(there.draft && removed.error().code == Code::not_found)) return fail(removed.error());
@@ -188,6 +188,8 @@ Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
   std::optional<Entry> entry = WICK_TRY(tree.committer.current(from.target()));
   if (!entry) return fail(Code::not_found);
   if (entry->kind != EntryKind::file && entry->kind != EntryKind::symlink) return {};
+  // The job can read the old version under its new name.
+  if (tree.outputs.covers(from)) tree.output_updates.saw(from, entry->capability.object);
   source.draft = tree.inodes.find_or_add(from.parent, *entry);
   if (std::ranges::count(source.inodes, source.draft) == 0) source.inodes.push_back(source.draft);
   tree.drafts.adopt(*source.draft);
@@ -352,6 +354,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
     } else {
       WICK_TRY(remove_at_servers(tree, place, removal, links));
     }
+    tree.output_updates.removed(place);
     tree.kernel_cache.changed(place.parent, place.name);
     const bool heard = request.answer();
     if (heard) place.parent->directory->cached_names.erase(place.name);
@@ -374,7 +377,9 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       request.answer();
       return false;
     }
-    if (tree.behind.move(from, to, flags == 0)) {
+    const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
+    if (!moves_input && tree.behind.move(from, to, flags == 0)) {
+      tree.output_updates.renamed(from, to);
       unlink_inodes(tree, to);
       for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name))
         tree.inodes.move(*inode, to.parent, to.name);
@@ -405,7 +410,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
     if (!moves_alone) WICK_TRY(remove_hidden_at(tree, to, replaced));
     if (moves_alone) {
+      const std::optional<Entry> input =
+          moves_input ? WICK_TRY(tree.committer.current(from.target())) : std::nullopt;
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
+      if (input) tree.moved_inputs.note_move(from, *input, source.draft);
     } else if (replaced.has_links() && flags == 0) {
       WICK_TRY(with_links(tree, to, links,
                           [&] { return rename_entry(tree, from, source, to, links->entry().version); }));
@@ -413,6 +421,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     } else {
       WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));
     }
+    tree.output_updates.renamed(from, to);
     replaced.unlink(links);
     for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
     tree.kernel_cache.changed(from.parent, from.name);

@@ -137,6 +137,8 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   writing.hides_entry = hides_entry;
   if ((flags & O_TRUNC) != 0) writing.origin = Origin::truncated;
   tree.drafts.create(*inode);
+  tree.moved_inputs.note_made(*inode);
+  if ((flags & O_EXCL) != 0) tree.output_updates.made_exclusively(place);
   tree.kernel_cache.changed(place.parent, place.name);
   place.parent->directory->cached_names.erase(place.name);
   return inode;

@@ -30,10 +30,12 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       WICK_TRY(tree.outputs.recognise(place));
     if (!tree.outputs.covers(place)) {
       changes_others = true;
+      tree.output_updates.forget(place);
       WICK_TRY(finish_removal(tree, place));
-    } else if (has_old_version(tree, place)) {
-      outputs.push_back(place);
+      continue;
     }
+    tree.output_updates.note_change(place);
+    if (has_old_version(tree, place)) outputs.push_back(place);
   }
   for (const Place& output : outputs) {
     // A rename between an output and another name changes both at once.

@@ -202,8 +202,10 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
 
 void Locks::saw(const Place& place, const Inode* found, bool reads) {
   if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
-  if (found == nullptr || !found->unpublished())
-    seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
+  if (found != nullptr && found->unpublished()) return;
+  seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
+  if (found == nullptr || reads)
+    tree_.output_updates.saw(place, found != nullptr ? found->entry.capability.object : 0);
 }
 
 // An output that was opened before the lock is read under it with no further lookup.
@@ -214,8 +216,10 @@ void Locks::see_open_outputs(const InodeRef& locked) {
   files.push_back(locked);
   for (const InodeRef& each : files) {
     const Place place = {each->parent, each->entry.name};
-    if (place.parent && tree_.outputs.covers(place) && !(each->unpublished() && each->writing->replaces()))
-      seen_.saw(place, each->entry.version, true);
+    if (!place.parent || !tree_.outputs.covers(place) || (each->unpublished() && each->writing->replaces()))
+      continue;
+    seen_.saw(place, each->entry.version, true);
+    tree_.output_updates.saw(place, each->entry.capability.object);
   }
 }
 

@@ -1,0 +1,20 @@
+# `mv in out` and a failure left neither name
+
+**Found by** the independent check of the mount, as a lead.
+
+**Symptom.** A task moved an existing file onto its declared output and then failed. The file was only in the history, and every retry
+failed for want of it.
+
+**Cause.** The old name was removed at once, while the new one waited for the task's success.
+
+**Fix.** A task whose outputs are dropped gives the file its old name back, with its mode, time and inode number. It does not if it made the
+file itself, has moved it on, or the name has been used again.
+
+**Still open** if the processor is lost or cut off, or the outcome of the outputs' step is unknown. The file is then in its old name's history.
+
+**Cost.** One more lookup for such a move, and up to 10 s after a failure.
+
+**Test.** `tests/system/test_moved_outputs.py`, with an expected failure for a lost processor.
+
+**Wrong guesses.** Holding the removal back with the output would cover a lost processor. But two tasks could then both take one file from a
+queue with `mv`, and both succeed.

@@ -1,0 +1,87 @@
+#include "mount/drafts/output_updates.h"
+
+#include <ranges>
+
+#include "mount/tree.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMostTracked = 1 << 16;
+constexpr size_t kCallsAtOnce = 16;
+
+}  // namespace
+
+void OutputUpdates::saw(const Place& output, uint64_t object) {
+  std::vector<Sight>& sights = outputs_[output.key()].sights;
+  if (sights.empty() || sights.back().object != object) sights.push_back({.object = object});
+  sights.back().last_at = ++clock_;
+}
+
+void OutputUpdates::note_change(const Place& output) { outputs_[output.key()].changed_at = ++clock_; }
+
+void OutputUpdates::made_exclusively(const Place& place) {
+  if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
+  if (made_at_.size() < kMostTracked) {
+    made_at_[place.key()] = ++clock_;
+  } else if (!full_at_) {
+    full_at_ = ++clock_;
+  }
+}
+
+void OutputUpdates::removed(const Place& place) {
+  const auto made = made_at_.extract(place.key());
+  const std::optional<uint64_t> since = made ? made.mapped() : full_at_;
+  if (!since) return;
+  for (Output& output : outputs_ | std::views::values) {
+    if (output.changed_at < *since || output.sights.empty()) continue;
+    const auto first = std::ranges::upper_bound(output.sights, *since, {}, &Sight::last_at);
+    // Linux does not ask again about a name that it knows to be absent, so an earlier sight may stand.
+    const size_t index = std::min<size_t>(first - output.sights.begin(), output.sights.size() - 1);
+    output.under_lock = std::min(output.under_lock.value_or(index), index);
+  }
+}
+
+// Only its name tells a lock file that becomes the output, as Git's do, from a temporary file.
+void OutputUpdates::renamed(const Place& from, const Place& to) {
+  if (tree_.outputs.covers(to) && !from.name.ends_with("lock")) {
+    made_at_.erase(from.key());
+  } else {
+    removed(from);
+  }
+}
+
+std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
+  const auto found = outputs_.find(Place{draft.parent, draft.entry.name}.key());
+  if (found == outputs_.end() || found->second.sights.empty()) return std::nullopt;
+  const Output& output = found->second;
+  const uint64_t object = output.sights[output.under_lock.value_or(output.sights.size() - 1)].object;
+  const bool was_read = object != 0;
+  const bool is_locked = output.under_lock.has_value();
+  const bool is_bound = draft.writing->can_follow_others() ? was_read && is_locked : was_read || is_locked;
+  return is_bound ? std::optional(object) : std::nullopt;
+}
+
+// The check is made here too, because a commit under a claim on the directory has no conditions.
+Result<void> OutputUpdates::guard(Inode& draft) {
+  Writing& writing = *draft.writing;
+  // `flock` and `fcntl` bring open files up to date, so they know better what was read.
+  const std::optional<uint64_t> base = writing.replaces_only ? std::nullopt : base_of(draft);
+  if (!base && !(writing.replaces_only && writing.hides_entry)) return {};
+  const Entry current = WICK_TRY(tree_.committer.current(draft.target())).value_or(Entry());
+  if (base ? current.capability.object != *base : current.version != writing.replaces_only) {
+    return fail(Code::version_conflict, "its output " + quoted_name(draft.entry.name) +
+                                            " was changed elsewhere after this task had looked at it");
+  }
+  writing.replaces_only = current.version;
+  return {};
+}
+
+Result<void> OutputUpdates::guard() {
+  std::vector<InodeRef> drafts = tree_.drafts.held_files();
+  std::erase_if(drafts, [](const InodeRef& draft) { return !draft->parent || !has_new_bytes(*draft); });
+  return parallel_for(tree_.loop, drafts.size(), kCallsAtOnce,
+                      [&](size_t index) { return guard(*drafts[index]); });
+}
+
+}  // namespace wick::mount
