@@ -37,8 +37,12 @@ class Wrangling(ClusterTest):
 
     def test_a_wrangler_preempts_for_another_users_shot(self):
         wes = {"WICK_LOGIN": self.cluster.text("user", "add", "wes")}
-        bulk = self.w.submit(["sh", "-c", "test $WICK_ATTEMPT = 2 || sleep 600"], frames="1-2")
-        shot = self.w.submit(["true"], frames="1-2")
+        bulk = self.w.submit(["sh", "-c", "touch began.{frame}; test $WICK_ATTEMPT = 2 || sleep 600"],
+                             frames="1-2")
+        # An attempt that is stopped before it begins is not counted. The shot must need both slots.
+        eventually(lambda: {"began.1", "began.2"} <= {entry.name for entry in self.w.list("/")})
+        together = "touch at.{frame}; until [ -e at.1 -a -e at.2 ]; do sleep .05; done"
+        shot = self.w.submit(["sh", "-c", together], frames="1-2")
         self.assertIn("wrangler", self.cluster.error("rush", str(shot.id), env=wes))
         self.cluster.run("wrangler", "wes")
         self.cluster.error("kill", str(bulk.id), env=wes)
