@@ -18,7 +18,6 @@ Passing on calls instead would have broken the check for [a stopped clock](../st
 granted a lease. Leaders still leave the ends of a cut where they can.
 
 **Its cost.** Packets for a server that is down are sent twice, and passed on once. Bulk on a detour is sent packet by packet, through the
-third server's first loop. There is no detour between two servers with no common neighbour, nor between the few pairs whose addresses' 16-bit
-hashes collide with another server's.
+third server's first loop. There is no detour between two servers with no common neighbour.
 
 **Test.** tests/locate/cut_links_test.cc.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "kernel/secure/handshake.h"
 #include "kernel/wire/packet.h"
 #include "wick/bytes.h"
 
@@ -16,7 +15,15 @@ constexpr Duration kDetourMemory = 600ms;
 // How often another way is tried: the next peer if the detour does not work, and the link itself if it does.
 constexpr Duration kTryGap = 200ms;
 
-Label label_of(Address peer) { return peer.packed() * 0x9e3779b97f4a7c15 >> 48; }
+// Labels are short hashes of addresses, and may collide. So each server has several to choose from.
+constexpr int kLabelChoices = 4;
+
+Label hashed(Address address, int choice) {
+  uint64_t hash = address.packed();
+  for (int round = 0; round <= choice; ++round) hash *= 0x9e3779b97f4a7c15;
+  return hash >> 48;
+}
+
 Label label_in(std::span<const uint8_t> datagram) {
   return Reader(view_of(datagram.subspan(1))).number<Label>();
 }
@@ -53,6 +60,28 @@ void Detours::favour(std::span<const Address> senders) {
 Detours::Peer* Detours::find(Address address) {
   const auto found = std::ranges::find(peers_, address, &Peer::address);
   return found == peers_.end() ? nullptr : &*found;
+}
+
+// A label means the server that is alone in having it, at the first choice for which one is. This server
+// counts too, so that all which have the same roster agree.
+std::optional<Address> Detours::labelled(Label label) const {
+  for (int choice = 0; choice < kLabelChoices; ++choice) {
+    Address found = address();
+    int matches = hashed(found, choice) == label ? 1 : 0;
+    for (const Peer& peer : peers_) {
+      if (hashed(peer.address, choice) != label) continue;
+      found = peer.address;
+      ++matches;
+    }
+    if (matches == 1) return found;
+  }
+  return std::nullopt;
+}
+
+Label Detours::label_of(Address peer) const {
+  int choice = 0;
+  while (choice + 1 < kLabelChoices && labelled(hashed(peer, choice)) != peer) ++choice;
+  return hashed(peer, choice);
 }
 
 // Notes that a packet is about to go there.
@@ -115,9 +144,9 @@ void Detours::receive(Address from, std::span<uint8_t> datagram) {
   if (near != nullptr) near->unanswered_since = kNever;
   if (near == nullptr || datagram.size() < kHintSize || (datagram[0] & (kPassOn | kPassedOn)) == 0)
     return receiver_(from, datagram);
-  const auto far =
-      std::ranges::find(peers_, label_in(datagram), [](const Peer& peer) { return label_of(peer.address); });
-  if (far == peers_.end() || &*far == near) return;
+  const std::optional<Address> named = labelled(label_in(datagram));
+  Peer* far = named ? find(*named) : nullptr;
+  if (far == nullptr || far == near) return;
   const uint8_t type = datagram[0];
   if ((type & kPassOn) != 0) {
     ++passed_on_;

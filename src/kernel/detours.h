@@ -7,8 +7,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "kernel/secure/handshake.h"
 #include "platform/socket.h"
 #include "wick/loop.h"
 
@@ -46,6 +48,8 @@ class Detours final : public Socket {
   };
 
   Peer* find(Address address);
+  std::optional<Address> labelled(Label label) const;
+  Label label_of(Address peer) const;
   Peer* needing_detour(Address to);
   void send_round(Peer& peer, std::span<const uint8_t> datagram);
   void choose_via(Peer& peer, Instant now);

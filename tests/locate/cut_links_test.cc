@@ -41,8 +41,7 @@ TEST_P(CutLinks, SavesGoOnAndTheLeadersComeBackAfterwards) {
 int64_t passed_on(SimCluster& cluster) { return cluster.world().total("kernel_packets_passed_on_total"); }
 
 // Every server loses a link, so none can lead and reach all the others.
-TEST_P(CutLinks, SavesGoOnThoughEveryServerLosesOne) {
-  SimCluster cluster(GetParam(), {.servers = 7, .server_cores = GetParam() % 3 == 0 ? 4U : 1U});
+void cut_one_link_of_each(SimCluster& cluster, bool both_ways) {
   cluster.run([&] {
     cluster.loop().sleep_for(10s);
     EXPECT_EQ(passed_on(cluster), 0);
@@ -51,7 +50,7 @@ TEST_P(CutLinks, SavesGoOnThoughEveryServerLosesOne) {
       sim::Machine& one = cluster.machine(servers[index]);
       sim::Machine& other = cluster.machine(servers[(index + 1) % servers.size()]);
       cluster.world().cut_link(one, other);
-      if (GetParam() % 2 == 1) cluster.world().cut_link(other, one);
+      if (both_ways) cluster.world().cut_link(other, one);
     }
     cluster.loop().sleep_for(10s);
     for (int count = 0; count < 40; ++count)
@@ -63,6 +62,27 @@ TEST_P(CutLinks, SavesGoOnThoughEveryServerLosesOne) {
     cluster.loop().sleep_for(5s);
     EXPECT_EQ(passed_on(cluster), healed);
   });
+}
+
+TEST_P(CutLinks, SavesGoOnThoughEveryServerLosesOne) {
+  SimCluster cluster(GetParam(), {.servers = 7, .server_cores = GetParam() % 3 == 0 ? 4U : 1U});
+  cut_one_link_of_each(cluster, GetParam() % 2 == 1);
+}
+
+TEST_P(CutLinks, AndThoughTheirAddressesHaveTheSameLabel) {
+  SimCluster cluster(GetParam(), {.servers = 7});
+  const auto label_of = [](Address address) { return address.packed() * 0x9e3779b97f4a7c15 >> 48; };
+  const uint64_t label = label_of(cluster.config("s0").address);
+  int colliding = 0;
+  for (const std::string& name : cluster.names(Role::server)) {
+    Address& address = cluster.config(name).address;
+    for (Address other = {address.ip, 1}; other.udp_port != 0; ++other.udp_port) {
+      if (label_of(other) == label) address = other;
+    }
+    colliding += label_of(address) == label ? 1 : 0;
+  }
+  ASSERT_GE(colliding, 4);
+  cut_one_link_of_each(cluster, GetParam() % 2 == 1);
 }
 
 // Links fail and mend at random, in either direction, but all keep theirs to one server.
