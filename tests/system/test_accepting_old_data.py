@@ -113,6 +113,19 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster.run("stat", "/after")
 
 
+class RetiredJustBefore(ClusterTest):
+    shape = None
+
+    def test_it_is_not_waited_for(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        cluster.run("mkdir", "/kept")
+        cluster.run("server", "retire", "s3")
+        cluster.run("fault", "kill", *FOUNDERS)
+        accept(cluster, *FOUNDERS)
+        cluster.run("node", "start", *FOUNDERS)
+        self.assertEqual(cluster.text("ls", "/"), "kept")
+
+
 class OneCopyOfThree(ClusterTest):
     shape = None
 

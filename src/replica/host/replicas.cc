@@ -140,10 +140,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     note_group(groups - 1);
     host_.placement = place_groups(servers, groups);
     host_.placement.resize(kMostGroups);
-    host_.gone.clear();
+    const std::vector<ServerId> gone_before = std::exchange(host_.gone, {});
     for (const proto::ServerRecord& server : servers) {
       if (server.state() == proto::ServerRecord::GONE) host_.gone.push_back(server.id());
     }
+    // No group commits while old data is being accepted, so the disk alone must show who is not to be waited
+    // for.
+    if (running_ && host_.gone != gone_before) members_[kLocateGroup]->raft().save_commit();
     for (const auto& member : in_use()) {
       const std::vector<ServerId>& wanted = host_.placement[member->id()];
       member->raft().prefer(wanted.empty() ? 0 : wanted.front());

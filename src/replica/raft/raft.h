@@ -120,6 +120,8 @@ class Raft {
 
   void take_messages(Instant now, std::vector<Outgoing>& out);
 
+  // The commit index is otherwise saved only along with something else.
+  void save_commit() { state_changed_ |= !log_.blank(); }
   // One save at a time: `begin_save`, then `end_save` once the record is synced. With `restate_after`, the
   // record repeats the entries after that index.
   bool needs_save() const { return state_changed_ || written_ < log_.last().index; }
