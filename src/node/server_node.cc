@@ -106,8 +106,8 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   run_ = host_run_service(*context_);
   set_starting(false);
   replicas_->start();
-  std::ranges::copy_if(config.lost_servers, std::back_inserter(unknown_lost_),
-                       [this](const std::string& name) { return !give_up_on(name); });
+  unknown_lost_ = config.lost_servers;
+  give_up_on_lost_servers();
   looking_.spawn([this] { look_for_lost_servers(); });
   serving_ = true;
   return {};
@@ -123,12 +123,17 @@ bool ServerNode::give_up_on(const std::string& name) {
   return true;
 }
 
+void ServerNode::give_up_on_lost_servers() {
+  std::erase_if(unknown_lost_, [this](const std::string& name) { return give_up_on(name); });
+  replicas_->give_up_on_unlisted(unknown_lost_.size());
+}
+
 // The map with which a server starts may be from before the lost one joined. The search ends soon after the
 // roster has a leader, since a server that takes the name later is not the one that was meant.
 void ServerNode::look_for_lost_servers() {
   Loop& loop = session().loop();
   for (Instant until = kNever; !unknown_lost_.empty() && loop.now() < until; loop.sleep_for(kHeartbeat)) {
-    std::erase_if(unknown_lost_, [this](const std::string& name) { return give_up_on(name); });
+    give_up_on_lost_servers();
     if (until == kNever && replicas_->status(kLocateGroup).leader != 0)
       until = loop.now() + kTimeToHearRoster;
   }

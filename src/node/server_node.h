@@ -28,6 +28,7 @@ class ServerNode final : public Node {
  private:
   Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness);
   bool give_up_on(const std::string& name);
+  void give_up_on_lost_servers();
   void look_for_lost_servers();
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
   std::string disk_trouble();

@@ -113,9 +113,18 @@ class Founder(ClusterTest):
     def test_it_goes_on_alone_if_the_operator_accepts_its_old_data(self) -> None:
         founder = self.go_back(".")[0]
         (founder.dir / "nodes/v0/accept-old-data").touch()
-        for action in ("start", "restart"):
-            founder.run("node", action, "v0")
+        for action, *lost in (("start", "--give-up-on", "v1", "--give-up-on", "v2"), ("restart",)):
+            founder.run("node", action, "v0", *lost)
             founder.run("mkdir", f"/{action}")
+
+    def test_it_accepts_nothing_alone_unless_the_others_are_given_up(self) -> None:
+        machines = self.go_back("nodes/v0/data")
+        for number, machine in enumerate(machines):
+            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
+        for action in ("start", "restart"):
+            machines[0].run("node", action, "v0", "--timeout", 3, status=None)
+            eventually(lambda: "2 more servers" in machines[0].nodes()["v0"]["waiting_for"])
+        self.assert_recovers(machines)
 
     def test_it_accepts_nothing_alone_if_it_has_no_data(self) -> None:
         machines = self.go_back("nodes/v0/data")

@@ -19,8 +19,13 @@ constexpr Duration kTimeToMeet = 1500ms;
 
 }  // namespace
 
-Eras::Eras(Loop& loop, SharedStore& store, ServerId self, Handlers handlers)
-    : loop_(loop), store_(store), self_(self), handlers_(std::move(handlers)), work_(loop) {}
+Eras::Eras(Loop& loop, SharedStore& store, const Witness& witness, ServerId self, Handlers handlers)
+    : loop_(loop),
+      store_(store),
+      witness_(witness),
+      self_(self),
+      handlers_(std::move(handlers)),
+      work_(loop) {}
 
 void Eras::load(bool old_data_accepted) {
   record_.Clear();
@@ -102,6 +107,19 @@ bool Eras::is_ready() const { return token_ != 0 && handlers_.fits(roster_) && !
 // It knows only the servers of the day that it joined, and a founder only itself.
 bool Eras::lacks_roster() const { return roster_.version() == 0 && handlers_.is_blank(); }
 
+// The roster may be from before other servers joined. Those are kept out unasked only if they are the fewer,
+// since otherwise the cluster's newest data may all be theirs.
+size_t Eras::awaited_newcomers() const {
+  ServerId last = self_;
+  size_t listed = 0;
+  for (const proto::ServerRecord& server : roster_.servers()) {
+    last = std::max(last, server.id());
+    listed += server.state() != proto::ServerRecord::GONE ? 1 : 0;
+  }
+  const size_t newcomers = witness_.servers_after(last);
+  return newcomers >= listed + unlisted_given_up_ ? newcomers - unlisted_given_up_ : 0;
+}
+
 bool Eras::is_heir_of(const Era& era) const {
   return std::ranges::any_of(era.heirs(), [&](const Era::Heir& heir) {
     return heir.server() == self_ && std::ranges::count(record_.tokens(), heir.token()) > 0;
@@ -154,6 +172,7 @@ void Eras::begin_if_all_are_ready() {
   const std::vector<ServerId> servers = needed();
   if (!is_choosing() || servers.empty() || servers.front() != self_ || !is_ready() || !unready().empty())
     return;
+  if (awaited_newcomers() > 0) return;
   Era& era = next_.emplace();
   const auto clock = static_cast<uint64_t>(std::max<int64_t>(loop_.wall_time(), 0));
   era.set_number(std::max({clock, number(), latest_heard_}) + 1 + loop_.random_below(kSpread));
@@ -197,6 +216,12 @@ std::string Eras::waiting_for() const {
   }
   if (is_open()) return "";
   if (lacks_roster()) return "a server that has the roster, since this one has no data";
+  if (const size_t count = awaited_newcomers(); count > 0) {
+    return fmt::format(
+        "{} more server{} that joined after the accepted data was copied; start each, or name it with "
+        "--give-up-on",
+        count, count > 1 ? "s" : "");
+  }
   std::vector<std::string_view> names;
   for (const ServerId server : unready()) names.push_back(present(server)->name());
   if (names.empty()) return "the servers to agree on accepting old data";

@@ -20,6 +20,7 @@
 
 #include "protocol/common.pb.h"
 #include "replica/host/peers.pb.h"
+#include "replica/host/witness.h"
 #include "replica/raft/log.h"
 #include "replica/storage/shared_store.h"
 
@@ -35,7 +36,7 @@ class Eras {
     std::function<void(bool as_heir)> entered;
   };
 
-  Eras(Loop& loop, SharedStore& store, ServerId self, Handlers handlers);
+  Eras(Loop& loop, SharedStore& store, const Witness& witness, ServerId self, Handlers handlers);
 
   // These two block, and unwind if the store is damaged.
   void load(bool old_data_accepted);
@@ -44,7 +45,9 @@ class Eras {
 
   void set_roster(const proto::ClusterMap& roster) { roster_ = roster; }
   void give_up_on(ServerId server) { given_up_.insert(server); }
+  void give_up_on_unlisted(size_t count) { unlisted_given_up_ = count; }
   void take_back(ServerId server) { given_up_.erase(server); }
+  bool is_given_up(ServerId server) const { return given_up_.contains(server); }
 
   // Whether the sender is of this era.
   bool hear(const Envelope& envelope);
@@ -65,6 +68,7 @@ class Eras {
   bool is_choosing() const;
   bool is_ready() const;
   bool lacks_roster() const;
+  size_t awaited_newcomers() const;
   bool is_heir_of(const Era& era) const;
   const proto::ServerRecord* present(ServerId server) const;
   std::vector<ServerId> needed() const;
@@ -76,10 +80,12 @@ class Eras {
 
   Loop& loop_;
   SharedStore& store_;
+  const Witness& witness_;
   ServerId self_;
   Handlers handlers_;
   proto::ClusterMap roster_;
   std::set<ServerId> given_up_;
+  size_t unlisted_given_up_ = 0;
 
   EraRecord record_;    // As it is on disk.
   uint64_t token_ = 0;  // Each start makes its own, so that no copy of the disk has it.

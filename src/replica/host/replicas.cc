@@ -33,7 +33,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         store_(loop_, disk, reserve_, limits.cache_bytes, consent),
         snapshots_(loop_, store_),
         witness_(loop_, self, std::move(record)),
-        eras_(loop_, store_, self,
+        eras_(loop_, store_, witness_, self,
               {std::bind_front(&ServerReplicas::is_blank, this), std::bind_front(&ServerReplicas::fits, this),
                std::bind_front(&ServerReplicas::on_era_entered, this)}),
         bans_(loop_, store_, self, std::bind_front(&ServerReplicas::is_blank, this)),
@@ -160,6 +160,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     lost_.insert(server);
     for (const auto& member : members_) member->raft().give_up_on(server);
   }
+
+  void give_up_on_unlisted(size_t count) override { eras_.give_up_on_unlisted(count); }
+  bool is_given_up(ServerId server) const override { return eras_.is_given_up(server); }
 
   void on_new_leader(std::function<void(GroupId, ServerId)> listener) override {
     host_.on_new_leader = std::move(listener);

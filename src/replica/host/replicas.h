@@ -69,6 +69,10 @@ class Replicas {
   // ignores it and counts majorities without it until the next start. What only it had is lost, and no
   // server listens to it again until its groups' data has been removed.
   virtual void give_up_on(ServerId server) = 0;
+  // The same word for this many servers whose ids are unknown, since the roster is from before they joined.
+  virtual void give_up_on_unlisted(size_t count) = 0;
+  // Whether it has been given up since this start, and has not come back.
+  virtual bool is_given_up(ServerId server) const = 0;
 
   // Call it before `start`. `listener` is told whenever this server hears that a group has a new leader, and
   // must not block.

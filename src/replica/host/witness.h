@@ -47,6 +47,10 @@ class Witness {
 
   bool old_data_accepted() const { return record_.old_data_accepted; }
   const Witnessed::Ranks& ranks() const { return known_.ranks; }
+  // How many of the servers that it knows of have higher ids.
+  size_t servers_after(ServerId server) const {
+    return std::distance(known_.progress.upper_bound(server), known_.progress.end());
+  }
 
   uint64_t progress() const { return progress_; }
   // The same, but for a few seconds after a jump it is still what the old disk had.
