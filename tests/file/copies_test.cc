@@ -44,6 +44,25 @@ TEST(Copies, NoWriteTouchesASectorThatHoldsAnEarlierFile) {
   });
 }
 
+// A real one stops within a moment, but a service manager starts it again and again.
+TEST(Copies, AServerThatWasGivenUpTakesNone) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    for (const std::string& name : cluster.names(Role::server)) cluster.kill(name);
+    for (const char* survivor : {"s0", "s1"}) {
+      cluster.config(survivor).lost_servers = {"s2"};
+      cluster.start(survivor);
+    }
+    ASSERT_TRUE(cluster.wait_until_serving());
+    cluster.start("s2");
+    cluster.loop().sleep_for(5s);
+    for (int seed = 0; seed < 20; ++seed) {
+      const Saved saved = save(Fresh(cluster).client(), seed, 2 * kChunk);
+      EXPECT_EQ(std::ranges::count(holders_of(cluster, saved.file), "s2"), 0);
+    }
+  });
+}
+
 TEST(Copies, PaddingIsNotCompactedOverAndOver) {
   SimCluster cluster(1);
   cluster.run([&] {

@@ -182,6 +182,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   std::string refusal() const override { return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal(); }
 
+  bool is_admitted() const override { return has_heard_any_ && !outrun_ && refusal().empty(); }
+
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
   Duration silence(ServerId server) const override { return peers_.silence(server); }
@@ -295,6 +297,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   void deliver(const Envelope& envelope) {
+    has_heard_any_ = true;
     if (lost_.contains(envelope.from())) take_back(envelope);
     if (witness_.hear(envelope)) distrust_disk();
     if (!eras_.is_open()) return;
@@ -389,6 +392,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::function<void()> on_new_era_;
   std::set<ServerId> lost_;  // Those that have been given up since this start.
   bool running_ = false;
+  bool has_heard_any_ = false;
   bool outrun_ = false;  // By a twin.
   uint64_t roster_version_ = 0;
   size_t roster_size_ = 0;

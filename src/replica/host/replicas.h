@@ -85,6 +85,8 @@ class Replicas {
   virtual void on_new_era(std::function<void()> listener) = 0;
   // Why this server must stop, if the cluster has gone on without its data; else empty.
   virtual std::string refusal() const = 0;
+  // Whether another server has been heard since the start, and none has shown that this one must stop.
+  virtual bool is_admitted() const = 0;
   // How far its log has got. See witness.h.
   virtual uint64_t progress() const = 0;
   // A copy of this server has got further, so this one must stop. See node/local/twins.h.

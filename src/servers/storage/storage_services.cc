@@ -112,6 +112,9 @@ Result<std::span<const Chunk>> Storage::await_others(const BlobId& blob, std::sp
 
 Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& request) {
   if (request.seal_size() > kMaxFileSize) return fail(Code::too_large, "a file can be at most 1 TiB");
+  // A server that the others have given up learns that only from them, and its copies would go with it.
+  if (!context_.replicas.is_admitted())
+    return fail(Code::unavailable, "a server takes no files until the others have admitted it");
   const BlobId blob = WICK_TRY(blob_named(request.secret()));
   proto::StoreReply reply;
   if (request.seal_size() > 0 && request.sizes().empty()) {
