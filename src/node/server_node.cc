@@ -141,6 +141,16 @@ void ServerNode::look_for_lost_servers() {
     spdlog::warn("the cluster has no server named {} to give up on", name);
 }
 
+std::vector<std::string> ServerNode::lost_servers() {
+  std::vector<std::string> names = unknown_lost_;
+  const auto map = session().locator().known();
+  for (const proto::ServerRecord& server : map->servers()) {
+    if (server.state() != proto::ServerRecord::GONE && replicas_->is_given_up(server.id()))
+      names.push_back(server.name());
+  }
+  return names;
+}
+
 bool ServerNode::may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost) {
   bad_sector_ = failure.message + "; it keeps its data until the other servers can spare it";
   bad_sector_until_ = kNever;

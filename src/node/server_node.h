@@ -22,6 +22,9 @@ class ServerNode final : public Node {
   ServerContext& context() { return *context_; }
   FileServer& files() { return *files_; }
 
+  // The names that it was told to give up on, less those that have come back or been expelled.
+  std::vector<std::string> lost_servers();
+
   std::string waiting_for() override;
   void leave() override { replicas_->hand_over(); }
 

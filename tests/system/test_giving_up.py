@@ -4,8 +4,10 @@ import itertools
 import os
 import shutil
 import tomllib
+from pathlib import Path
 
 from cluster import Cluster, ClusterTest, eventually
+from machines import MachinesTest
 
 import wick
 
@@ -198,3 +200,35 @@ class GoingBack(ClusterTest):
             for one, other in PAIRS:
                 system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
         self.assertNotIn("kept-", cluster.text("fsck", status=None))
+
+
+class NewAddress(MachinesTest):
+    def move_s0(self) -> None:
+        log = self.machines["s0"].dir / "nodes/s0/log"
+        self.ip(self.networks["s0"], "address flush dev eth0", "address add 192.0.2.101/24 dev eth0")
+        eventually(lambda: "started as a server at 192.0.2.101" in log.read_text())
+
+    def start_s0_without_s2(self) -> None:
+        for name in ("s0", "s1", "s2"):
+            self.machines[name].run("down")
+        first = self.machines["s0"]
+        first.run("node", "start", "s0", "--give-up-on", "s2", "--timeout", 1, status=None)
+        eventually(lambda: first.nodes()["s0"]["waiting_for"])
+
+    def test_a_server_that_restarts_itself_still_gives_up(self) -> None:
+        self.start_s0_without_s2()
+        self.move_s0()
+        self.machines["s1"].run("node", "start", "s1", "--give-up-on", "s2")
+        self.machines["s1"].run("mkdir", "/after")
+
+    def test_but_not_on_one_that_has_come_back(self) -> None:
+        self.start_s0_without_s2()
+        first, lost = self.machines["s0"], self.machines["s2"]
+        self.machines["s1"].run("node", "start", "s1", "--give-up-on", "s2")
+        first.run("mkdir", "/without")
+        shutil.rmtree(lost.data("s2") / "replica")
+        lost.run("node", "start", "s2")
+        eventually(lambda: any(group["leader"] == "s2" for group in first.json("status")["groups"]))
+        self.move_s0()
+        pid = eventually(lambda: first.nodes()["s0"]["pid"])
+        self.assertNotIn(b"--give-up-on", Path(f"/proc/{pid}/cmdline").read_bytes())

@@ -11,6 +11,9 @@
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "node/local/deployed.h"
+#include "node/local/node_process.h"
+#include "node/local/twins.h"
+#include "node/server_node.h"
 #include "platform/linux/programs.h"
 
 namespace wick {
@@ -89,7 +92,9 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
     });
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
-      start_afresh(folder, config.name);
+      auto* server = dynamic_cast<ServerNode*>(&node);
+      start_afresh(node_arguments(folder, config.name,
+                                  server != nullptr ? server->lost_servers() : std::vector<std::string>()));
     }
     if (std::exchange(complaint, recorded.error().message) != recorded.error().message)
       spdlog::warn("cannot follow the machine to its new address: {}", complaint);
@@ -97,12 +102,12 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
 }
 
 // No clean-up is needed, since whatever must survive a crash is on the disk already.
-void AddressWatch::start_afresh(const Folder& folder, const std::string& name) const {
+void AddressWatch::start_afresh(std::vector<std::string> arguments) const {
   if (!has_cgroup_) {
     // An earlier move leaves its launcher of jobs behind as a dead child.
     ::waitpid(-1, nullptr, WNOHANG);
     ::setrlimit(RLIMIT_NOFILE, &descriptors_);
-    spdlog::error("{}", become_program("wick", {"node", "run", name, "--dir", folder.path}).error().message);
+    spdlog::error("{}", become_program("wick", std::move(arguments)).error().message);
   }
   ::_exit(1);
 }

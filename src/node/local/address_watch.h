@@ -18,7 +18,7 @@ class AddressWatch {
   [[noreturn]] void run(Node& node, const Folder& folder, const NodeConfig& config) const;
 
  private:
-  [[noreturn]] void start_afresh(const Folder& folder, const std::string& name) const;
+  [[noreturn]] void start_afresh(std::vector<std::string> arguments) const;
 
   bool has_cgroup_;
   rlimit descriptors_{};

@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "client/connect/folder.h"
 #include "platform/linux/descriptor.h"
@@ -19,6 +20,10 @@ Result<Descriptor> lock_node(const Folder& folder, const std::string& name);
 
 // Nothing if the node does not run; 0 if it runs in a pid namespace that this process cannot see.
 std::optional<pid_t> node_pid(const Folder& folder, const std::string& name);
+
+// The words after `wick` that run the node.
+std::vector<std::string> node_arguments(const Folder& folder, const std::string& name,
+                                        std::span<const std::string> lost);
 
 class NodeProcess {
  public:
