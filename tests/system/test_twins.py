@@ -42,13 +42,26 @@ class Twins(MachinesTest):
                 self.assertIn("is a copy of it", copy.error("node", "start", name, status=None))
         self.assert_sound()
 
-    @known_bug("a copy whose address was edited by hand does not look for its original")
-    def test_nor_does_one_that_was_given_its_address_by_hand(self) -> None:
+    def copy_s1_and_edit_its_address(self) -> Cluster:
         copy = self.copy_servers()["s1"]
-        self.start_servers()
         address = f"192.0.2.{list(self.networks).index('copy-s1') + 1}:"
         for file in (copy.dir / "nodes/s1/node.toml", copy.dir / "servers.toml"):
             file.write_text(file.read_text().replace("192.0.2.2:", address))
+        return copy
+
+    def test_nor_does_one_that_was_given_its_address_by_hand(self) -> None:
+        copy = self.copy_s1_and_edit_its_address()
+        self.start_servers()
+        for _ in range(2):
+            self.assertIn("is a copy of it", copy.error("node", "start", "s1", status=None))
+
+    @known_bug("a copy with its original's very address cannot call it")
+    def test_nor_does_one_that_has_the_same_address(self) -> None:
+        copy = self.copy_servers()["s1"]
+        self.ip(self.networks["copy-s1"], "address flush dev eth0", "address add 192.0.2.2/24 dev eth0")
+        original = self.machines["s1"]
+        original.run("node", "start", "s1", "--timeout", 1, status=None)
+        eventually(lambda: original.nodes()["s1"]["waiting_for"])
         self.assertIn("is a copy of it", copy.error("node", "start", "s1", "--timeout", 3, status=None))
 
     def test_nor_beside_one_that_has_moved_since(self) -> None:
@@ -60,9 +73,15 @@ class Twins(MachinesTest):
         self.assertIn("at 192.0.2.101:7447 too", copy.error("node", "start", "s1", status=None))
 
     def test_a_copy_stops_when_its_original_starts(self) -> None:
-        copy = self.copy_servers()["s1"]
-        copy.run("node", "start", "s1", "--timeout", 1, status=None)
+        self.assert_stops_when_its_original_starts(self.copy_servers()["s1"])
+
+    def test_so_does_one_that_was_given_its_address_by_hand(self) -> None:
+        self.assert_stops_when_its_original_starts(self.copy_s1_and_edit_its_address())
+
+    def assert_stops_when_its_original_starts(self, copy: Cluster) -> None:
         log = copy.dir / "nodes/s1/log"
+        log.unlink()
+        copy.run("node", "start", "s1", "--timeout", 1, status=None)
         eventually(lambda: "started as a server" in log.read_text())
         self.machines["s1"].run("node", "start", "s1", "--timeout", 1, status=None)
         eventually(lambda: "is a copy of it" in log.read_text())

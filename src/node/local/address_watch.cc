@@ -88,7 +88,9 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
     loop.offload([&] {
       recorded = record_move(folder, config.name, *moved);
       // This spares the next start its search for a twin, which a server that was running cannot have.
-      if (recorded && config.role == Role::server) std::ignore = remember_servers(folder, servers);
+      if (!recorded || config.role != Role::server) return;
+      std::ignore = remember_servers(folder, servers);
+      note_running_move(folder, config, moved->address);
     });
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());

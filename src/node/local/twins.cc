@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
@@ -21,12 +22,44 @@ Path twin_mark(const Folder& folder, const NodeConfig& config) {
   return folder.node(config.name) / "gave-way";
 }
 
+// Where this folder has run. Each address is saved as one number, so that whoever edits the address in the
+// folder's other files leaves it alone.
+struct Trail {
+  Address latest;
+  Address earlier;
+};
+
+Path trail_file(const Folder& folder, const NodeConfig& config) {
+  return folder.node(config.name) / "ran-at";
+}
+
+Trail read_trail(const Folder& folder, const NodeConfig& config) {
+  uint64_t latest = 0;
+  uint64_t earlier = 0;
+  std::ifstream(trail_file(folder, config)) >> latest >> earlier;
+  return {Address::unpack(latest), Address::unpack(earlier)};
+}
+
+// A full disk must not stop the server.
+void write_trail(const Folder& folder, const NodeConfig& config, const Trail& trail) {
+  const std::string text = fmt::format("{} {}\n", trail.latest.packed(), trail.earlier.packed());
+  std::ignore = replace_file(trail_file(folder, config), text, Access::everyone);
+}
+
 std::vector<Address> former_addresses(Loop& loop, const Folder& folder, const NodeConfig& config) {
   NodeFile file;
-  loop.offload([&] { file = read_node_file(folder, config.name).value_or(NodeFile()); });
+  Trail trail;
+  loop.offload([&] {
+    file = read_node_file(folder, config.name).value_or(NodeFile());
+    trail = read_trail(folder, config);
+  });
   std::vector<Address> addresses;
   for (const std::string& text : file.former_addresses.value_or(std::vector<std::string>())) {
     if (const std::optional<Address> address = Address::parse(text)) addresses.push_back(*address);
+  }
+  for (const Address address : {trail.latest, trail.earlier}) {
+    if (address != Address() && address != config.address && std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
   }
   return addresses;
 }
@@ -78,16 +111,7 @@ class TwinSearch {
   Threads calls_;
 };
 
-}  // namespace
-
-Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
-  if (const Path mark = twin_mark(folder, config); is_present(mark)) {
-    return fail(Code::exists,
-                fmt::format("{} has given way to a copy of it on another machine; if that one is gone "
-                            "for good, remove {}",
-                            config.name, mark.string()));
-  }
-  if (std::ranges::count(config.cluster.seeds, config.address) > 0) return {};
+Result<void> look_for_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
   const std::vector<Address> former = former_addresses(loop, folder, config);
   std::error_code error;
   const bool has_just_joined = std::filesystem::is_empty(folder.data(config.name), error) || error;
@@ -105,6 +129,29 @@ Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig&
       search.ask_at(address);
   }
   return search.verdict(kNever);
+}
+
+}  // namespace
+
+Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
+  if (const Path mark = twin_mark(folder, config); is_present(mark)) {
+    return fail(Code::exists,
+                fmt::format("{} has given way to a copy of it on another machine; if that one is gone "
+                            "for good, remove {}",
+                            config.name, mark.string()));
+  }
+  Trail trail;
+  loop.offload([&] { trail = read_trail(folder, config); });
+  const bool has_moved = trail.latest != Address() && trail.latest != config.address;
+  if (has_moved || std::ranges::count(config.cluster.seeds, config.address) == 0)
+    WICK_TRY(look_for_twin(loop, folder, config));
+  if (trail.latest != config.address)
+    loop.offload([&] { write_trail(folder, config, {config.address, trail.latest}); });
+  return {};
+}
+
+void note_running_move(const Folder& folder, const NodeConfig& config, Address address) {
+  write_trail(folder, config, {address, read_trail(folder, config).earlier});
 }
 
 Error await_twin(ServerNode& node, const Folder& folder, const NodeConfig& config) {

@@ -9,9 +9,12 @@
 
 namespace wick {
 
-// Call it before the server opens its port or its data. It takes time only if the cluster is not yet known to
-// have this address for it.
+// Call it before the server opens its port or its data. It takes time only if the folder last ran at another
+// address, or the cluster is not yet known to have this one for it.
 Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config);
+
+// For a server that moves while it runs, and so leaves no twin behind. It holds up the system thread.
+void note_running_move(const Folder& folder, const NodeConfig& config, Address address);
 
 // The original may have been off or cut off at the start. This returns only once this server must stop.
 Error await_twin(ServerNode& node, const Folder& folder, const NodeConfig& config);
