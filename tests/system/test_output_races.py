@@ -2,6 +2,7 @@
 
 import subprocess
 
+from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 
@@ -166,3 +167,57 @@ class OutputRacesTest(MountTest):
                 shell(f"{meanwhile}; touch later", self.a)
                 self.assertEqual(task.wait(), 0)
                 self.assertEqual((self.b / "list").read_text(), text)
+
+    def test_a_task_fails_if_another_machine_moves_its_outputs_folder(self) -> None:
+        for move in ("mv top/out kept; mkdir top/out", "mv top/out kept",
+                     "mv top moved; ln -s moved/out kept"):
+            with self.subTest(move):
+                shell("rm -rf ./*; mkdir -p top/out; printf old > top/out/f", self.a)
+                task = self.start_task("printf new > top/out/f", "top/out/f")
+                shell(f"{move}; touch go", self.a)
+                self.assertEqual(task.wait(), 125)
+                self.assertEqual((self.b / "kept/f").read_text(), "old")
+
+    def test_it_succeeds_if_the_path_still_leads_there(self) -> None:
+        for move in ("mv out away; mv away out", "mv out away; ln -s away out"):
+            shell("rm -rf ./*; mkdir out", self.a)
+            task = self.start_task("printf new > out/f", "out/f")
+            shell(f"{move}; touch go", self.a)
+            self.assertEqual(task.wait(), 0, move)
+            self.assertEqual((self.b / "out/f").read_text(), "new")
+
+    def test_lines_for_a_log_that_was_rotated_start_a_new_one(self) -> None:
+        shell("echo old > log", self.a)
+        tasks = [self.start_task(f"echo {line} >> log", "log") for line in ("one", "two")]
+        shell("mv log log.1; touch go", self.a)
+        self.assertEqual([task.wait() for task in tasks], [0, 0])
+        self.assertEqual(shell("cat log.1; sort log", self.b), "old\none\ntwo\n")
+        self.assertFalse((self.b / "log").samefile(self.b / "log.1"))
+
+    def test_a_new_output_that_was_copied_in_keeps_nobody_from_its_name(self) -> None:
+        shell("printf first > first; printf other > other", self.a)
+        for copy in ("cp", "cp -p", "install -m644"):
+            shell("rm -f go f", self.a)
+            task = self.start_task(f"{copy} first f", "f")
+            self.job(f"{copy} other f", "--output=f")
+            shell(f"rm f; {copy} other f; touch go", self.a)
+            self.assertEqual(task.wait(), 0, copy)
+            self.assertEqual((self.b / "f").read_text(), "first")
+
+    def test_one_that_must_be_new_does(self) -> None:
+        shell("printf first > first", self.a)
+        for make in ("cp -pn first f", "cp --no-clobber first f", "set -C; cat first > f"):
+            shell("rm -f go f", self.a)
+            task = self.start_task(make, "f")
+            shell("if (set -C; : > f); then exit 1; fi; touch go", self.a)
+            self.assertEqual(task.wait(), 0, make)
+
+    @known_bug("cp and mv fail on the name of a new output that a running task has made exclusively")
+    def test_others_can_still_replace_it(self) -> None:
+        shell("printf other > other", self.a)
+        task = self.start_task("printf first > t; sync t; mv t f", "f")
+        try:
+            shell("cp other f; rm f; mv other f", self.a)
+        finally:
+            (self.a / "go").touch()
+            task.wait()

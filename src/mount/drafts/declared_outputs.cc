@@ -57,6 +57,13 @@ Result<void> DeclaredOutputs::recognise_hidden() {
   return {};
 }
 
+Result<void> DeclaredOutputs::check_not_moved(const Place& place) {
+  const std::string own = place.path();
+  if (!paths_.contains(own) || WICK_TRY(is_in(own, place.parent->entry.capability))) return {};
+  return fail(Code::version_conflict,
+              "the folder of its output " + quoted_name(own) + " was moved elsewhere");
+}
+
 // Whether the path's last name is in the directory.
 Result<bool> DeclaredOutputs::is_in(std::string_view path, const Capability& directory) {
   const Result<FollowedPath> folder = follow_path(std::string(path.substr(0, path.rfind('/') + 1)), mounts_,

@@ -32,6 +32,8 @@ class DeclaredOutputs {
   // output has that name and another path.
   Result<void> recognise(const Place& place);
   Result<void> recognise_hidden();
+  // Fails if the place's own path is declared, but another machine has moved a folder on the way. Blocks.
+  Result<void> check_not_moved(const Place& place);
   bool covers(const Place& place) const {
     return paths_by_name_.contains(place.name) &&
            (recognised_.contains(place.key()) || paths_.contains(place.path()));

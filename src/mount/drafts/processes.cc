@@ -1,7 +1,9 @@
 #include "mount/drafts/processes.h"
 
+#include <algorithm>
 #include <csignal>
 #include <iterator>
+#include <ranges>
 #include <sstream>
 
 #include "mount/drafts/proc_folder.h"
@@ -100,6 +102,18 @@ bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read
 
 bool Processes::is_named(pid_t thread, std::string_view program) const {
   return folder_->read(thread, "status").starts_with(fmt::format("Name:\t{}\n", program));
+}
+
+bool Processes::copies_regardless(pid_t thread) const {
+  if (!is_named(thread, "cp") && !is_named(thread, "install")) return false;
+  // These are the options for backups, questions, no clobbering and updates, and some others that do no harm.
+  const auto may_spare_target = [](const auto& part) {
+    const std::string_view word(part);
+    const std::string_view letters = word.starts_with("--") ? word.substr(2, 1) : word;
+    return word.starts_with('-') && letters.find_first_of("binu") != std::string_view::npos;
+  };
+  const std::string words = folder_->read(thread, "cmdline");
+  return !words.empty() && std::ranges::none_of(std::views::split(words, '\0'), may_spare_target);
 }
 
 bool Processes::writes_to(pid_t thread, int descriptor, uint64_t inode_number) const {

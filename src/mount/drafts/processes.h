@@ -42,6 +42,9 @@ class Processes {
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
   bool is_named(pid_t thread, std::string_view program) const;
+  // Whether it is a `cp` or `install` that would have overwritten its target, had it found one. It must be
+  // waiting in an `open`.
+  bool copies_regardless(pid_t thread) const;
   bool for_job() const { return for_job_; }
   bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }
 

@@ -261,15 +261,19 @@ Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<c
     Writing& writing = *inode->writing;
     if (has_locked_ || writing.replaces_only || !writing.can_follow_others()) continue;
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode->target()));
-    if (!current || current->kind != EntryKind::file || current->links > 1 || is_unchanged(current, *inode))
+    if (is_unchanged(current, *inode) ||
+        (current && (current->kind != EntryKind::file || current->links > 1)))
       continue;
-    writing.draft = WICK_TRY(with_appends(*inode, current->file()));
+    // If the log has been renamed or removed, the lines start a new file.
+    const Entry base = current.value_or(Entry());
+    writing.draft = WICK_TRY(with_appends(*inode, current.transform(&Entry::file)));
     writing.upload.reset();
-    writing.appended_from = current->size;
-    writing.go_on_from(*current, inode->entry);
-    inode->entry.serial = current->serial;
+    writing.appended_from = base.size;
+    writing.go_on_from(base, inode->entry);
+    if (!current) writing.own_serial = Inodes::new_serial(client_.session.loop());
+    inode->entry.serial = base.serial;
     inode->entry.size = writing.draft->size();
-    newest = std::max(newest.value_or(0), current->version);
+    newest = std::max(newest.value_or(0), base.version);
   }
   return newest;
 }

@@ -47,6 +47,7 @@ Result<HeldOutputs> Settlement::held_outputs() const {
   for (const InodeRef& inode : tree_.drafts.held_files()) {
     const Place place = {inode->parent, inode->entry.name};
     WICK_TRY(tree_.outputs.recognise(place));
+    WICK_TRY(tree_.outputs.check_not_moved(place));
     Entry entry = inode->entry;
     if (has_new_bytes(*inode)) entry.version = 0;
     for (const std::string& path : tree_.outputs.paths_to(place)) held[path] = entry;

@@ -124,6 +124,11 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   WICK_TRY(tree.outputs.recognise(place));
   tree.drafts.wait_to_open(nullptr);
   const bool hides_entry = tree.outputs.hides(*place.parent, place.name);
+  // `cp` gives `O_EXCL` whenever it finds no file. An output's reservation would last for the whole job, and
+  // fail every other `cp` to that name.
+  if ((flags & O_EXCL) != 0 && tree.outputs.covers(place) &&
+      tree.processes.copies_regardless(request.thread()))
+    flags = (flags & ~O_EXCL) | O_TRUNC;
   std::unique_ptr<Reservation> reservation;
   if ((flags & O_EXCL) != 0 && !hides_entry) reservation = WICK_TRY(tree.behind.reserve(place));
 
