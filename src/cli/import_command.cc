@@ -2,7 +2,7 @@
 // being saved, and a file gets its name only once all of it has been read.
 //
 // It never removes or hides a directory. One that is sealed in the archive is sealed only if the import has
-// made it. Where nothing can be changed, it checks that the names are there already.
+// made it. Behind a link, and where nothing can be changed, it checks that the names are there already.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -20,6 +20,7 @@
 #include "client/names/scaffold.h"
 #include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
+#include "wick/service.h"
 
 namespace wick::cli {
 namespace {
@@ -146,7 +147,8 @@ class Importer {
   Result<void> open(const Place& place, const Target& target, const Directory* parent, bool sealed) {
     Directory& directory = directories_.try_emplace(place, target).first->second;
     directory.to_be_sealed = parent != nullptr && parent->to_be_sealed;
-    const Result<Entry> found = find_or_make(directory, sealed);
+    Result<Entry> found = find_or_make(directory, sealed);
+    if (found && parent != nullptr) found = without_writing_through_link(*std::move(found));
     if (!found) {
       directory.capability = fail(found.error());
       return fail(found.error());
@@ -154,6 +156,13 @@ class Importer {
     directory.capability = found->capability;
     directory.sealed = found->sealed;
     return {};
+  }
+
+  // A link leads out of the target, and perhaps no longer to the tree that the archive has a copy of.
+  Result<Entry> without_writing_through_link(Entry directory) {
+    if (Capability& held = directory.capability; !directory.home && held.allows(kWrite))
+      held = WICK_TRY(object::restrict(client_.session.kernel(), held, kRead, client_.deadline()));
+    return directory;
   }
 
   Result<Entry> find_or_make(Directory& directory, bool sealed) {
@@ -256,7 +265,7 @@ class Importer {
     if (found && entry.type == Type::file && found->kind == EntryKind::file && found->size == entry.size &&
         WICK_TRY(has_same_bytes(entry, found->file())))
       return {};
-    return fail(Code::denied, fmt::format("it {} in a directory that is sealed or read-only",
+    return fail(Code::denied, fmt::format("it {} in a directory that is sealed, read-only or a link",
                                           found ? "is different" : "is missing"));
   }
 

@@ -75,6 +75,27 @@ class Backup(ClusterTest):
         self.cluster.error("mkdir", "/again/v1/new")
         self.cluster.run("mkdir", "/again/draft/new")
 
+    def test_an_import_changes_nothing_behind_a_link_below_its_target(self) -> None:
+        wick = self.cluster
+        wick.run("import", "-", "/show", input=tar_of(("v1/scene", b"one"), ("v1/sub/deep", b"one"),
+                                                      ("v1/old/gone", b"one"), ("v2/scene", b"two"),
+                                                      ("v2/sub/deep", b"two"), ("ann/notes", b"mine")))
+        wick.run("ln", "/show/v1", "/show/ann/current")
+        backup = wick.run("export", "/show/ann").stdout
+        wick.run("import", "-", "/show/ann", input=backup)
+
+        wick.run("ln", "/show/v2", "/show/ann/current")
+        wick.run("rm", "/show/ann/notes")
+        before = wick.run("export", "/show/v2").stdout
+        report = wick.run("import", "-", "/show/ann", input=backup, status=1).stderr.decode()
+        for name in ("scene", "sub/deep", "old"):
+            self.assertIn(f"./current/{name}", report)
+        self.assertEqual(wick.run("export", "/show/v2").stdout, before)
+        self.assertEqual(wick.text("cat", "/show/ann/notes"), "mine")
+
+        wick.run("import", "-", "/show/ann/current", input=tar_of(("sub/deep", b"meant")))
+        self.assertEqual(wick.text("cat", "/show/v2/sub/deep"), "meant")
+
     def test_the_later_of_two_entries_wins(self) -> None:
         self.cluster.run("import", "-", "/twice", input=tar_of(("a", b"1" * 3_000_000), ("./a", b"2")))
         self.assertEqual(self.cluster.text("cat", "/twice/a"), "2")
