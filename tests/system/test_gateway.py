@@ -50,7 +50,7 @@ for more in (100, 156):
 
 
 @unittest.skipIf(SANITIZED, "a job cannot load the sanitizer's runtime into Python")
-class Gateway(ClusterTest):
+class WithPython(ClusterTest):
     shape = {"processors": 1}
 
     @classmethod
@@ -59,6 +59,23 @@ class Gateway(ClusterTest):
         shutil.copytree(BUILD / "python/wick", cls.cluster.scratch / "software/wick")
         cls.cluster.run("put", "-r", cls.cluster.scratch / "software", "/software")
 
+
+class OwnLogin(WithPython):
+    def test_a_job_with_its_owners_login_goes_from_its_present_folder(self):
+        self.cluster.configure(jobs_may_use_network=True)
+        self.cluster.run("put", self.cluster.dir / "login.toml", "/software/login.toml")
+        self.cluster.run("put", "-", "/software/note", input=b"here")
+        program = ("import wick; w = wick.connect(); print(w.read('note')); "
+                   "w.submit(['cp', 'note', 'copy'], cwd='.')")
+        words = ("--network", "--env", "WICK_LOGIN=login.toml", "--", PYTHON, "-Bc", program)
+        self.assertEqual(self.cluster.text("run", "--cwd", "/software", *words), "b'here'")
+        eventually(lambda: self.cluster.run("cat", "/software/copy", status=None).stdout == b"here")
+        # With a narrower root, the job's paths are not the login's.
+        refused = self.cluster.run("run", "--root", "/software", *words, status=1)
+        self.assertIn(b"another login", refused.stderr)
+
+
+class Gateway(WithPython):
     def setUp(self):
         self.w = self.enterContext(wick.connect(self.cluster.dir))
 

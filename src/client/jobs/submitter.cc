@@ -69,6 +69,11 @@ Submitter Submitter::this_process() {
 Submitter Submitter::whereabouts() {
   std::error_code removed;
   Submitter submitter{.directory = std::filesystem::current_path(removed), .mounts = read_mount_table()};
+  if (const char* proper = std::getenv(kMountVariable)) {
+    for (MountRecord& mount : submitter.mounts) {
+      if (mount.source == kSandboxMountSource) mount.source = proper;
+    }
+  }
   // With no mask Linux asks the file system nothing, and answers even in another user's mount.
   if (struct statx status{}; statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) == 0) {
     submitter.directory_inode = status.stx_ino;

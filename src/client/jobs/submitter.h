@@ -13,6 +13,8 @@ namespace wick {
 
 // What a mount of that directory is called in the machine's table of mounts. It gives no authority.
 std::string mount_source(const Capability& root);
+// A sandbox is made before its job is known, so this variable has the proper name of its mount.
+inline constexpr const char* kMountVariable = "WICK_MOUNT";
 
 struct Submitter {
   static Submitter this_process();

@@ -9,6 +9,7 @@
 namespace wick {
 
 inline constexpr std::string_view kWickMountType = "fuse.wick";
+inline constexpr const char* kSandboxMountSource = "wick";
 
 struct MountRecord {
   std::string id;

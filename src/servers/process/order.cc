@@ -4,6 +4,7 @@
 #include <map>
 
 #include "client/jobs/job_paths.h"
+#include "client/jobs/submitter.h"
 #include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
 
@@ -13,13 +14,16 @@ namespace {
 constexpr uint64_t kLongestTimeLimitMs = std::chrono::years(100) / 1ms;
 constexpr uint32_t kUsualUmask = 022;
 
-void add_environment(const proto::Descriptor& descriptor, const std::string& node, proto::Plan& plan) {
+void add_environment(const proto::Descriptor& descriptor, const std::string& node, const Capability& root,
+                     proto::Plan& plan) {
   std::map<std::string, std::string> values{{"PATH", "/usr/local/bin:/usr/bin:/bin"}, {"HOME", "/tmp"}};
   for (const std::string& setting : descriptor.environment()) {
     const size_t equals = setting.find('=');
     values[setting.substr(0, equals)] = setting.substr(equals + 1);
   }
   values["WICK_NODE"] = node;
+  // Only with the network can a job use a login.
+  if (descriptor.network()) values[kMountVariable] = mount_source(root);
   if (descriptor.service_job() != 0) values["WICK_SERVICE_JOB"] = std::to_string(descriptor.service_job());
   for (const auto& [name, value] : values) plan.add_environment()->append(name).append("=").append(value);
 }
@@ -44,7 +48,7 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   }
 
   *order.plan.mutable_arguments() = descriptor.arguments();
-  add_environment(descriptor, node, order.plan);
+  add_environment(descriptor, node, order.login.root, order.plan);
   order.plan.set_directory(normal_path(descriptor.directory()));
   if (descriptor.has_origin()) *order.plan.mutable_origin() = descriptor.origin();
   *order.plan.mutable_mounts() = descriptor.mounts();

@@ -16,6 +16,7 @@
 
 #include <csignal>
 
+#include "platform/linux/mount_table.h"
 #include "platform/linux/read_file.h"
 #include "preload/index_layout.h"
 #include "servers/process/sandbox/blocked_reader.h"
@@ -214,8 +215,9 @@ class Keeper {
     // used.
     const std::string options = fmt::format("fd={},rootmode=40777,user_id={},group_id={},allow_other",
                                             fuse.get(), shared_.outside().uid, shared_.outside().gid);
-    WICK_TRY(must(mount("wick", "/wick", "fuse.wick", MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
-                  "mount /wick"));
+    WICK_TRY(must(
+        mount(kSandboxMountSource, "/wick", "fuse.wick", MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
+        "mount /wick"));
     return fuse;
   }
 
