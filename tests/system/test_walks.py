@@ -5,6 +5,7 @@ import io
 import mmap
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -248,9 +249,10 @@ class Faults(ClusterTest):
         cluster.run("down")
         middle = data[2 << 20:][:64]
         for volume in cluster.dir.glob("nodes/*/data/volumes/[0-9a-f]*"):
+            # An upload that began again has left the bytes in a volume twice.
             with open(volume, "r+b") as file:
-                if (place := file.read().find(middle)) >= 0:
-                    os.pwrite(file.fileno(), bytes(64), place)
+                for found in re.finditer(re.escape(middle), file.read()):
+                    os.pwrite(file.fileno(), bytes(64), found.start())
         cluster.run("up")
         done = cluster.run("export", "/shot", status=1)
         self.assertIn(b"./damaged: ", done.stderr)
