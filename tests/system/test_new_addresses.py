@@ -44,6 +44,11 @@ class NewAddresses(MachinesTest):
     def renumber(self, name, number):
         self.ip(self.networks[name], "address flush dev eth0", f"address add 192.0.2.{number}/24 dev eth0")
 
+    def await_address(self, name, address):
+        """A start that gives up after a second may return before the node has chosen one."""
+        file = self.machines[name].dir / f"nodes/{name}/node.toml"
+        eventually(lambda: address in file.read_text(), what=f"the move of {name}")
+
     def python(self, machine, program, files=()):
         """Starts `program` on the machine, with these of its scratch files in place of those in /etc."""
         mounts = "".join(f"mount --bind {file} /etc/{file} && " for file in files)
@@ -121,7 +126,7 @@ class NewAddresses(MachinesTest):
         self.ip(self.networks["p0"], "address flush dev eth0", "address add 198.51.100.4/24 dev eth0")
         start = "import os; os.system('wick node start p0 --timeout 1s')"
         self.python(machine, start, files=["hosts"]).wait()
-        self.assertIn("198.51.100.4", (machine.dir / "nodes/p0/node.toml").read_text())
+        self.await_address("p0", "198.51.100.4")
 
     def test_a_node_does_not_move_to_a_network_without_the_cluster(self):
         network, machine = self.networks["s1"], self.machines["s1"]
@@ -158,7 +163,7 @@ class NewAddresses(MachinesTest):
                     "route add default dev other", "address flush dev eth0")
         for name in servers:
             self.machines[name].run("node", "start", name, "--timeout", 1, status=None)
-            self.assertIn("198.51.100.2", (self.machines[name].dir / f"nodes/{name}/node.toml").read_text())
+            self.await_address(name, "198.51.100.2")
         # One gets its address back, one gets another, and one is not running at the time.
         self.machines["s2"].run("down")
         for name, number in zip(servers, [1, 102, 3]):
