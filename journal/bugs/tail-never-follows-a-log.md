@@ -19,8 +19,9 @@ lines are saved. Giving appenders an inode of their own would have stopped plain
 That cannot serve a writer that opened the log with `a+`. Linux puts its line into the page at the size that it last knew, where the
 follower would read it in place of the other machine's. That has an expected failure.
 
-So has a writer that locks the log while another machine appends without the lock. Its next lock must show it the saved order, and a
-locked file keeps its inode number, so the follower reads on at an offset that now means something else. No fix was tried.
+A writer's lock used to put a merged log into its saved order, so the follower read on at an offset that meant something else. Now the
+new lines are added at the end, unless the taker itself reads the log, as it does with `a+`. It must then see the saved order, and a locked
+file keeps its inode number. That has an expected failure too.
 
 **Cost.** Such an open compares hashes, and the last chunk, as does each merge of a log that is being followed. A followed file's
 inode number can change.

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 
 INSERTER = """
@@ -30,7 +30,7 @@ class Holder:
     """Another process, which runs each line of Python that it is given."""
 
     PROGRAM = """
-import errno, fcntl, os, sqlite3, sys
+import errno, fcntl, mmap, os, sqlite3, sys
 for line in sys.stdin:
     try:
         exec(line)
@@ -113,6 +113,71 @@ class BetweenWorkstations(MountTest):
             file.close()
         self.assertEqual((self.a / "log").read_text(), "012345")
         self.assertEqual((self.a / "count").read_bytes()[0], 6)
+
+    def share_memory(self):
+        """As LMDB does, it sets the memory up under an exclusive lock, and uses it under a shared one."""
+        (self.a / "memory").write_text("....")
+        holder = Holder(self, self.a)
+        self.assertEqual(holder("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX, 1)"), "ok")
+        self.assertEqual(holder("memory = mmap.mmap(f, 4); memory[:] = b'init'"), "ok")
+        self.assertEqual(holder("fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
+        return holder
+
+    def check_that_the_next_machine_gets_the_memory(self, leave):
+        first, second = self.share_memory(), Holder(self, self.b)
+        self.assertEqual(second("f = os.open('memory', os.O_RDWR)"), "ok")
+        second.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1)")
+        self.assertEqual(first("memory[:] = b'last'"), "ok")
+        leave(first)
+        self.assertEqual(second.answer(), "ok")
+        self.assertEqual(second("print(os.pread(f, 4, 0).decode(), end=' ')"), "last ok")
+
+    def test_memory_that_is_written_under_a_shared_lock_is_published_at_the_unlock(self):
+        self.check_that_the_next_machine_gets_the_memory(lambda first: first("fcntl.lockf(f, fcntl.LOCK_UN)"))
+
+    def test_so_it_is_at_a_close_that_ends_that_lock(self):
+        self.check_that_the_next_machine_gets_the_memory(lambda first: first("os.close(f)"))
+
+    def test_so_it_is_when_its_process_is_killed(self):
+        self.check_that_the_next_machine_gets_the_memory(lambda first: first.process.kill())
+
+    @known_bug("shared memory that a dead machine has not published is replaced by its older version")
+    def test_memory_does_not_go_back_when_its_machine_dies(self):
+        (self.a / "memory").write_text("....")
+        mount, folder = self.new_mount("w0")
+        first, second = Holder(self, folder), Holder(self, self.b)
+        self.assertEqual(first("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
+        self.assertEqual(first("memory = mmap.mmap(f, 4); memory[:] = b'last'"), "ok")
+        mount.process.kill()
+        mount.process.wait()
+        said = second("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_SH, 1)")
+        self.assertTrue(said != "ok" or (self.b / "memory").read_text() == "last")
+
+    def test_two_versions_of_shared_memory_on_one_mount_are_not_locked_at_once(self):
+        first, older, newer = self.share_memory(), Holder(self, self.b), Holder(self, self.b)
+        self.assertEqual(older("f = os.open('memory', os.O_RDWR)"), "ok")
+        older.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1)")
+        self.assertEqual(first("memory[:] = b'more'; os.fsync(f)"), "ok")
+        self.assertEqual(newer("f = os.open('memory', os.O_RDWR)"), "ok")
+        lock = "fcntl.lockf(f, fcntl.LOCK_SH | fcntl.LOCK_NB, 1)"
+        self.assertEqual(newer(lock), "EAGAIN")
+        self.assertEqual(first("memory.close(); os.close(f)"), "ok")
+        self.assertEqual(older.answer(), "ok")
+        self.assertEqual(older("memory = mmap.mmap(f, 4); memory[:] = b'last'"), "ok")
+        self.assertEqual(newer(lock), "EAGAIN")
+        newer.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1); print(os.pread(f, 4, 0).decode(), end=' ')")
+        self.assertEqual(older("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
+        self.assertEqual(newer.answer(), "last ok")
+
+    def test_an_unlock_publishes_what_its_holder_wrote_through_a_mapping_of_another_file(self):
+        (self.a / "count").write_text("0")
+        holders = Holder(self, self.a), Holder(self, self.b)
+        for holder in holders:
+            self.assertEqual(holder("count = mmap.mmap(os.open('count', os.O_RDWR), 1)"), "ok")
+        for holder in holders * 3:
+            self.assertEqual(holder("lock = open('lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+            self.assertEqual(holder("count[0] += 1; fcntl.flock(lock, fcntl.LOCK_UN)"), "ok")
+        self.assertEqual((self.a / "count").read_text(), "6")
 
     def test_machines_that_lock_different_records_both_keep_their_writes(self):
         (self.a / "f").write_text("....")
@@ -253,6 +318,47 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(survivor("fcntl.lockf(f, fcntl.LOCK_UN)"), "EIO")
         self.assertEqual((self.b / "f").read_text(), "old")
 
+    def count_under_another_files_lock(self, holders):
+        for _ in range(2):
+            for holder in holders:
+                self.assertEqual(holder("lock = open('lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+                self.assertEqual(holder("os.write(f, b'%d' % os.lseek(f, 0, os.SEEK_END))"), "ok")
+                self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_UN); lock.close()"), "ok")
+        return (self.a / "f").read_text()
+
+    def test_a_lock_refreshes_a_file_that_two_machines_have_made_at_once(self):
+        holders = Holder(self, self.a), Holder(self, self.b)
+        for holder in holders:
+            self.assertEqual(holder("f = os.open('f', os.O_RDWR | os.O_CREAT)"), "ok")
+        self.assertEqual(self.count_under_another_files_lock(holders), "0123")
+
+    def test_so_it_does_if_the_other_closes_its_empty_one_under_that_lock(self):
+        here, there = Holder(self, self.a), Holder(self, self.b)
+        for holder in (here, there):
+            self.assertEqual(holder("f = os.open('f', os.O_RDWR | os.O_CREAT)"), "ok")
+        self.assertEqual(here("lock = open('lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(there("os.close(f)"), "ok")
+        self.assertEqual(here("os.write(f, b'kept'); fcntl.flock(lock, fcntl.LOCK_UN)"), "ok")
+        self.assertEqual((self.b / "f").read_text(), "kept")
+
+    def test_a_lock_refreshes_a_file_that_is_open_for_appending(self):
+        for flags in ("os.O_WRONLY", "os.O_RDWR", "os.O_RDWR | os.O_CREAT"):
+            shell("rm -f f" if "O_CREAT" in flags else ": > f", self.a)
+            holders = Holder(self, self.a), Holder(self, self.b)
+            for holder in holders:
+                self.assertEqual(holder(f"f = os.open('f', os.O_APPEND | {flags})"), "ok")
+            self.assertEqual(self.count_under_another_files_lock(holders), "0123", flags)
+            for holder in holders:
+                self.assertEqual(holder("os.close(f)"), "ok")
+
+    def test_a_lock_refreshes_a_new_log_whose_lines_have_been_merged(self):
+        holders = Holder(self, self.a), Holder(self, self.b)
+        for holder in holders:
+            self.assertEqual(holder("f = os.open('f', os.O_RDWR | os.O_APPEND | os.O_CREAT)"), "ok")
+        for holder in holders:
+            self.assertEqual(holder("os.write(f, b'.'); os.fsync(f)"), "ok")
+        self.assertEqual(self.count_under_another_files_lock(holders), "..2345")
+
     def test_a_read_only_connection_sees_a_checkpoint(self):
         count = "d.execute('select count(x) from t').fetchall()"
         for reads_first, synchronous in ((True, "off"), (False, "normal")):
@@ -318,3 +424,17 @@ class InJobs(MountTest):
         self.assertEqual(database.execute("pragma integrity_check").fetchall(), [("ok",)])
         self.assertLessEqual(acknowledged, {name for name, in database.execute("select name from rows")})
         self.assertGreaterEqual(len(acknowledged), 16 * 40)
+
+    def test_a_shared_lock_follows_an_exclusive_one_that_a_close_has_ended(self):
+        # Linux often gives the second open the first one's lock owner, while that is still being released.
+        (self.a / "db").touch()
+        (self.a / "turns.py").write_text("""if True:
+            import fcntl
+            for turn in range(20):
+                with open("db", "r+") as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
+                    file.write(f"{turn:8}")
+                with open("db") as file:
+                    fcntl.flock(file, fcntl.LOCK_SH)
+                    assert int(file.read()) == turn""")
+        self.job("python3 turns.py")

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from cluster import BUILD, SANITIZED, eventually, known_bug
 from mounts import MountTest, shell
+from test_mount_locks import Holder
 
 LIBC = ctypes.CDLL(None)
 LIBC.opendir.restype = LIBC.readdir.restype = LIBC.telldir.restype = ctypes.c_void_p
@@ -131,22 +132,46 @@ class ReadingTest(MountTest):
     def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
         self.check_a_follower_beside_a_busy_writer("a+b")
 
-    @known_bug("a lock puts a merged log's lines into their saved order under a reader that shares its inode")
-    def test_a_follower_beside_a_writer_that_locks_the_log_misses_no_line(self):
+    def check_a_follower_beside_a_writer_that_locks(self, locked, mode="ab"):
         log = self.a / "log"
         log.touch()
-        with open(log, "rb", buffering=0) as follower, open(log, "ab", buffering=0) as own:
-            own.write(b"own\n")
+        holder = Holder(self, self.a)
+        with open(log, "rb", buffering=0) as follower:
+            self.assertEqual(holder(f"own = open('log', '{mode}', buffering=0); lock = {locked}"), "ok")
+            self.assertEqual(holder(r"own.write(b'own\n')"), "ok")
             followed = follower.read()
             shell("echo other >> log", self.b)
-            fcntl.flock(own, fcntl.LOCK_EX)
+            if locked != "own":
+                self.assertEqual(holder("os.fsync(own.fileno())"), "ok")
+            self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_EX); assert own.seek(0, 2) == 10"), "ok")
             shell("echo last >> log", self.b)
-            own.write(b"locked\n")
+            self.assertEqual(holder(r"own.write(b'locked\n')"), "ok")
             followed += follower.read()
-            fcntl.flock(own, fcntl.LOCK_UN)
+            self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_UN)"), "ok")
+            shell("echo late >> log", self.b)
+            self.assertEqual(holder("fcntl.flock(lock, fcntl.LOCK_EX)"), "ok")
+            followed += follower.read()
+        self.assertCountEqual(followed.split(), [b"own", b"other", b"locked", b"last", b"late"])
+        self.assertCountEqual((self.b / "log").read_bytes().split(), followed.split())
+
+    def test_a_follower_beside_a_writer_that_locks_the_log_misses_no_line(self):
+        self.check_a_follower_beside_a_writer_that_locks("own")
+
+    def test_nor_does_it_if_that_writer_locks_another_file(self):
+        self.check_a_follower_beside_a_writer_that_locks("open('lock', 'a')")
+
+    @known_bug("the lock of a writer that also reads a merged log reorders its lines under a follower")
+    def test_nor_if_that_writer_has_the_log_open_for_reading_too(self):
+        self.check_a_follower_beside_a_writer_that_locks("own", "a+b")
+
+    def test_the_taker_of_the_lock_itself_reads_the_saved_order(self):
+        log = self.a / "log"
+        log.touch()
+        with open(log, "rb", buffering=0) as reader, open(log, "ab", buffering=0) as own:
+            shell("echo other >> log", self.b)
+            own.write(b"own\n")
             fcntl.flock(own, fcntl.LOCK_EX)
-            followed += follower.read()
-        self.assertCountEqual(followed.split(), [b"own", b"other", b"locked", b"last"])
+            self.assertEqual(reader.read(), b"other\nown\n")
 
     def give_number_of_f_to(self, twin):
         command = [BUILD / "twin_file", f"{self.name}/f", f"{self.name}/{twin}"]
@@ -161,6 +186,15 @@ class ReadingTest(MountTest):
             numbers = shell(f"{before}; stat -c %i f g far/f", folder)
             self.assertEqual(len(set(numbers.split())), 3)
             self.assertEqual(shell("cmp -s f g || cmp -s g far/f || stat -c %i f g far/f", folder), numbers)
+
+    @known_bug("a job is told one inode number for two files that release 0.1.0 gave it")
+    def test_so_they_are_in_a_job(self):
+        shell("echo one > f; echo two > g; echo six > other", self.b)
+        self.give_number_of_f_to("g")
+        # The later jobs find the names in the index that the first has filled.
+        for before in ("stat other", "ls -l", "cat g", "true"):
+            done = self.job(f"{before} > /dev/null; stat -c %i f g; ! diff -q f g > /dev/null")
+            self.assertEqual(len(set(done.stdout.split())), 2)
 
     @known_bug("two files that release 0.1.0 gave one inode number share their locks")
     def test_they_can_both_be_locked(self):

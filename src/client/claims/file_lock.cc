@@ -49,6 +49,7 @@ void FileLock::lose() {
   changed_.notify_all();
   if (owners_.empty()) return;
   ++client_.session.loop().counter("locks_lost_total");
+  copies_.clear();
   const auto owners = std::exchange(owners_, {});
   const auto keys = owners | std::views::keys;
   hooks_.lost({keys.begin(), keys.end()});
@@ -97,15 +98,19 @@ LockRanges FileLock::held_by(Owner owner) const {
   return found == owners_.end() ? LockRanges() : found->second;
 }
 
-std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const LockRange& range) const {
+std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const LockRange& range,
+                                                           uint64_t copy) const {
   for (const auto& [other, ranges] : owners_) {
     if (other == owner) continue;
     if (const auto obstacle = ranges.obstacle_to(range)) return Obstacle{*obstacle, other};
+    if (whole_ && copy != 0 && copies_.contains(other) && copies_.at(other) != copy)
+      return Obstacle{kWholeFile, other};
   }
   return std::nullopt;
 }
 
-Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const LockRange& range, bool wait) {
+Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const LockRange& range, bool wait,
+                                                         uint64_t copy) {
   check();
   hooks_.finish_unlocks();
   Loop& loop = client_.session.loop();
@@ -116,7 +121,7 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
   bool just_granted = false;
   for (uint64_t place = 0;;) {
     const LockRange needed = whole_ ? kWholeFile : range;
-    if (const auto obstacle = local_obstacle(owner, range)) {
+    if (const auto obstacle = local_obstacle(owner, range, copies_.contains(owner) ? 0 : copy)) {
       if (!wait) return obstacle;
       changed_.wait();
       just_granted = false;
@@ -135,6 +140,7 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
     } else {
       if (held().size() >= LockRanges::kMost) return fail(Code::no_space, "the file has too many locks");
       owners_[owner].set(range);
+      if (copy != 0) copies_.emplace(owner, copy);
       client_.claimant->use_lock(claim_->id(), true);
       return std::nullopt;
     }
@@ -176,6 +182,7 @@ Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Pati
   const Instant sent = client_.session.loop().now();
   auto reply =
       proto::ClaimsStub(client_.session.kernel()).lock(client_.login.file_pass, request, {deadline, port});
+  whole_ |= reply && reply->is_memory();
   const bool revoked = !reply && reply.error().code == Code::fenced;
   if (claim_->id() != request.terms().id() && (revoked || patience != LockRequest::TEST))
     return proto::LockReply();
@@ -199,7 +206,10 @@ void FileLock::limit(Owner owner, const LockRanges& ranges) {
   if (found == owners_.end()) return;
   found->second.limit_to(ranges);
   unlocked_in_doubt_ |= client_.claimant->is_in_doubt(claim_->id());
-  if (found->second.empty()) owners_.erase(found);
+  if (found->second.empty()) {
+    owners_.erase(found);
+    copies_.erase(owner);
+  }
   if (wanted_elsewhere_ && !(whole_ && in_use())) granted_.limit_to(held());
   client_.claimant->use_lock(claim_->id(), in_use());
   changed_.notify_all();
@@ -209,7 +219,9 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   const Instant latest = client_.session.loop().now() + kLongestAnswer;
   // The grant that is being recalled may still be on its way, and its taker should get to use it once.
   changed_.wait_for([&] { return !asking_.contains(request.number()); }, latest);
+  bool is_memory = false;
   const auto give_back = [&] {
+    is_memory |= whole_ && in_use();
     wanted_elsewhere_ = true;
     recalled_through_ = std::max(recalled_through_, request.ticket());
     if (!(whole_ && in_use())) granted_.limit_to(held());
@@ -229,6 +241,7 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   }
   proto::RecallReply reply = Claim::answer(proto::RecallReply::KEPT);
   *reply.mutable_ranges() = (is_unsettled() ? LockRanges(kWholeFile) : granted_).wire();
+  reply.set_is_memory(is_memory);
   return reply;
 }
 

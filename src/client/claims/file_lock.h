@@ -37,8 +37,9 @@ class FileLock {
   ~FileLock();
 
   // Gives the owner the range in its mode, unless another's lock is in the way and it does not wait. Blocks,
-  // and may be cancelled.
-  Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait);
+  // and may be cancelled. `copy` says which copy of the file the owner could write as memory, and is 0 for
+  // none.
+  Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0);
   // Returns what would be in the way of that lock, without taking it.
   Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range);
 
@@ -48,8 +49,11 @@ class FileLock {
   bool in_use() const { return !owners_.empty(); }
 
   // For a file that the owners share as memory, which no other machine can see. From now on the claimant has
-  // all of the file to itself while any of them has a lock.
+  // all of the file to itself while any of them has a lock, and so has one copy among its owners. A claimant
+  // that finds such a holder in its way does likewise, since it hears of its own owners' writes only much
+  // later.
   void keep_whole() { whole_ = true; }
+  bool is_kept_whole() const { return whole_; }
 
   // Finds out in the background whether the locks in use still stand, if that is due. Never blocks.
   void check();
@@ -58,7 +62,7 @@ class FileLock {
 
  private:
   LockRanges held() const;
-  std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range) const;
+  std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range, uint64_t copy = 0) const;
   Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place);
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
@@ -71,6 +75,7 @@ class FileLock {
   Kind kind_;
   Hooks hooks_;
   std::map<Owner, LockRanges> owners_;  // No owner in this map has an empty set of ranges.
+  std::map<Owner, uint64_t> copies_;    // Only of those that have a lock and a copy.
   LockRanges granted_;
   bool whole_ = false;
   bool unlocked_in_doubt_ = false;

@@ -8,6 +8,7 @@
 
 #include "client/claims/claimant.h"
 #include "mount/fuse/open_files.h"
+#include "mount/locks/mapped_pages.h"
 #include "mount/locks/refresh.h"
 #include "protocol/safety_times.h"
 
@@ -35,6 +36,10 @@ bool gives_up_exclusive(const LockRanges& held, const LockRanges& kept) {
   return std::ranges::any_of(held.wire(), [&](const proto::LockRange& range) {
     return range.exclusive() && !kept.covers(LockRange::from_wire(range));
   });
+}
+
+bool has_shared_range(const LockRanges& held) {
+  return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
 
 }  // namespace
@@ -83,6 +88,10 @@ void Locks::release_idle() {
 Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall& call) {
   if (const auto found = files_.find({inode->serial, call.kind}); found != files_.end()) {
     const File file = found->second;
+    // Linux gives a new open file the owner of one that it has just freed, whose release may be in progress.
+    if (const auto holder = file->holders.find(call.owner);
+        holder != file->holders.end() && !holder->second.handles.contains(call.handle))
+      file->unlocks.wait();
     const LockRanges held = file->lock.held_by(call.owner);
     LockRanges kept = held;
     kept.set(call.range);
@@ -107,7 +116,10 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
 
   Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
   const auto ask = [&] {
-    outcome = file->lock.lock(call.owner, call.range, call.waits);
+    // Each inode has pages of its own.
+    const bool may_map =
+        access_in(call.handle) == Access::write && inode->writing && inode->writing->writers.is_mappable();
+    outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0);
     if (!outcome || *outcome) return;
     if (std::ranges::all_of(files_, [](const auto& each) { return each.second->holders.empty(); }))
       seen_.begin_turn();
@@ -128,12 +140,12 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
       if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure;
     }
   }
-  Result<void> fresh = refresh(tree_, *inode);
   // A shell may open the files and have another program take the lock.
-  if (fresh)
-    fresh = refresh_others(tree_, *inode, {process, tree_.processes.process_of(opener_in(call.handle))});
+  const Takers takers = {process, tree_.processes.process_of(opener_in(call.handle))};
+  Result<void> fresh = refresh(tree_, *inode, takers);
+  if (fresh) fresh = refresh_others(tree_, *inode, takers);
   for (const InodeRef& other : read_under_locks(process)) {
-    if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other);
+    if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other, takers);
   }
   see_open_outputs(inode);
   share_drafts(*inode, process);
@@ -172,14 +184,17 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   Inode& inode = *holder.inode;
   const bool was_writer = gives_up_exclusive(file->lock.held_by(owner), kept);
   const std::set<pid_t> processes = was_writer && !open.empty() ? processes_of(holder) : std::set<pid_t>();
+  // Programs write shared memory under locks of any mode, so the next machine needs it after any last unlock.
+  const bool leaves_memory = kept.empty() && is_memory_of(*file, holder);
   const auto publish = [&]() -> Result<void> {
-    if (was_writer && pages == Pages::unsent)
+    if ((was_writer || leaves_memory) && pages == Pages::unsent)
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
+    for (const pid_t process : processes) WICK_TRY(collect_mapped_pages(tree_, process, inode));
     if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
     share_drafts(inode, holder.process);
     // A reader's lock says nothing of the files that it is still writing.
     WICK_TRY(tree_.drafts.publish_all([&](const Inode& each) {
-      if (!was_writer || !open.contains(each.writing)) return false;
+      if (!was_writer || !open.contains(each.writing)) return leaves_memory && &each == &inode;
       keep_from_late_naming(each);
       return each.serial == inode.serial || is_written_by(*each.writing, processes);
     }));
@@ -311,6 +326,12 @@ std::vector<InodeRef> Locks::read_under_locks(pid_t process) const {
   return inodes;
 }
 
+bool Locks::is_memory_of(const LockedFile& file, const Holder& holder) {
+  const Writing* writing = holder.inode->writing.get();
+  return writing != nullptr && (writing->mapped || file.lock.is_kept_whole()) &&
+         writing->writers.includes(holder.process);
+}
+
 // Processes that lock a file through which they share memory work on their files together. If one's death
 // spoiled any of those, the others would write on into the history, and newcomers would get files that do not
 // fit theirs.
@@ -411,6 +432,11 @@ Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
     if (found == files_.end()) continue;
     for (const auto& [owner, holder] : found->second->holders) {
       if (!ends(kind, owner, holder)) continue;
+      // Whoever writes memory under a shared lock expects others to go on from it as it is, even after a
+      // crash.
+      if (kind == kFcntl && is_memory_of(*found->second, holder) &&
+          has_shared_range(found->second->lock.held_by(owner)))
+        holder.inode->writing->writers.outlive_deaths();
       ending.emplace_back(found->second, owner);
       tickets.emplace_back(found->second->unlocks);
     }

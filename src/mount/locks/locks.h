@@ -90,6 +90,7 @@ class Locks {
   void note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind);
   Result<void> take_for_outputs(const File& file, const InodeRef& inode);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
+  static bool is_memory_of(const LockedFile& file, const Holder& holder);
   void share_drafts(const Inode& locked, pid_t process) const;
   Result<void> check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const;
   bool is_written_by(const Writing& writing, const std::set<pid_t>& processes) const;

@@ -1,5 +1,8 @@
 #include "mount/locks/refresh.h"
 
+#include "mount/drafts/others_lines.h"
+#include "mount/fuse/open_files.h"
+
 namespace wick::mount {
 namespace {
 
@@ -28,13 +31,37 @@ void become_version(Tree& tree, Inode& inode, Entry entry) {
 Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   const InodeRef parent = inode.parent;
   if (!parent || inode.displaced) return std::nullopt;
-  std::optional<Entry> entry =
-      WICK_TRY(tree.committer.lookup(tree.client, parent->entry.capability, std::string(inode.entry.name)))
-          .value;
+  auto found = tree.committer.lookup(tree.client, parent->entry.capability, std::string(inode.entry.name));
+  // A program can still lock other files once the directory of its log has gone.
+  if (!found && (found.error().code == Code::not_found || found.error().code == Code::bad_capability))
+    return std::nullopt;
+  std::optional<Entry> entry = WICK_TRY(std::move(found)).value;
   if (!entry || entry->kind != EntryKind::file || Inodes::serial_of(*parent, *entry) != inode.serial)
     return std::nullopt;
   const bool is_own = inode.writing == nullptr || inode.writing->origin != Origin::merged;
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
+}
+
+// Readers of a merged log have had its lines in another order than the saved one, and would lose their places
+// in that. Unless a taker is among them, the new lines are added at the end instead. The caller has the
+// inode's turn.
+bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
+  if (!inode.writing || inode.writing->origin != Origin::merged) return false;
+  const auto may_be_takers = [&](uint64_t handle) {
+    const pid_t opener = opener_in(handle);
+    return opener == 0 || tree.processes.has_ended(opener) ||
+           takers.contains(tree.processes.process_of(opener));
+  };
+  return std::ranges::none_of(inode.readers, may_be_takers) &&
+         show_others_lines(tree.client, tree.kernel_cache, inode, newer.file(), newer.file());
+}
+
+// Whether it was made by an open that would have taken another machine's file as well, and has nothing
+// unsaved.
+bool may_have_rival(const Inode& inode) {
+  const Writing& writing = *inode.writing;
+  return inode.entry.version == 0 && !writing.replaces() && !writing.reservation && !writing.spoiled() &&
+         !writing.lost_lock && (inode.entry.size == 0 || writing.is(DraftState::saved));
 }
 
 // A taker that finds its lock file gone from its name starts again with a new one, so it must be able to
@@ -84,7 +111,7 @@ Result<void> join_merged_file(Tree& tree, Inode& inode) {
 
 }  // namespace
 
-Result<void> bring_up_to_date(Tree& tree, Inode& inode) {
+Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
   tree.drafts.wait_to_open(&inode);
   if (inode.writing && (inode.writing->spoiled() || inode.writing->lost_lock)) {
     const auto turn = take_turn(tree.loop, inode);
@@ -97,33 +124,39 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode) {
     WICK_TRY(tree.drafts.sync(inode));
     const auto turn = take_turn(tree.loop, inode);
     std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
-    if (entry && (!inode.writing || inode.writing->is(DraftState::saved)))
+    if (entry && (!inode.writing || inode.writing->is(DraftState::saved)) &&
+        !extend_for_followers(tree, inode, *entry, takers))
       become_version(tree, inode, *std::move(entry));
   }
   WICK_TRY(tree.inputs.locked(inode));
   return inode.has_stale_pages ? drop_pages(tree, inode) : Result<void>();
 }
 
-Result<void> refresh(Tree& tree, Inode& inode) {
+Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers) {
   inode.was_locked = true;
   tree.publisher.note_lock();
   WICK_TRY(notice_displacement(tree, inode));
-  return bring_up_to_date(tree, inode);
+  return bring_up_to_date(tree, inode, takers);
 }
 
-Result<void> refresh_others(Tree& tree, const Inode& locked, const std::set<pid_t>& takers) {
+Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& takers) {
   if (locked.parent) {
     for (const InodeRef& version : tree.inodes.at_name(*locked.parent, locked.entry.name)) {
       if (version.get() != &locked && version->serial == locked.serial && version->handles > 0 &&
           !version->writing)
-        WICK_TRY(bring_up_to_date(tree, *version));
+        WICK_TRY(bring_up_to_date(tree, *version, takers));
     }
   }
   for (const InodeRef& inode : tree.drafts.open_files()) {
     const std::shared_ptr<Writing> writing = inode->writing;
-    if (inode.get() != &locked && writing && writing->is(DraftState::saved) &&
-        std::ranges::any_of(takers, [&](pid_t taker) { return writing->writers.includes(taker); }))
-      WICK_TRY(bring_up_to_date(tree, *inode));
+    if (inode.get() == &locked || !writing ||
+        std::ranges::none_of(writing->writers.processes(), [&](pid_t each) { return takers.contains(each); }))
+      continue;
+    // A file that can never be named fails at its own save, and need not fail the lock.
+    if (const Result<void> named = may_have_rival(*inode) ? give_stored_number(tree, *inode) : Result<void>();
+        !named && may_pass(named.error()))
+      return named;
+    if (writing->is(DraftState::saved)) WICK_TRY(bring_up_to_date(tree, *inode, takers));
   }
   return {};
 }

@@ -7,13 +7,17 @@
 
 namespace wick::mount {
 
+// The processes that are taking a lock.
+using Takers = std::set<pid_t>;
+
 // Makes the inode stand for its file's present version. Blocks.
-Result<void> bring_up_to_date(Tree& tree, Inode& inode);
+Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers);
 // The same for the locked file, which is marked as displaced if it has left its name.
-Result<void> refresh(Tree& tree, Inode& inode);
-// The same for the locked file's other open versions, and for the files that these processes have open for
-// writing and have not changed, since the lock may guard them.
-Result<void> refresh_others(Tree& tree, const Inode& locked, const std::set<pid_t>& takers);
+Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers);
+// The same for the locked file's other open versions, and for the files that the takers have open for
+// writing and have not changed, since the lock may guard them. Those that are new get their stored numbers
+// first.
+Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& takers);
 
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.

@@ -33,10 +33,16 @@ Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& reque
   claim.set_number(request.number());
   *claim.add_ranges() = request.wanted();
   ++names_.loop().counter("lock_requests_total");
-  return request.patience() == LockRequest::WAIT ? wait_in_turn(claim, request) : try_lock(claim, request);
+  bool is_memory = false;
+  Result<proto::LockReply> reply = request.patience() == LockRequest::WAIT
+                                       ? wait_in_turn(claim, request, is_memory)
+                                       : try_lock(claim, request, is_memory);
+  if (reply) reply->set_is_memory(is_memory);
+  return reply;
 }
 
-Result<proto::LockReply> ClaimService::wait_in_turn(const stored::Claim& claim, const LockRequest& request) {
+Result<proto::LockReply> ClaimService::wait_in_turn(const stored::Claim& claim, const LockRequest& request,
+                                                    bool& is_memory) {
   Loop& loop = names_.loop();
   const LockRange wanted = LockRange::from_wire(request.wanted());
   const uint64_t place = request.place() != 0 ? request.place() : WICK_TRY(names_.group().latest_index());
@@ -59,17 +65,18 @@ Result<proto::LockReply> ClaimService::wait_in_turn(const stored::Claim& claim, 
   const Instant give_up = loop.now() + kLongestWait;
   turn.wait_for(first_in_line, give_up);
   for (;;) {
-    proto::LockReply reply = WICK_TRY(try_lock(claim, request));
+    proto::LockReply reply = WICK_TRY(try_lock(claim, request, is_memory));
     reply.set_place(place);
     if (!reply.has_obstacle() || loop.now() >= give_up) return reply;
   }
 }
 
-Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, const LockRequest& request) {
+Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, const LockRequest& request,
+                                                bool& is_memory) {
   for (const Instant give_up = names_.loop().now() + kLongestWait; names_.loop().now() < give_up;) {
     stored::DirectoryCommand command;
     stored::LockChange& change = *command.mutable_change_lock();
-    const std::optional<LockRange> obstacle = WICK_TRY(recall_holders(claim, request, change));
+    const std::optional<LockRange> obstacle = WICK_TRY(recall_holders(claim, request, change, is_memory));
     const bool asks = !obstacle && request.patience() != LockRequest::TEST;
     if (asks) *change.mutable_grant() = claim;
     proto::LockReply reply;
@@ -84,7 +91,7 @@ Result<proto::LockReply> ClaimService::try_lock(const stored::Claim& claim, cons
 
 Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Claim& claim,
                                                               const LockRequest& request,
-                                                              stored::LockChange& change) {
+                                                              stored::LockChange& change, bool& is_memory) {
   const LockRange wanted = LockRange::from_wire(request.wanted());
   std::vector<stored::Claim> holders;
   WICK_TRY(names_.group().read([&](View& /*view*/) -> Result<void> {
@@ -103,6 +110,7 @@ Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Clai
     *recall.mutable_wanted() = request.wanted();
     recall.set_waits(request.patience() == LockRequest::WAIT);
     const proto::RecallReply reply = WICK_TRY(names_.recalls().ask(holder, std::move(recall)));
+    is_memory |= reply.is_memory();
     const LockRanges had = LockRanges::from_wire(holder.ranges());
     LockRanges kept = LockRanges::from_wire(reply.ranges());
     kept.limit_to(had);

@@ -29,13 +29,16 @@ class ClaimService : public proto::ClaimsService {
   Result<proto::Confirmation> confirm(Call& call, const proto::ClaimIds& request) override;
   Result<proto::Nothing> call_off(Call& call, const proto::ClaimIds& request) override;
 
-  Result<proto::LockReply> wait_in_turn(const stored::Claim& claim, const proto::LockRequest& request);
-  Result<proto::LockReply> try_lock(const stored::Claim& claim, const proto::LockRequest& request);
+  // These three set `is_memory` if any holder says so.
+  Result<proto::LockReply> wait_in_turn(const stored::Claim& claim, const proto::LockRequest& request,
+                                        bool& is_memory);
+  Result<proto::LockReply> try_lock(const stored::Claim& claim, const proto::LockRequest& request,
+                                    bool& is_memory);
   // Asks each holder that is in the way which ranges it really uses. Returns the lock of one that is still in
   // the way.
   Result<std::optional<LockRange>> recall_holders(const stored::Claim& claim,
                                                   const proto::LockRequest& request,
-                                                  stored::LockChange& change);
+                                                  stored::LockChange& change, bool& is_memory);
 
   NameGroup& names_;
   std::map<std::pair<uint64_t, stored::Claim::Kind>, Queue> queues_;
