@@ -297,10 +297,14 @@ void write(PyConnection& connection, const py::object& segment, int64_t offset, 
 
 void rush(PyConnection& connection, const py::object& job, bool preempt, bool undo) {
   if (preempt && undo) raise({Code::invalid, "preempt and undo do not go together"});
-  const uint64_t id =
-      py::isinstance<Job>(job) ? sequence_of(job.cast<const Job&>().capability.object) : job.cast<uint64_t>();
+  const auto capability =
+      py::isinstance<Job>(job) ? std::optional(job.cast<const Job&>().capability) : std::nullopt;
+  const uint64_t id = capability ? 0 : job.cast<uint64_t>();
   const Rush how = undo ? Rush::off : preempt ? Rush::preempting : Rush::ahead;
-  connection.call([&](Client& client) { return Jobs(client).rush(id, how); });
+  connection.call([&](Client& client) -> Result<void> {
+    if (!capability) return Jobs(client).rush(id, how);
+    return Jobs(client).rush(WICK_TRY(checked_id(client, *capability)), how);
+  });
 }
 
 void bind_wrangling(py::module_& module, ConnectionClass& connection) {

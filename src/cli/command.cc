@@ -13,11 +13,12 @@
 namespace wick::cli {
 namespace {
 
-// CLI11 splits `[a,b]` into two values and swallows `++`. Adding a NUL, which no real argument can hold,
-// hides such words from it.
+// CLI11 splits `[a,b]` into two values, swallows `++`, and takes the next word as the value of `--name=`.
+// Adding a NUL, which no real argument can hold, hides such words from it.
 constexpr char kShield = '\0';
 
 std::string shielded(const std::string& word) {
+  if (word.starts_with("--") && word.find('=') == word.size() - 1) return word + kShield;
   return word.starts_with('[') || word == "++" ? kShield + word : word;
 }
 

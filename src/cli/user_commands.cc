@@ -31,6 +31,10 @@ Result<void> check_user_name(const std::string& name) {
 // can.
 bool is_user(const proto::Account& account) { return check_user_name(account.name()).has_value(); }
 
+bool is_administrator(const proto::Account& account) {
+  return std::ranges::count(account.kinds(), std::to_underlying(ObjectKind::admin_pass)) != 0;
+}
+
 // A root that is a link to a shared tree, or that is another user's root too, is not this user's to lose.
 Result<void> revoke_own_root(const Client& client, const std::string& name,
                              const std::vector<proto::Account>& accounts) {
@@ -68,6 +72,7 @@ Result<void> user_add_command(Command& command) {
                  "where to write the login; by default logins/NAME.toml in the cluster's folder");
   command.parse();
   WICK_TRY(check_user_name(name));
+  if (login_file && login_file->empty()) command.wrong_usage("--login needs a file's name");
   const Path path = login_file ? std::filesystem::absolute(*login_file)
                                : command.folder().path / "logins" / (name + ".toml");
   // Reading a pipe would hang, and the new file would take the place of a device or of a link such as
@@ -119,6 +124,8 @@ Result<void> user_remove_command(Command& command) {
       WICK_TRY(admin.finish_removals());
       return fail(Code::not_found, "there is no user " + name);
     }
+    // An administrator's root is the top, so whatever /users has at that name is not theirs to lose.
+    if (is_administrator(*account)) return admin.remove_account(name);
     // Revoking the user's root ends others' links to it. That comes before the removal, so that a failure can
     // be retried.
     const Result<void> revoked = revoke_own_root(client, name, accounts);
@@ -136,8 +143,7 @@ Result<void> user_list_command(Command& command) {
     Json users = Json::array();
     for (const proto::Account& account : WICK_TRY(WICK_TRY(Admin::of(client)).accounts())) {
       if (!is_user(account)) continue;
-      const bool administrator =
-          std::ranges::count(account.kinds(), std::to_underlying(ObjectKind::admin_pass)) != 0;
+      const bool administrator = is_administrator(account);
       users.push_back({{"name", account.name()}, {"account", account.number()}, {"admin", administrator}});
       if (!command.json())
         WICK_TRY(print_line(printable(account.name()) + (administrator ? " (administrator)" : "")));

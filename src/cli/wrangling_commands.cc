@@ -69,7 +69,7 @@ Result<void> rush_command(Command& command) {
     if (uint64_t id = 0; read_number(word, id)) return Jobs(client).rush(id, how);
     const Capability job = WICK_TRY(find_job(client, word));
     if (!is_job(job)) return fail(Code::invalid, "that capability is not for a job");
-    return Jobs(client).rush(sequence_of(job.object), how);
+    return Jobs(client).rush(WICK_TRY(checked_id(client, job)), how);
   });
 }
 

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import eventually
+from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
 
 
@@ -179,6 +179,12 @@ class NamesTest(MountTest):
         self.assertEqual([entry.inode() for entry in os.scandir(self.b / "d")], [number])
         self.assertNotEqual((self.a / "f").stat().st_ino, number)
         self.assertEqual((self.a / "d").stat().st_ino, (self.b / "d").stat().st_ino)
+
+    @known_bug("a file stays unwritable after a mount that has not seen it removes its other name")
+    def test_a_file_can_be_written_once_its_link_has_been_removed_elsewhere(self) -> None:
+        shell("mkdir repo work; echo old > repo/scene; ln repo/scene work/input", self.a)
+        shell("rm work/input", self.b)
+        shell("echo new > repo/scene", self.a)
 
     def test_symlinks(self) -> None:
         shell("mkdir d; echo x > d/f; ln -s d link; ln -s nowhere dangling; ln -s loop loop", self.a)

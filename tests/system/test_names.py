@@ -35,6 +35,28 @@ class NameCommands(ClusterTest):
         self.cluster.error("stat", b"/odd/missing" + name)
         self.assertIn("255", self.cluster.error("mkdir", "/odd/" + "n" * 256))
 
+    def test_a_link_to_a_directory_with_names_is_replaced_only_by_another_link(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/links/team/in")
+        wick.run("mkdir", "/links/shot")
+        self.put("/links/f", b"")
+        wick.run("ln", "/links/team", "/links/shared")
+        for words in (("mv", "/links/shot", "/links/shared/"), ("ln", "/links/f", "/links/shared")):
+            self.assertIn("link to a directory", wick.error(*words))
+            self.assertEqual(wick.text("ls", "/links/shared"), wick.text("ls", "/links/team"))
+        wick.run("ln", "/links/shot", "/links/next")
+        wick.run("mv", "/links/next", "/links/shared")
+        wick.run("ln", "/links/team", "/links/shared")
+
+    def test_rm_refuses_the_endings_that_posix_does(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/ends/d")
+        self.put("/ends/f", b"kept")
+        for target in ("/ends/f/", "/ends/d/..", "/ends/d/../", "/ends/."):
+            wick.error("rm", "-r", target)
+            self.assertEqual(wick.text("cat", "/ends/f"), "kept")
+        wick.run("rm", "/ends/d/")
+
     def test_restrict_share_and_revoke(self) -> None:
         wick = self.cluster
         wick.run("mkdir", "/assets")

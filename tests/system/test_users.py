@@ -5,7 +5,7 @@ import stat
 import tomllib
 from pathlib import Path
 
-from cluster import ClusterTest
+from cluster import ClusterTest, known_bug
 
 import wick
 
@@ -107,7 +107,23 @@ class Users(ClusterTest):
         (cluster.scratch / "link").symlink_to("empty")
         for name in ("link", "pipe", "stdout"):
             self.assertIn("plain file", cluster.error("user", "add", "piped", "--login", name))
+        cluster.error("user", "add", "piped", "--login", "", status=2)
         self.assertNotIn("piped", cluster.text("user", "list"))
+
+    def test_a_refused_removal_of_the_founder_revokes_nothing(self):
+        self.cluster.run("mkdir", "-p", "/users/admin")
+        given = self.cluster.text("cap", "show", "/users/admin")
+        self.assertIn("founder", self.cluster.error("user", "remove", "admin"))
+        self.cluster.run("ls", given)
+
+    @known_bug("a pass that has been revoked still admits every call but saves and jobs")
+    def test_a_login_whose_passes_are_revoked_reads_nothing(self):
+        self.cluster.run("mkdir", "/noted")
+        noted, pat = self.cluster.text("cap", "show", "/noted"), self.add("pat")
+        login = tomllib.loads(Path(pat["WICK_LOGIN"]).read_text())
+        for key in ("file_pass", "run_pass"):
+            self.cluster.run("cap", "revoke", login[key])
+        self.cluster.error("ls", noted, env=pat)
 
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):

@@ -50,6 +50,26 @@ class Wrangling(ClusterTest):
         self.assertEqual((shot.wait(30).status, bulk.wait(30).status), (0, 0))
         self.assertIn(f"pre-empted for job {shot.id}", self.cluster.text("trace", str(bulk.id)))
 
+    def test_only_a_true_capability_rushes_a_job(self):
+        job = self.submit("--paused", "--", "true")
+        self.addCleanup(lambda: self.cluster.run("kill", str(job.id)))
+        revoked = self.cluster.text("submit", "--paused", "--", "true")
+        current = self.cluster.text("cap", "revoke", revoked)
+        self.cluster.error("rush", revoked)
+        self.assertRaises(wick.Error, lambda: self.w.rush(self.w.job(revoked)))
+        self.cluster.run("rush", current)
+        self.w.rush(job)
+        self.cluster.run("kill", current)
+
+    def test_an_empty_value_does_not_swallow_the_next_option(self):
+        self.assertEqual(self.cluster.text("run", "--name=", "--frames=7", "--", "echo", "{frame}", "--a="),
+                         self.cluster.text("run", "--frames=7", "--", "echo", "7", "--a="))
+
+    def test_skip_reads_a_list_with_spaces(self):
+        job = self.submit("--paused", "--frames=1-3", "--", "true")
+        self.cluster.run("skip", str(job.id), "1, 2")
+        self.assertEqual(job.skip("all"), 1)
+
     def test_a_frame_is_done_again_with_what_was_made_from_it(self):
         self.w.mkdir("/shot")
         render = self.w.submit(["sh", "-c", "echo take $WICK_ATTEMPT > f{frame}"], "/shot", frames="1-3",

@@ -211,7 +211,7 @@ Result<uint32_t> Jobs::retry(const Capability& job, std::string_view frames, con
 
 Result<uint32_t> Jobs::skip(const Capability& job, std::string_view frames) {
   proto::JobChange details;
-  details.set_frames(std::string(frames));
+  if (!frames.empty()) details.set_frames(WICK_TRY(tidy_frames(frames)));
   return change(job, proto::JobChange::SKIP, details);
 }
 

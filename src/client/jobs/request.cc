@@ -10,6 +10,7 @@
 #include "client/connect/text.h"
 #include "client/jobs/frame_tokens.h"
 #include "client/jobs/starting_place.h"
+#include "protocol/cluster.h"
 #include "protocol/descriptor.h"
 
 namespace wick {
@@ -128,6 +129,11 @@ Result<Capability> find_job(const Client& client, std::string_view word) {
   if (uint64_t id = 0; read_number(word, id)) return Jobs(client).find(id);
   if (!word.contains('/')) return Capability::parse(tidy_text(word));
   return capability_at(client, word);
+}
+
+Result<uint64_t> checked_id(const Client& client, const Capability& job) {
+  WICK_TRY(object::info(client.session.kernel(), job, client.deadline()));
+  return sequence_of(job.object);
 }
 
 }  // namespace wick

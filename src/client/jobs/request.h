@@ -80,5 +80,7 @@ struct JobSearch {
 
 // `word` is an id from `wick jobs`, or any target.
 Result<Capability> find_job(const Client& client, std::string_view word);
+// For a call that sends only the job's id, and so would not notice a forged or revoked capability.
+Result<uint64_t> checked_id(const Client& client, const Capability& job);
 
 }  // namespace wick
