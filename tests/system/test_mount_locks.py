@@ -179,6 +179,13 @@ class BetweenWorkstations(MountTest):
             self.assertEqual(holder("count[0] += 1; fcntl.flock(lock, fcntl.LOCK_UN)"), "ok")
         self.assertEqual((self.a / "count").read_text(), "6")
 
+    def test_an_unlock_publishes_what_a_child_has_closed_although_another_has_it_open(self):
+        (self.a / "count").write_text("0")
+        self.assertEqual(Holder(self, self.a)("idle = open('count', 'r+')"), "ok")
+        for folder in (self.a, self.b) * 2:
+            shell("flock lock sh -c 'count=$(cat count); echo $((count + 1)) > count'", folder)
+        self.assertEqual((self.b / "count").read_text(), "4\n")
+
     def test_machines_that_lock_different_records_both_keep_their_writes(self):
         (self.a / "f").write_text("....")
         with open(self.a / "f", "r+b", 0) as here, open(self.b / "f", "r+b", 0) as there:

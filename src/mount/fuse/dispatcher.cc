@@ -197,6 +197,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
+      tree.locks.note_close(*inode, request.thread());
       return tree.drafts.flush(*inode, request.thread());
     });
   };

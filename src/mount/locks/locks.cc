@@ -196,7 +196,9 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     WICK_TRY(tree_.drafts.publish_all([&](const Inode& each) {
       if (!was_writer || !open.contains(each.writing)) return leaves_memory && &each == &inode;
       keep_from_late_naming(each);
-      return each.serial == inode.serial || is_written_by(*each.writing, processes);
+      const bool is_closed = each.writing->is(DraftState::pending) || each.writing->close_covered;
+      return each.serial == inode.serial || is_written_by(*each.writing, processes) ||
+             (is_closed && holder.closed_by_children.contains(each.id));
     }));
     return was_writer ? publish_logs(open) : Result<void>();
   };
@@ -311,6 +313,21 @@ bool Locks::is_bystander(const Inode& inode, pid_t thread) const {
     }
   }
   return changers.empty();
+}
+
+// The child may have ended by the time of the unlock, so its ancestors are looked up now.
+void Locks::note_close(const Inode& inode, pid_t thread) {
+  if (files_.empty() || thread == 0 || !inode.unpublished() || inode.writing->handles < 2) return;
+  const pid_t closer = tree_.processes.process_of(thread);
+  if (!inode.writing->writers.includes(closer)) return;
+  for (const File& file : files_ | std::views::values) {
+    for (auto& [owner, holder] : file->holders) {
+      if (!gives_up_exclusive(file->lock.held_by(owner), {})) continue;
+      const std::set<pid_t> processes = processes_of(holder);
+      if (is_or_descends_from(closer, [&](pid_t each) { return processes.contains(each); }))
+        holder.closed_by_children.insert(inode.id);
+    }
+  }
 }
 
 // In WAL mode, SQLite keeps one lock on the database throughout, and guards its pages with locks on another

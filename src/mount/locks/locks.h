@@ -53,6 +53,10 @@ class Locks {
   // hold exclusive locks on it. Their unlocks or deaths then decide, and its own close or death says nothing.
   bool is_bystander(const Inode& inode, pid_t thread) const;
 
+  // Call it for each close by a writer. If that is a holder's child, and others keep the file open, the
+  // holder's unlock publishes it.
+  void note_close(const Inode& inode, pid_t thread);
+
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
   bool refuses(pid_t thread);
@@ -65,6 +69,7 @@ class Locks {
     pid_t process = 0;
     std::set<uint64_t> handles = {};
     std::optional<Error> dropped = std::nullopt;  // Why what it wrote under the lock will not be published.
+    std::set<uint64_t> closed_by_children = {};   // The ids of inodes.
   };
   struct LockedFile {
     LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
