@@ -15,6 +15,10 @@ claimed folder.
 
 Lines that a task appends after finding no output are still merged, as are those of a task that did not read it. None is lost.
 
+**Still open** if the lock's next holder is a workstation, or a task that has not declared the file. The output may appear between its read and
+its write, which has no condition. Reserving the lock file's name for the outputs' step would mend it, but would stall tasks whose supposed lock is
+a temporary folder that is in use again. That was not tried. It has an expected failure.
+
 **Cost.** One lookup for each such output. A task that only looks before it overwrites fails if another's save came in between. So does one
 of two that create the same output while each has a temporary folder in the name space.
 

@@ -126,6 +126,15 @@ class OutputRacesTest(MountTest):
                     self.assertCountEqual([task.wait() for task in tasks], [0, 125])
                     self.assertEqual((self.b / "list").read_text(), old + "+")
 
+    @known_bug("an output appears while a workstation holds its lock file, and is then overwritten")
+    def test_a_workstation_that_holds_the_lock_file_does_not_undo_a_tasks_update(self) -> None:
+        (self.a / "list").write_text("old")
+        task = self.start_task("mkdir lock; text=$(cat list); printf $text+ > list; rmdir lock", "list")
+        text = shell("mkdir lock; cat list; touch go", self.a)
+        succeeded = task.wait() == 0
+        shell("printf $1- > list; rmdir lock", self.a, text)
+        self.assertEqual((self.b / "list").read_text(), "old+-" if succeeded else "old-")
+
     def test_a_task_fails_if_what_it_read_was_replaced_before_it_wrote(self) -> None:
         wait = "echo; until [ -e later ]; do sleep 0.05; done"
         for script in (f"cat list > /tmp/t; {wait}; cat /tmp/t > list",
