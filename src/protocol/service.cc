@@ -53,9 +53,10 @@ Result<proto::Info> Service::info(Call& /*call*/) {
 Result<proto::Granted> Service::revoke(Call& call) {
   if (generations_ == nullptr) return fail(Code::invalid, "this object cannot be revoked");
   WICK_TRY(generations_->raise(call.object(), call.generation));
+  const uint64_t raised = WICK_TRY(generations_->get(call.object()));
   proto::Granted granted;
   granted.set_capability(
-      mint_.make(call.capability.port, call.object(), call.generation + 1, call.capability.rights).wire());
+      mint_.make(call.capability.port, call.object(), raised, call.capability.rights).wire());
   return granted;
 }
 

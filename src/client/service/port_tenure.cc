@@ -62,6 +62,7 @@ Error PortTenure::keep() {
     const auto state = locate_.renew(client_.login.run_pass, tenure_, {sent + kPortLease});
     if (state && (state->predecessors_gone() || loop.now() >= predecessor_ends_)) {
       has_served_ = true;
+      generations_to_skip_ = state->generations_to_skip();
       if (ClockStops::of(loop).ran_since(sent)) lease_ends_ = sent + usable_part(kPortLease);
       client_.session.kernel().rely_on_clock(client_.login.run_pass.port, sent, sent + kPortLease);
       renewed_.notify_all();

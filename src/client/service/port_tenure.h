@@ -40,7 +40,9 @@ class PortTenure final : public Generations {
   Result<uint64_t> fetch(uint64_t object);
 
   Result<uint64_t> get(uint64_t object) override;
-  Result<void> raise(uint64_t object, uint64_t from) override { return set(object, from, from + 1); }
+  Result<void> raise(uint64_t object, uint64_t from) override {
+    return set(object, from, from + 1 + generations_to_skip_);
+  }
   Result<void> destroy(uint64_t object, uint64_t from) override;
 
  private:
@@ -53,6 +55,7 @@ class PortTenure final : public Generations {
   proto::Tenure tenure_;
   Instant predecessor_ends_ = kNever;
   bool has_served_ = false;
+  uint64_t generations_to_skip_ = 0;
   std::atomic<Instant> lease_ends_ = Instant::min();
   std::unordered_map<uint64_t, uint64_t> generations_;
   Signal renewed_;

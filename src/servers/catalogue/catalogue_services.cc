@@ -62,6 +62,7 @@ Result<proto::Info> FileObjects::info(Call& call) {
 Result<proto::Granted> FileObjects::revoke(Call& call) {
   proto::CatalogueCommand command;
   *command.mutable_revoke() = subject_of(call);
+  command.mutable_revoke()->set_skipped(WICK_TRY(skipped_numbers(group_)));
   return commit_to_catalogue<proto::Granted>(group_, command, &call);
 }
 

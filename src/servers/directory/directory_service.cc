@@ -5,6 +5,7 @@
 #include "protocol/claim_limits.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
+#include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/audit.h"
@@ -347,10 +348,14 @@ Result<proto::Granted> DirectoryService::revoke_entry(Call& call, const proto::R
 }
 
 Result<proto::Granted> DirectoryService::revoke(Call& call) {
+  const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
   proto::Granted granted;
   granted.set_capability(
-      names_.keys().make(call.object(), call.generation + 1, call.capability.rights).wire());
+      names_.keys()
+          .make(call.object(), next_generation(call.generation, skipped), call.capability.rights)
+          .wire());
   Plan plan = whole_directory_plan(call);
+  plan.steps.back().set_skipped(skipped);
   plan.steps.back().mutable_revoke();
   plan.reply = granted.SerializeAsString();
   return names_.persist([&] { return coordinator_.carry_out<proto::Granted>(plan, call, {}); });

@@ -1,5 +1,6 @@
 // Plans for the calls that name a second directory or object: rename, taking a moved directory back, and
 // revoking through an entry.
+#include "replica/skipped_numbers.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 
@@ -167,12 +168,14 @@ Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {
   }
 
   const uint64_t revoked = entry.generation();
-  entry.set_generation(revoked + 1);
+  const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
+  entry.set_generation(next_generation(revoked, skipped));
   Step& update = add_name_step(plan_, call_.object(), found.generation(), request.name(), entry.version());
   update.mutable_put()->set_amends(true);
   *update.mutable_put()->mutable_entry() = entry;
   Step& revoke = plan_.add(entry.object());
   revoke.set_generation(revoked);
+  revoke.set_skipped(skipped);
   revoke.mutable_revoke();
 
   proto::Granted granted;

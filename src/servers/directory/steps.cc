@@ -189,7 +189,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       directory.set_modified(step.set_time());
       break;
     case Step::kRevoke:
-      directory.set_generation(directory.generation() + 1);
+      directory.set_generation(next_generation(directory.generation(), step.skipped()));
       break;
     case Step::kDestroy:
       transaction_.erase(key::directory(step.object()));
@@ -414,7 +414,7 @@ Result<void> Steps::revoke_file(const Step& step) {
   if (WICK_TRY(names_.catalogue().generation(transaction_, step.object())) != step.generation()) {
     return fail(Code::bad_capability, "the file's capability has been revoked");
   }
-  names_.catalogue().revoke(transaction_, step.object());
+  names_.catalogue().revoke(transaction_, step.object(), step.skipped());
   return {};
 }
 

@@ -78,8 +78,8 @@ bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command) 
   return view.get(port_key(command.port())) || view.get(boot_key(account, command.node_name()));
 }
 
-Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account,
-                                  const Command::Enlist& command) {
+Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command,
+                                  uint64_t skipped) {
   PortRecord record = get_record<PortRecord>(transaction, port_key(command.port())).value_or(PortRecord());
   WICK_TRY(pass_to_job(record, command.job()));
   if (!command.node_name().empty()) {
@@ -89,7 +89,8 @@ Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account,
     transaction.put(key, command.port());
   }
   record.set_address(command.address());
-  record.set_epoch(record.epoch() + 1);
+  // An instance whose registration was lost may still hold the next epoch.
+  record.set_epoch(std::max(record.epoch(), skipped) + 1);
   transaction.put(port_key(command.port()), record.SerializeAsString());
   return state_of(record);
 }

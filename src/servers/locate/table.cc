@@ -1,5 +1,7 @@
 #include "servers/locate/table.h"
 
+#include "replica/skipped_numbers.h"
+
 namespace wick::locate {
 
 Result<std::string> Table::apply(Transaction& transaction, std::string_view bytes) {
@@ -12,7 +14,8 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
   }
   switch (command.change_case()) {
     case Command::kEnlist:
-      return WICK_TRY(enlist(transaction, sequence_of(pass), command.enlist())).SerializeAsString();
+      return WICK_TRY(enlist(transaction, sequence_of(pass), command.enlist(), command.skipped()))
+          .SerializeAsString();
     case Command::kMove:
       return WICK_TRY(move_port(transaction, command.move())).SerializeAsString();
     case Command::kRelease:
@@ -26,7 +29,7 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
     case Command::kRemoveAccount:
       return WICK_TRY(remove_account(transaction, command.remove_account())).SerializeAsString();
     case Command::kRevokePass: {
-      const uint64_t generation = command.pass_generation() + 1;
+      const uint64_t generation = next_generation(command.pass_generation(), command.skipped());
       set_pass_generation(transaction, pass, generation);
       proto::Granted granted;
       granted.set_capability(keys_.make(pass, generation, command.revoke_pass()).wire());

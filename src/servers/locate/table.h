@@ -29,7 +29,8 @@ Result<proto::TenureState> tenure_of(View& view, std::string_view port, uint64_t
 proto::GenerationPage generations_of(View& view, std::string_view port, uint64_t first_object,
                                      uint32_t limit);
 bool was_enlisted(View& view, uint64_t account, const Command::Enlist& command);
-Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command);
+Result<proto::TenureState> enlist(Transaction& transaction, uint64_t account, const Command::Enlist& command,
+                                  uint64_t skipped);
 Result<proto::TenureState> move_port(Transaction& transaction, const Command::Move& command);
 void release(Transaction& transaction, const Command::Release& command);
 Result<void> set_generation(Transaction& transaction, const Command::SetGeneration& command);

@@ -6,6 +6,7 @@
 #include "protocol/port_proof.h"
 #include "protocol/retry.h"
 #include "protocol/run.wick.h"
+#include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
 #include "servers/common/silence.h"
 #include "servers/locate/group_founder.h"
@@ -60,6 +61,7 @@ Result<proto::Info> TableService::info(Call& /*call*/) {
 Result<proto::Granted> TableService::revoke(Call& call) {
   Command command;
   command.set_revoke_pass(call.capability.rights);
+  command.set_skipped(WICK_TRY(skipped_numbers(group_)));
   return commit<proto::Granted>(call, command);
 }
 
@@ -84,6 +86,7 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
   // An existing record may be replaced even when the disks are full, because a service that moves or a node
   // that restarts must be found again.
   WICK_TRY(group_.read([&](View& view) -> Result<void> {
+    command.set_skipped(skipped_numbers(view));
     return was_enlisted(view, sequence_of(call.object()), command.enlist()) ? Result<void>()
                                                                             : group_.require_room();
   }));
@@ -93,11 +96,14 @@ Result<proto::TenureState> TableService::enlist(Call& call, const proto::Registr
 Result<proto::TenureState> TableService::renew(Call& call, const proto::Tenure& tenure) {
   const std::string port = WICK_TRY(proven(tenure.proof()));
   bool has_moved = false;
+  uint64_t skipped = 0;
   proto::TenureState state = WICK_TRY(group_.query([&](View& view) {
+    skipped = skipped_numbers(view);
     const auto recorded = address_of(view, port);
     has_moved = recorded && recorded->address() != call.from.packed();
     return tenure_of(view, port, tenure.epoch());
   }));
+  state.set_generations_to_skip(skipped);
   if (!has_moved) return state;
   Command command;
   command.set_format(kFormat);
@@ -216,6 +222,14 @@ Result<proto::SharedSettings> TableService::get_settings(Call& call, const proto
   settings.set_job_memory_ns(context_.settings.job_memory.count());
   settings.set_jobs_may_use_network(context_.settings.jobs_may_use_network);
   return settings;
+}
+
+Result<proto::PassGeneration> TableService::get_pass_generation(Call& call,
+                                                                const proto::PassGeneration& request) {
+  WICK_TRY(context_.keys.require_server(call.capability));
+  proto::PassGeneration found = request;
+  found.set_generation(WICK_TRY(generation(request.pass())));
+  return found;
 }
 
 Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption& request) {

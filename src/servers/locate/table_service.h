@@ -37,6 +37,8 @@ class TableService final : public proto::LocateService {
   Result<proto::AccountList> list_accounts(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Roster> get_roster(Call& call, const proto::Nothing& request) override;
   Result<proto::SharedSettings> get_settings(Call& call, const proto::Nothing& request) override;
+  Result<proto::PassGeneration> get_pass_generation(Call& call,
+                                                    const proto::PassGeneration& request) override;
   Result<proto::Granted> redeem(Call& call, const proto::Redemption& request) override;
   Result<proto::ServerRecord> add_server(Call& call, const proto::ServerRecord& server) override;
   Result<proto::ServerRecord> set_server_state(Call& call, const proto::ServerRecord& server) override;

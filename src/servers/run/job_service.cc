@@ -69,7 +69,7 @@ Result<proto::Info> JobService::info(Call& call) {
 
 Result<proto::Granted> JobService::revoke(Call& call) {
   const auto [farm, job] = WICK_TRY(subject(call));
-  job->record.set_generation(job->record.generation() + 1);
+  job->record.set_generation(next_generation(job->record.generation(), farm->journal.skipped()));
   job->record_changed = true;
   farm->jobs.changed(*job);
   proto::Granted granted;
