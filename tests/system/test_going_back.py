@@ -133,3 +133,31 @@ class Services(ClusterTest):
         _, capability = self.serve(cluster)
         go_back(cluster)
         cluster.run("stat", str(capability), "--timeout", 5)
+
+
+class RunningProcessors(ClusterTest):
+    shape = None
+
+    def test_they_take_jobs_after_earlier_skips_were_given_up(self) -> None:
+        cluster = self.new_cluster().up(processors=1, slots=1)
+        copy_servers(cluster)
+        # Two skips are always more than one.
+        for _ in range(2):
+            go_back(cluster, to_the_copies=False)
+        cluster.run("run", "--", "true")
+        go_back(cluster)
+        for _ in range(2):
+            cluster.run("run", "--", "true", seconds=60)
+            cluster.run("node", "stop", *FOUNDERS)
+            start_servers(cluster)
+
+    def test_a_task_whose_ending_was_given_up_is_lost(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+        job = cluster.json("submit", "--", "sh", "-c", "echo started; exec sleep 600")["id"]
+        eventually(lambda: cluster.text("logs", job, status=None) == "started")
+        copy_servers(cluster)
+        cluster.run("kill", job)
+        cluster.run("wait", job, status=None)
+        go_back(cluster)
+        said = cluster.run("wait", job, status=None, seconds=60)
+        self.assertIn(b"outcome unknown", said.stderr)

@@ -56,6 +56,8 @@ Result<void> PoolMember::start(const proto::Launch& launch) {
     const std::shared_ptr<Process> process = process_for(launch);
     objects_.start(fence.epoch(), process);
     follow(fence, process, launch.holds_units());
+  } else if (!attempts_.contains(fence.epoch())) {
+    report_again(fence);
   }
   objects_.follow_job(fence.epoch(), launch.generation());
   return {};
@@ -67,8 +69,17 @@ Result<void> PoolMember::stop(const proto::Fence& fence) {
     follow(fence, std::make_shared<Process>(session_, make_ending(Ending::KILLED, reason, kKilledStatus)));
   } else if (const auto found = attempts_.find(fence.epoch()); found != attempts_.end()) {
     found->second.process->terminate(Ending::KILLED, reason);
+  } else {
+    report_again(fence);
   }
   return {};
+}
+
+// The order is usually a late copy, and then the run service ignores the report. But if its group has gone
+// back in time, it would wait for this attempt for ever.
+void PoolMember::report_again(const proto::Fence& fence) {
+  const std::string reason = "the servers went back to old data, and the command ran once or not at all";
+  follow(fence, std::make_shared<Process>(session_, make_ending(Ending::LOST, reason)));
 }
 
 void PoolMember::leave() {
@@ -97,6 +108,7 @@ Result<bool> PoolMember::claim_slot(const proto::Fence& fence) {
   uint64_t& latest = slot_epochs_[fence.slot()];
   if (fence.epoch() <= latest || attempts_.contains(fence.epoch())) return false;
   give_up(std::exchange(latest, fence.epoch()));
+  highest_epoch_ = std::max(highest_epoch_, latest);
   return true;
 }
 
@@ -207,6 +219,7 @@ Result<void> PoolMember::pulse(Instant deadline) {
   proto::Heartbeat heartbeat;
   *heartbeat.mutable_boot() = boot_;
   heartbeat.set_leaving(leaving_);
+  heartbeat.set_highest_epoch(highest_epoch_);
   for (const auto& [epoch, attempt] : attempts_) {
     if (!attempt.given_up || !attempt.process->ending()) *heartbeat.add_running() = attempt.fence;
   }

@@ -26,6 +26,7 @@ class PoolMember {
   void leave();
 
   const std::string& waiting_for() const { return waiting_for_; }
+  uint64_t highest_epoch() const { return highest_epoch_; }
   bool leaving() const { return leaving_; }
   bool network_allowed() const { return network_allowed_; }
 
@@ -53,6 +54,7 @@ class PoolMember {
   // False if the slot has already been told about this epoch or a later one.
   Result<bool> claim_slot(const proto::Fence& fence);
   void follow(const proto::Fence& fence, std::shared_ptr<Process> process, bool holds_units = false);
+  void report_again(const proto::Fence& fence);
   void wait_within_lease(Process& process);
   void give_up(uint64_t epoch);
   void report(Assignment& attempt);
@@ -70,6 +72,7 @@ class PoolMember {
   Capability pool_pass_;
   proto::Boot boot_;
   std::map<uint32_t, uint64_t> slot_epochs_;
+  uint64_t highest_epoch_ = 0;
   std::map<uint64_t, Assignment> attempts_;  // By epoch.
   std::map<uint32_t, Prepared> prepared_;    // By slot.
   std::string waiting_for_ = "the run service to answer";

@@ -96,11 +96,13 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     });
   }
 
-  Result<Nothing> prepare(Call& call, const proto::Launch& launch) override {
+  Result<proto::Prepared> prepare(Call& call, const proto::Launch& launch) override {
     WICK_TRY(require_object(call, kPoolObject));
     if (!pool_.waiting_for().empty()) ask_the_way(call.from);
     if (launch.has_fence()) WICK_TRY(pool_.prepare(launch));
-    return {};
+    proto::Prepared prepared;
+    prepared.set_highest_epoch(pool_.highest_epoch());
+    return prepared;
   }
 
   Result<Nothing> start(Call& call, const proto::Launch& launch) override {

@@ -67,7 +67,8 @@ Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Bac
       threads_(loop_) {}
 
 Result<void> Attempts::load() {
-  last_epoch_ = journal_.reign() * kFirstEpoch;
+  const std::optional<std::string> lead = WICK_TRY(journal_.get_bytes(key(Table::lead)));
+  last_epoch_ = (journal_.reign() + (lead ? get_big_endian<uint64_t>(lead->data()) : 0)) * kFirstEpoch;
   WICK_TRY(journal_.scan_all(key(Table::placement), [&](std::string_view, std::string_view bytes) {
     const auto record = parse_record<stored::Placement>(bytes);
     const std::shared_ptr<Job>& job = jobs_.unfinished().at(record.job());
@@ -90,6 +91,19 @@ Result<void> Attempts::load() {
     }
   }
   return {};
+}
+
+// A history that was given up may have skipped further than this one has.
+void Attempts::pass_epoch(uint64_t epoch) {
+  // It may have had more reigns than this processor saw.
+  constexpr uint64_t kMargin = 1000;
+  // No processor can use the epochs up.
+  constexpr uint64_t kMostLead = 1 << 21;
+  if (epoch <= last_epoch_ || journal_.skipped() == 0) return;
+  const uint64_t lead = epoch / kFirstEpoch - journal_.reign() + kMargin;
+  if (lead > kMostLead) return;
+  journal_.put(key(Table::lead), big_endian(lead));
+  last_epoch_ = (journal_.reign() + lead) * kFirstEpoch;
 }
 
 void Attempts::close() {

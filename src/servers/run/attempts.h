@@ -34,6 +34,9 @@ class Attempts {
   // Stops tasks to make room for the first rushed job that may do so and is still waiting. Never blocks.
   void preempt();
 
+  // A processor has been given this epoch, so all later ones must be higher.
+  void pass_epoch(uint64_t epoch);
+
   std::shared_ptr<Placement> find(uint64_t epoch) const;
   // Its task becomes `as`. KILLED and SKIPPED give way if it has already succeeded.
   void stop(uint64_t epoch, Progress as);

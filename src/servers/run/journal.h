@@ -38,7 +38,7 @@ class Journal {
 
   // From here on no command of an earlier reign can take effect.
   Result<void> begin_reign();
-  // It is higher than any earlier one, even one that the group has lost.
+  // It is unlike any that the group has lost, and higher unless a skip was lost too.
   uint64_t reign() const { return reign_ + in_small_steps(skipped_); }
   uint64_t skipped() const { return skipped_; }
   // Log time, carried on from the start of the reign.

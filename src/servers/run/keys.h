@@ -12,6 +12,7 @@ enum class Table : char {
   head = 'h',          // -> Head
   part = 'w',          // number -> a partial Command
   last_job = 'n',      // -> the highest job id so far
+  lead = 'e',          // -> how many reigns the epochs are ahead
   unfinished = 'q',    // job -> Job
   finished = 'j',      // job -> Job
   child = 'c',         // job, a job that depends on it -> nothing

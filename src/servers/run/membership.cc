@@ -100,6 +100,7 @@ void Membership::probe(Processor& processor) {
     return give_up(processor, "was expelled");
   }
   if (!answer) return;
+  attempts_.pass_epoch(answer->highest_epoch());
   // An answer to a probe excuses silence only for a while, since a processor that cannot make calls could
   // never report. Time in which no pass can be checked does not count, because nobody can call then.
   if (member) processor.excused += processor.silence;

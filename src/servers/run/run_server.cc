@@ -27,6 +27,7 @@ class PoolService : public proto::PoolService {
     const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
     proto::Orders orders;
     orders.set_network_allowed(context_.settings.jobs_may_use_network);
+    farm->attempts.pass_epoch(heartbeat.highest_epoch());
     const Processor& processor =
         *WICK_TRY(heartbeat.leaving() ? farm->membership.leave(heartbeat.boot())
                                       : farm->membership.hear(heartbeat.boot(), call.capability, call.from));
