@@ -106,43 +106,50 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   run_ = host_run_service(*context_);
   set_starting(false);
   replicas_->start();
-  unknown_lost_ = config.lost_servers;
+  for (const std::string& name : config.lost_servers) sought_[name] = 0;
   give_up_on_lost_servers();
   looking_.spawn([this] { look_for_lost_servers(); });
   serving_ = true;
   return {};
 }
 
-// False if the map lacks the name.
-bool ServerNode::give_up_on(const std::string& name) {
-  const auto map = session().locator().known();
-  const auto lost = std::find_if(map->servers().rbegin(), map->servers().rend(),
-                                 [&](const proto::ServerRecord& server) { return server.name() == name; });
-  if (lost == map->servers().rend()) return false;
-  replicas_->give_up_on(lost->id());
-  return true;
-}
-
+// A name means the last server that has had it.
 void ServerNode::give_up_on_lost_servers() {
-  std::erase_if(unknown_lost_, [this](const std::string& name) { return give_up_on(name); });
-  replicas_->give_up_on_unlisted(unknown_lost_.size());
+  const auto map = session().locator().known();
+  for (auto& [name, id] : sought_) {
+    const auto lost =
+        std::ranges::find(map->servers().rbegin(), map->servers().rend(), name, &proto::ServerRecord::name);
+    if (lost != map->servers().rend() && std::exchange(id, lost->id()) != lost->id())
+      replicas_->give_up_on(id);
+  }
+  replicas_->give_up_on_unlisted(unknown_lost().size());
 }
 
-// The map with which a server starts may be from before the lost one joined. The search ends soon after the
-// roster has a leader, since a server that takes the name later is not the one that was meant.
+std::vector<std::string> ServerNode::unknown_lost() const {
+  std::vector<std::string> names;
+  for (const auto& [name, id] : sought_) {
+    if (id == 0) names.push_back(name);
+  }
+  return names;
+}
+
+// The map with which a server starts may be from before the lost one joined, and may list an earlier one of
+// that name. The search ends soon after the roster has a leader, since a server that takes the name later is
+// not the one that was meant.
 void ServerNode::look_for_lost_servers() {
   Loop& loop = session().loop();
-  for (Instant until = kNever; !unknown_lost_.empty() && loop.now() < until; loop.sleep_for(kHeartbeat)) {
+  for (Instant until = kNever; !sought_.empty() && loop.now() < until; loop.sleep_for(kHeartbeat)) {
     give_up_on_lost_servers();
-    if (until == kNever && replicas_->status(kLocateGroup).leader != 0)
-      until = loop.now() + kTimeToHearRoster;
+    if (replicas_->status(kLocateGroup).leader == 0 || session().locator().known()->version() == 0) continue;
+    until = std::min(until, loop.now() + kTimeToHearRoster);
+    std::erase_if(sought_, [](const auto& each) { return each.second != 0; });
   }
-  for (const std::string& name : std::exchange(unknown_lost_, {}))
+  for (const auto& [name, id] : std::exchange(sought_, {}))
     spdlog::warn("the cluster has no server named {} to give up on", name);
 }
 
 std::vector<std::string> ServerNode::lost_servers() {
-  std::vector<std::string> names = unknown_lost_;
+  std::vector<std::string> names = unknown_lost();
   const auto map = session().locator().known();
   for (const proto::ServerRecord& server : map->servers()) {
     if (server.state() != proto::ServerRecord::GONE && replicas_->is_given_up(server.id()))
@@ -173,7 +180,8 @@ proto::ServerRecord::State ServerNode::state() {
 std::string ServerNode::waiting_for() {
   if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
-  if (!unknown_lost_.empty()) return "a roster that lists " + unknown_lost_.front() + ", to give up on it";
+  if (const auto names = unknown_lost(); !names.empty())
+    return "a roster that lists " + names.front() + ", to give up on it";
   if (state() == proto::ServerRecord::GONE) return "its groups to let it go, since it has been expelled";
   for (GroupId group = 0; group < replicas_->groups(); ++group) {
     const GroupStatus status = replicas_->status(group);

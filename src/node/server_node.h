@@ -1,6 +1,7 @@
 // The server role: the replicated groups, and the locate, file, directory and run services on them.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -30,8 +31,8 @@ class ServerNode final : public Node {
 
  private:
   Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness);
-  bool give_up_on(const std::string& name);
   void give_up_on_lost_servers();
+  std::vector<std::string> unknown_lost() const;
   void look_for_lost_servers();
   bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
   std::string disk_trouble();
@@ -54,7 +55,7 @@ class ServerNode final : public Node {
   bool serving_ = false;
   std::string bad_sector_;
   Instant bad_sector_until_ = Instant::min();
-  std::vector<std::string> unknown_lost_;
+  std::map<std::string, ServerId> sought_;  // Lost servers' names, each with its id so far, or 0.
   Threads looking_{session().loop()};
 };
 

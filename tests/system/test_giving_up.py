@@ -91,6 +91,19 @@ class GoingBack(ClusterTest):
         for folder in FOLDERS:
             cluster.run("mkdir", folder)
 
+    def test_a_name_means_the_latest_server_that_had_it(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        cluster.run("server", "retire", "s1")
+        shutil.rmtree(cluster.dir / "nodes/s1")
+        cluster.up(servers=4)
+        eventually(lambda: any(group["leader"] == "s1" for group in cluster.json("status")["groups"]))
+        members = cluster.json("status")["groups"][0]["members"]
+        cluster.run("down")
+        # One with no copy of the roster starts first, and so knows only the servers of its first day.
+        for name in sorted(("s0", "s2", "s3"), key=members.count):
+            cluster.run("node", "start", name, "--give-up-on", "s1", "--timeout", 1, status=None)
+        eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
+
     def test_users_can_be_removed_and_lost_ones_are_shut_out(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("node", "stop", "s2")
