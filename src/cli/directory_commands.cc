@@ -90,10 +90,10 @@ Result<void> ls_command(Command& command) {
   std::optional<std::string> text;
   bool detailed = false;
   command.flag("-l,--long", detailed, "also show kind, mode, rights, size, version and time");
-  command.argument("TARGET", text, "the directory to list; / by default");
+  command.argument("TARGET", text, "the directory to list (default: /, or in a mount the present folder)");
   command.parse();
   return with_target(
-      command, text.value_or("/"), [&](Client&, Names& names, const Target& target) -> Result<void> {
+      command, text.value_or("."), [&](Client&, Names& names, const Target& target) -> Result<void> {
         Listing listing(command, detailed);
         const auto listed = names.list(target, [&](const Entry& entry) { return listing.add(entry); });
         if (!listed && listed.error().code != Code::not_directory) return listed;

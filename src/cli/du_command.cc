@@ -76,7 +76,7 @@ Result<void> print_usage(const Command& command, std::vector<Usage> parts) {
 
 Result<void> du_command(Command& command) {
   std::optional<std::string> text;
-  command.argument("TARGET", text, "the directory or file (default: /)");
+  command.argument("TARGET", text, "the directory or file (default: /, or in a mount the present folder)");
   command.parse();
   const auto body = [&](Client& client, Names& names, const Target& target) -> Result<void> {
     const Entry top = WICK_TRY(names.lookup(target));
@@ -87,7 +87,7 @@ Result<void> du_command(Command& command) {
     if (!meter.is_whole()) command.exit_with(kExitError);
     return {};
   };
-  return with_target(command, text.value_or("/"), body);
+  return with_target(command, text.value_or("."), body);
 }
 
 }  // namespace wick::cli

@@ -48,6 +48,13 @@ class Targets(MountTest):
         self.assertEqual(shell("find . | sort", self.b), before)
         self.assertEqual(self.typed(self.a / "shot/empty", WICK, "ls", "..").split(), ["empty", "l", "v"])
 
+    def test_ls_and_du_show_the_folder_that_relative_targets_start_from(self):
+        shell("mkdir shot; echo x > shot/plate", self.a)
+        self.assertEqual(self.typed(self.a / "shot", WICK, "ls"), "plate")
+        self.assertIn("plate", self.typed(self.a / "shot", WICK, "du"))
+        for command in ("ls", "du"):
+            self.assertIn(self.name.strip("/"), self.typed(self.cluster.scratch, WICK, command).split())
+
     def test_it_is_refused_in_a_folder_that_has_lost_its_path(self):
         shell("mkdir shot", self.a)
         script = 'cd shot; mv "$1/shot" "$1/old"; mkdir -p "$1/shot/cache"; "$2" rm -r cache'
