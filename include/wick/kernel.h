@@ -99,8 +99,11 @@ class Listener {
   virtual void put_reply(const Request& request, Result<Message> reply) = 0;
   // False once the caller of a request that has no reply yet has given it up.
   virtual bool is_awaited(const Request& request) = 0;
-  // Whether part of a reply has yet to reach a caller that still answers.
+  // Whether a request that was taken has no reply yet, or part of one has yet to reach a caller that answers.
   virtual bool is_sending() = 0;
+  // When the port closes, its channels do too. Callers then know which calls never started, even if the
+  // program exits at once, but cannot ask again for a reply that was lost.
+  virtual void hang_up_on_close() = 0;
 
   // Declares that this port has durable replies, and sets the stamp that handshakes and replies carry to
   // clients: a number that only rises. A call whose stamp is too old is answered `forgotten`; the

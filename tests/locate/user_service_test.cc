@@ -15,6 +15,8 @@ class UserServices : public testing::TestWithParam<uint64_t> {
   struct Instance {
     UserService* service = nullptr;
     std::optional<Result<void>> ended;
+    // Its program then waits to be killed, as one that exits without running its destructors.
+    bool stays = false;
   };
 
   // Answers with its label, and logs "LABEL:PAYLOAD".
@@ -29,6 +31,7 @@ class UserServices : public testing::TestWithParam<uint64_t> {
             executions_.push_back(label + ":" + std::string(payload.view()));
             return Bytes(label);
           });
+      if (instance.stays) machine.loop().sleep_for(1h);
     });
     return instance;
   }
@@ -77,6 +80,38 @@ TEST_P(UserServices, ACleanMoveIsFollowedWithinOneSecond) {
     EXPECT_OK(*first.ended);
     start("second", 1, b_);
     EXPECT_LT(time_to_reach(target, "second"), 1s);
+  });
+}
+
+// Each round makes its call a little later in the stop, on an idle channel and on a new one.
+TEST_P(UserServices, ACallThatMeetsACleanStopHasADefiniteOutcomeHoweverTheProgramEnds) {
+  run([&] {
+    cluster_.world().network().loss = 0;
+    uint8_t key = 0;
+    for (const bool called_before : {true, false}) {
+      for (Duration offset = -4ms; offset < 6ms; offset += 250us) {
+        const std::string label = std::to_string(++key);
+        const Capability target = must(capability(key));
+        Instance& instance = start(label, key, a_);
+        instance.stays = true;
+        cluster_.eventually([&] { return instance.service != nullptr && instance.service->may_serve(); });
+        if (called_before) must(ask(target, "before"));
+        cluster_.loop().sleep_for(1s);
+
+        Threads caller(cluster_.loop());
+        caller.spawn([&] {
+          cluster_.loop().sleep_for(4ms + offset);
+          const Result<std::string> answer = ask(target, "meets", 1s);
+          EXPECT_TRUE(answer || answer.error().code != Code::outcome_unknown)
+              << called_before << " " << offset / 1us << " us: " << answer.error().message;
+        });
+        cluster_.loop().sleep_for(4ms);
+        instance.service->stop();
+        while (!instance.ended) cluster_.loop().sleep_for(20us);
+        a_.kill();
+        caller.join();
+      }
+    }
   });
 }
 

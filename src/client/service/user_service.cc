@@ -135,6 +135,7 @@ class LeasedService final : public UserService {
     Server server(session_.kernel(), key_,
                   [this](Call& call, const Server::Proceed& run) { return guard(call, run); });
     server.add(service);
+    server.listener().hang_up_on_close();
     if (Result<void> taken = tenure_.take(); !taken) {
       if (taken.error().code == Code::version_conflict) tell_gateway_of_replacement(session_.loop());
       return taken;

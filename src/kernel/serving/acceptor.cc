@@ -12,11 +12,15 @@ class PortListener final : public Listener {
  public:
   PortListener(Acceptor& acceptor, const PortKey& key)
       : acceptor_(acceptor), inbox_(acceptor.inbox_of(key.port)), number_(inbox_->open(key)) {}
-  ~PortListener() override { inbox_->close(number_); }
+  ~PortListener() override {
+    inbox_->close(number_);
+    if (hangs_up_ && inbox_->key() == nullptr) acceptor_.hang_up(*inbox_);
+  }
 
   Request get_request() override { return inbox_->take(number_); }
   bool is_awaited(const Request& request) override { return inbox_->is_awaited(request.reply_handle); }
-  bool is_sending() override { return acceptor_.is_sending(*inbox_); }
+  bool is_sending() override { return inbox_->owes_reply() || acceptor_.is_sending(*inbox_); }
+  void hang_up_on_close() override { hangs_up_ = true; }
 
   void put_reply(const Request& request, Result<Message> reply) override {
     if (reply && reply->body.size() + reply->bulk.size() > kMaxMessageSize) {
@@ -31,6 +35,7 @@ class PortListener final : public Listener {
   Acceptor& acceptor_;
   std::shared_ptr<Inbox> inbox_;
   uint32_t number_;
+  bool hangs_up_ = false;
 };
 
 }  // namespace
@@ -61,6 +66,17 @@ std::unique_ptr<Listener> Acceptor::listen(const PortKey& key) {
 bool Acceptor::is_sending(const Inbox& inbox) const {
   return std::ranges::any_of(channels_,
                              [&](const auto& entry) { return entry.second->is_sending_for(inbox); });
+}
+
+void Acceptor::hang_up(const Inbox& inbox) {
+  for (auto entry = channels_.begin(); entry != channels_.end();) {
+    if (entry->second->serves(inbox)) {
+      entry->second->say_goodbye();
+      channels_.erase(entry++);
+    } else {
+      ++entry;
+    }
+  }
 }
 
 bool Acceptor::receive(Address from, const Prefix& prefix, std::span<uint8_t> datagram) {
@@ -219,8 +235,11 @@ void Acceptor::tidy() {
     const bool pressed = surplus || abandoned || (absent && usage_.replies > limits_.reply_bytes);
     if (pressed || now - last_heard > limits_.channel_idle_life) {
       if (pressed) ++endpoint_.counters().channels_evicted;
-      if (channel.confirmed()) --confirmed;
-      channel.say_goodbye();
+      // A hello's address may be forged, so a channel that was never used is dropped in silence.
+      if (channel.confirmed()) {
+        --confirmed;
+        channel.say_goodbye();
+      }
       channels_.erase(id);
     } else if (absent) {
       channel.refuse_incomplete();

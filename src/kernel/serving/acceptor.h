@@ -40,6 +40,8 @@ class Acceptor {
 
   // See `Listener::is_sending`.
   bool is_sending(const Inbox& inbox) const;
+  // Says goodbye on the port's channels, and forgets them.
+  void hang_up(const Inbox& inbox);
 
   // The port's inbox, which is made if there is none.
   std::shared_ptr<Inbox> inbox_of(const Port& port);

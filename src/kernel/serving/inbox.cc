@@ -47,6 +47,10 @@ bool Inbox::full() const {
   return origins_.size() - free_handles_.size() >= acceptor_.limits().calls_in_progress;
 }
 
+bool Inbox::owes_reply() const {
+  return std::ranges::any_of(origins_, [](const auto& origin) { return origin && origin->taken_by != 0; });
+}
+
 Result<void> Inbox::push(Request&& request, const Origin& origin, Instant now) {
   // Only a listener with durable replies can tell whether a resent call has run.
   if (!key_ || (request.id && request.id->resent && stamp() == kNotDurable)) return fail(Code::not_here);

@@ -77,6 +77,8 @@ class Inbox {
   const SharedStamp& shared_stamp() const { return stamp_; }
 
   bool full() const;
+  // Whether a request has been taken and not answered.
+  bool owes_reply() const;
   size_t ahead_of(Urgency urgency) const { return queue_.ahead_of(urgency); }
   Result<void> push(Request&& request, const Origin& origin, Instant now);
   Request take(uint32_t listener);

@@ -161,7 +161,7 @@ bool ServerChannel::awaits(Ticket ticket) const {
 }
 
 bool ServerChannel::is_sending_for(const Inbox& inbox) const {
-  return inbox_.get() == &inbox && has_undelivered() && now() < last_heard() + endpoint().tuning().gone_after;
+  return serves(inbox) && has_undelivered() && now() < last_heard() + endpoint().tuning().gone_after;
 }
 
 void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtServer stay, Instant now,
@@ -196,7 +196,6 @@ void ServerChannel::refuse_incomplete() {
 }
 
 void ServerChannel::say_goodbye() {
-  if (!confirmed()) return;
   constexpr size_t kSlotsPerFrame = (kMaxFrames - kCloseHeaderSize) / sizeof(uint32_t);
   std::vector<uint32_t> started;
   started.reserve(slots_.size());

@@ -35,6 +35,7 @@ class ServerChannel final : public ChannelEnd {
   bool start(Ticket ticket);
   // Whether the client still wants the reply to a call that has started.
   bool awaits(Ticket ticket) const;
+  bool serves(const Inbox& inbox) const { return inbox_.get() == &inbox; }
   bool is_sending_for(const Inbox& inbox) const;
   // For a queued call that another loop may start at any time.
   void hand_on(Ticket ticket) { slots_[ticket.slot].last_started = ticket.sequence; }
