@@ -207,6 +207,42 @@ class GoingBack(ClusterTest):
         eventually(lambda: len(cluster.text("ls", "/lost+found", status=None).split()) == nameless)
         cluster.run("fsck")
 
+    def lose_half_of_some_revocations(self, behind: str) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        with wick.connect(cluster.dir) as system:
+            system.mkdir("/untouched")
+            kinds = {}
+            for folder in FOLDERS:
+                system.mkdir(folder)
+                system.save(f"{folder}/file", b"")
+                system.rename(f"{folder}/file", f"{folder}.file")
+                kinds |= {folder: "directory", f"{folder}.file": "file"}
+        cluster.run("node", "restart", behind)
+        cluster.run("node", "stop", behind)
+        for path in kinds:
+            cluster.run("cap", "revoke", path)
+        self.give_up(cluster, "s2", "s3")
+
+        links = set()
+        with wick.connect(cluster.dir) as system:
+            for path, kind in kinds.items():
+                capability = system.lookup(path).capability
+                try:
+                    system.info(capability)
+                except wick.Error as error:
+                    self.assertEqual(error.code, "bad_capability")
+                    links.add(f"{kind}-{capability.object:016x}")
+            self.assertTrue(links)
+            eventually(lambda: set(cluster.text("ls", "/lost+found", status=None).split()) == links, 120)
+            for name in links:
+                system.info(system.lookup(f"/lost+found/{name}").capability)
+
+    def test_what_has_lost_its_revocation_but_not_its_names_gets_a_link(self) -> None:
+        self.lose_half_of_some_revocations(behind="s2")
+
+    def test_so_does_what_has_kept_its_revocation_while_its_name_has_lost_it(self) -> None:
+        self.lose_half_of_some_revocations(behind="s3")
+
     def test_later_links_between_groups_are_counted(self) -> None:
         cluster = self.lose_some_links()
         with wick.connect(cluster.dir) as system:

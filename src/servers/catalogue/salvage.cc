@@ -128,6 +128,7 @@ Result<void> Salvage::salvage() {
   }
   const Result<void> rehomed = rehome(found);
   WICK_TRY(shelter_nameless(found));
+  WICK_TRY(relink_cut_off(found));
   WICK_TRY(Result<void>(rehomed));
   done.set_total(all.skipped());
   return record(done);
@@ -153,9 +154,12 @@ Result<Salvage::Survey> Salvage::survey() {
       if (file.generation() >= latest.generation()) latest = file;
     }
     for (const proto::DirectoryHome& home : page.homes()) {
-      home.name().empty() ? void(survey.parents[home.directory()] = home.parent())
+      home.name().empty() ? void(survey.records[home.directory()] = home)
                           : void(survey.homes.emplace(home.directory(), home));
     }
+    survey.live.insert(survey.live.end(), page.live_files().begin(), page.live_files().end());
+    for (const auto& [object, generation] : page.named_generations())
+      survey.named_generations[object] = std::max(survey.named_generations[object], generation);
   };
   const proto::MendingStub stub(context_.kernel());
   proto::GivenUpFiles wanted;
@@ -177,7 +181,11 @@ Result<Salvage::Survey> Salvage::survey() {
       cursor.set_from(page.next());
     }
   }));
-  context_.loop().offload([&] { std::ranges::sort(survey.named); });
+  context_.loop().offload([&] {
+    std::ranges::sort(survey.named);
+    std::ranges::sort(survey.live);
+    survey.live.erase(std::ranges::unique(survey.live).begin(), survey.live.end());
+  });
   return survey;
 }
 
@@ -207,10 +215,10 @@ Result<void> Salvage::rehome(const Survey& survey) {
         proto::MendingStub(context_.kernel()).rehome(context_.keys.server_pass(), suspect, to(group_.id()));
     if (Result<void> one = unless_hopeless(mended, suspect.directory()); !one) all = std::move(one);
   };
-  for (size_t seen = 0; const auto& [directory, parent] : survey.parents) {
+  for (size_t seen = 0; const auto& [directory, record] : survey.records) {
     const auto [first, end] = survey.homes.equal_range(directory);
     for (auto home = first; home != end; ++home) {
-      if (home->second.parent() != parent) ask(home->second);
+      if (home->second.parent() != record.parent()) ask(home->second);
     }
     if (++seen % kRecordsPerPage == 0) context_.loop().yield();
     if (first != end) continue;
@@ -219,6 +227,39 @@ Result<void> Salvage::rehome(const Survey& survey) {
     ask(homeless);
   }
   return all;
+}
+
+bool Salvage::Survey::is_cut_off(uint64_t object, uint64_t generation) const {
+  const auto found = named_generations.find(object);
+  return generation != (found == named_generations.end() ? 0 : found->second);
+}
+
+// The dead names stay dead, because nothing shows whether their holders were meant to keep their access.
+Result<void> Salvage::relink_cut_off(const Survey& survey) {
+  std::vector<uint64_t> objects;
+  for (const auto& [directory, record] : survey.records) {
+    if (survey.is_cut_off(directory, record.generation()) && survey.homes.contains(directory))
+      objects.push_back(directory);
+  }
+  for (size_t first = 0; first < survey.live.size(); first += kRecordsPerPage) {
+    const auto page = std::span(survey.live).subspan(first);
+    WICK_TRY(group_.read([&](View& view) -> Result<void> {
+      for (const uint64_t file : page.first(std::min(page.size(), kRecordsPerPage))) {
+        const Result<proto::FileRecord> record = read_record(view, file);
+        if (record && survey.is_cut_off(file, record->generation())) objects.push_back(file);
+      }
+      return {};
+    }));
+    context_.loop().sleep_for(kPagePause);
+  }
+  for (const uint64_t object : objects) {
+    proto::CutOff cut_off;
+    cut_off.set_object(object);
+    const auto mended =
+        proto::MendingStub(context_.kernel()).relink(context_.keys.server_pass(), cut_off, to(group_.id()));
+    WICK_TRY(unless_hopeless(mended, object));
+  }
+  return {};
 }
 
 Result<void> Salvage::shelter_nameless(const Survey& survey) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "protocol/directory.wick.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
@@ -15,11 +14,16 @@ constexpr std::string_view kShelterName = "lost+found";
 static_assert(key::kParts < key::kDirectories && key::kDirectories < key::kEntries &&
               key::kEntries < key::kHistory);
 
-void add_home(proto::Mentions& page, uint64_t directory, uint64_t parent, std::string_view name) {
+proto::DirectoryHome& add_home(proto::Mentions& page, uint64_t directory, uint64_t parent) {
   proto::DirectoryHome& home = *page.add_homes();
   home.set_directory(directory);
   home.set_parent(parent);
-  home.set_name(std::string(name));
+  return home;
+}
+
+std::string name_in_shelter(uint64_t object) {
+  const bool is_file = wick::kind_of(object) == ObjectKind::file;
+  return fmt::format("{}-{:016x}", kind_name(is_file ? EntryKind::file : EntryKind::directory), object);
 }
 
 void add_file(proto::Mentions& page, const stored::Entry& entry) {
@@ -38,7 +42,7 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
     const auto directory = parse_record<stored::Directory>(value);
     const uint64_t object = key::directory_in(key, own);
     if (own == wanted && !directory.removed() && object != kRootDirectory)
-      add_home(page, object, directory.parent(), {});
+      add_home(page, object, directory.parent()).set_generation(directory.generation());
     return;
   }
   if (key.starts_with(key::kParts)) {
@@ -52,8 +56,14 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
       live ? parse_record<stored::Entry>(value) : parse_record<stored::PastEntry>(value).entry();
   if (entry.object() == 0 || group_of(entry.object()) != wanted) return;
   if (live && entry.home())
-    add_home(page, entry.object(), key::directory_in(key, own), key.substr(key::kPrefixSize));
+    add_home(page, entry.object(), key::directory_in(key, own))
+        .set_name(std::string(key.substr(key::kPrefixSize)));
   add_file(page, entry);
+  if (live && kind_of(entry) == EntryKind::file) page.add_live_files(entry.object());
+  if (entry.generation() > 0 && entry.dropped_rights() == 0) {
+    uint64_t& highest = (*page.mutable_named_generations())[entry.object()];
+    highest = std::max(highest, entry.generation());
+  }
 }
 
 void add_move(Plan& plan, uint64_t directory, uint64_t into) {
@@ -135,6 +145,25 @@ Result<proto::Nothing> MendingService::rehome(Call& call, const proto::Directory
   return proto::Nothing();
 }
 
+Result<proto::Nothing> MendingService::relink(Call& /*call*/, const proto::CutOff& cut_off) {
+  const uint64_t object = cut_off.object();
+  const ObjectKind kind = wick::kind_of(object);
+  if (group_of(object) != names_.id() || (kind != ObjectKind::file && kind != ObjectKind::directory))
+    return fail(Code::invalid, "that is not a file or directory of this group");
+  WICK_TRY(names_.persist([&]() -> Result<void> {
+    const proto::Inspection found = WICK_TRY(names_.inspect(object));
+    if (!found.exists()) return {};
+    proto::NameEdit edit;
+    edit.set_name(name_in_shelter(object));
+    edit.set_if_version(0);
+    edit.set_link(names_.keys().make(object, found.generation()).wire());
+    WICK_TRY(edit_directory(WICK_TRY(find_shelter()), edit));
+    note_sheltered(edit.name());
+    return {};
+  }));
+  return proto::Nothing();
+}
+
 Result<void> MendingService::mend_directory(Call& call, const proto::DirectoryHome& suspect) {
   const uint64_t object = suspect.directory();
   const proto::Inspection found = WICK_TRY(names_.inspect(object));
@@ -188,7 +217,7 @@ Result<bool> MendingService::has_home(uint64_t directory, uint64_t parent) {
 
 Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry) {
   const uint64_t shelter = WICK_TRY(find_shelter());
-  const std::string name = fmt::format("{}-{:016x}", kind_name(kind_of(entry)), entry.object());
+  const std::string name = name_in_shelter(entry.object());
   entry.set_serial(names_.loop().random_below(INT64_MAX) + 1);
   Plan plan;
   stored::Step& step = plan.add(shelter);
@@ -197,8 +226,23 @@ Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry) {
   *step.mutable_put()->mutable_entry() = entry;
   if (entry.home()) add_move(plan, entry.object(), shelter);
   WICK_TRY(coordinator_.carry_out(std::move(plan), call, {}));
+  note_sheltered(name);
+  return {};
+}
+
+void MendingService::note_sheltered(std::string_view name) {
   spdlog::warn("{} lost its name when a group went back in time, and is now in /{}", name, kShelterName);
   ++names_.loop().counter("directory_objects_sheltered_total");
+}
+
+Result<void> MendingService::edit_directory(uint64_t directory, proto::NameEdit edit) {
+  const uint64_t generation = WICK_TRY(names_.inspect(directory)).generation();
+  edit.set_serial(names_.loop().random_below(INT64_MAX) + 1);
+  proto::ChangeRequest request;
+  *request.add_edits() = std::move(edit);
+  WICK_TRY(busy_if_silent(
+      proto::DirectoryStub(names_.context().kernel())
+          .change(names_.keys().make(directory, generation), request, {names_.loop().now() + kPeerTimeout})));
   return {};
 }
 
@@ -212,17 +256,12 @@ Result<uint64_t> MendingService::find_shelter() {
     if (entry.home() && !entry.sealed() && WICK_TRY(names_.inspect(entry.object())).exists())
       return entry.object();
     if (root.has_entry()) continue;
-    proto::ChangeRequest request;
-    proto::NameEdit& edit = *request.add_edits();
+    proto::NameEdit edit;
     edit.set_name(name);
     edit.set_mkdir(proto::NameEdit::WITH_PARENT);
     edit.set_mode(0700);
-    edit.set_serial(names_.loop().random_below(INT64_MAX) + 1);
-    const auto made = proto::DirectoryStub(names_.context().kernel())
-                          .change(names_.keys().make(kRootDirectory, root.generation()), request,
-                                  {names_.loop().now() + kPeerTimeout});
-    return made || made.error().code == Code::exists ? held_up()
-                                                     : busy_if_silent<uint64_t>(fail(made.error()));
+    const Result<void> made = edit_directory(kRootDirectory, edit);
+    return made || made.error().code == Code::exists ? held_up() : fail(made.error());
   }
 }
 

@@ -1,0 +1,18 @@
+# A revocation that was half lost cut a whole directory off for good
+
+**Found by** the independent check of the core, which gave up on two servers of four after revocations.
+
+**Symptom.** Some names answered "revoked", and all below them was out of reach, for the administrator too. It was
+intact on the survivors, and `wick fsck` reported nothing. `wick user remove` could do the same to a user's home.
+
+**Cause.** Revoking a path raises the generation in the object's group and in the entry's. If only one of the two goes
+back in time, they disagree. Salvage compared only object numbers, so the dead entry counted as a name.
+
+**Fix.** Salvage also notes the highest generation among each object's entries that have all rights. If the object has
+another, it gets a link in `/lost+found`. The dead names stay dead, since nothing shows who was meant to keep access.
+
+**Cost.** Salvage reads the record of every named file. An object that was revoked by capability before the disaster
+looks the same, and gets a link too.
+
+**Test.** Two tests in `test_giving_up.py`, through `lose_half_of_some_revocations`, one for each half. They cut off 6
+and 20 of 24 objects.
