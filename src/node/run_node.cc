@@ -145,7 +145,11 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   raise_descriptor_limit();
   start_log(folder, name);
   config.lost_servers.assign(lost.begin(), lost.end());
-  if (!is_made_by_up(folder)) WICK_TRY(follow_machine(folder, config));
+  if (!is_made_by_up(folder)) {
+    WICK_TRY(follow_machine(folder, config));
+    // Its disk may have been put into another machine since it joined.
+    config.machine = host_name();
+  }
 
   const auto loop = LinuxLoop::create();
   Result<void> outcome;

@@ -95,7 +95,8 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   };
   replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent, {},
                                       std::move(witness)));
-  context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings});
+  context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings,
+                                 config.machine});
   locate_ = host_locate(*context_);
   files_ = WICK_TRY(host_files(*context_));
   leases_ = host_leases(*context_, locate::pass_generation);

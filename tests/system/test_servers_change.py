@@ -106,6 +106,30 @@ class ServersChange(ClusterTest):
         eventually(lambda: self.stored("s3") > 40e6, 120, "a quarter of the copies on the new server")
         self.check_everything(load, without="s0")
 
+    def test_copies_part_when_a_server_is_moved_to_anothers_machine(self) -> None:
+        cluster = self.new_cluster().up()
+        host, port = cluster.nodes()["s2"]["address"].split(":")
+        machines = {name: self.new_cluster() for name in ("s3", "s4")}
+
+        def place(name: str, host_name: str) -> None:
+            own_user = [] if os.getuid() == 0 else ["--map-root-user"]
+            machines[name].prefix = ["unshare", *own_user, "--uts", "sh", "-c",
+                                     f'hostname {host_name} && exec "$@"', "-"]
+
+        for number, (name, machine) in enumerate(machines.items()):
+            place(name, name)
+            cluster.run("ticket", "server", name, machine.scratch / "ticket")
+            machine.run("join", "ticket", "--address", f"{host.rpartition('.')[0]}.{200 + number}:{port}")
+
+        def is_on_both() -> bool:
+            return set(cluster.json("stat", "/file")["servers"]) == set(machines)
+
+        eventually(lambda: cluster.run("put", "-", "/file", input=os.urandom(100_000)) and is_on_both(), 120)
+        machines["s4"].run("node", "stop", "s4")
+        place("s4", "s3")
+        machines["s4"].run("node", "start", "s4")
+        eventually(lambda: not is_on_both(), 120)
+
     def test_name_groups_are_added_under_load(self) -> None:
         load = self.start_load(4)
         self.cluster.run("server", "groups", 20)

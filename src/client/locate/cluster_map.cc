@@ -17,6 +17,7 @@ bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other
       continue;
     }
     server.set_address(rival->address());
+    if (!rival->machine().empty()) server.set_machine(rival->machine());
     server.set_address_version(rival->address_version());
     changed = true;
   }

@@ -21,6 +21,7 @@ struct ServerContext {
   Server& own_port;
   Replicas& replicas;
   ServerSettings settings;
+  std::string machine;  // As in `ServerRecord`.
 
   Loop& loop() const { return session.loop(); }
   Kernel& kernel() const { return session.kernel(); }

@@ -86,6 +86,7 @@ class LocateServer final : public Hosted {
     proto::ServerRecord& self = *claim.add_servers();
     self.set_id(context_.self);
     self.set_address(context_.kernel().address().packed());
+    self.set_machine(context_.machine);
     self.set_address_version(
         std::max<int64_t>(known->address_version() + 1, context_.loop().wall_time() / 1'000'000));
     locator_.learn(claim);

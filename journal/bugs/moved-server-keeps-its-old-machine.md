@@ -1,0 +1,14 @@
+# A server that was moved to another server's machine still counted as a machine of its own
+
+**Found by** the independent check of the core, which put a broken machine's folder on another server's machine.
+
+**Symptom.** 5 of 40 files had both copies on that one machine and stayed so, while `wick status` showed none short.
+
+**Cause.** A server's machine was its host name on the day that it joined. Only its address was announced at each start.
+
+**Fix.** A server announces its present host name with its address. Copies that then share a machine are moved apart, as
+before.
+
+**Cost.** None.
+
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`.
