@@ -6,7 +6,7 @@ import shutil
 import tomllib
 from pathlib import Path
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from machines import MachinesTest
 
 import wick
@@ -138,6 +138,66 @@ class GoingBack(ClusterTest):
             self.give_up(cluster, "s2")
             self.assertGreater(number_of(join(4)), number_of(lost))
             system.save("/late", os.urandom(100_000))
+
+    def test_a_survivor_waits_for_another_to_which_its_group_may_have_moved(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        groups = {group["name"]: group["members"] for group in cluster.json("status")["groups"]}
+        behind, *lost = groups["names-0"]  # The root is in this group.
+        (outside,) = {"s0", "s1", "s2", "s3"} - {behind, *lost}
+        cluster.run("node", "restart", behind)
+        cluster.run("node", "stop", behind)
+
+        def have_left_it() -> bool:
+            # The command cannot finish while the server is down, but the groups move.
+            cluster.run("server", "retire", behind, "--timeout", 1, status=None)
+            return all(group["leader"] and behind not in group["members"]
+                       for group in cluster.json("status")["groups"])
+
+        eventually(have_left_it, 120)
+        cluster.run("put", "-", "/before")
+        cluster.run("fault", "kill", *lost)
+        cluster.run("node", "stop", outside)
+        options = ["--give-up-on", lost[0], "--give-up-on", lost[1], "--timeout", "1"]
+        cluster.run("node", "start", behind, *options, status=None)
+        cluster.run("ls", "/", "--timeout", 5, status=1)
+        cluster.run("node", "start", outside, *options, status=None)
+        self.assertEqual(cluster.text("ls", "/"), "before")
+
+    @known_bug("the survivor cannot know of the new server, and goes on from older data")
+    def test_so_does_one_that_was_down_while_the_other_joined(self) -> None:
+        cluster = self.new_cluster().up()
+        host, port = cluster.nodes()["s2"]["address"].split(":")
+        cluster.run("node", "stop", "s2")
+        machine = self.new_cluster()
+        cluster.run("ticket", "server", "s3", machine.scratch / "ticket")
+        machine.run("join", "ticket", "--address", f"{host.rpartition('.')[0]}.200:{port}")
+        eventually(lambda: any(group["name"] == "names-0" and "s2" not in group["members"]
+                               for group in cluster.json("status")["groups"]))
+        cluster.run("put", "-", "/before")
+        cluster.run("fault", "kill", "s0", "s1")
+        machine.run("node", "stop", "s3")
+        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1", status=None)
+        listing = cluster.run("ls", "/", "--timeout", 5, status=None)
+        self.assertTrue(listing.returncode != 0 or listing.stdout == b"before\n", listing)
+
+    def test_a_lost_server_that_returns_with_a_later_roster_stops_nobody(self) -> None:
+        cluster = self.new_cluster().up(servers=4)
+        groups = {group["name"]: group["members"] for group in cluster.json("status")["groups"]}
+        behind, *lost = groups["locate"]
+        (outside,) = {"s0", "s1", "s2", "s3"} - {behind, *lost}
+        cluster.run("node", "restart", behind)
+        cluster.run("node", "stop", behind)
+        # Each start makes a new version of the roster.
+        for _ in range(8):
+            cluster.run("node", "stop", outside)
+            cluster.run("node", "start", outside, "--timeout", 1, status=None)
+        cluster.run("fault", "kill", *lost)
+        cluster.run("node", "stop", outside)
+        cluster.run("node", "start", behind, outside, "--give-up-on", lost[0], "--give-up-on", lost[1])
+        eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
+        cluster.run("node", "start", lost[0], "--timeout", 1, status=None)
+        eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / lost[0] / "log").read_text())
+        cluster.run("user", "add", "ann", "--login", "ann.toml")
 
     def lose_some_links(self, files_too: bool = False) -> Cluster:
         """Every folder gets links to every other's file, and then some of the groups go back to before."""

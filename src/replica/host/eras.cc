@@ -8,14 +8,13 @@
 #include <utility>
 
 #include "protocol/safety_times.h"
+#include "replica/raft/raft.h"
 
 namespace wick::replica {
 namespace {
 
 constexpr std::string_view kEraKey = "\xfe";
 constexpr int kMostTokens = 64;
-// Servers that are running, or are starting too, bring their rosters within this. They are then not kept out.
-constexpr Duration kTimeToMeet = 1500ms;
 
 }  // namespace
 

@@ -135,7 +135,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     roster_size_ = servers.size();
     host_.may_change_members = map.version() > 0;
     eras_.set_roster(map);
-    for (const auto& member : members_) member->raft().set_heirs(eras_.heirs());
+    std::vector<ServerId> present;
+    for (const proto::ServerRecord& server : servers) {
+      if (server.state() != proto::ServerRecord::GONE) present.push_back(server.id());
+    }
+    for (const auto& member : members_) {
+      member->raft().set_heirs(eras_.heirs());
+      member->raft().set_servers(present);
+    }
     const GroupId groups = begun_groups(map);
     note_group(groups - 1);
     host_.placement = place_groups(servers, groups);

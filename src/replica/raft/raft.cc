@@ -83,6 +83,7 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       witnessed_rank_(persistent.witnessed_rank),
       old_data_accepted_(persistent.old_data_accepted),
       heirs_(std::move(persistent.heirs)),
+      started_(now),
       nonce_(seed) {
   // The group may go back to before this member left it, and then needs it as it would a blank one.
   if (old_data_accepted_) left_at_ = {};

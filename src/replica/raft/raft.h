@@ -26,6 +26,9 @@ inline constexpr Instant kLongAgo = Instant{} - 24h;
 // chosen.
 using Heirs = std::optional<std::vector<ServerId>>;
 
+// Servers that are running, or are starting too, make themselves known within this.
+inline constexpr Duration kTimeToMeet = 1500ms;
+
 // What a member finds on its disk.
 struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
@@ -106,6 +109,8 @@ class Raft {
   // it as a voter, so this waits for it to be dropped, unless it `leads` and so has been added again.
   void take_back(ServerId server, bool leads);
   void set_heirs(Heirs heirs) { heirs_ = std::move(heirs); }
+  // All those of the roster that have not gone.
+  void set_servers(std::vector<ServerId> servers) { servers_ = std::move(servers); }
   // The answers that it has had so far may be from servers that are now kept out.
   void enter_era(Heirs heirs, Instant now);
 
@@ -220,7 +225,8 @@ class Raft {
   bool is_alone_with_bad_data(const Members& members) const;
   bool heard_enough_for_a_bad_disk(const Members& members) const;
   bool most_have_recovered(const Members& members) const;
-  bool heard_from_heirs(Position best) const;
+  bool most_are_given_up(const Members& members) const;
+  bool none_has_a_later_log(const std::vector<ServerId>& servers, Position best, Instant now);
   void count_answers(Instant now);
   void on_fetch(ServerId from, const Fetch& fetch);
   void on_copy(ServerId from, const Copy& copy, Instant now);
@@ -298,6 +304,8 @@ class Raft {
   uint32_t witnessed_rank_;
   bool old_data_accepted_;
   Heirs heirs_;
+  std::vector<ServerId> servers_;
+  Instant started_;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;

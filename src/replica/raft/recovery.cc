@@ -150,13 +150,18 @@ bool Raft::most_have_recovered(const Members& members) const {
   return recovered > others / 2;
 }
 
-// The group may have moved since the accepted copies were made, so a server that they do not name can have a
-// later log. If that one does not count yet, it recovers first.
-bool Raft::heard_from_heirs(Position best) const {
-  return std::ranges::all_of(*heirs_, [&](ServerId heir) {
-    if (heir == self_ || given_up(heir)) return true;
-    const auto found = answers_.find(heir);
-    return found != answers_.end() && found->second && last_of(found->second->answer) <= best;
+bool Raft::most_are_given_up(const Members& members) const {
+  const auto lost = std::ranges::count_if(members.voters(), [&](ServerId voter) { return given_up(voter); });
+  return 2 * lost > members.voters_size();
+}
+
+// It asks those that it has not asked yet. If one with a later log does not count yet, that recovers first.
+bool Raft::none_has_a_later_log(const std::vector<ServerId>& servers, Position best, Instant now) {
+  for (const ServerId server : servers) meet(server, now);
+  return std::ranges::all_of(servers, [&](ServerId server) {
+    if (server == self_ || given_up(server)) return true;
+    const std::optional<Answered>& answered = answers_.at(server);
+    return answered && last_of(answered->answer) <= best;
   });
 }
 
@@ -194,9 +199,13 @@ void Raft::count_answers(Instant now) {
     if (log_.blank()) forget(now);
     return;
   }
-  if (gone_back_ && !most_have_recovered(best.members())) {
-    for (const ServerId heir : *heirs_) meet(heir, now);
-    if (!heard_from_heirs(last_of(best))) return;
+  // Lost changes may have moved the group, so a server that this log does not name can have a later one.
+  if (!most_have_recovered(best.members())) {
+    if (gone_back_ && !none_has_a_later_log(*heirs_, last_of(best), now)) return;
+    // One that joined while this server was down is not in its roster, and needs time to make itself known.
+    if (most_are_given_up(best.members()) &&
+        (!none_has_a_later_log(servers_, last_of(best), now) || now < started_ + kTimeToMeet))
+      return;
   }
   if (phase_ == Phase::numbering) return begin_round(Phase::announcing, now);
   phase_ = Phase::catching_up;

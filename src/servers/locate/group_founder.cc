@@ -48,10 +48,12 @@ Result<Command> begin_groups_command(const ServerContext& context, const proto::
 void GroupFounder::run() {
   while (true) {
     const auto stored = locate_.query([](View& view) -> Result<proto::ClusterMap> { return roster(view); });
-    if (stored && groups_wanted(*stored) == open_groups(*stored)) {
-      map_changed_.wait_for(
-          [&] { return context_.session.locator().known()->version() > stored->version(); });
-    } else if (!stored || !grow(*stored)) {
+    const bool complete = stored && groups_wanted(*stored) == open_groups(*stored);
+    const auto is_behind = [&] { return context_.session.locator().known()->version() > stored->version(); };
+    // Neither the query nor the wait need block, so a stored roster that is behind must be given time.
+    if (complete && !is_behind()) {
+      map_changed_.wait_for(is_behind);
+    } else if (!stored || complete || !grow(*stored)) {
       context_.loop().sleep_for(kRetryPause);
     }
   }
