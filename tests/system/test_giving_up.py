@@ -199,6 +199,34 @@ class GoingBack(ClusterTest):
         eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / lost[0] / "log").read_text())
         cluster.run("user", "add", "ann", "--login", "ann.toml")
 
+    def test_a_copy_whose_move_was_forgotten_is_kept(self) -> None:
+        cluster = self.new_cluster().up()
+        data = {f"{folder}/{number}": os.urandom(600_000) for folder in FOLDERS for number in range(12)}
+        with wick.connect(cluster.dir) as system:
+            for folder in FOLDERS:
+                system.mkdir(folder)
+            for path, content in data.items():
+                system.save(path, content)
+
+        def holders(path: str) -> set[str]:
+            return set(cluster.json("stat", path)["servers"])
+
+        endangered = [path for path in data if "s2" not in holders(path)]
+        cluster.up(servers=4)
+        cluster.run("fault", "kill", "s2")
+
+        def moved() -> list[str]:
+            return [path for path in endangered if "s3" in holders(path)]
+
+        # The new server takes its share, each group in its own time.
+        eventually(lambda: len({os.path.dirname(path) for path in moved()}) >= 4, 180)
+        saved = moved()
+        cluster.run("fault", "kill", "s0", "s1")
+        cluster.run("node", "stop", "s3")
+        cluster.run("node", "start", "s2", "s3", "--give-up-on", "s0", "--give-up-on", "s1")
+        eventually(lambda: all(cluster.run("cat", path, "--timeout", 2, status=None).stdout == data[path]
+                               for path in saved), 120)
+
     def lose_some_links(self, files_too: bool = False) -> Cluster:
         """Every folder gets links to every other's file, and then some of the groups go back to before."""
         cluster = self.new_cluster().up(servers=4)

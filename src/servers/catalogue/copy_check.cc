@@ -24,6 +24,14 @@ Result<CopyState::State> examine(ServerContext& context, ServerId server, const 
       .state();
 }
 
+bool is_silent(const ServerContext& context, ServerId server) {
+  return context.replicas.absence(server) > kCallTime;
+}
+
+Result<bool> shows_copy(ServerContext& context, ServerId server, const BlobId& blob) {
+  return !is_silent(context, server) && WICK_TRY(examine(context, server, blob)) != CopyState::LACKING;
+}
+
 Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   size_t sound = 0;
   size_t lacking = 0;
@@ -55,11 +63,8 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
   std::vector<ServerId> silent;
   for (const proto::ServerRecord& server : map->servers()) {
     if (server.state() == proto::ServerRecord::GONE) continue;
-    if (context.replicas.absence(server.id()) > kCallTime) {
-      silent.push_back(server.id());
-    } else if (WICK_TRY(examine(context, server.id(), content.blob)) != CopyState::LACKING) {
-      holders.push_back(server.id());
-    }
+    if (is_silent(context, server.id())) silent.push_back(server.id());
+    if (WICK_TRY(shows_copy(context, server.id(), content.blob))) holders.push_back(server.id());
   }
   const auto add_hints = [&](bool only_silent) {
     for (const ServerId hint : content.places) {
@@ -71,6 +76,19 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
   if (holders.empty()) return std::nullopt;
   add_hints(false);
   return Places{holders.at(0), holders.at(1)};
+}
+
+Result<std::optional<ServerId>> find_stray_holder(ServerContext& context, const Content& content) {
+  for (const ServerId place : content.places) {
+    if (WICK_TRY(shows_copy(context, place, content.blob))) return std::nullopt;
+  }
+  const auto map = context.session.locator().known();
+  for (const proto::ServerRecord& server : map->servers()) {
+    if (std::ranges::count(content.places, server.id()) == 0 &&
+        WICK_TRY(shows_copy(context, server.id(), content.blob)))
+      return server.id();
+  }
+  return std::nullopt;
 }
 
 Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file) {

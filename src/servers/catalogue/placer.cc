@@ -155,12 +155,7 @@ Result<void> Placer::move(uint64_t file, const Judge& judge) {
   to->bytes += record.size();
   if (targets_.contains(from)) targets_[from].bytes -= std::min(targets_[from].bytes, record.size());
 
-  proto::CatalogueCommand command;
-  *command.mutable_move()->mutable_to() = WICK_TRY(request_copy(context_, to->server, record));
-  command.mutable_move()->set_file(file);
-  command.mutable_move()->set_from(from);
-  command.mutable_move()->set_blob(std::string(view_of(content.blob)));
-  WICK_TRY(commit_to_catalogue(group_, command));
+  WICK_TRY(change_holder(context_, group_, file, record, from, to->server));
   ++loop_.counter("file_copies_moved_total");
   return {};
 }

@@ -89,6 +89,17 @@ Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerR
   return std::move(*taken);
 }
 
+Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,
+                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to) {
+  proto::CatalogueCommand command;
+  *command.mutable_move()->mutable_to() = WICK_TRY(request_copy(context, to, record));
+  command.mutable_move()->set_file(file);
+  command.mutable_move()->set_from(from);
+  command.mutable_move()->set_blob(std::string(view_of(WICK_TRY(Content::parse(record.content())).blob)));
+  WICK_TRY(commit_to_catalogue(group, command));
+  return {};
+}
+
 Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof) {
   const proto::Departures departures =
       WICK_TRY(learn_departures(group, departures_in(*context.session.locator().known())));

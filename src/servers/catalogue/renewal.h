@@ -15,6 +15,10 @@ namespace wick::files {
 Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerRecord& server,
                                     const proto::FileRecord& record);
 
+// On the leader: has `to` check or fetch the bytes, and makes it a holder in place of `from`.
+Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,
+                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to);
+
 // On the leader: replaces the receipts of departing servers, of earlier runs, and of clocks that were set
 // back. Their signatures have been checked.
 Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof);

@@ -7,6 +7,7 @@
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/debts.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/stray_copies.h"
 #include "servers/common/growth.h"
 #include "servers/storage/records.wick.h"
 
@@ -118,6 +119,7 @@ Result<void> Salvage::salvage() {
     for (const auto& [number, file] : found.given_up) files.push_back(&file);
     WICK_TRY(parallel_for(context_.loop(), files.size(), kReinstatedAtOnce,
                           [&](size_t index) { return reinstate(*files[index]); }));
+    WICK_TRY(adopt_stray_copies(context_, group_));
     WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
       WICK_TRY(
           proto::LedgerStub(context_.kernel()).tell_of_loss(context_.keys.server_pass(), all, to(group)));

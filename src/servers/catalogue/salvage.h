@@ -2,11 +2,12 @@
 // made. Each group then compares its own files and directories with all the entries that name them.
 //
 //   A file that has a name, but whose record was given up, gets the record back from that entry.
+//   A file whose holders both lack it is looked for on the other servers.
 //   A file or directory that has lost its last name gets one in /lost+found.
 //   So does one whose names are all of another generation, as when half of a revocation is lost.
 //   A directory with two home entries keeps one, and the other becomes a link.
 //
-// No server erases any bytes until a group that has gone back has done the first.
+// No server erases any bytes until a group that has gone back has done the first two.
 #pragma once
 
 #include <map>
