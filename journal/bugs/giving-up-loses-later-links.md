@@ -26,5 +26,5 @@ A link could also outlive a file whose record was given up. The record is now [b
 
 **Cost.** After `--give-up-on`, reclaiming older files reads the whole name space, once or twice for up to 16,384 files.
 
-**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_giving_up.py`.
+**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_salvage.py`.
 Its test of earlier links reads each one after the file's first name has been forgotten and its grace has passed.

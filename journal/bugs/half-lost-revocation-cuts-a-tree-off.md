@@ -14,5 +14,5 @@ another, it gets a link in `/lost+found`. The dead names stay dead, since nothin
 **Cost.** Salvage reads the record of every named file. An object that was revoked by capability before the disaster
 looks the same, and gets a link too.
 
-**Test.** Two tests in `test_giving_up.py`, through `lose_half_of_some_revocations`, one for each half. They cut off 6
+**Test.** Two tests in `test_salvage.py`, through `lose_half_of_some_revocations`, one for each half. They cut off 6
 and 20 of 24 objects.

@@ -14,4 +14,4 @@ a holder before anybody may erase. A server that is down during salvage is not w
 
 **Cost.** Salvage makes at least one call for each file of a group that has gone back, and no space is freed meanwhile.
 
-**Test.** `test_a_copy_whose_move_was_forgotten_is_kept` in `test_giving_up.py`.
+**Test.** `test_a_copy_whose_move_was_forgotten_is_kept` in `test_salvage.py`.

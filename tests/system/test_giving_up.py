@@ -1,28 +1,19 @@
 """After `--give-up-on`, a group that has gone back in time uses no number a second time."""
 
-import itertools
 import os
 import shutil
 import tomllib
 from pathlib import Path
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
+from giving_up import FOLDERS, give_up
 from machines import MachinesTest
 
 import wick
 
-FOLDERS = [f"/d{number}" for number in range(12)]
-PAIRS = list(itertools.permutations(FOLDERS, 2))
-
 
 class GoingBack(ClusterTest):
     shape = None
-
-    def give_up(self, cluster: Cluster, *survivors: str) -> None:
-        cluster.run("fault", "kill", "s0", "s1")
-        cluster.run("node", "stop", *survivors)
-        cluster.run("node", "start", *survivors, "--give-up-on", "s0", "--give-up-on", "s1")
-        eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
 
     def test_lost_capabilities_open_nothing_that_is_made_later(self) -> None:
         cluster = self.new_cluster().up()
@@ -39,7 +30,7 @@ class GoingBack(ClusterTest):
                 lost.append(system.lookup(f"/lost{number}").capability)
         make_things("ann")
         job = cluster.json("submit", "--", "true")["id"]
-        self.give_up(cluster, "s2")
+        give_up(cluster, "s2")
 
         with wick.connect(cluster.dir) as system:
             later = [system.create(b"") for _ in range(100)]
@@ -61,7 +52,7 @@ class GoingBack(ClusterTest):
         cluster.run("node", "stop", "s2")
         for folder in FOLDERS:
             cluster.run("mkdir", f"{folder}-lost")
-        self.give_up(cluster, "s2")
+        give_up(cluster, "s2")
         for folder in FOLDERS:
             cluster.run("mkdir", folder)
         eventually(lambda: all(group["members"] == ["s2"] for group in cluster.json("status")["groups"]))
@@ -108,7 +99,7 @@ class GoingBack(ClusterTest):
         cluster = self.new_cluster().up()
         cluster.run("node", "stop", "s2")
         cluster.run("user", "add", "ann", "--login", "ann.toml")
-        self.give_up(cluster, "s2")
+        give_up(cluster, "s2")
         for user in ("bob", "cyd"):
             cluster.run("user", "add", user, "--login", f"{user}.toml")
         cluster.run("user", "remove", "bob")
@@ -135,7 +126,7 @@ class GoingBack(ClusterTest):
             lost = join(3)
             system.save("/early", os.urandom(100_000))
             lost.run("down")
-            self.give_up(cluster, "s2")
+            give_up(cluster, "s2")
             self.assertGreater(number_of(join(4)), number_of(lost))
             system.save("/late", os.urandom(100_000))
 
@@ -198,145 +189,6 @@ class GoingBack(ClusterTest):
         cluster.run("node", "start", lost[0], "--timeout", 1, status=None)
         eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / lost[0] / "log").read_text())
         cluster.run("user", "add", "ann", "--login", "ann.toml")
-
-    def test_a_copy_whose_move_was_forgotten_is_kept(self) -> None:
-        cluster = self.new_cluster().up()
-        data = {f"{folder}/{number}": os.urandom(600_000) for folder in FOLDERS for number in range(12)}
-        with wick.connect(cluster.dir) as system:
-            for folder in FOLDERS:
-                system.mkdir(folder)
-            for path, content in data.items():
-                system.save(path, content)
-
-        def holders(path: str) -> set[str]:
-            return set(cluster.json("stat", path)["servers"])
-
-        endangered = [path for path in data if "s2" not in holders(path)]
-        cluster.up(servers=4)
-        cluster.run("fault", "kill", "s2")
-
-        def moved() -> list[str]:
-            return [path for path in endangered if "s3" in holders(path)]
-
-        # The new server takes its share, each group in its own time.
-        eventually(lambda: len({os.path.dirname(path) for path in moved()}) >= 4, 180)
-        saved = moved()
-        cluster.run("fault", "kill", "s0", "s1")
-        cluster.run("node", "stop", "s3")
-        cluster.run("node", "start", "s2", "s3", "--give-up-on", "s0", "--give-up-on", "s1")
-        eventually(lambda: all(cluster.run("cat", path, "--timeout", 2, status=None).stdout == data[path]
-                               for path in saved), 120)
-
-    def lose_some_links(self, files_too: bool = False) -> Cluster:
-        """Every folder gets links to every other's file, and then some of the groups go back to before."""
-        cluster = self.new_cluster().up(servers=4)
-        with wick.connect(cluster.dir) as system:
-            for folder in FOLDERS:
-                system.mkdir(folder)
-            if files_too:
-                cluster.run("node", "stop", "s2")
-            files = {folder: system.save(f"{folder}/file", b"").capability for folder in FOLDERS}
-            if not files_too:
-                cluster.run("node", "stop", "s2")
-            for _, (one, other) in itertools.product(range(5), PAIRS):
-                system.link(f"{other}/link-{one[1:]}", files[one])
-        # It has every debt paid that it comes across.
-        cluster.run("fsck")
-        self.give_up(cluster, "s2", "s3")
-        return cluster
-
-    def test_earlier_links_between_groups_are_counted(self) -> None:
-        cluster = self.lose_some_links()
-        self.assertNotIn("link-", cluster.text("fsck", status=None))
-        with wick.connect(cluster.dir) as system:
-            links = [f"{folder}/{entry.name}" for folder in FOLDERS for entry in system.list(folder)
-                     if entry.name.startswith("link-")]
-            spares = [system.save(f"{folder}/spare", b"").capability for folder in FOLDERS]
-        self.assertTrue(links)
-        # The spares lose their names last, so once they are reclaimed the linked files have had their turn.
-        for name in ("file", "spare"):
-            for folder in FOLDERS:
-                cluster.run("rm", f"{folder}/{name}")
-                cluster.run("forget", f"{folder}/{name}")
-        for spare in spares:
-            eventually(lambda: cluster.run("stat", str(spare), status=None).returncode, seconds=180)
-        for link in links:
-            cluster.run("cat", link)
-
-    def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
-        cluster = self.lose_some_links(files_too=True)
-        eventually(lambda: "link-" not in cluster.text("fsck", status=None))
-
-    def lose_some_renames(self) -> Cluster:
-        """Every folder moves a file to every other, and then some of the groups go back to before."""
-        cluster = self.new_cluster().up(servers=4)
-        with wick.connect(cluster.dir) as system:
-            for folder in FOLDERS:
-                system.mkdir(folder)
-            for one, other in PAIRS:
-                system.save(f"{one}/to-{other[1:]}", b"")
-                system.save(f"{one}/to-{other[1:]}", b"")  # The first version has a name only in history.
-            cluster.run("node", "restart", "s2")
-            cluster.run("node", "stop", "s2")
-            for one, other in PAIRS:
-                system.rename(f"{one}/to-{other[1:]}", f"{other}/from-{one[1:]}")
-        self.give_up(cluster, "s2", "s3")
-        return cluster
-
-    def count_nameless(self, cluster: Cluster) -> int:
-        with wick.connect(cluster.dir) as system:
-            names = {f"{folder}/{entry.name}" for folder in FOLDERS for entry in system.list(folder)}
-        return sum(names.isdisjoint([f"{one}/to-{other[1:]}", f"{other}/from-{one[1:]}"])
-                   for one, other in PAIRS)
-
-    def test_a_moved_file_that_has_lost_both_names_gets_another(self) -> None:
-        cluster = self.lose_some_renames()
-        nameless = self.count_nameless(cluster)
-        eventually(lambda: len(cluster.text("ls", "/lost+found", status=None).split()) == nameless)
-        cluster.run("fsck")
-
-    def lose_half_of_some_revocations(self, behind: str) -> None:
-        cluster = self.new_cluster().up(servers=4)
-        with wick.connect(cluster.dir) as system:
-            system.mkdir("/untouched")
-            kinds = {}
-            for folder in FOLDERS:
-                system.mkdir(folder)
-                system.save(f"{folder}/file", b"")
-                system.rename(f"{folder}/file", f"{folder}.file")
-                kinds |= {folder: "directory", f"{folder}.file": "file"}
-        cluster.run("node", "restart", behind)
-        cluster.run("node", "stop", behind)
-        for path in kinds:
-            cluster.run("cap", "revoke", path)
-        self.give_up(cluster, "s2", "s3")
-
-        links = set()
-        with wick.connect(cluster.dir) as system:
-            for path, kind in kinds.items():
-                capability = system.lookup(path).capability
-                try:
-                    system.info(capability)
-                except wick.Error as error:
-                    self.assertEqual(error.code, "bad_capability")
-                    links.add(f"{kind}-{capability.object:016x}")
-            self.assertTrue(links)
-            eventually(lambda: set(cluster.text("ls", "/lost+found", status=None).split()) == links, 120)
-            for name in links:
-                system.info(system.lookup(f"/lost+found/{name}").capability)
-
-    def test_what_has_lost_its_revocation_but_not_its_names_gets_a_link(self) -> None:
-        self.lose_half_of_some_revocations(behind="s2")
-
-    def test_so_does_what_has_kept_its_revocation_while_its_name_has_lost_it(self) -> None:
-        self.lose_half_of_some_revocations(behind="s3")
-
-    def test_later_links_between_groups_are_counted(self) -> None:
-        cluster = self.lose_some_links()
-        with wick.connect(cluster.dir) as system:
-            for one, other in PAIRS:
-                system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
-        self.assertNotIn("kept-", cluster.text("fsck", status=None))
 
 
 class NewAddress(MachinesTest):

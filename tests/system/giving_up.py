@@ -1,0 +1,12 @@
+"""Loses two servers for good, so that some groups go back in time."""
+
+from cluster import Cluster, eventually
+
+FOLDERS = [f"/d{number}" for number in range(12)]
+
+
+def give_up(cluster: Cluster, *survivors: str) -> None:
+    cluster.run("fault", "kill", "s0", "s1")
+    cluster.run("node", "stop", *survivors)
+    cluster.run("node", "start", *survivors, "--give-up-on", "s0", "--give-up-on", "s1")
+    eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
