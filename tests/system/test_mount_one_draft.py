@@ -11,11 +11,13 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import concurrent_writes
 from mounts import MountTest, failing_with, shell
+from test_mount_freshness import warm
 
 
 def append(path, text):
@@ -86,6 +88,36 @@ class OneDraftTest(MountTest):
                 os.pwrite(first.fileno(), b"1", 1)
                 os.pwrite(second.fileno(), b"2", 2)
         self.assertEqual((self.b / "f").read_text(), ".12.")
+
+    def test_a_lookup_that_a_save_overtakes_starts_no_edit_of_the_old_version(self):
+        def edit(path):
+            with open(path, "r+b", buffering=0) as file:
+                os.pwrite(file.fileno(), b"2", 2)
+
+        login = self.cluster.text("user", "add", "ann")
+        shell("mkdir -p real/inner; touch real/inner/x; printf .... > real/f", self.b)
+        self.cluster.run("ln", f"{self.name}/real/inner", f"/users/ann{self.name}")
+        # By this capability the directory is not cached yet, so a lookup also fetches what is below it.
+        narrowed = self.cluster.text("cap", "restrict", f"{self.name}/real", "rw")
+        self.cluster.run("ln", narrowed, f"{self.name}/link")
+        holder, inner = self.new_mount("w1", wrapper=["env", f"WICK_LOGIN={login}"])
+        with open(self.a / "real/f", "r+b", buffering=0) as first, ThreadPoolExecutor(2) as pool:
+            warm((inner / "x").stat)
+            holder.process.send_signal(signal.SIGSTOP)
+            try:
+                # The touch waits out the holder's lease, and the lookup waits for the touch.
+                # Any other order passes too, but tests nothing.
+                steps = []
+                for step, path in ((os.utime, self.b / "real/inner/x"), (edit, self.a / "link/f")):
+                    steps.append(pool.submit(step, path))
+                    time.sleep(0.05)
+                os.pwrite(first.fileno(), b"1", 1)
+                os.fsync(first.fileno())
+                for step in steps:
+                    step.result()
+            finally:
+                holder.process.send_signal(signal.SIGCONT)
+        self.assertEqual((self.b / "real/f").read_text(), ".12.")
 
     def test_a_mapping_undoes_no_write(self):
         for name in "abc":

@@ -116,8 +116,19 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
       const Entry* entry = own->find(name);
       return Leased{entry == nullptr ? std::nullopt : std::optional(*entry), claimed_.fresh_until(*own)};
     }
+    const auto lookup = lookups_.insert(lookups_.end(), {directory.object, name});
+    const Finally ended([&] { lookups_.erase(lookup); });
     auto found = client_.session.name_cache().lookup(reader, directory, name);
-    if (!claimed_.includes(directory.object)) return found;
+    // The older version would get an inode of its own, whose writers would conflict with this mount's save.
+    const bool overtaken = found && (found->value ? found->value->version : 0) < lookup->saved_meanwhile;
+    if (!overtaken && !claimed_.includes(directory.object)) return found;
+  }
+}
+
+void Committer::note_saved(const Capability& directory, const Entry& entry) {
+  for (Lookup& lookup : lookups_) {
+    if (lookup.directory == directory.object && lookup.name == entry.name)
+      lookup.saved_meanwhile = std::max(lookup.saved_meanwhile, entry.version);
   }
 }
 

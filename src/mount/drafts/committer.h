@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <span>
 
@@ -55,8 +56,16 @@ class Committer {
   std::optional<Leased<int64_t>> known_directory_time(const Capability& directory);
   // What the name stands for, if anything, for a caller that caches nothing. Blocks.
   Result<std::optional<Entry>> current(const Target& target);
+  // A draft has become this entry, so no lookup that is under way may give an older one.
+  void note_saved(const Capability& directory, const Entry& entry);
 
  private:
+  struct Lookup {
+    uint64_t directory = 0;
+    std::string_view name;
+    uint64_t saved_meanwhile = 0;  // The newest such version.
+  };
+
   template <typename Send>
   auto send(std::initializer_list<Capability> directories, Send send) -> decltype(send());
 
@@ -67,6 +76,7 @@ class Committer {
   ClaimedNames& claimed_names_;
   Semaphore changing_;
   std::shared_ptr<ServersClock> clock_;
+  std::list<Lookup> lookups_;
 };
 
 }  // namespace wick::mount

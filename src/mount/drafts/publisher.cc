@@ -513,6 +513,7 @@ void Publisher::mark_saved(Inode& inode) {
   Writing& writing = *inode.writing;
   Loop& loop = client_.session.loop();
   ++loop.counter("mount_files_published_total");
+  if (inode.parent) committer_.note_saved(inode.parent->entry.capability, inode.entry);
   if (const InodeRef next = writing.continued_by.lock(); next && next->unpublished())
     next->writing->go_on_from(inode.entry, next->entry);
   inode.mode_set = false;
