@@ -11,9 +11,12 @@ number to another name. The fix for that helps only new restores.
 program that compares them has just looked both up. So a mount remembers where it has lately seen each number. If it finds one at a
 second name while the first still has it, that file gets another `st_ino` on this mount.
 
-**Still open.** Locks belong to the stored number, so the two still share theirs. A job's index answers `stat` without the mount, with
-the stored number. The changelog says how to give one a fresh number.
+A job's index, and the names that are handed to Linux ahead of time, went round that check. Now the index has each number at one name
+only, and that name keeps it. The second is left to a lookup.
 
-**Cost.** The first lookup of a file that has been renamed also looks up its old name.
+**Still open.** Locks belong to the stored number, so the two still share theirs. A number that only some machines had changed would let two
+of them hold one file's lock. The changelog says how to give one a fresh number.
+
+**Cost.** The first lookup of a file that has been renamed also looks up its old name. A processor keeps a table of its index's files.
 
 **Test.** `tests/system/test_mount_reading.py`, with an expected failure for the locks.

@@ -187,11 +187,14 @@ class ReadingTest(MountTest):
             self.assertEqual(len(set(numbers.split())), 3)
             self.assertEqual(shell("cmp -s f g || cmp -s g far/f || stat -c %i f g far/f", folder), numbers)
 
-    @known_bug("a job is told one inode number for two files that release 0.1.0 gave it")
     def test_so_they_are_in_a_job(self):
         shell("echo one > f; echo two > g; echo six > other", self.b)
         self.give_number_of_f_to("g")
-        # The later jobs find the names in the index that the first has filled.
+        # The second job finds the names in the index that the first has filled.
+        unnamed = "import os; os.stat('oth' 'er'); print(len({os.stat(chr(n)).st_ino for n in (102, 103)}))"
+        for _ in range(2):
+            self.assertEqual(self.job(f'python3 -c "{unnamed}"').stdout, b"2\n")
+        # Names that a command line has are handed to Linux ahead of time.
         for before in ("stat other", "ls -l", "cat g", "true"):
             done = self.job(f"{before} > /dev/null; stat -c %i f g; ! diff -q f g > /dev/null")
             self.assertEqual(len(set(done.stdout.split())), 2)

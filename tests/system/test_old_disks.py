@@ -1,12 +1,11 @@
 """Servers that come back on a copy of their data from long ago."""
 
-import contextlib
 import random
 import shutil
 import subprocess
 from pathlib import Path
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually, known_bug, witnesses_in_memory
 
 FOLDERS = [f"d{number}" for number in range(12)]
 HOLDERS = ["s0", "s1"]
@@ -16,16 +15,6 @@ MOST_GROUPS = 50
 def replace(folder: Path, copy: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(copy, folder)
-
-
-def witnesses_in_memory(folder: Path) -> list[Path]:
-    """Those of the nodes at or below this folder."""
-    found = []
-    for file in Path("/dev/shm").glob("wick-witness-*"):
-        with contextlib.suppress(OSError):
-            if f"\n{folder.resolve()}" in file.read_text():
-                found.append(file)
-    return found
 
 
 def forget_memory(cluster: Cluster) -> None:

@@ -143,7 +143,7 @@ Found Listing::inode_for(Tree& tree, const Entry& entry) const {
   // Linux never forgets "." and "..", so their inodes would be kept for good.
   if (!fresh || entry.name == "." || entry.name == ".." ||
       std::ranges::any_of(tree.inodes.at_name(*directory_, entry.name), &Inode::unpublished) ||
-      tree.replies.twins().is_in_doubt(*directory_, entry)) {
+      tree.replies.twins().is_in_doubt(tree.index, *directory_, entry)) {
     return {};
   }
   return {tree.inodes.find_or_add(directory_, entry), fresh_until_};

@@ -44,7 +44,8 @@ bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::stri
 // The number comes from the name, so each new inode there gets the same one. False if nothing was asked.
 bool tell_from_twin(Tree& tree, const Inode& parent, Inode& file) {
   Twins& twins = tree.replies.twins();
-  if (file.writing || file.number != file.serial || !twins.is_in_doubt(parent, file.entry)) return false;
+  if (file.writing || file.number != file.serial || !twins.is_in_doubt(tree.index, parent, file.entry))
+    return false;
   const Entry entry = file.entry;
   if (twins.has_twin(tree.client, tree.committer, parent, entry) && !file.writing) {
     tree.index.will_change(file);

@@ -21,6 +21,7 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
     waiting.pop_front();
     Found found = WICK_TRY(find(tree, directory_, next.name));
     if (!found.inode || found.inode->writing) continue;
+    if (tree.replies.twins().is_in_doubt(tree.index, *directory_, found.inode->entry)) continue;
     if (next.will_be_read && found.inode->is(EntryKind::file)) to_be_read_.push_back(found.inode);
     answers.push_back(std::move(found));
   }

@@ -13,21 +13,26 @@ bool has_own_number(const Entry& entry) {
 
 }  // namespace
 
-bool Twins::is_in_doubt(const Inode& directory, const Entry& entry) {
-  if (!has_own_number(entry)) return false;
+Twins::Seen& Twins::place_of(const Inode& directory, const Entry& entry) {
   const auto [seen, added] = seen_.try_emplace(entry.serial, directory.entry.capability, entry.name);
-  if (!added)
-    return seen->second.name != entry.name || !seen->second.directory.same_object(directory.entry.capability);
-  oldest_first_.push_back(entry.serial);
+  if (added) oldest_first_.push_back(entry.serial);
   if (oldest_first_.size() > kMostSeen) {
     seen_.erase(oldest_first_.front());
     oldest_first_.pop_front();
   }
-  return false;
+  return seen->second;
+}
+
+bool Twins::is_in_doubt(IndexFeeder& index, const Inode& directory, const Entry& entry) {
+  if (!has_own_number(entry)) return false;
+  Seen& seen = place_of(directory, entry);
+  // The index tells a job of a file without the mount, so that file must be the one to keep the number.
+  if (const auto indexed = index.name_of_file(Inodes::serial_of(directory, entry)))
+    seen = {indexed->directory, std::string(indexed->name)};
+  return !seen.is(directory, entry);
 }
 
 bool Twins::has_twin(const Client& client, Committer& committer, const Inode& directory, const Entry& entry) {
-  if (!is_in_doubt(directory, entry)) return false;
   Client reader = client;
   reader.timeout = std::min(reader.timeout, kPatience);
   const auto version_at = [&](const Seen& place) -> uint64_t {
@@ -36,7 +41,8 @@ bool Twins::has_twin(const Client& client, Committer& committer, const Inode& di
                ? found->value->version
                : 0;
   };
-  const Seen other = seen_.at(entry.serial);
+  const Seen other = place_of(directory, entry);
+  if (other.is(directory, entry)) return false;
   const Seen here = {directory.entry.capability, entry.name};
   // A file that has moved back there meanwhile is no longer here at that version.
   if (version_at(other) != 0 && version_at(here) == entry.version) return true;

@@ -31,6 +31,11 @@ class IndexFeeder {
   void looked_up(const Inode& parent, const std::string& name);
   void described(const Inode& directory);
 
+  // The name under which the job may have been given this inode number without asking the mount.
+  std::optional<IndexWriter::Name> name_of_file(uint64_t inode) {
+    return index_ ? index_->name_of_file(inode) : std::nullopt;
+  }
+
   // Call one before any change. The job may see it sooner than the servers do, so from now on only the mount
   // tells this job of that name, or of the time of the directory that it is in.
   void will_change(const Inode& parent, std::string_view name);

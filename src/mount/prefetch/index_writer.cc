@@ -70,6 +70,7 @@ IndexWriter::Directory* IndexWriter::root() {
   const auto change = file_->begin_change();
   file_->free_all();
   directories_.clear();
+  files_.clear();
   const Offset entry = file_->allocate(sizeof(NameRecord));
   if (entry == 0) return root_ = nullptr;
   name_at(entry) = {.inode = preload::kRootInode, .mode = kRootMode, .kind = Kind::directory};
@@ -117,6 +118,7 @@ bool IndexWriter::put(Directory& parent, std::string_view name, const NameRecord
   name_at(offset).name_size = name.size();
   std::ranges::copy(link, std::ranges::copy(name, &file_->at<char>(offset + sizeof record)).out);
   file_->insert(directory.names, {old.hash, offset});
+  if (record.kind == Kind::file) files_.emplace(record.inode, FileRecord{&parent, offset});
   return true;
 }
 
@@ -135,8 +137,19 @@ void IndexWriter::put_placeholder(Directory& parent, std::string_view name, Kind
   }
 }
 
+std::optional<IndexWriter::Name> IndexWriter::name_of_file(uint64_t inode) {
+  const auto found = files_.find(inode);
+  if (found == files_.end()) return std::nullopt;
+  const auto [parent, offset] = found->second;
+  return Name{parent->capability, {&file_->at<char>(offset + sizeof(NameRecord)), name_at(offset).name_size}};
+}
+
 void IndexWriter::add(Directory& parent, const Entry& entry, uint64_t inode) {
-  const Kind kind = kind_for(entry);
+  // Only the mount can tell whether a stored number at a second name is another file's.
+  const std::optional<Name> first = entry.serial != 0 ? name_of_file(inode) : std::nullopt;
+  const bool is_second =
+      first && (first->name != entry.name || !first->directory.same_object(parent.capability));
+  const Kind kind = is_second ? Kind::unknown : kind_for(entry);
   const std::string_view link = kind == Kind::symlink ? entry.content : std::string_view();
   const NameRecord record = {.inode = inode,
                              .size = kind == Kind::symlink ? link.size() : entry.size,
@@ -172,6 +185,10 @@ void IndexWriter::free_names(std::vector<Slot> names) {
     const Offset offset = names.back().record;
     names.pop_back();
     const NameRecord name = name_at(offset);
+    if (name.kind == Kind::file) {
+      const auto [first, last] = files_.equal_range(name.inode);
+      files_.erase(std::find_if(first, last, [&](const auto& each) { return each.second.offset == offset; }));
+    }
     file_->free(offset, size_of(name));
     if (name.directory == 0) continue;
     DirectoryRecord& directory = file_->at<DirectoryRecord>(name.directory);

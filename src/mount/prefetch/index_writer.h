@@ -42,6 +42,13 @@ class IndexWriter {
   void add_absence(Directory& parent, std::string_view name);
   void set_time(const Directory& directory, int64_t modified);
 
+  // A name under which jobs are told of this file's inode number, and its directory. See `Twins`.
+  struct Name {
+    Capability directory;
+    std::string_view name;
+  };
+  std::optional<Name> name_of_file(uint64_t inode);
+
   bool is_complete(const Directory& directory) { return record_of(directory).complete != 0; }
   // `add_all` must add every name that the directory has, of which there are about `count`.
   template <typename AddAll>
@@ -59,6 +66,10 @@ class IndexWriter {
 
  private:
   using Directories = std::unordered_multimap<uint64_t, Directory>;  // By object.
+  struct FileRecord {
+    const Directory* parent;
+    preload::Offset offset;
+  };
 
   preload::DirectoryRecord& record_of(const Directory& directory) {
     return file_->at<preload::DirectoryRecord>(directory.offset);
@@ -80,6 +91,7 @@ class IndexWriter {
   std::bitset<preload::kMostGroups> groups_;
   Directory* root_ = nullptr;
   Directories directories_;
+  std::unordered_multimap<uint64_t, FileRecord> files_;  // By inode number.
 };
 
 }  // namespace wick::mount
