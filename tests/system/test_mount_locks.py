@@ -11,6 +11,7 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from cluster import eventually, known_bug
 from mounts import MountTest, failing_with, shell
@@ -216,7 +217,10 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(holder("f = open('f'); fcntl.flock(f, fcntl.LOCK_EX)"), "ok")
         self.assertEqual(shell("flock -w 0.2 f true || echo gave up", self.b), "gave up\n")
         for waiter in (first, second):
-            waiter.begin("f = open('f'); fcntl.flock(f, fcntl.LOCK_EX)")
+            self.assertEqual(waiter("f = open('f')"), "ok")
+            waiter.begin("fcntl.flock(f, fcntl.LOCK_EX)")
+            # A process that has yet to ask is silent too, and would lose its place.
+            eventually(lambda: "request" in Path(f"/proc/{waiter.process.pid}/wchan").read_text())
             self.assertTrue(waiter.is_waiting())
         holder.process.kill()
         self.assertEqual(first.answer(), "ok")
