@@ -227,15 +227,15 @@ class Storm {
   int moves_ = 0;
 };
 
-TEST(RandomFaults, NamesKeepTheirPromises) {
-  int64_t abandoned = 0;
-  for (const uint64_t seed : seeds(4)) {
-    SCOPED_TRACE(fmt::format("WICK_SEED={}", seed));
-    SimCluster cluster(seed, {.servers = 3 + seed % 2 * 2, .workstations = 2, .settings = {.retention = 2s}});
-    cluster.run([&] { Storm(cluster).run(); });
-    abandoned += cluster.world().total("directory_transactions_abandoned_total");
-  }
-  EXPECT_GT(abandoned, 0);
+using NamesUnderFaults = testing::TestWithParam<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seeds, NamesUnderFaults, testing::ValuesIn(seeds(4)));
+
+TEST_P(NamesUnderFaults, KeepTheirPromises) {
+  const uint64_t seed = GetParam();
+  SCOPED_TRACE(fmt::format("WICK_SEED={}", seed));
+  SimCluster cluster(seed, {.servers = 3 + seed % 2 * 2, .workstations = 2, .settings = {.retention = 2s}});
+  cluster.run([&] { Storm(cluster).run(); });
+  EXPECT_GT(cluster.world().total("directory_transactions_abandoned_total"), 0);
 }
 
 }  // namespace
