@@ -245,6 +245,28 @@ TEST(ManyClients, ReachAMajorityThatReturnsAtNewAddresses) {
   });
 }
 
+TEST_P(Moves, AClientThatWaitsOutALongOutageAsksSeldom) {
+  constexpr int kCrowd = 40;
+  SimCluster cluster(GetParam(), {.workstations = kCrowd});
+  cluster.run([&] {
+    Threads clients(cluster.loop());
+    on_all(cluster, clients, [&](Client& client) { EXPECT_OK(ask_root(client)); });
+    clients.join();
+    cluster.loop().sleep_for(2s);
+    for (const char* server : {"s0", "s1"}) cluster.kill(server);
+    on_all(cluster, clients, [&](Client& client) {
+      client.timeout += 1min;
+      EXPECT_OK(ask_root(client));
+    });
+    cluster.loop().sleep_for(15s);
+    const int64_t before = cluster.world().total("locate_requests_total");
+    cluster.loop().sleep_for(30s);
+    EXPECT_LE(cluster.world().total("locate_requests_total") - before, 30 * kCrowd);
+    for (const char* server : {"s0", "s1"}) cluster.move(server);
+    EXPECT_TRUE(clients.join(cluster.loop().now() + 1s));
+  });
+}
+
 TEST_P(Moves, AMoveCostsAClientNoQueryAndOneRenewalOfEachWatchForEachPieceOfNews) {
   SimCluster cluster(GetParam());
   cluster.run([&] {

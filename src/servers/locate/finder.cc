@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kLeaderPatience = 200ms;
 // This is longer than an election takes.
 constexpr Duration kSuccessorWait = 600ms;
+constexpr Duration kLongestSuccessorWait = 3s;
+// One that takes longer to ask again has other servers to ask, or has had its answer.
+constexpr Duration kTimeToAskAgain = 1s;
+constexpr size_t kMostAskers = 8192;
 // Queries wait longer just after a server has come back, since it may complete a majority, and callers gain
 // nothing by asking elsewhere.
 constexpr Duration kWaitAfterReturn = 2s;
@@ -173,7 +177,20 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
   return found;
 }
 
-Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::LeaderQuery& query) {
+// A caller is sent on in case this server is the one that is cut off. One that keeps coming back has found no
+// better, so it waits for a quarter of the time that it has spent.
+Duration Finder::wait_for_asker(GroupId group, Address from) {
+  auto& askers = askers_[group];
+  if (askers.size() >= kMostAskers) askers.clear();
+  const Instant now = context_.loop().now();
+  Asker& asker = askers[from.packed()];
+  if (asker.expires < now) asker.since = now;
+  const Duration wait = std::clamp((now - asker.since) / 4, kSuccessorWait, kLongestSuccessorWait);
+  asker.expires = now + wait + kTimeToAskAgain;
+  return wait;
+}
+
+Result<proto::LeaderNews> Finder::find_leader(Call& call, const proto::LeaderQuery& query) {
   if (query.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
   if (has_gone(*context_.session.locator().known(), context_.self)) return fail(Code::not_here);
   ++requests_;
@@ -185,13 +202,14 @@ Result<proto::LeaderNews> Finder::find_leader(Call& /*call*/, const proto::Leade
     return leader == 0 ? doubted_here : was_leaderless || leader != query.doubted();
   };
   const Instant asked = context_.loop().now();
-  for (Instant until = asked + kSuccessorWait; until > context_.loop().now();) {
+  for (Instant until = asked + wait_for_asker(query.group(), call.from); until > context_.loop().now();) {
     leaders_wanted_until_ = std::max(leaders_wanted_until_, until);
     if (!next_look_.running()) look_at_leaders();
     if (leaders_changed_.wait_for(settled, until) || leader != 0) break;
     until = std::min(last_return_, asked + kWaitAfterReturn) + kWaitAfterReturn;
   }
   if (leader == 0) return fail(Code::not_here);
+  askers_[query.group()].clear();
   proto::LeaderNews news;
   news.set_address(leader);
   if (is_ahead(*context_.session.locator().known(), query.known())) *news.mutable_map() = map_with_leaders();

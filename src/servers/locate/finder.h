@@ -36,6 +36,12 @@ class Finder final : public proto::FinderService {
     Instant expires;
   };
 
+  // A caller that keeps asking for a group's leader, since no server can name one.
+  struct Asker {
+    Instant since;
+    Instant expires = Instant::min();
+  };
+
   Result<void> verify(Call& /*call*/) override { return {}; }
 
   Result<proto::ClusterMap> get_map(Call& call, const proto::MapQuery& query) override;
@@ -52,6 +58,7 @@ class Finder final : public proto::FinderService {
   void note_leader(GroupId group, ServerId leader);
   void tell_of_successors();
   bool has_new_leader(const proto::MapQuery& query) const;
+  Duration wait_for_asker(GroupId group, Address from);
   void look_at_leaders();
 
   const ServerContext& context_;
@@ -68,6 +75,7 @@ class Finder final : public proto::FinderService {
   std::array<ServerId, kMostGroups> told_{};        // The successors that sessions may be told of so far.
   // Packed addresses, or 0. They are kept fresh only while callers may be waiting for a change.
   std::array<uint64_t, kMostGroups> leaders_{};
+  std::array<std::map<uint64_t, Asker>, kMostGroups> askers_;  // By address, since the last answer.
   replica::Placement succession_;  // The members of each group, in the order in which they campaign.
   Instant leaders_wanted_until_;
   Signal leaders_changed_;
