@@ -173,24 +173,6 @@ class Cluster:
             return leaders[group] or ""
         return eventually(look, what=f"a leader of {group}")
 
-    def elections(self) -> int:
-        """How often a group has got a leader."""
-        return sum(log.read_bytes().count(b" from index ") for log in self.dir.glob("nodes/*/log"))
-
-    def check_between_elections(self, check: Callable[[], object]) -> None:
-        """For a check of caches or counts, which a new leader rightly empties.
-
-        A pause of a quarter of a second causes an election. Only a failure during one leads to a new try.
-        """
-        for tries_left in reversed(range(5)):
-            before = self.elections()
-            try:
-                check()
-                return
-            except AssertionError:
-                if tries_left == 0 or self.elections() == before:
-                    raise
-
     def data(self, name: str) -> Path:
         return self.dir / "nodes" / name / "data"
 

@@ -42,12 +42,6 @@ while path := sys.stdin.readline().strip():
     print(len(open(path, "rb", buffering=0).read(1)), flush=True)
 """
 
-LISTER = """
-import os, sys
-while path := sys.stdin.readline().strip():
-    print(len(os.listdir(path)), flush=True)
-"""
-
 # Python's own mapping would keep the file open.
 LOADER = """
 import ctypes, mmap, os, sys
@@ -166,19 +160,18 @@ class Prefetch(ClusterTest):
         self.assertLess(sum(ms > 25 for ms in for_bytes), 4)
 
     def test_a_listed_namesake_of_a_mentioned_path_is_fetched_ahead(self):
-        # Nothing else may add to this cache.
-        self.cluster = self.new_cluster().up(processors=1)
-        w = self.enterContext(wick.connect(self.cluster.dir))
-        w.mkdir("/rules/src", parents=True)
-        w.save("/rules/plan.txt", b"all: src/unit.o ./mentioned.dat\n")
-        w.save("/rules/mentioned.dat", self.random.randbytes(20_000))
-        w.save("/rules/src/unit.c", self.random.randbytes(20_000))
-        has_read_the_plan = self.wait_for_cache(20_000)
-        job = self.talk_to(LISTER, "/wick/rules/plan.txt")
-        has_read_the_plan()
-        fetched = self.wait_for_cache(20_000)
-        self.assertEqual(self.ask(job, b"/wick/rules/src\n"), "1")
-        fetched()
+        self.w.mkdir("/rules/src", parents=True)
+        self.w.save("/rules/plan.txt", b"all: src/unit.o\n")
+        source = self.random.randbytes(20_000)
+        self.w.save("/rules/src/unit.c", source)
+        self.cluster.run("fault", "net", "--delay", "40ms")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        script = "cd /wick/rules; sleep 1; set -- src/*; sleep 1; cat $1"
+        job = self.w.submit(["sh", "-c", script, "/wick/rules/plan.txt"])
+        self.assertEqual(job.wait(60).stdout, source)
+        waits = self.cluster.json("trace", str(job.capability))["attempts"][0]["waits"]
+        slow = [each["path"] for each in waits["longest"] if each["for"] == "bytes" and each["ms"] > 70]
+        self.assertNotIn("/rules/src/unit.c", slow)
 
     def test_a_change_is_seen_whatever_the_profile_says(self):
         contents = self.make_library("/changing")

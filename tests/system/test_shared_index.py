@@ -4,11 +4,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import WICK, ClusterTest, eventually
+from cluster import WICK, ClusterTest
 from mounts import MountTest
 
 HEADERS = 40
-NO_INDEX = 77
 
 # Prints the start time of the last look that gave the first answer, once one gives another.
 WATCH = """
@@ -79,18 +78,6 @@ print(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before)
 """
 
 
-def run_with_index(cluster, folder, script, statuses=(0,), **options):
-    """A job goes without the index if its processor's leases take 50 ms to renew. This gets one with it."""
-    def attempt():
-        done = cluster.run("run", "--cwd", folder, "--", "sh", "-c",
-                           f"test -s /etc/wick-index || exit {NO_INDEX}; {script}", status=None, **options)
-        return done.returncode != NO_INDEX and done
-    done = eventually(attempt, what="a job with the index")
-    if done.returncode not in statuses:
-        raise RuntimeError(f"{script} gave {done.returncode}: {done.stderr}")
-    return done
-
-
 class SharedIndex(ClusterTest):
     shape = {"processors": 1}
 
@@ -116,20 +103,17 @@ class SharedIndex(ClusterTest):
 
     def in_index(self, text, **options):
         # Not as an argument, which the processor would look up, and so put in the index.
-        return run_with_index(self.cluster, "/", "grep -qaf - /etc/wick-index", (0, 1), input=text.encode(),
-                              **options).returncode == 0
-
-    def assert_a_miss_indexes(self, folder, name):
-        def check():
-            self.sh(folder, "test ! -e none")
-            self.assertTrue(self.in_index(name))
-        self.cluster.check_between_elections(check)
+        done = self.cluster.run("run", "--", "grep", "-qaf", "-", "/etc/wick-index", input=text.encode(),
+                                status=None, **options)
+        self.assertIn(done.returncode, (0, 1))
+        return done.returncode == 0
 
     def warm(self, folder):
         self.make_project(folder)
         for _ in range(3):
             self.assertEqual(self.preprocess(folder), [f"value_of_{folder[1:]}_{n}" for n in range(HEADERS)])
-        self.assert_a_miss_indexes(f"{folder}/b", f"name_in_{folder[1:]}")
+        self.sh(folder, "test ! -e b/none")
+        self.assertTrue(self.in_index(f"name_in_{folder[1:]}"))
 
     def test_the_library_asks_for_no_version_of_the_c_library(self):
         listing = self.sh("/", "readelf -d /etc/wick-preload.so")
@@ -192,17 +176,17 @@ for path in b"a/../b//./h1.h", b"link/h1.h", b"..", b"../..":
                                 "b'/wick'", "b'/'"])
 
     def test_it_holds_only_what_the_root_still_reaches(self):
-        elections = self.cluster.elections()
         self.warm("/secret")
         other = {"WICK_LOGIN": self.cluster.text("user", "add", "other")}
         self.assertFalse(self.in_index("name_in_secret", env=other))
         self.assertFalse(self.in_index("value_of_secret"))
         self.cluster.run("cap", "revoke", self.cluster.text("cap", "show", "/secret/b/h7.h"))
         self.assertIn("h7.h: Permission denied", self.sh("/secret", "gcc -E -Ib main.c 2>&1", status=1))
-        self.assert_a_miss_indexes("/secret/lent", "lent_by_secret")
+        self.sh("/secret", "test ! -e lent/none")
+        self.assertTrue(self.in_index("lent_by_secret"))
         self.cluster.run("cap", "revoke", self.cluster.text("cap", "show", "/secret/lent"))
         self.assertFalse(self.in_index("lent_by_secret"))
-        self.assertTrue(self.in_index("name_in_secret") or self.cluster.elections() > elections)
+        self.assertTrue(self.in_index("name_in_secret"))
         time.sleep(1)  # The processor's leases lapse, so it hears of the next change only as a job starts.
         self.cluster.run("mv", "/secret/b", self.cluster.text("cap", "show", "/users/other") + "/gift")
         self.assertFalse(self.in_index("name_in_secret"))
@@ -257,9 +241,6 @@ class PathCalls(MountTest):
     def compare(self, lines, *flags):
         said = self.job("./path_calls compare /", *flags, input=("\n".join(lines) + "\n").encode())
         self.assertEqual(said.stdout.decode().splitlines(), ["compared"])
-
-    def numbers_from(self, script, **options):
-        return list(map(int, run_with_index(self.cluster, self.name, script, **options).stdout.split()))
 
     def test_every_answer_is_the_one_that_linux_gives(self):
         self.make_tree()
@@ -321,9 +302,8 @@ class PathCalls(MountTest):
             (source / f"{number // 200}/{number:0250}").symlink_to("x" * 500)
         self.cluster.run("put", "-r", source, f"{self.name}/links")
         (self.a / "grow.py").write_text(GROW)
-        self.cluster.check_between_elections(
-            lambda: self.assertLess(self.numbers_from("/usr/bin/python3 grow.py")[0], 200))
-        self.assertGreater(self.numbers_from("stat -c %s /etc/wick-index")[0], 8 << 20)
+        self.assertLess(int(self.job("/usr/bin/python3 grow.py").stdout), 200)
+        self.assertGreater(int(self.job("stat -c %s /etc/wick-index").stdout), 8 << 20)
 
     def test_every_spelling_is_answered_without_the_mount(self):
         rounds, answered_if_present = 100, 27
@@ -336,12 +316,10 @@ class PathCalls(MountTest):
 
         def waits(stem):
             names = "".join(f"{stem}{number}-\n" for number in range(rounds))
-            return self.numbers_from("./path_calls count", input=names.encode())
+            return list(map(int, self.job("./path_calls count", input=names.encode()).stdout.split()))
 
-        def check():
-            for stem in ("wanted/file", f"/wick{self.name}/wanted/link/file"):
-                counts = waits(stem)
-                self.assertLess(max(counts[:answered_if_present]), rounds / 2, counts)
-                self.assertGreater(counts[answered_if_present], rounds / 2, counts)
-            self.assertLess(max(waits("wanted/none")), rounds / 2)
-        self.cluster.check_between_elections(check)
+        for stem in ("wanted/file", f"/wick{self.name}/wanted/link/file"):
+            counts = waits(stem)
+            self.assertLess(max(counts[:answered_if_present]), rounds / 2, counts)
+            self.assertGreater(counts[answered_if_present], rounds / 2, counts)
+        self.assertLess(max(waits("wanted/none")), rounds / 2)

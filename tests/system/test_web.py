@@ -161,13 +161,11 @@ class Serving(WebTest):
     def test_the_metrics_pass_promtool_and_follow_the_work(self) -> None:
         def succeeded() -> float:
             return sum(value for name, value in self.web.metrics().items() if "processor_succeeded" in name)
-
-        def check_count() -> None:
-            self.cluster.run("wait", submit(self.cluster, "counted", "true", "--frames", "1-20"))
-            count = sum(processor["succeeded"] for processor in self.cluster.json("pool")["processors"])
-            self.assertGreaterEqual(count, 20)
-            eventually(lambda: succeeded() == count)
-        self.cluster.check_between_elections(check_count)
+        job = submit(self.cluster, "counted", "true", "--frames", "1-20")
+        self.cluster.run("wait", job)
+        pool = self.cluster.json("pool")["processors"]
+        eventually(lambda: succeeded() == sum(processor["succeeded"] for processor in pool))
+        self.assertGreaterEqual(succeeded(), 20)
         self.check_metrics(self.cluster, self.web)
         metrics = self.web.metrics()
         self.assertEqual(metrics['wick_processors{state="up"}'], 2)
@@ -223,4 +221,4 @@ class Trouble(WebTest):
         eventually(lambda: web.states("servers") == {"vault1": "up", "vault2": "up"})
         eventually(lambda: web.states("processors") == {"blade1": "up"})
         eventually(lambda: web.json("state")["figures"]["calls"])
-        eventually(lambda: re.search("vault2 +up", founder.text("top", env=laptop)))
+        self.assertRegex(founder.text("top", env=laptop), r"vault2 +up")
