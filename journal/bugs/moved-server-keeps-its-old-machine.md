@@ -6,9 +6,13 @@
 
 **Cause.** A server's machine was its host name on the day that it joined. Only its address was announced at each start.
 
-**Fix.** A server announces its present host name with its address. Copies that then share a machine are moved apart, as
-before.
+**Fix.** A server that starts at a new IP address takes the present host name as its machine, and announces that with
+its address. Copies that then share a machine are moved apart, as before.
 
 **Cost.** None.
 
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`.
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the test after
+it.
+
+**Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
+servers and restarted one, and they then counted as two machines.

@@ -71,6 +71,22 @@ void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::st
   ::_exit(0);
 }
 
+// A server at a new address may be on another machine. A new host name alone does not count, since other
+// servers there would keep the old one.
+void note_machine(const Folder& folder, NodeConfig& config) {
+  if (config.role != Role::server) return;
+  const auto self = std::ranges::find(config.peers, config.id, &proto::ServerRecord::id);
+  if (self == config.peers.end()) {
+    config.peers.push_back(config.server_record());
+  } else {
+    if (Address::unpack(self->address()).ip == config.address.ip) return;
+    config.machine = host_name();
+    *self = config.server_record();
+  }
+  // A full disk must not stop the server.
+  std::ignore = write_identity(folder, config);
+}
+
 // The cluster must not depend on one machine for its administration.
 void see_to_login(ServerNode& server, const Folder& folder) {
   constexpr Duration kPatience = 10s;
@@ -147,8 +163,7 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   config.lost_servers.assign(lost.begin(), lost.end());
   if (!is_made_by_up(folder)) {
     WICK_TRY(follow_machine(folder, config));
-    // Its disk may have been put into another machine since it joined.
-    config.machine = host_name();
+    note_machine(folder, config);
   }
 
   const auto loop = LinuxLoop::create();

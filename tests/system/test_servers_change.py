@@ -51,6 +51,11 @@ class Load:
         list(self.pool.map(self.check, self.digests))
 
 
+def set_host_name(machine: Cluster, name: str) -> None:
+    own_user = [] if os.getuid() == 0 else ["--map-root-user"]
+    machine.prefix = ["unshare", *own_user, "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "-"]
+
+
 class ServersChange(ClusterTest):
     shape = None
 
@@ -106,29 +111,45 @@ class ServersChange(ClusterTest):
         eventually(lambda: self.stored("s3") > 40e6, 120, "a quarter of the copies on the new server")
         self.check_everything(load, without="s0")
 
+    def join_on(self, cluster: Cluster, name: str, host_name: str, number: int) -> Cluster:
+        host, port = cluster.nodes()["s0"]["address"].split(":")
+        machine = self.new_cluster()
+        set_host_name(machine, host_name)
+        cluster.run("ticket", "server", name, machine.scratch / "ticket")
+        machine.run("join", "ticket", "--address", f"{host.rpartition('.')[0]}.{number}:{port}")
+        return machine
+
     def test_copies_part_when_a_server_is_moved_to_anothers_machine(self) -> None:
         cluster = self.new_cluster().up()
-        host, port = cluster.nodes()["s2"]["address"].split(":")
-        machines = {name: self.new_cluster() for name in ("s3", "s4")}
-
-        def place(name: str, host_name: str) -> None:
-            own_user = [] if os.getuid() == 0 else ["--map-root-user"]
-            machines[name].prefix = ["unshare", *own_user, "--uts", "sh", "-c",
-                                     f'hostname {host_name} && exec "$@"', "-"]
-
-        for number, (name, machine) in enumerate(machines.items()):
-            place(name, name)
-            cluster.run("ticket", "server", name, machine.scratch / "ticket")
-            machine.run("join", "ticket", "--address", f"{host.rpartition('.')[0]}.{200 + number}:{port}")
+        self.join_on(cluster, "s3", "one", 200)
+        moved = self.join_on(cluster, "s4", "other", 201)
 
         def is_on_both() -> bool:
-            return set(cluster.json("stat", "/file")["servers"]) == set(machines)
+            return set(cluster.json("stat", "/file")["servers"]) == {"s3", "s4"}
 
         eventually(lambda: cluster.run("put", "-", "/file", input=os.urandom(100_000)) and is_on_both(), 120)
-        machines["s4"].run("node", "stop", "s4")
-        place("s4", "s3")
-        machines["s4"].run("node", "start", "s4")
+        moved.run("node", "stop", "s4")
+        set_host_name(moved, "one")
+        node_file = moved.dir / "nodes/s4/node.toml"
+        node_file.write_text(node_file.read_text().replace(".201:", ".202:"))
+        moved.run("node", "start", "s4")
         eventually(lambda: not is_on_both(), 120)
+
+    def test_two_servers_on_a_renamed_machine_still_count_as_one(self) -> None:
+        cluster = self.new_cluster().up()
+        self.join_on(cluster, "s3", "one", 200)
+        restarted = self.join_on(cluster, "s4", "one", 201)
+        set_host_name(restarted, "one.example")
+        restarted.run("node", "restart", "s4")
+        cluster.run("status", "--wait")
+
+        def holders(number: int) -> set[str]:
+            return set(cluster.json("stat", f"/file{number}")["servers"])
+
+        for number in range(60):
+            cluster.run("put", "-", f"/file{number}", input=os.urandom(100_000))
+        # A slow server may have made a writer take both, and then one copy is moved.
+        eventually(lambda: all(holders(number) != {"s3", "s4"} for number in range(60)), 120)
 
     def test_name_groups_are_added_under_load(self) -> None:
         load = self.start_load(4)
