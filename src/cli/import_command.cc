@@ -2,10 +2,12 @@
 // being saved, and a file gets its name only once all of it has been read.
 //
 // It never removes or hides a directory. One that is sealed in the archive is sealed only if the import has
-// made it. Behind a link, and where nothing can be changed, it checks that the names are there already.
+// made it. Behind a link, and where nothing can be changed, it only checks that the names are there.
+// It does that last, since a link may lead to a directory that a later part of the stream restores.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <map>
@@ -17,6 +19,7 @@
 #include "cli/signals.h"
 #include "cli/tar.h"
 #include "cli/with_target.h"
+#include "client/files/hash_tree.h"
 #include "client/names/scaffold.h"
 #include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
@@ -29,7 +32,6 @@ using Type = TarEntry::Type;
 using Place = std::vector<std::string>;  // The names from the top.
 
 constexpr size_t kSavedAtOnce = 64;
-constexpr size_t kComparedAtOnce = 1 << 20;
 
 Place place_of(const std::string& path) {
   Place place;
@@ -49,6 +51,32 @@ Result<void> check_place(const Place& place) {
 constexpr Duration kPatienceWithStream = 3s;
 
 NameOptions attributes_of(const TarEntry& entry) { return {.mode = entry.mode, .modified = entry.modified}; }
+
+// A hash of a file's bytes, which are given in order.
+class Digest {
+ public:
+  Digest() { crypto_generichash_init(&state_, nullptr, 0, sizeof(files::Hash)); }
+
+  void add(std::string_view bytes) {
+    crypto_generichash_update(&state_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+    size_ += bytes.size();
+  }
+
+  void add_zeros_up_to(uint64_t offset) {
+    static const std::string zeros(64 << 10, '\0');
+    while (size_ < offset) add(std::string_view(zeros).substr(0, offset - size_));
+  }
+
+  files::Hash finish() {
+    files::Hash hash{};
+    crypto_generichash_final(&state_, hash.data(), hash.size());
+    return hash;
+  }
+
+ private:
+  crypto_generichash_state state_{};
+  uint64_t size_ = 0;
+};
 
 class Importer {
  public:
@@ -71,6 +99,7 @@ class Importer {
         outcome_ = finished;
       }
     }
+    check_expected();
     return walk_.conclude_with(outcome_, "a part of the archive may have been imported");
   }
 
@@ -82,6 +111,19 @@ class Importer {
     bool sealed = false;
     bool to_be_sealed = false;
     std::optional<Scaffold> scaffold = std::nullopt;  // At the top of a tree that is to be sealed.
+    size_t depth = 0;
+
+    bool is_writable() const { return capability && capability->allows(kWrite); }
+    Target target_of(const Place& place) const {
+      return {*capability, {place.begin() + static_cast<ptrdiff_t>(depth), place.end()}};
+    }
+  };
+
+  // What the archive has for a name that the import may not change.
+  struct Expected {
+    TarEntry entry;
+    files::Hash digest = {};
+    Target target = {};
   };
 
   static std::string path_of(const Place& place) { return fmt::format("./{}", fmt::join(place, "/")); }
@@ -121,7 +163,8 @@ class Importer {
     if (outcome_ && !walk_.pass_over(path, result)) stop(path, result.error());
   }
 
-  // Also opens the directories above it that the stream has not named. Null for the top.
+  // Also opens the directories above it that the stream has not named. Null for the top. It stops at
+  // the first that cannot be written, which then stands for all below it.
   Result<const Directory*> parent_of(const Place& place) {
     const Directory* parent = nullptr;
     if (!place.empty()) {
@@ -131,7 +174,7 @@ class Importer {
     for (Place above; const std::string& name : place) {
       if (!directories_.contains(above)) WICK_TRY(open_below(parent, above, false));
       parent = &directories_.at(above);
-      if (!parent->capability) break;
+      if (!parent->is_writable()) break;
       above.push_back(name);
     }
     return parent;
@@ -146,6 +189,7 @@ class Importer {
 
   Result<void> open(const Place& place, const Target& target, const Directory* parent, bool sealed) {
     Directory& directory = directories_.try_emplace(place, target).first->second;
+    directory.depth = place.size();
     directory.to_be_sealed = parent != nullptr && parent->to_be_sealed;
     Result<Entry> found = find_or_make(directory, sealed);
     if (found && parent != nullptr) found = without_writing_through_link(*std::move(found));
@@ -197,15 +241,15 @@ class Importer {
     const Directory* parent = WICK_TRY(parent_of(place));
     // The directory has been reported already.
     if (parent != nullptr && !parent->capability) return {};
+    if (parent != nullptr && !parent->is_writable()) return expect(entry, place, parent->target_of(place));
     if (entry.type == Type::directory) {
       if (!directories_.contains(place)) WICK_TRY(open_below(parent, place, entry.sealed));
       directories_.at(place).entry = entry;
       return {};
     }
     if (parent == nullptr) return fail(Code::is_directory, "it would replace the target");
-    const Target target{*parent->capability, {place.back()}};
+    const Target target = parent->target_of(place);
     if (entry.type == Type::hard_link) return link(entry, target);
-    if (!target.start.allows(kWrite)) return require_same(entry, target);
     if (entry.type == Type::symlink) {
       in_background(entry, place,
                     [=, this] { return names_.symlink(target, entry.link, attributes_of(entry)); });
@@ -217,16 +261,26 @@ class Importer {
     return {};
   }
 
-  Result<void> link(const TarEntry& entry, const Target& target) {
-    const Place original = place_of(entry.link);
+  Result<Entry> original_of(const TarEntry& hard_link) {
+    const Place original = place_of(hard_link.link);
     WICK_TRY(check_place(original));
     saved_.wait_for([&] { return !saving_.contains(original); });
     const Directory* parent = WICK_TRY(parent_of(original));
     if (parent == nullptr || !parent->capability || passed_over_.contains(original))
       return fail(Code::not_found, "it is a hard link to a name that was passed over");
-    const Entry found = WICK_TRY(names_.lookup({*parent->capability, {original.back()}}));
+    if (const auto expected = expected_.find(original); expected != expected_.end()) {
+      if (const Result<void> same = require_same(expected->second); !same)
+        return fail(same.error().code,
+                    "it is a hard link to " + hard_link.link + ": " + same.error().message);
+    }
+    Entry found = WICK_TRY(names_.lookup(parent->target_of(original)));
     if (found.kind == EntryKind::directory)
       return fail(Code::is_directory, "it is a hard link to a directory");
+    return found;
+  }
+
+  Result<void> link(const TarEntry& entry, const Target& target) {
+    const Entry found = WICK_TRY(original_of(entry));
     // Unlike a save, a link would take the place of a link to a directory.
     if (const auto old = names_.lookup(target); old && old->kind == EntryKind::directory)
       return fail(Code::is_directory, "it would replace a directory");
@@ -256,33 +310,75 @@ class Importer {
     return draft;
   }
 
-  Result<void> require_same(const TarEntry& entry, const Target& target) {
-    const Result<Entry> found = names_.lookup(target);
+  Result<void> expect(const TarEntry& entry, const Place& place, Target target) {
+    Expected expected{entry};
+    if (entry.type == Type::hard_link) expected = WICK_TRY(expected_of_original(entry));
+    if (entry.type == Type::file) expected.digest = WICK_TRY(read_digest(entry));
+    expected.entry.path = entry.path;
+    expected.target = std::move(target);
+    expected_.insert_or_assign(place, std::move(expected));
+    return {};
+  }
+
+  Result<Expected> expected_of_original(const TarEntry& hard_link) {
+    if (const auto original = expected_.find(place_of(hard_link.link));
+        original != expected_.end() && original->second.entry.type != Type::directory)
+      return original->second;
+    const Entry found = WICK_TRY(original_of(hard_link));
+    if (found.kind == EntryKind::symlink)
+      return Expected{{.path = {}, .type = Type::symlink, .link = found.content}};
+    if (found.kind != EntryKind::file) return fail(Code::invalid, "it is a hard link to what is not a file");
+    return Expected{{.path = {}, .size = found.size}, WICK_TRY(digest_of(found))};
+  }
+
+  Result<files::Hash> read_digest(const TarEntry& entry) {
+    if (entry.size > files::kMaxFileSize) return files::Hash();  // No stored file has its size.
+    Digest digest;
+    while (const auto block = WICK_TRY(read_block(entry))) {
+      loop_.offload([&] {
+        digest.add_zeros_up_to(block->offset);
+        digest.add(block->bytes);
+      });
+    }
+    loop_.offload([&] { digest.add_zeros_up_to(entry.size); });
+    return digest.finish();
+  }
+
+  Result<files::Hash> digest_of(const Entry& file) {
+    Digest digest;
+    WICK_TRY(Files(client_).stream(file.file(), 0, file.size, [&](const Bytes& bytes) {
+      digest.add(bytes.view());
+      return Result<void>();
+    }));
+    return digest.finish();
+  }
+
+  void check_expected() {
+    const Place* failed = nullptr;  // What lies below it is not reported too.
+    for (const auto& [place, expected] : expected_) {
+      if (!outcome_) return;
+      if (failed != nullptr && std::ranges::mismatch(*failed, place).in1 == failed->end()) continue;
+      const Result<void> same = require_same(expected);
+      if (!same) failed = &place;
+      settle(expected.entry.path, same);
+    }
+  }
+
+  Result<void> require_same(const Expected& expected) {
+    const Result<Entry> found = names_.lookup(expected.target);
     if (!found && found.error().code != Code::not_found) return fail(found.error());
-    if (found && entry.type == Type::symlink && found->kind == EntryKind::symlink &&
-        found->content == entry.link)
-      return {};
-    if (found && entry.type == Type::file && found->kind == EntryKind::file && found->size == entry.size &&
-        WICK_TRY(has_same_bytes(entry, found->file())))
-      return {};
+    if (found && WICK_TRY(is_same(expected, *found))) return {};
     return fail(Code::denied, fmt::format("it {} in a directory that is sealed, read-only or a link",
                                           found ? "is different" : "is missing"));
   }
 
-  Result<bool> has_same_bytes(const TarEntry& entry, const File& file) {
-    Files files(client_);
-    for (uint64_t offset = 0;;) {
-      const auto block = WICK_TRY(read_block(entry));
-      for (const uint64_t end_of_hole = block ? block->offset : entry.size; offset < end_of_hole;) {
-        const Bytes hole =
-            WICK_TRY(files.read(file, offset, std::min<uint64_t>(end_of_hole - offset, kComparedAtOnce)));
-        if (hole.view().find_first_not_of('\0') != std::string_view::npos) return false;
-        offset += hole.size();
-      }
-      if (!block) return true;
-      if (WICK_TRY(files.read(file, block->offset, block->bytes.size())).view() != block->bytes) return false;
-      offset = block->offset + block->bytes.size();
-    }
+  Result<bool> is_same(const Expected& expected, const Entry& found) {
+    const TarEntry& entry = expected.entry;
+    if (entry.type == Type::directory)
+      return found.kind == EntryKind::directory && (found.sealed || !entry.sealed);
+    if (entry.type == Type::symlink) return found.kind == EntryKind::symlink && found.content == entry.link;
+    return found.kind == EntryKind::file && found.size == entry.size &&
+           WICK_TRY(digest_of(found)) == expected.digest;
   }
 
   void in_background(const TarEntry& entry, const Place& place, std::function<Result<Entry>()> save) {
@@ -321,6 +417,7 @@ class Importer {
   TarReader& tar_;
   Names names_{client_};
   std::map<Place, Directory> directories_;
+  std::map<Place, Expected> expected_;
   std::set<Place> saving_;
   std::set<Place> passed_over_;
   Signal saved_{loop_};

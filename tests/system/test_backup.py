@@ -96,6 +96,44 @@ class Backup(ClusterTest):
         wick.run("import", "-", "/show/ann/current", input=tar_of(("sub/deep", b"meant")))
         self.assertEqual(wick.text("cat", "/show/v2/sub/deep"), "meant")
 
+    def test_a_link_to_a_sibling_is_checked_after_the_sibling_is_restored(self) -> None:
+        wick = self.cluster
+        files = {"gone": b"1", "changed": b"2" * 3_000_000, "sub/deep": b"3", "empty": b""}
+        wick.run("import", "-", "/film/v2", input=tar_of(*files.items()))
+        wick.run("ln", "/film/v2", "/film/latest")
+        backup = wick.run("export", "/film").stdout
+        for name in ("gone", "sub", "empty"):
+            wick.run("rm", "-r", f"/film/v2/{name}")
+        wick.run("put", "-", "/film/v2/changed", input=b"x" * 3_000_000)
+        wick.run("import", "-", "/film", input=backup)
+        for name, data in files.items():
+            self.assertEqual(wick.run("cat", f"/film/latest/{name}").stdout, data)
+
+        at_odds = tar_of(("latest/gone", b"1"), ("v2/gone", b"9"))
+        self.assertIn(b"latest/gone", wick.run("import", "-", "/film", input=at_odds, status=1).stderr)
+
+    def test_a_hard_link_behind_a_link_is_compared(self) -> None:
+        def archive(original: str, link: str) -> bytes:
+            stream = io.BytesIO()
+            with tarfile.open(fileobj=stream, mode="w") as tar:
+                first, second = tarfile.TarInfo(original), tarfile.TarInfo(link)
+                first.size, second.type, second.linkname = 3, tarfile.LNKTYPE, original
+                tar.addfile(first, io.BytesIO(b"one"))
+                tar.addfile(second)
+            return stream.getvalue()
+
+        wick = self.cluster
+        wick.run("import", "-", "/twins", input=tar_of(("a", b"one"), ("b", b"one"), ("other", b"two")))
+        wick.run("mkdir", "/holder")
+        wick.run("ln", "/twins", "/holder/link")
+        for original, link, status in (("link/a", "link/b", 0), ("own", "link/b", 0), ("link/a", "copy", 0),
+                                       ("link/a", "link/other", 1), ("own", "link/other", 1),
+                                       ("own", "link/missing", 1), ("link/other", "wrong", 1)):
+            wick.run("import", "-", "/holder", input=archive(original, link), status=status)
+        self.assertEqual(wick.text("ls", "/holder").split(), ["copy", "link", "own"])
+        self.assertEqual(wick.text("ls", "/twins").split(), ["a", "b", "other"])
+        self.assertEqual(wick.text("cat", "/twins/other"), "two")
+
     def test_the_later_of_two_entries_wins(self) -> None:
         self.cluster.run("import", "-", "/twice", input=tar_of(("a", b"1" * 3_000_000), ("./a", b"2")))
         self.assertEqual(self.cluster.text("cat", "/twice/a"), "2")
