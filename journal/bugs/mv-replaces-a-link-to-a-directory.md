@@ -6,8 +6,8 @@
 
 **Cause.** The servers replace a link as they would an empty directory.
 
-**Fix.** Both commands look first, and refuse if the linked directory has names, unless the newcomer is such a link too. The libraries' calls and
-`rename` on a mount still replace a link, as `rmdir` removes one.
+**Fix.** Both commands look first, and refuse if the linked directory has names, unless the newcomer is such a link too. The C++ calls and
+[`rename` on a mount](mount-rename-replaces-a-link-to-a-directory.md) still replace a link.
 
 **Cost.** A lookup.
 

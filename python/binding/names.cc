@@ -2,6 +2,7 @@
 #include "wick/names.h"
 
 #include "binding.h"
+#include "client/connect/name_guards.h"
 #include "client/names/trees.h"
 
 namespace wick::python {
@@ -71,7 +72,7 @@ uint64_t link_to(PyConnection& connection, const py::object& target, const py::o
     Names names(client);
     WICK_TRY(check_fits(text, names, {capability}));
     WICK_TRY(check_before_linking(client, capability));
-    return WICK_TRY(names.link(WICK_TRY(names.target(text)), capability, {if_version})).version;
+    return WICK_TRY(guarded_link(names, WICK_TRY(names.target(text)), capability, {if_version})).version;
   });
 }
 
@@ -83,19 +84,25 @@ Entry symlink(PyConnection& connection, const py::object& target, const py::obje
 }
 
 void unlink(PyConnection& connection, const py::object& target, Version if_version) {
-  at(connection, target, [&](Names& names, const Target& place) { return names.unlink(place, if_version); });
+  const auto remove = [&, text = text_from(target)](Names& names, const Target& place) -> Result<void> {
+    WICK_TRY(check_removable(text, names, place));
+    return names.unlink(place, if_version);
+  };
+  at(connection, target, remove);
 }
 
 void remove_tree(PyConnection& connection, const py::object& target) {
-  at(
-      connection, target, [](Names& names, const Target& place) { return names.remove_tree(place); },
-      /*walks_tree=*/true);
+  const auto remove = [text = text_from(target)](Names& names, const Target& place) -> Result<void> {
+    WICK_TRY(check_removable(text, names, place));
+    return names.remove_tree(place);
+  };
+  at(connection, target, remove, /*walks_tree=*/true);
 }
 
 uint64_t rename(PyConnection& connection, const py::object& from, const py::object& to) {
   const auto move = [text = text_from(to)](Names& names, const Target& place) -> Result<Entry> {
     WICK_TRY(check_fits(text, names, place));
-    return names.rename(place, WICK_TRY(names.target(text)));
+    return guarded_rename(names, place, WICK_TRY(names.target(text)));
   };
   return at(connection, from, move).version;
 }

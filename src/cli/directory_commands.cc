@@ -4,10 +4,9 @@
 #include "cli/entry_output.h"
 #include "cli/signals.h"
 #include "cli/with_target.h"
+#include "client/connect/name_guards.h"
 #include "client/connect/target_text.h"
 #include "client/names/trees.h"
-#include "protocol/cluster.h"
-#include "protocol/outage.h"
 
 namespace wick::cli {
 namespace {
@@ -57,31 +56,6 @@ Result<void> print_fields(const Json& fields) {
     text += fmt::format("{:11} {}\n", name + ':', shown);
   }
   return write_out(text);
-}
-
-bool is_link_to_directory(const Entry& entry) { return entry.kind == EntryKind::directory && !entry.home; }
-
-// The servers replace a link as they would an empty directory. Whoever moves something there has most likely
-// meant to put it inside.
-Result<void> spare_linked_directory(Names& names, const Target& target) {
-  const Result<Entry> old = names.lookup(target);
-  if (!old || !is_link_to_directory(*old)) return {};
-  const Result<std::vector<Entry>> page = names.list_page(old->capability, {});
-  if (!page && is_outage(page.error())) return fail(page.error());
-  if (!page || page->empty()) return {};
-  return fail(
-      Code::not_empty,
-      quoted_name(old->name) +
-          " is a link to a directory that has names; give the whole new name, or remove the link first");
-}
-
-// As in POSIX, dots name nothing that can be removed, and a final slash only a directory.
-Result<void> check_removable(std::string_view text, Names& names, const Target& target) {
-  if (!must_be_directory(text) && text != "." && text != "..") return {};
-  const std::string_view path = text.substr(0, text.find_last_not_of('/') + 1);
-  const std::string_view last = path.substr(path.rfind('/') + 1);
-  if (last == "." || last == "..") return fail(Code::invalid, "give the directory's own name, not . or ..");
-  return target.names.empty() ? Result<void>() : check_fits(text, names, target);
 }
 
 }  // namespace
@@ -143,11 +117,7 @@ Result<void> mv_command(Command& command) {
   return with_target(command, old_name, [&](Client&, Names& names, const Target& from) -> Result<void> {
     WICK_TRY(check_fits(new_name, names, from));
     const Target to = WICK_TRY(names.target(new_name));
-    // One link may take another's place.
-    if (const Result<void> spared = spare_linked_directory(names, to);
-        !spared && !is_link_to_directory(WICK_TRY(names.lookup(from))))
-      return spared;
-    return report(command, WICK_TRY(names.rename(from, to, options)));
+    return report(command, WICK_TRY(guarded_rename(names, from, to, options)));
   });
 }
 
@@ -174,10 +144,8 @@ Result<void> ln_command(Command& command) {
         const Entry old = from.names.empty() ? Entry{.capability = from.start} : WICK_TRY(names.lookup(from));
         if (old.kind == EntryKind::symlink)
           return report(command, WICK_TRY(names.symlink(target, old.content, options)));
-        if (kind_of(old.capability.object) != ObjectKind::directory)
-          WICK_TRY(spare_linked_directory(names, target));
         if (old.version != 0) options.mode = old.mode;
-        return report(command, WICK_TRY(names.link(target, old.capability, options)));
+        return report(command, WICK_TRY(guarded_link(names, target, old.capability, options)));
       });
 }
 

@@ -186,6 +186,13 @@ class NamesTest(MountTest):
         shell("rm work/input", self.b)
         shell("echo new > repo/scene", self.a)
 
+    @known_bug("a rename on a mount replaces a link to a directory that has names")
+    def test_a_rename_spares_a_link_to_a_directory_with_names(self) -> None:
+        shell("mkdir team shot; echo x > team/f", self.a)
+        self.cluster.run("ln", f"{self.name}/team", f"{self.name}/shared")
+        with failing_with(self, errno.ENOTEMPTY):
+            (self.a / "shot").rename(self.a / "shared")
+
     def test_symlinks(self) -> None:
         shell("mkdir d; echo x > d/f; ln -s d link; ln -s nowhere dangling; ln -s loop loop", self.a)
         self.assertEqual((self.b / "link/f").read_text(), "x\n")

@@ -4,6 +4,8 @@ import os
 
 from cluster import ClusterTest
 
+from wick import Error, connect
+
 
 class NameCommands(ClusterTest):
     def put(self, path: str | bytes, data: bytes) -> None:
@@ -56,6 +58,26 @@ class NameCommands(ClusterTest):
             wick.error("rm", "-r", target)
             self.assertEqual(wick.text("cat", "/ends/f"), "kept")
         wick.run("rm", "/ends/d/")
+
+    def test_python_refuses_what_rm_mv_and_ln_do(self) -> None:
+        with connect(dir=self.cluster.dir) as w:
+            team = w.mkdir("/guards/team", parents=True)
+            shot = w.mkdir("/guards/shot")
+            file = w.save("/guards/team/f", b"kept").capability
+            w.link("/guards/shared", team)
+            for said, call in (("own name", lambda: w.remove_tree("/guards/shot/..")),
+                               ("own name", lambda: w.unlink("/guards/shared/.")),
+                               ("slash", lambda: w.unlink("/guards/team/f/")),
+                               ("slash", lambda: w.remove_tree("/guards/team/f/")),
+                               ("link to a directory", lambda: w.rename("/guards/shot", "/guards/shared/")),
+                               ("link to a directory", lambda: w.link("/guards/shared", file))):
+                self.assertRaisesRegex(Error, said, call)
+                self.assertEqual(w.read("/guards/shared/f"), b"kept")
+            w.link("/guards/next", shot)
+            w.rename("/guards/next", "/guards/shared")
+            w.link("/guards/shared", team)
+            w.unlink("/guards/shared/")
+            w.remove_tree("/guards/")
 
     def test_restrict_share_and_revoke(self) -> None:
         wick = self.cluster
