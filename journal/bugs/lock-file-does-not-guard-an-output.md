@@ -8,8 +8,8 @@ one's update stood.
 **Cause.** An output appears when its task ends, long after the lock has gone. So each holder read the same old version, and a draft that
 replaces its name had no condition. The condition for `flock` was also dropped if the task had come to claim the output's folder.
 
-**Fix.** An output that was read, or moved aside, replaces only the file that was read. That needs no knowledge of the lock. Two cases do
-need it: a task that found no output looks like any that creates one, and appends are merged. For those, any name that the task made
+**Fix.** An output that was read, or moved aside, replaces only the file that was read. That needs no knowledge of the lock. Appends do
+need it, since they are merged. For those, any name that the task made
 exclusively and gave up after changing the output counts as a lock file. The conditions are checked before the commit too, which covers a
 claimed folder.
 
@@ -19,8 +19,9 @@ Lines that a task appends after finding no output are still merged, as are those
 its write, which has no condition. Reserving the lock file's name for the outputs' step would mend it, but would stall tasks whose supposed lock is
 a temporary folder that is in use again. That was not tried. It has an expected failure.
 
-**Cost.** One lookup for each such output. A task that only looks before it overwrites fails if another's save came in between. So does one
-of two that create the same output while each has a temporary folder in the name space.
+**Still open** for an output that does not exist yet. Binding it under a lock file [failed ordinary renders](scratch-folder-counts-as-a-lock.md).
+
+**Cost.** One lookup for each such output. A task that only reads before it overwrites fails if another's save came in between.
 
 **Test.** `tests/system/test_output_races.py`.
 

@@ -40,12 +40,12 @@ class MovedOutputs(MountTest):
         self.assertFalse(os.path.samefile(self.b / "o", self.b / "o.bak"))
         self.assertEqual(shell("stat -c %h o snapshot o.bak; cat o.bak", self.b), "2\n2\n1\none\n")
 
-    def hold_output(self, script, meanwhile, *flags):
+    def hold_output(self, script, meanwhile, *flags, seconds=30):
         """Runs a job that writes `out`, and does something on a workstation before it ends."""
         script += "; touch written; until [ -e go ]; do sleep .05; done; rm written go"
         job = self.cluster.text("submit", "--cwd", self.name, "--output=out", *flags, "--", "sh", "-ec",
                                 script)
-        eventually((self.b / "written").exists, seconds=600)
+        eventually((self.b / "written").exists, seconds)
         shell(f"cp out built; {meanwhile}; touch go", self.b)
         self.cluster.run("wait", job)
 
@@ -73,7 +73,7 @@ class MovedOutputs(MountTest):
 
     def test_so_is_that_of_a_job_that_changes_very_many_names(self):
         shell("echo old > out", self.a)
-        self.hold_output(f"{MANY_LINKS}; echo newer > out", ":")
+        self.hold_output(f"{MANY_LINKS}; echo newer > out", ":", seconds=600)
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
     @unittest.skipIf(SANITIZED, "it takes minutes")
@@ -81,7 +81,7 @@ class MovedOutputs(MountTest):
     def test_so_is_that_of_a_job_that_reads_very_many(self):
         shell("echo old > out", self.a)
         self.job(MANY_LINKS)
-        self.hold_output("find many -type l | xargs cat 2> /dev/null || echo new > out", ":")
+        self.hold_output("find many -type l | xargs cat 2> /dev/null || echo new > out", ":", seconds=600)
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
     def test_a_removed_output_whose_folder_has_moved_spares_anothers_later_save(self):
@@ -113,6 +113,27 @@ class MovedOutputs(MountTest):
             self.cluster.run("wait", job, status=None)
             eventually((self.b / "in").exists)
             self.assertEqual(shell("ls; cat in", self.b), "in\nmoved\nonly\n")
+
+    def test_so_it_does_if_its_folders_have_been_removed(self):
+        describe = "stat -c '%n %a' top top/in top/in/*; cat top/in/*"
+        for removal in ("rmdir top/in", "rm -r top", "rm -r top; mkdir -m 700 top"):
+            with self.subTest(removal):
+                shell("rm -rf ./*; mkdir -m 700 top; mkdir -m 750 top/in; seq 2 | split -l1 - top/in/",
+                      self.a)
+                described = shell(describe, self.b)
+                self.job(f"mv top/in/aa one; mv top/in/ab two; {removal}; exit 1", "--output=one",
+                         "--output=two", status=1)
+                self.assertEqual(shell(describe, self.b), described)
+
+    def test_a_name_that_held_only_the_jobs_own_work_or_its_output_stays_away(self):
+        for before, script in ((":", "mv out bak; mv bak out"),
+                               ("echo stale > t", "echo half > t; mv t out"),
+                               ("echo stale > t", "echo half > t; sync t; mv t out"),
+                               (":", "rm out; echo half > out; mv out t; mv t out")):
+            with self.subTest(script):
+                shell(f"rm -f ./*; echo old > out; {before}", self.a)
+                self.job(f"{script}; exit 1", "--output=out", status=1)
+                self.assertEqual(shell("grep -H . *", self.b), "out:old\n")
 
     def test_it_does_not_if_the_job_made_it_or_moved_it_on_or_used_its_name(self):
         for script, left in (("echo own > t; sync t; mv t out", "in:only\n"),

@@ -109,7 +109,7 @@ class OutputRacesTest(MountTest):
             self.assertCountEqual([task.wait() for task in tasks], [0, 125], way)
             self.assertEqual((self.b / "list").read_text(), old + "+")
 
-    def test_so_does_one_of_two_that_make_a_lock_file(self) -> None:
+    def update_under_lock_files(self, old: str) -> None:
         read = "text=$(cat list || true)"
         updates = [f"{take}; {read}; {write}; {release}" for take, write, release in (
             ("(set -C; : > lock)", "printf $text+ > list", "rm lock"),
@@ -117,14 +117,50 @@ class OutputRacesTest(MountTest):
             ("ln -s me lock", "rm -f list; printf $text+ > list", "rm lock"),
             (": > me; ln me lock", "printf $text+ > list", "mv lock gone; rm gone me"),
             ("(set -C; : > list.lock)", "printf $text+ > list.lock", "mv list.lock list"))]
-        for old in ("old", ""):
-            for update in updates:
-                with self.subTest(update, old=old):
-                    shell("rm -f go list; [ -z $1 ] || printf $1 > list", self.a, old)
-                    tasks = [self.start_task(update, "list") for _ in range(2)]
-                    (self.a / "go").touch()
-                    self.assertCountEqual([task.wait() for task in tasks], [0, 125])
-                    self.assertEqual((self.b / "list").read_text(), old + "+")
+        for update in updates:
+            shell("rm -f go list; [ -z $1 ] || printf $1 > list", self.a, old)
+            tasks = [self.start_task(update, "list") for _ in range(2)]
+            (self.a / "go").touch()
+            self.assertCountEqual([task.wait() for task in tasks], [0, 125], update)
+            self.assertEqual((self.b / "list").read_text(), old + "+", update)
+
+    def test_so_does_one_of_two_that_make_a_lock_file(self) -> None:
+        self.update_under_lock_files("old")
+
+    @known_bug("tasks that each create one output under a lock file all succeed, and the last one's stands")
+    def test_so_it_does_if_the_output_is_new(self) -> None:
+        self.update_under_lock_files("")
+
+    def replace_after(self, old: str, script: str) -> tuple[int, str]:
+        """The task's status and the output's text, if a workstation saves it before the task ends."""
+        shell(f"rm -rf ./*; {old}", self.a)
+        task = self.start_task(script, "list")
+        shell("printf theirs > list; touch go", self.a)
+        return task.wait(), (self.b / "list").read_text()
+
+    def test_only_an_open_that_reads_binds_an_output(self) -> None:
+        for old in ("printf old > list", ": > list", "head -c 5M /dev/urandom > list"):
+            with self.subTest(old):
+                # POV-Ray tests for its output like this.
+                for unread in (": < list; rm list; printf ours > list",
+                               ": < list; printf ours > list; cat list > /dev/null"):
+                    self.assertEqual(self.replace_after(old, unread), (0, "ours"), unread)
+                for read in ("cat list > /dev/null", "cp list /tmp/t", "cat 0<> list > /dev/null",
+                             "exec 3< list; rm list; cat <&3 > /dev/null"):
+                    script = f": < list; {read}; printf ours > list"
+                    self.assertEqual(self.replace_after(old, script), (125, "theirs"), read)
+
+    def test_so_does_reading_through_a_mapping(self) -> None:
+        read = "import mmap, os; mmap.mmap(os.open('list', os.O_RDONLY), 0, prot=mmap.PROT_READ)[0]"
+        script = f'python3 -c "{read}"; printf ours > list'
+        self.assertEqual(self.replace_after("printf old > list", script), (125, "theirs"))
+
+    def test_a_scratch_folder_binds_no_output_that_was_not_read(self) -> None:
+        append = """python3 -c 'with open("list", "a+") as log: log.write("+")'"""
+        for old in (":", ": > list", "printf old > list"):
+            for write, text in (("printf ours > list", "ours"), (append, "theirs+")):
+                script = f"t=$(mktemp -d -p .); {write}; rmdir $t"
+                self.assertEqual(self.replace_after(old, script), (0, text), (old, write))
 
     @known_bug("an output appears while a workstation holds its lock file, and is then overwritten")
     def test_a_workstation_that_holds_the_lock_file_does_not_undo_a_tasks_update(self) -> None:

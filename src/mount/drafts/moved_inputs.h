@@ -15,21 +15,31 @@ class MovedInputs {
  public:
   explicit MovedInputs(Tree& tree) : tree_(tree) {}
 
-  // A file that the job has made is part of its output, and is dropped with that.
+  // A file that the job has made or written afresh is part of its output, and is dropped with that.
   void note_made(const Inode& file);
   // Whether a rename would move any other file onto an output.
   bool is_moved_by(const Place& from, const Place& to) const;
   // After such a rename. `saved` is the entry that the old name had.
   void note_move(const Place& from, Entry saved, InodeRef file);
+  // After a rename from an output. The output keeps its old version, so a copy of that is no input.
+  void note_move_away(const Inode& file);
   // For a job whose outputs have not been named. Blocks, but not for long.
   void put_back();
 
  private:
+  struct Folder {
+    std::string name;
+    uint32_t mode = 0;
+  };
   struct Move {
     Place from;
     Entry saved;
     InodeRef file;
+    std::vector<Folder> folders;  // Those that led to the old name, from the root down.
   };
+
+  Result<Capability> remake_folders(const Move& move, Instant deadline);
+  Result<void> name_in(const Capability& directory, const Move& move, Instant deadline);
 
   Tree& tree_;
   std::set<uint64_t> made_;  // By serial.

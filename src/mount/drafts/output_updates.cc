@@ -12,8 +12,30 @@ constexpr size_t kCallsAtOnce = 16;
 
 }  // namespace
 
-void OutputUpdates::saw(const Place& output, uint64_t object) {
-  std::vector<Sight>& sights = outputs_[output.key()].sights;
+bool OutputUpdates::watch(const Inode& file, bool for_writing) {
+  if (!file.parent || file.unpublished()) return false;
+  const Place place = {file.parent, file.entry.name};
+  if (!tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return false;
+  // Linux would not ask in these cases. A writer may map the file, so it cannot do without the page cache.
+  if (file.passthrough || (for_writing && file.entry.size == 0)) {
+    saw(place.key(), file.entry.capability.object);
+    return false;
+  }
+  watched_[file.id] = {place.key(), file.entry.capability.object};
+  return true;
+}
+
+void OutputUpdates::note_read(const Inode& file) {
+  const auto watched = watched_.extract(file.id);
+  if (!watched || (file.writing && !file.writing->has_saved_bytes)) return;
+  const auto& [output, opened] = watched.mapped();
+  // A lock may have brought the open file up to date.
+  const bool is_in_place = file.parent && Place{file.parent, file.entry.name}.key() == output;
+  saw(output, is_in_place ? file.entry.capability.object : opened);
+}
+
+void OutputUpdates::saw(const PlaceKey& output, uint64_t object) {
+  std::vector<Sight>& sights = outputs_[output].sights;
   if (sights.empty() || sights.back().object != object) sights.push_back({.object = object});
   sights.back().last_at = ++clock_;
 }
@@ -34,10 +56,11 @@ void OutputUpdates::removed(const Place& place) {
   const std::optional<uint64_t> since = made ? made.mapped() : full_at_;
   if (!since) return;
   for (Output& output : outputs_ | std::views::values) {
-    if (output.changed_at < *since || output.sights.empty()) continue;
-    const auto first = std::ranges::upper_bound(output.sights, *since, {}, &Sight::last_at);
-    // Linux does not ask again about a name that it knows to be absent, so an earlier sight may stand.
-    const size_t index = std::min<size_t>(first - output.sights.begin(), output.sights.size() - 1);
+    if (output.changed_at < *since) continue;
+    const auto first = std::ranges::find_if(
+        output.sights, [&](const Sight& sight) { return sight.last_at > *since && sight.object != 0; });
+    if (first == output.sights.end()) continue;
+    const size_t index = first - output.sights.begin();
     output.under_lock = std::min(output.under_lock.value_or(index), index);
   }
 }
@@ -56,10 +79,9 @@ std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
   if (found == outputs_.end() || found->second.sights.empty()) return std::nullopt;
   const Output& output = found->second;
   const uint64_t object = output.sights[output.under_lock.value_or(output.sights.size() - 1)].object;
-  const bool was_read = object != 0;
-  const bool is_locked = output.under_lock.has_value();
-  const bool is_bound = draft.writing->can_follow_others() ? was_read && is_locked : was_read || is_locked;
-  return is_bound ? std::optional(object) : std::nullopt;
+  const Writing& writing = *draft.writing;
+  const bool is_merged = writing.can_follow_others() && (!output.under_lock || writing.appended_from == 0);
+  return object != 0 && !is_merged ? std::optional(object) : std::nullopt;
 }
 
 // The check is made here too, because a commit under a claim on the directory has no conditions.

@@ -4,8 +4,9 @@
 // one. An output that the job has read therefore replaces only the version that it read last.
 //
 // A *lock file* is any name that the job makes exclusively and later gives up. If an output was changed in
-// between, the first version that was read in between counts. So does finding none, unless the job only
-// appends. An append that follows a read is then not added to another's version either.
+// between, the first version that was read in between counts. An append that follows a read is then not added
+// to another's version either. A scratch folder looks the same, so it never binds an output that was not
+// read.
 #pragma once
 
 #include <map>
@@ -22,8 +23,12 @@ class OutputUpdates {
  public:
   explicit OutputUpdates(Tree& tree) : tree_(tree) {}
 
-  // For an output whose saved version the job may read, or that it has found absent if the object is 0.
-  void saw(const Place& output, uint64_t object);
+  // For any open that can read. If true, Linux must ask for the bytes, since only that shows a read.
+  bool watch(const Inode& file, bool for_writing);
+  // Linux has asked for a file's bytes.
+  void note_read(const Inode& file);
+  // For an output whose saved version the job has read, or that it has found absent if the object is 0.
+  void saw(const PlaceKey& output, uint64_t object);
   void note_change(const Place& output);
   // For a name that the job changes while it is no output.
   void forget(const Place& place) { outputs_.erase(place.key()); }
@@ -47,13 +52,14 @@ class OutputUpdates {
     std::optional<size_t> under_lock;  // The sight that counts.
   };
 
-  // The object of the only file that the draft may replace, or 0 for none. Nothing if it may replace any.
+  // The object of the only file that the draft may replace. Nothing if it may replace any.
   std::optional<uint64_t> base_of(const Inode& draft) const;
   Result<void> guard(Inode& draft);
 
   Tree& tree_;
   uint64_t clock_ = 0;  // Orders the events.
   std::map<PlaceKey, Output> outputs_;
+  std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
   std::map<PlaceKey, uint64_t> made_at_;
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;

@@ -189,7 +189,7 @@ Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
   if (!entry) return fail(Code::not_found);
   if (entry->kind != EntryKind::file && entry->kind != EntryKind::symlink) return {};
   // The job can read the old version under its new name.
-  if (tree.outputs.covers(from)) tree.output_updates.saw(from, entry->capability.object);
+  if (tree.outputs.covers(from)) tree.output_updates.saw(from.key(), entry->capability.object);
   source.draft = tree.inodes.find_or_add(from.parent, *entry);
   if (std::ranges::count(source.inodes, source.draft) == 0) source.inodes.push_back(source.draft);
   tree.drafts.adopt(*source.draft);
@@ -414,6 +414,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
           moves_input ? WICK_TRY(tree.committer.current(from.target())) : std::nullopt;
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
       if (input) tree.moved_inputs.note_move(from, *input, source.draft);
+      if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
     } else if (replaced.has_links() && flags == 0) {
       WICK_TRY(with_links(tree, to, links,
                           [&] { return rename_entry(tree, from, source, to, links->entry().version); }));

@@ -195,8 +195,12 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   }
   WICK_TRY(readable);
   if (tree.processes.for_job()) tree.locks.saw({inode->parent, inode->entry.name}, inode.get(), needs_bytes);
+  const bool is_watched = needs_bytes && tree.output_updates.watch(*inode, access != Access::read);
+  // Linux then drops its pages. It would never ask for those of an empty file.
+  if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
+  if (is_watched && inode->entry.size == 0) handle.open_flags |= FOPEN_DIRECT_IO;
   if (access == Access::read) {
-    if (!tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
+    if (!is_watched && !tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
     if (inode->passthrough)
       handle = {handle.fh, kOpenPassthrough | FOPEN_NOFLUSH, *inode->passthrough->backing};
     add_handle(tree, *inode);
@@ -206,7 +210,10 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   const Result<void> ready =
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
-  if (ready && truncates) tree.behind.expect_close(inode);
+  if (ready && truncates) {
+    tree.moved_inputs.note_made(*inode);
+    tree.behind.expect_close(inode);
+  }
   if (access == Access::read) let_follow(tree, request.thread(), *inode);
   if (!request.answer_with(handle)) return undo_open(tree, inode, access);
   if (access == Access::read) inode->readers.insert(handle.fh);
@@ -244,6 +251,7 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
   const std::shared_ptr<Draft> draft = inode->writing ? inode->writing->draft : nullptr;
   const File file = inode->entry.file();
   Inputs::read(*inode, offset, size);
+  tree.output_updates.note_read(*inode);
   const auto parts = tree.read_bytes([&](const Client& client) -> Result<std::vector<Bytes>> {
     if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
     // The file is read a chunk at a time, which saves copying the chunks together.

@@ -221,8 +221,7 @@ void Locks::saw(const Place& place, const Inode* found, bool reads) {
   if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
   if (found != nullptr && found->unpublished()) return;
   seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
-  if (found == nullptr || reads)
-    tree_.output_updates.saw(place, found != nullptr ? found->entry.capability.object : 0);
+  if (found == nullptr) tree_.output_updates.saw(place.key(), 0);
 }
 
 // An output that was opened before the lock is read under it with no further lookup.
@@ -236,7 +235,7 @@ void Locks::see_open_outputs(const InodeRef& locked) {
     if (!place.parent || !tree_.outputs.covers(place) || (each->unpublished() && each->writing->replaces()))
       continue;
     seen_.saw(place, each->entry.version, true);
-    tree_.output_updates.saw(place, each->entry.capability.object);
+    tree_.output_updates.saw(place.key(), each->entry.capability.object);
   }
 }
 
