@@ -120,6 +120,23 @@ TEST(PathPrefetch, HintsGiveNothingThatTheRootDoesNot) {
       {.workstations = 2});
 }
 
+TEST(PathPrefetch, GoesRoundALoopOfSymlinksOnce) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability root = cluster.login().root;
+    must(names.symlink(names.at("/loop"), "loop"));
+    must(names.symlink(names.at("/dead"), "gone"));
+    cluster.on("w0", [&](Client& client) {
+      const auto hints_for = [&](const std::string& path) {
+        const std::vector<std::string> paths = {path};
+        const PrefetchedPaths found = must(client.session.name_cache().prefetch(client, {root, paths}));
+        EXPECT_FALSE(found.entries.at(0));
+        return found.hints;
+      };
+      EXPECT_EQ(hints_for("loop").size(), hints_for("dead").size());
+    });
+  });
+}
+
 TEST(LargeDirectories, AreListedAndLeasedAPageAtATime) {
   with_names(
       [](SimCluster& cluster, NameSpace& names) {

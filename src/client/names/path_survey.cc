@@ -41,9 +41,14 @@ PathSurvey::Place& PathSurvey::step(Place& from, std::string_view name) {
   if (name.empty() || name == ".") return from;
   // Where this leads from an unknown place is found out in the next pass.
   if (name == "..") return from.kind == Place::Kind::directory ? *from.parent : nowhere_;
-  if (const auto known = from.children.find(name); known != from.children.end()) return *known->second;
+  // A name that is met again before it has been followed to its end is in a loop, and so leads nowhere.
+  if (const auto [known, is_new] = from.children.try_emplace(name, &nowhere_); !is_new) return *known->second;
   Place& next = from.kind == Place::Kind::directory ? look(from, name) : go_beyond(from, name);
-  if (next.kind != Place::Kind::other) from.children.emplace(name, &next);
+  if (next.kind == Place::Kind::other) {
+    from.children.erase(name);
+  } else {
+    from.children[name] = &next;
+  }
   return next;
 }
 
