@@ -114,6 +114,10 @@ class Salvage(ClusterTest):
         cluster = self.new_cluster().up(servers=4)
         with wick.connect(cluster.dir) as system:
             system.mkdir("/untouched")
+            # Their owners have meant to leave them no name that works.
+            system.mkdir("/private")
+            system.revoke(system.lookup("/private").capability)
+            system.revoke(system.save("/private.file", b"").capability)
             kinds = {}
             for folder in FOLDERS:
                 system.mkdir(folder)
@@ -126,7 +130,7 @@ class Salvage(ClusterTest):
             cluster.run("cap", "revoke", path)
         give_up(cluster, "s2", "s3")
 
-        links = set()
+        links = {}
         with wick.connect(cluster.dir) as system:
             for path, kind in kinds.items():
                 capability = system.lookup(path).capability
@@ -134,11 +138,12 @@ class Salvage(ClusterTest):
                     system.info(capability)
                 except wick.Error as error:
                     self.assertEqual(error.code, "bad_capability")
-                    links.add(f"{kind}-{capability.object:016x}")
+                    links[f"{kind}-{capability.object:016x}"] = path
             self.assertTrue(links)
-            eventually(lambda: set(cluster.text("ls", "/lost+found", status=None).split()) == links, 120)
-            for name in links:
-                system.info(system.lookup(f"/lost+found/{name}").capability)
+            eventually(lambda: set(cluster.text("ls", "/lost+found", status=None).split()) == {*links}, 120)
+            for name, path in links.items():
+                system.rename(f"/lost+found/{name}", path)
+                system.info(system.lookup(path).capability)
 
     def test_what_has_lost_its_revocation_but_not_its_names_gets_a_link(self) -> None:
         self.lose_half_of_some_revocations(behind="s2")
@@ -152,3 +157,15 @@ class Salvage(ClusterTest):
             for one, other in PAIRS:
                 system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
         self.assertNotIn("kept-", cluster.text("fsck", status=None))
+
+    def test_a_link_that_is_moved_onto_its_revoked_home_mends_it(self) -> None:
+        with wick.connect(self.new_cluster().up().dir) as system:
+            system.mkdir("/shot")
+            system.save("/shot/work", b"")
+            old = system.lookup("/shot").capability
+            system.link("/dead", old)
+            system.link("/new", system.revoke(old))
+            for link in ("/new", "/dead"):
+                system.rename(link, "/shot")
+                self.assertEqual([entry.name for entry in system.list("/shot")], ["work"])
+            self.assertEqual([entry.name for entry in system.list("/")], ["shot"])

@@ -231,16 +231,19 @@ Result<void> Salvage::rehome(const Survey& survey) {
   return all;
 }
 
-bool Salvage::Survey::is_cut_off(uint64_t object, uint64_t generation) const {
+// A revocation by capability is meant to leave no name, and a link would undo it.
+bool Salvage::Survey::is_cut_off(uint64_t object, uint64_t generation, bool revoked_by_name) const {
   const auto found = named_generations.find(object);
-  return generation != (found == named_generations.end() ? 0 : found->second);
+  const uint64_t in_names = found == named_generations.end() ? 0 : found->second;
+  return in_names > generation || (in_names < generation && revoked_by_name);
 }
 
 // The dead names stay dead, because nothing shows whether their holders were meant to keep their access.
 Result<void> Salvage::relink_cut_off(const Survey& survey) {
   std::vector<uint64_t> objects;
   for (const auto& [directory, record] : survey.records) {
-    if (survey.is_cut_off(directory, record.generation()) && survey.homes.contains(directory))
+    if (survey.is_cut_off(directory, record.generation(), record.revoked_by_name()) &&
+        survey.homes.contains(directory))
       objects.push_back(directory);
   }
   for (size_t first = 0; first < survey.live.size(); first += kRecordsPerPage) {
@@ -248,7 +251,8 @@ Result<void> Salvage::relink_cut_off(const Survey& survey) {
     WICK_TRY(group_.read([&](View& view) -> Result<void> {
       for (const uint64_t file : page.first(std::min(page.size(), kRecordsPerPage))) {
         const Result<proto::FileRecord> record = read_record(view, file);
-        if (record && survey.is_cut_off(file, record->generation())) objects.push_back(file);
+        if (record && survey.is_cut_off(file, record->generation(), record->revoked_by_name()))
+          objects.push_back(file);
       }
       return {};
     }));

@@ -41,7 +41,7 @@ class Salvage {
     std::multimap<uint64_t, proto::DirectoryHome> homes;
     std::map<uint64_t, uint64_t> named_generations;  // As in `Mentions`.
 
-    bool is_cut_off(uint64_t object, uint64_t generation) const;
+    bool is_cut_off(uint64_t object, uint64_t generation, bool revoked_by_name) const;
   };
 
   Result<void> salvage();

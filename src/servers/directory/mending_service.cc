@@ -41,8 +41,10 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
   if (key.starts_with(key::kDirectories)) {
     const auto directory = parse_record<stored::Directory>(value);
     const uint64_t object = key::directory_in(key, own);
-    if (own == wanted && !directory.removed() && object != kRootDirectory)
-      add_home(page, object, directory.parent()).set_generation(directory.generation());
+    if (own != wanted || directory.removed() || object == kRootDirectory) return;
+    proto::DirectoryHome& record = add_home(page, object, directory.parent());
+    record.set_generation(directory.generation());
+    record.set_revoked_by_name(directory.revoked_by_name());
     return;
   }
   if (key.starts_with(key::kParts)) {

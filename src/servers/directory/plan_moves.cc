@@ -35,6 +35,16 @@ Result<void> keep_still(NameGroup& names, uint64_t directory, const std::string&
   return {};
 }
 
+// The link may be the only name that still works, or the only one with some right.
+Result<stored::Entry> with_authority_of(NameGroup& names, stored::Entry home, const stored::Entry& link,
+                                        uint64_t claimant) {
+  if (WICK_TRY(names.inspect(link.object(), {}, claimant)).generation() != link.generation()) return home;
+  const bool works = home.generation() == link.generation();
+  home.set_dropped_rights(works ? home.dropped_rights() & link.dropped_rights() : link.dropped_rights());
+  home.set_generation(link.generation());
+  return home;
+}
+
 }  // namespace
 
 Result<Plan> Planner::rename(const proto::RenameRequest& request) {
@@ -66,7 +76,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     plan_.reply = unchanged.SerializeAsString();
     return std::move(plan_);
   }
-  // A link that is moved onto its directory's home only goes, and the home stays as it is.
+  // A link that is moved onto its directory's home goes, and the home stays.
   const bool onto_own_home = old.entry().home() && old.entry().object() == entry.object();
   const auto make_way = [&]() -> Result<Floor> {
     if (!old.has_entry() || conflicts || onto_own_home) return Floor();
@@ -100,7 +110,8 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   if (request.has_changed()) put.mutable_put()->set_changed(request.changed());
   put.mutable_put()->set_uses_claim(request.reservation());
   put.mutable_put()->set_version_floor(floor->version);
-  *put.mutable_put()->mutable_entry() = onto_own_home ? old.entry() : entry;
+  *put.mutable_put()->mutable_entry() =
+      onto_own_home ? WICK_TRY(with_authority_of(names_, old.entry(), entry, claimant_)) : entry;
   if (onto_own_home) put.mutable_put()->set_amends(true);
   // The entry that stays in history keeps its reference, so the one that moves needs another.
   if (narrows && kind_of(entry) == EntryKind::file) claim_file();
@@ -176,6 +187,7 @@ Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {
   Step& revoke = plan_.add(entry.object());
   revoke.set_generation(revoked);
   revoke.set_skipped(skipped);
+  revoke.set_by_name(true);
   revoke.mutable_revoke();
 
   proto::Granted granted;
