@@ -21,3 +21,6 @@ it waits for every request that it has taken.
 **Test.** `UserServices.ACallThatMeetsACleanStopHasADefiniteOutcomeHoweverTheProgramEnds` moves a call through the stop
 in steps of 250 µs. Without the fix 7 of its 80 rounds failed, with each seed, and both causes showed. The system test
 is unchanged.
+
+**Wrong guesses.** That this was all. The check of the fix reordered packets, and the goodbye overtook a refusal that it
+counted as a started call. A refused call now counts as not started, which the next test in that file shows.

@@ -115,6 +115,32 @@ TEST_P(UserServices, ACallThatMeetsACleanStopHasADefiniteOutcomeHoweverTheProgra
   });
 }
 
+TEST_P(UserServices, SoHasOneWhoseRefusalIsOvertakenByTheGoodbye) {
+  run([&] {
+    cluster_.world().network().loss = 0;
+    cluster_.world().network().jitter = 10ms;
+    cluster_.world().network().reorder = 0.2;
+    for (uint8_t key = 1; key <= 20; ++key) {
+      const std::string label = std::to_string(key);
+      const Capability target = must(capability(key));
+      Instance& instance = start(label, key, a_);
+      must(ask(target, "before"));
+      instance.service->stop();
+      // These calls arrive as its lingering ends.
+      Threads callers(cluster_.loop());
+      for (int caller = 0; caller < 8; ++caller) {
+        callers.spawn([&, caller] {
+          cluster_.loop().sleep_for(260ms + caller * 5ms);
+          const Result<std::string> answer = ask(target, "refused", 1s);
+          EXPECT_TRUE(answer || answer.error().code != Code::outcome_unknown) << answer.error().message;
+        });
+      }
+      callers.join();
+      a_.kill();
+    }
+  });
+}
+
 TEST_P(UserServices, ACrashIsFollowedWithinThreeSeconds) {
   run([&] {
     const Capability target = must(capability(1));

@@ -170,6 +170,8 @@ void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtSe
   if (slot.sequence != ticket.sequence || slot.state == State::finished) return;
   slot.state = State::finished;
   slot.since = now;
+  // A goodbye may overtake this refusal, and must then say the same.
+  if (!result && result.error().code == Code::not_here) slot.last_started = ticket.sequence - 1;
   drop_assembly(slot);
   Pacer& pacer = acceptor_.pacer();
   const bool paced = !endpoint().favours(peer());
