@@ -14,7 +14,7 @@ function(wick_test folder)
   add_executable(${folder}_test ${sources} ${generated})
   target_include_directories(${folder}_test PRIVATE tests)
   target_link_libraries(${folder}_test ${ARGN} GTest::gmock_main rapidcheck)
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 1500)
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
 endfunction()
 
 wick_layer(test_support tests/support wick_admin GTest::gtest)
@@ -64,11 +64,11 @@ foreach(file ${system_tests})
   get_filename_component(module ${file} NAME_WE)
   string(REPLACE "test_" "system." name ${module})
   add_test(NAME ${name} COMMAND ${python} -m unittest -v ${module} WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/tests/system)
-  set_tests_properties(${name} PROPERTIES TIMEOUT 1200 PROCESSORS 2 LABELS system
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 PROCESSORS 2 LABELS system
                                           ENVIRONMENT WICK_BUILD=${CMAKE_BINARY_DIR})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
-set_tests_properties(system.promises PROPERTIES COST 200) # It applies 32 faults in turn.
+set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 32 faults in turn.
 # These mostly wait, so they start first.
 set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
                      PROPERTIES COST 100)

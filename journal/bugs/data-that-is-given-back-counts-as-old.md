@@ -13,5 +13,5 @@ The stall is visible, and accepting the data loses nothing here, since each grou
 
 **Cost.** Availability, until an operator acts.
 
-**Test.** `test_groups_that_waited_trust_the_data_that_is_given_back` in `tests/system/test_old_disks.py`, which is expected to fail, and
+**Test.** `test_groups_that_waited_trust_the_data_that_is_given_back` in `tests/system/test_two_bad_disks.py`, which is expected to fail, and
 `test_accepting_the_data_that_is_given_back_loses_nothing`.

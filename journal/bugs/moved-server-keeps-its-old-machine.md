@@ -9,7 +9,7 @@
 **Fix.** A server that starts at a new IP address takes the present host name as its machine, and announces that with
 its address. Copies that then share a machine are moved apart, as before.
 
-**Cost.** None.
+**Cost.** None. A move that keeps the IP address is still not noticed, and has an expected failure.
 
 **Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the test after
 it.

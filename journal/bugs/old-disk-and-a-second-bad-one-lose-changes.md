@@ -46,5 +46,5 @@ could only stop a loss that had begun, since servers cannot wait for clients.
 envelope. Servers that are put back together stall until the operator accepts that. So do five servers after a power cut, if one is
 blank and another is dead: the four cannot rule out that the dead one alone has a change, beside one unrecognised old disk.
 
-**Test.** `OldDisks` in `tests/replica`, of which two are random, and `TwoBadDisks` in `tests/system/test_old_disks.py`, where the open
+**Test.** `OldDisks` in `tests/replica`, of which two are random, and `TwoBadDisks` in `tests/system/test_two_bad_disks.py`, where the open
 case is expected to fail.

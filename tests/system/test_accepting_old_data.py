@@ -3,7 +3,7 @@
 import shutil
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
-from test_old_disks import FOLDERS, replace
+from old_disks import FOLDERS, replace
 
 FOUNDERS = ["s0", "s1", "s2"]
 

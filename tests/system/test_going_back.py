@@ -8,7 +8,7 @@ import tomllib
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
 from test_accepting_old_data import FOUNDERS, accept
-from test_old_disks import replace
+from old_disks import replace
 
 import wick
 

@@ -9,7 +9,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 
 
 class Load:
@@ -119,7 +119,7 @@ class ServersChange(ClusterTest):
         machine.run("join", "ticket", "--address", f"{host.rpartition('.')[0]}.{number}:{port}")
         return machine
 
-    def test_copies_part_when_a_server_is_moved_to_anothers_machine(self) -> None:
+    def move_to_anothers_machine(self, number: int, seconds: float) -> None:
         cluster = self.new_cluster().up()
         self.join_on(cluster, "s3", "one", 200)
         moved = self.join_on(cluster, "s4", "other", 201)
@@ -131,9 +131,16 @@ class ServersChange(ClusterTest):
         moved.run("node", "stop", "s4")
         set_host_name(moved, "one")
         node_file = moved.dir / "nodes/s4/node.toml"
-        node_file.write_text(node_file.read_text().replace(".201:", ".202:"))
+        node_file.write_text(node_file.read_text().replace(".201:", f".{number}:"))
         moved.run("node", "start", "s4")
-        eventually(lambda: not is_on_both(), 120)
+        eventually(lambda: not is_on_both(), seconds)
+
+    def test_copies_part_when_a_server_is_moved_to_anothers_machine(self) -> None:
+        self.move_to_anothers_machine(number=202, seconds=120)
+
+    @known_bug("a server that keeps its address is not seen to have moved")
+    def test_so_they_do_if_it_takes_its_address_along(self) -> None:
+        self.move_to_anothers_machine(number=201, seconds=20)
 
     def test_two_servers_on_a_renamed_machine_still_count_as_one(self) -> None:
         cluster = self.new_cluster().up()
