@@ -12,7 +12,7 @@ file itself, has moved it on, or the name has been used again.
 
 **Still open** if the processor is lost or cut off, or the outcome of the outputs' step is unknown. The file is then in its old name's history.
 
-**Cost.** One more lookup for such a move, and up to 10 s after a failure.
+**Cost.** One more lookup for such a move, and a call after a failure.
 
 **Test.** `tests/system/test_moved_outputs.py`, with an expected failure for a lost processor.
 

@@ -1,9 +1,11 @@
 """Declared outputs whose paths the job itself changes."""
 
 import os
+import signal
+import time
 import unittest
 
-from cluster import SANITIZED, ClusterTest, eventually, known_bug
+from cluster import SANITIZED, ClusterTest, eventually, known_bug, pids_of
 from mounts import MountTest, shell
 
 MANY_LINKS = "mkdir many; seq 66000 | xargs ln -s -t many"
@@ -148,6 +150,35 @@ class MovedOutputs(MountTest):
     def test_a_symlink_may_take_the_place_of_a_removed_folder_of_outputs(self):
         shell("mkdir out; echo old > out/f", self.a)
         self.job("mkdir v2; echo new > v2/f; rm -rf out; ln -s v2 out", "--output=out/f")
+
+
+class OutageAtTheEnd(MountTest):
+    shape = {"processors": 2, "workstations": 2}
+
+    def test_it_costs_neither_an_output_nor_a_moved_input(self):
+        shell("echo old > list; echo only > in", self.a)
+        sleep = f"sleep 600.{os.getpid()}"
+        jobs = []
+        for output, script, status in (("new", "echo frame > new", 0),
+                                       ("list", "text=$(cat list); echo $text+ > list", 0),
+                                       ("out", "mv in out", 1)):
+            # A line on standard error would wait for the servers, and so hold the end back.
+            script += f"; exec 2> /dev/null; {sleep} || exit {status}"
+            jobs.append(self.cluster.text("submit", "--cwd", self.name, "--output", output, "--", "sh", "-c",
+                                          script))
+        eventually(lambda: len(pids_of(sleep)) == len(jobs))
+        time.sleep(3)  # A task does not end until a server has been heard from since its last read.
+        self.cluster.run("fault", "pause", "s0", "s1", "s2")
+        try:
+            time.sleep(5)  # The leases end, so nothing is answered from a cache or sent ahead.
+            for pid in pids_of(sleep):
+                os.kill(pid, signal.SIGTERM)
+            time.sleep(45)  # An ordinary call gives up after 30 s.
+        finally:
+            self.cluster.run("fault", "resume", "s0", "s1", "s2")
+        statuses = [self.cluster.run("wait", job, status=None).returncode for job in jobs]
+        self.assertEqual(shell("grep -H . *", self.b), "in:only\nlist:old+\nnew:frame\n")
+        self.assertEqual(statuses, [0, 0, 1])
 
 
 class LostMover(ClusterTest):

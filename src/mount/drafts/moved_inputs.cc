@@ -1,5 +1,6 @@
 #include "mount/drafts/moved_inputs.h"
 
+#include "mount/drafts/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {
@@ -8,7 +9,6 @@ namespace {
 // Beyond this, a failed job may leave a temporary file.
 constexpr size_t kMostTracked = 1 << 16;
 constexpr size_t kCallsAtOnce = 16;
-constexpr Duration kPatience = 10s;
 
 Result<Client> client_until(const Tree& tree, Instant deadline) {
   const Duration left = deadline - tree.loop.now();
@@ -78,7 +78,7 @@ void MovedInputs::put_back() {
   // One that has a version has been moved on from the output, and saved there.
   std::erase_if(moves_, [](const Move& move) { return move.file->entry.version != 0; });
   if (moves_.empty()) return;
-  const Instant deadline = tree_.loop.now() + kPatience;
+  const Instant deadline = tree_.loop.now() + kPatienceWithOutputs;
   std::ignore = parallel_for(tree_.loop, moves_.size(), kCallsAtOnce, [&](size_t index) {
     const Move& move = moves_[index];
     const Result<void> named = name_in(move.from.parent->entry.capability, move, deadline);

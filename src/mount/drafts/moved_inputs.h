@@ -23,7 +23,7 @@ class MovedInputs {
   void note_move(const Place& from, Entry saved, InodeRef file);
   // After a rename from an output. The output keeps its old version, so a copy of that is no input.
   void note_move_away(const Inode& file);
-  // For a job whose outputs have not been named. Blocks, but not for long.
+  // For a job whose outputs have not been named. Blocks.
   void put_back();
 
  private:

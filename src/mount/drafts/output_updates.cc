@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "mount/drafts/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {
@@ -90,7 +91,8 @@ Result<void> OutputUpdates::guard(Inode& draft) {
   // `flock` and `fcntl` bring open files up to date, so they know better what was read.
   const std::optional<uint64_t> base = writing.replaces_only ? std::nullopt : base_of(draft);
   if (!base && !(writing.replaces_only && writing.hides_entry)) return {};
-  const Entry current = WICK_TRY(tree_.committer.current(draft.target())).value_or(Entry());
+  const auto look = [&] { return tree_.committer.current(draft.target()); };
+  const Entry current = WICK_TRY(outlast_outage(tree_.loop, look)).value_or(Entry());
   if (base ? current.capability.object != *base : current.version != writing.replaces_only) {
     return fail(Code::version_conflict, "its output " + quoted_name(draft.entry.name) +
                                             " was changed elsewhere after this task had looked at it");

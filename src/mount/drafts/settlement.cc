@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mount/drafts/patience.h"
 #include "protocol/descriptor.h"
 
 namespace wick::mount {
@@ -31,7 +32,7 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   tree_.drafts.finish_open_files();
   if (failures_.first()) return fail(*failures_.first());
   if (!command_succeeded) return {};
-  const HeldOutputs held = WICK_TRY(held_outputs());
+  const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
   if (!verdict(held)) return {};
   WICK_TRY(publish_held());
@@ -85,7 +86,6 @@ Result<void> Settlement::publish_held() {
   const std::vector<InodeRef> journals = empty_removed_journals();
   const std::vector<InodeRef> inodes = tree_.drafts.held_files();
   // This commit decides whether the task has succeeded, so its answer is worth a long wait.
-  constexpr Duration kPatienceWithOutputs = 10min;
   if (!inodes.empty()) tree_.client.timeout = kPatienceWithOutputs;
   for (const InodeRef& inode : inodes) tree_.outputs.show({inode->parent, inode->entry.name});
   // What is still hidden has been moved from its declared path along with its directory.
