@@ -10,7 +10,7 @@ limit of 4, although no client had made more than 4.
 **Fix.** `follower` subtracts the servers' own watches and queries. The limit is unchanged. With 70 clients and one piece of news, the count
 is now exactly 2.00, where it was 2.10.
 
-**Still open.** With 700 clients, a later run still failed, at 4.009. What gives every client a second piece of news is not known.
+A later run still counted 4.009, which had [another cause](failover-ends-both-watches.md).
 
 **Cost.** None.
 

@@ -137,6 +137,23 @@ TEST_P(AllMove, OnlyAFewOfACrowdMustShowThatTheyLast) {
   });
 }
 
+TEST_P(AllMove, AFailoverEndsOnlyOneOfASessionsWatches) {
+  constexpr int kCrowd = 200;
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  cluster.run([&] {
+    cluster.loop().sleep_for(10s);
+    Threads programs(cluster.loop());
+    keep_sessions(cluster, programs, kCrowd, 1h);
+    cluster.loop().sleep_for(10s);
+    const int64_t before = cluster.world().total("locate_requests_total");
+    cluster.machine("s0").pause();
+    cluster.loop().sleep_for(1s);
+    const int64_t requests = cluster.world().total("locate_requests_total") - before;
+    EXPECT_GE(requests, kCrowd);
+    EXPECT_LE(requests, kCrowd + 10);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AllMove, testing::ValuesIn(seeds(3)));
 
 }  // namespace

@@ -17,6 +17,11 @@ constexpr Duration kDoubtInterval = 500ms;
 // The kernel reports a lasting silence more often than this.
 constexpr Duration kSilenceLapses = 600ms;
 
+uint64_t address_version(const proto::ClusterMap& map, ServerId id) {
+  const proto::ServerRecord* server = find_server(map, id);
+  return server == nullptr ? 0 : server->address_version();
+}
+
 }  // namespace
 
 Port port_of(const proto::ServerRecord& server) { return Port::from_wire(server.port()).value_or(Port()); }
@@ -129,20 +134,19 @@ void MapWatch::choose_server(Post& post) {
   }
 }
 
+bool MapWatch::has_changed(const Post& post) const {
+  const auto map = locator_.known();
+  return address_version(*map, post.server) != post.first_version || has_gone(*map, post.server);
+}
+
 // Watches the server until it has been silent for long, has restarted or has left the cluster. False in the
 // first case.
 bool MapWatch::follow(Post& post) {
-  const auto address_version = [&] {
-    const proto::ServerRecord* server = find_server(*locator_.known(), post.server);
-    return server == nullptr ? 0 : server->address_version();
-  };
-  const uint64_t first_version = address_version();
-  const auto changed = [&] {
-    return address_version() != first_version || has_gone(*locator_.known(), post.server);
-  };
+  post.first_version = address_version(*locator_.known(), post.server);
+  const auto changed = [&] { return has_changed(post); };
   bool failed = false;
   post.following = true;
-  const Finally ended([&] { post.following = false; });
+  const Finally ended([&] { post.following = post.tells_of_leaders = false; });
   Threads asking(loop_);
   asking.spawn([&] {
     while (ask(post) && !changed()) continue;
@@ -162,6 +166,11 @@ bool MapWatch::ask(Post& post) {
   query.set_wait_ms(kWatchWait.count());
   query.set_token(locator_.token());
   query.mutable_leaders()->Add(post.leaders.begin(), post.leaders.begin() + open_groups(*map));
+  // A failover need end only one of the two watches.
+  const Post& other = posts_[&post == posts_.data() ? 1 : 0];
+  const bool other_tells = other.tells_of_leaders && !other.silent(loop_.now()) && !has_changed(other);
+  post.tells_of_leaders = !other_tells;
+  if (other_tells) query.set_also_at(other.server);
   ++watches_;
   const Via via{.deadline = loop_.now() + kWatchWait + kQueryPatience, .keep_alive = post.keep_alive};
   const auto news = proto::FinderStub(kernel_).get_map({port_of(*server)}, query, via);

@@ -55,6 +55,8 @@ class MapWatch {
     ServerId server = 0;
     Duration keep_alive{};
     bool following = false;
+    bool tells_of_leaders = false;  // Its present question asks for them, whatever becomes of the other's.
+    uint64_t first_version = 0;     // Of the server's address, when this post began to follow it.
     Instant silent_from{};
     Instant silent_to{};
     std::array<ServerId, kMostGroups> leaders{};  // As this server last named them.
@@ -64,6 +66,7 @@ class MapWatch {
 
   void watch(Post& post);
   void choose_server(Post& post);
+  bool has_changed(const Post& post) const;
   bool follow(Post& post);
   bool ask(Post& post);
   void follow_leaders(Post& post, const proto::ClusterMap& news);

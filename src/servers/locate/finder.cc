@@ -90,6 +90,7 @@ void Finder::tell_of_successors() {
 }
 
 bool Finder::has_new_leader(const proto::MapQuery& query) const {
+  if (query.also_at() != 0 && context_.replicas.silence(query.also_at()) < kFailedAfter) return false;
   for (GroupId group = 0; group < std::min<int>(query.leaders_size(), kMostGroups); ++group) {
     if (told_[group] == 0 || told_[group] == query.leaders(group)) continue;
     const ServerId leader = context_.replicas.status(group).leader;
