@@ -84,6 +84,12 @@ class InPlace(MountTest):
         done = self.job("exec > >(while ((SECONDS < 13)); do :; done; cat); echo whole")
         self.assertEqual((done.stdout, done.stderr), (b"whole\n", b""))
 
+    def test_one_that_has_closed_its_output_is_left_to_exit(self):
+        spin = "end=$((${EPOCHREALTIME/./} + 300000)); while ((${EPOCHREALTIME/./} < end)); do :; done"
+        work = "while ((SECONDS < 13)); do :; done"
+        done = self.job(f"exec > >({work}; cat; exec >&- 2>&-; {spin}); echo whole")
+        self.assertEqual((done.stdout, done.stderr), (b"whole\n", b""))
+
     def test_a_filter_that_does_not_finish_fails_the_job(self):
         (self.a / "out").write_text("old")
         script = "exec > >(sleep 1000; cat); echo new | tee out"

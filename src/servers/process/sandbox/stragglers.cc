@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::chrono::seconds kCountedStall(1);
 constexpr std::chrono::seconds kPatienceWithIdleFilter(30);
 constexpr std::chrono::minutes kPatienceWithBusyFilter(10);
+constexpr std::chrono::seconds kTimeToExit(3);
 constexpr std::chrono::milliseconds kShortestPause(2);
 constexpr std::chrono::milliseconds kLongestPause(50);
 // More than this between two looks means that the job was paused.
@@ -96,7 +97,11 @@ bool Stragglers::may_be_killed() {
 
   const Filters filters = find_filters(streams_, command_);
   const auto works = [&](pid_t pid) { return working.contains(pid); };
-  awaits_filter_ = !filters.members.empty();
+  // A filter that is exiting has closed its files, and so looks like any other process that is working.
+  if (std::exchange(awaits_filter_, !filters.members.empty()) && !awaits_filter_ && !at_rest) {
+    worked_ = std::min<Clock::duration>(worked_, kPatience - kTimeToExit);
+    return false;
+  }
   if (others_are_due && (!awaits_filter_ || filters.awaits_others))
     cut_off_ |= std::ranges::any_of(filters.others, works);
   if (!awaits_filter_) return others_are_due;
