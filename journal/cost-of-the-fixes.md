@@ -34,3 +34,14 @@ Commits `1d645ad` and `81cdf6d` ran in turn in the same way, on another such mac
 
 The ranges overlap, so three pairs show no cost, though the third pair was 8 ms worse at the median. The machine spent about 1% more
 CPU time. Jobs that overwrite a declared output take one or two more commits, and that was not measured by itself.
+
+Commits `1d645ad` and `ee9bfde` then ran in turn on a third machine. No job or call failed.
+
+| Job overhead in milliseconds | Before, p50 | Before, p99 | After, p50 | After, p99 |
+| --- | --- | --- | --- | --- |
+| First pair, whose first run was the machine's first | 92.7 | 307 | 69.6 | 187 |
+| Second | 72.7 | 206 | 66.9 | 179 |
+| Third | 78.2 | 229 | 64.0 | 177 |
+
+These show no cost either. They do not show a gain, since `1d645ad` was as fast on the machine before, and its third run waited four times
+as long for the host's processors.

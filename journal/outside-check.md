@@ -369,3 +369,11 @@ nobody had read. It found 646 of the 647 pieces linearizable, in 1,294,027 opera
 `tenants` had spawned and never destroyed, and a processor remembers 4,096. So the growth is probably bounded, but the hour ended before it could show that. Two quiet
 processors went from 22 to 39 descriptors. The one that was looked at did so in one step and stayed there, near the mean of the others.
 The server's disk grew from 225 to 281 and 340 MiB, just within the rule.
+
+## Nine minutes at 1,012 nodes on one machine
+
+    check.py FOLDER --servers 12 --processors 700 --workstations 300 --seconds 540 --peak 60 --spare s0 p0
+
+This ran on commit `1f050b0`, beside builds and other tests. It applied 28 faults, among them a power cut to all servers and a move of all
+servers. The judge read 398,458 operations and found no breach. Each of the three peaks had 3.6 million calls, and none failed. Of their
+6,000 jobs, 77 were refused for full disks and 4 had an unknown outcome, all in the second peak and all excused by a fault.

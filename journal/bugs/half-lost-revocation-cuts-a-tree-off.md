@@ -8,9 +8,9 @@ intact on the survivors, and `wick fsck` reported nothing. `wick user remove` co
 **Cause.** Revoking a path raises the generation in the object's group and in the entry's. If only one of the two goes
 back in time, they disagree. Salvage compared only object numbers, so the dead entry counted as a name.
 
-**Fix.** Salvage also notes the highest generation among each object's entries that have all rights. The object gets a
-link in `/lost+found` if that is above its own, or if it is below and the record says that the latest revocation was of
-a path. The dead names stay dead, since nothing shows who was meant to keep access.
+**Fix.** Salvage also notes the highest generation among each object's entries. The object gets a link in `/lost+found`
+if that is above its own, or if it is below and the record says that the latest revocation was of a path. The dead names
+stay dead, since nothing shows who was meant to keep access.
 
 **Cost.** Salvage reads the record of every named file, and records of files and directories have one more field. A
 revocation during salvage can leave a needless link.
@@ -20,3 +20,6 @@ revocation during salvage can leave a needless link.
 
 **Wrong guesses.** The first fix linked whatever had no name of its generation, and took the extra links for harmless.
 The check of that fix showed that they gave objects which had been revoked by capability back to every holder of `/`.
+
+**Still open.** A revocation through a name that has since been forgotten looks the same, and gets a link. No fix was tried. The last
+test in that file is expected to fail for it.

@@ -16,3 +16,6 @@ it.
 
 **Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
 servers and restarted one, and they then counted as two machines.
+
+**Still open.** A server that joins after its machine was renamed counts apart from the one that is there, as in 0.1.0. It has an
+expected failure too. Counting servers with one IP address as one machine was not tried.

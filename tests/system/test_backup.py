@@ -6,7 +6,17 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-from cluster import ClusterTest
+from cluster import ClusterTest, known_bug
+
+
+def tar_with_hard_link(original: str, link: str) -> bytes:
+    stream = io.BytesIO()
+    with tarfile.open(fileobj=stream, mode="w") as tar:
+        first, second = tarfile.TarInfo(original), tarfile.TarInfo(link)
+        first.size, second.type, second.linkname = 3, tarfile.LNKTYPE, original
+        tar.addfile(first, io.BytesIO(b"one"))
+        tar.addfile(second)
+    return stream.getvalue()
 
 
 def describe(top: Path) -> dict[str, object]:
@@ -112,16 +122,14 @@ class Backup(ClusterTest):
         at_odds = tar_of(("latest/gone", b"1"), ("v2/gone", b"9"))
         self.assertIn(b"latest/gone", wick.run("import", "-", "/film", input=at_odds, status=1).stderr)
 
-    def test_a_hard_link_behind_a_link_is_compared(self) -> None:
-        def archive(original: str, link: str) -> bytes:
-            stream = io.BytesIO()
-            with tarfile.open(fileobj=stream, mode="w") as tar:
-                first, second = tarfile.TarInfo(original), tarfile.TarInfo(link)
-                first.size, second.type, second.linkname = 3, tarfile.LNKTYPE, original
-                tar.addfile(first, io.BytesIO(b"one"))
-                tar.addfile(second)
-            return stream.getvalue()
+    @known_bug("the bytes behind a link are not kept, so a hard link to them is passed over")
+    def test_a_hard_link_whose_first_name_is_behind_a_link_is_restored(self) -> None:
+        self.cluster.run("mkdir", "-p", "/paired/v2")
+        self.cluster.run("ln", "/paired/v2", "/paired/latest")
+        self.cluster.run("import", "-", "/paired", input=tar_with_hard_link("latest/scene", "v2/scene"))
+        self.assertEqual(self.cluster.text("cat", "/paired/v2/scene"), "one")
 
+    def test_a_hard_link_behind_a_link_is_compared(self) -> None:
         wick = self.cluster
         wick.run("import", "-", "/twins", input=tar_of(("a", b"one"), ("b", b"one"), ("other", b"two")))
         wick.run("mkdir", "/holder")
@@ -129,7 +137,7 @@ class Backup(ClusterTest):
         for original, link, status in (("link/a", "link/b", 0), ("own", "link/b", 0), ("link/a", "copy", 0),
                                        ("link/a", "link/other", 1), ("own", "link/other", 1),
                                        ("own", "link/missing", 1), ("link/other", "wrong", 1)):
-            wick.run("import", "-", "/holder", input=archive(original, link), status=status)
+            wick.run("import", "-", "/holder", input=tar_with_hard_link(original, link), status=status)
         self.assertEqual(wick.text("ls", "/holder").split(), ["copy", "link", "own"])
         self.assertEqual(wick.text("ls", "/twins").split(), ["a", "b", "other"])
         self.assertEqual(wick.text("cat", "/twins/other"), "two")

@@ -131,6 +131,44 @@ class OutputRacesTest(MountTest):
     def test_so_it_does_if_the_output_is_new(self) -> None:
         self.update_under_lock_files("")
 
+    def append_a_count_under_a_lock_file(self, update: str) -> None:
+        shell("rm -f go; : > list", self.a)
+        tasks = [self.start_task(f"mkdir lock; {update}; rmdir lock", "list") for _ in range(2)]
+        (self.a / "go").touch()
+        self.assertCountEqual([task.wait() for task in tasks], [0, 125])
+        self.assertEqual((self.b / "list").read_text(), "0\n")
+
+    def test_so_it_does_if_they_read_an_empty_output_and_append(self) -> None:
+        self.append_a_count_under_a_lock_file("count=$(wc -l < list); echo $count >> list")
+
+    @known_bug("a read of an empty output through a descriptor that also appends does not bind the task")
+    def test_so_it_does_if_they_use_one_descriptor_for_both(self) -> None:
+        self.append_a_count_under_a_lock_file(
+            """python3 -c 'f = open("list", "a+"); f.seek(0); print(len(f.readlines()), file=f)'""")
+
+    @known_bug("a read-only connection misses its own task's commits")
+    def test_a_tasks_reader_sees_what_it_commits_to_a_declared_database(self) -> None:
+        shell("sqlite3 db 'create table t(x)'", self.a)
+        (self.a / "both.py").write_text("""if True:
+            import sqlite3
+            reader = sqlite3.connect("file:db?mode=ro", uri=True)
+            reader.execute("select * from t").fetchall()
+            with sqlite3.connect("db") as writer:
+                writer.execute("insert into t values (1)")
+            print(len(reader.execute("select * from t").fetchall()))""")
+        self.assertEqual(self.job("python3 both.py", "--output", "db").stdout, b"1\n")
+
+    @known_bug("a descriptor that was opened on an empty output cannot be mapped")
+    def test_an_empty_output_can_be_mapped_once_it_has_grown(self) -> None:
+        (self.a / "list").touch()
+        (self.a / "map.py").write_text("""if True:
+            import mmap
+            reader = open("list", "rb")
+            with open("list", "a") as writer:
+                writer.write("grown")
+            print(mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ)[:].decode())""")
+        self.assertEqual(self.job("python3 map.py", "--output", "list").stdout, b"grown\n")
+
     def replace_after(self, old: str, script: str) -> tuple[int, str]:
         """The task's status and the output's text, if a workstation saves it before the task ends."""
         shell(f"rm -rf ./*; {old}", self.a)

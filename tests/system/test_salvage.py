@@ -2,8 +2,9 @@
 
 import itertools
 import os
+import time
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 from giving_up import FOLDERS, give_up
 
 import wick
@@ -118,6 +119,8 @@ class Salvage(ClusterTest):
             system.mkdir("/private")
             system.revoke(system.lookup("/private").capability)
             system.revoke(system.save("/private.file", b"").capability)
+            system.link("/narrow", system.restrict(system.save("/narrowed", b"").capability, "o"))
+            system.revoke("/narrow")
             kinds = {}
             for folder in FOLDERS:
                 system.mkdir(folder)
@@ -169,3 +172,16 @@ class Salvage(ClusterTest):
                 system.rename(link, "/shot")
                 self.assertEqual([entry.name for entry in system.list("/shot")], ["work"])
             self.assertEqual([entry.name for entry in system.list("/")], ["shot"])
+
+    @known_bug("a revocation whose name has been forgotten looks like half a revocation")
+    def test_what_was_revoked_through_a_forgotten_name_gets_no_link(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/secret")
+        cluster.run("ln", "/secret", "/second")
+        for words in (["cap", "revoke"], ["rm"], ["forget"]):
+            cluster.run(*words, "/second")
+        cluster.run("node", "restart", "s2")
+        give_up(cluster, "s2")
+        # The link would come within a second or two, and nothing shows that the mending is over.
+        time.sleep(5)
+        self.assertEqual(cluster.text("ls", "/lost+found", status=None), "")

@@ -142,21 +142,32 @@ class ServersChange(ClusterTest):
     def test_so_they_do_if_it_takes_its_address_along(self) -> None:
         self.move_to_anothers_machine(number=201, seconds=20)
 
+    def check_copies_part(self, cluster: Cluster, seconds: float) -> None:
+        def holders(number: int) -> set[str]:
+            return set(cluster.json("stat", f"/file{number}")["servers"])
+
+        cluster.run("status", "--wait")
+        for number in range(60):
+            cluster.run("put", "-", f"/file{number}", input=os.urandom(100_000))
+        # A slow server may have made a writer take both, and then one copy is moved.
+        eventually(lambda: all(holders(number) != {"s3", "s4"} for number in range(60)), seconds)
+
     def test_two_servers_on_a_renamed_machine_still_count_as_one(self) -> None:
         cluster = self.new_cluster().up()
         self.join_on(cluster, "s3", "one", 200)
         restarted = self.join_on(cluster, "s4", "one", 201)
         set_host_name(restarted, "one.example")
         restarted.run("node", "restart", "s4")
-        cluster.run("status", "--wait")
+        self.check_copies_part(cluster, 120)
 
-        def holders(number: int) -> set[str]:
-            return set(cluster.json("stat", f"/file{number}")["servers"])
-
-        for number in range(60):
-            cluster.run("put", "-", f"/file{number}", input=os.urandom(100_000))
-        # A slow server may have made a writer take both, and then one copy is moved.
-        eventually(lambda: all(holders(number) != {"s3", "s4"} for number in range(60)), 120)
+    @known_bug("a machine is known by its host name at each server's join")
+    def test_so_do_they_if_one_joined_after_the_renaming(self) -> None:
+        cluster = self.new_cluster().up()
+        first = self.join_on(cluster, "s3", "one", 200)
+        set_host_name(first, "one.example")
+        first.run("node", "restart", "s3")
+        self.join_on(cluster, "s4", "one.example", 201)
+        self.check_copies_part(cluster, 10)
 
     def test_name_groups_are_added_under_load(self) -> None:
         load = self.start_load(4)

@@ -33,6 +33,7 @@ void OutputUpdates::note_read(const Inode& file) {
   // A lock may have brought the open file up to date.
   const bool is_in_place = file.parent && Place{file.parent, file.entry.name}.key() == output;
   saw(output, is_in_place ? file.entry.capability.object : opened);
+  outputs_[output].sights.back().is_certain = true;
 }
 
 void OutputUpdates::saw(const PlaceKey& output, uint64_t object) {
@@ -79,10 +80,11 @@ std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
   const auto found = outputs_.find(Place{draft.parent, draft.entry.name}.key());
   if (found == outputs_.end() || found->second.sights.empty()) return std::nullopt;
   const Output& output = found->second;
-  const uint64_t object = output.sights[output.under_lock.value_or(output.sights.size() - 1)].object;
+  const Sight& sight = output.sights[output.under_lock.value_or(output.sights.size() - 1)];
   const Writing& writing = *draft.writing;
-  const bool is_merged = writing.can_follow_others() && (!output.under_lock || writing.appended_from == 0);
-  return object != 0 && !is_merged ? std::optional(object) : std::nullopt;
+  const bool was_read_under_lock = output.under_lock && (sight.is_certain || writing.appended_from > 0);
+  const bool is_merged = writing.can_follow_others() && !was_read_under_lock;
+  return sight.object != 0 && !is_merged ? std::optional(sight.object) : std::nullopt;
 }
 
 // The check is made here too, because a commit under a claim on the directory has no conditions.

@@ -45,6 +45,7 @@ class OutputUpdates {
   struct Sight {
     uint64_t object = 0;
     uint64_t last_at = 0;
+    bool is_certain = false;  // An open alone counts as a read where Linux would not show one.
   };
   struct Output {
     std::vector<Sight> sights;  // The oldest comes first.

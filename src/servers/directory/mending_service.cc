@@ -62,7 +62,7 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
         .set_name(std::string(key.substr(key::kPrefixSize)));
   add_file(page, entry);
   if (live && kind_of(entry) == EntryKind::file) page.add_live_files(entry.object());
-  if (entry.generation() > 0 && entry.dropped_rights() == 0) {
+  if (entry.generation() > 0) {
     uint64_t& highest = (*page.mutable_named_generations())[entry.object()];
     highest = std::max(highest, entry.generation());
   }

@@ -1,0 +1,14 @@
+# A descriptor that was opened on an empty output cannot be mapped
+
+**Found by** the independent check of the fixes to declared outputs.
+
+**Symptom.** `mmap` gives `ENODEV`, even after the task has appended to the file.
+
+**Cause.** Such a descriptor bypasses the page cache, or Linux would not show that it was read.
+
+**Open.** No fix has been tried.
+
+**Cost.** None.
+
+**Test.** `test_an_empty_output_can_be_mapped_once_it_has_grown` in `tests/system/test_output_races.py`, which is
+expected to fail.
