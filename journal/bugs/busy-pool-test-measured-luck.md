@@ -11,6 +11,7 @@ the limit twice, and the code after it once. Both had a median of 0.978.
 **Fix.** The test keeps its workload, its limit and its seed, and runs five more seeds. One of the six may miss the
 limit, down to 0.95. That fails more often than the old test for any fault that makes over 9% of runs miss.
 
-**Cost.** The test takes six cores for as long as it took one.
+**Cost.** This is a relaxed limit for one run: seed 1 still gives 0.957, and now passes. An independent reader judged the test not as
+strict as before, since it catches less where under 9% of runs miss. The product's back-off is unchanged. The test takes six cores.
 
 **Test.** That test.

@@ -16,3 +16,6 @@ silent.
 the old leader.
 
 **Test.** `AllMove.AFailoverEndsOnlyOneOfASessionsWatches` in tests/locate. The system test is unchanged.
+
+**Wrong guesses.** That the test should leave the servers' own watches out of its count. A run still failed so, and an independent
+reader found the test weaker, so that was undone.

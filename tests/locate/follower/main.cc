@@ -1,7 +1,7 @@
 // A real client that looks one name up whenever it is told to, for tests that move servers under a crowd.
 //
 //   follower NODE PATH
-//   follower              prints how many requests the running servers' locate service has had from others
+//   follower              prints how many requests the running servers' locate service has had
 //
 // SIGUSR1 starts a lookup, and SIGUSR2 only asks for a report. Each is answered by one line:
 //
@@ -63,9 +63,6 @@ int64_t count_requests(LinuxLoop& loop) {
   for (const auto& answer : Observer::open(loop, folder)->counters(servers, 10s)) {
     for (const auto& counter : answer.value().counters()) {
       if (counter.name() == "locate_requests_total") requests += counter.value();
-      // Each server has a session too, which is no client.
-      if (counter.name() == "locate_watches_total" || counter.name() == "locate_queries_total")
-        requests -= counter.value();
     }
   }
   return requests;
