@@ -142,11 +142,12 @@ class ServersChange(ClusterTest):
     def test_so_they_do_if_it_takes_its_address_along(self) -> None:
         self.move_to_anothers_machine(number=201, seconds=20)
 
-    def check_copies_part(self, cluster: Cluster, seconds: float) -> None:
+    def check_copies_part(self, cluster: Cluster, joined: Cluster, seconds: float) -> None:
         def holders(number: int) -> set[str]:
             return set(cluster.json("stat", f"/file{number}")["servers"])
 
-        cluster.run("status", "--wait")
+        # A folder of `wick up` shows only its own nodes.
+        joined.run("status", "--wait")
         for number in range(60):
             cluster.run("put", "-", f"/file{number}", input=os.urandom(100_000))
         # A slow server may have made a writer take both, and then one copy is moved.
@@ -158,7 +159,7 @@ class ServersChange(ClusterTest):
         restarted = self.join_on(cluster, "s4", "one", 201)
         set_host_name(restarted, "one.example")
         restarted.run("node", "restart", "s4")
-        self.check_copies_part(cluster, 120)
+        self.check_copies_part(cluster, restarted, 120)
 
     @known_bug("a machine is known by its host name at each server's join")
     def test_so_do_they_if_one_joined_after_the_renaming(self) -> None:
@@ -167,7 +168,7 @@ class ServersChange(ClusterTest):
         set_host_name(first, "one.example")
         first.run("node", "restart", "s3")
         self.join_on(cluster, "s4", "one.example", 201)
-        self.check_copies_part(cluster, 10)
+        self.check_copies_part(cluster, first, 10)
 
     def test_name_groups_are_added_under_load(self) -> None:
         load = self.start_load(4)
