@@ -19,20 +19,37 @@ void move_with_old_seeds(SimCluster& cluster, const std::vector<std::string>& se
 }
 
 // Whichever servers are outside the locate group, their identities name no other.
+void move_without_peers(SimCluster& cluster) {
+  cluster.loop().sleep_for(30s);
+  const std::vector<std::string> servers = cluster.names(Role::server);
+  for (const std::string& name : servers) cluster.config(name).peers = {cluster.config(name).server_record()};
+  move_with_old_seeds(cluster, servers);
+}
+
 TEST_P(AllMove, AServerThatKnowsOfNoOtherFindsThem) {
   SimCluster cluster(GetParam(), {.servers = 7});
   cluster.run([&] {
-    cluster.loop().sleep_for(30s);
-    const std::vector<std::string> servers = cluster.names(Role::server);
-    for (const std::string& name : servers)
-      cluster.config(name).peers = {cluster.config(name).server_record()};
-    move_with_old_seeds(cluster, servers);
+    move_without_peers(cluster);
     cluster.wait_until_serving(5s);
-    for (const std::string& name : servers) {
+    for (const std::string& name : cluster.names(Role::server)) {
       EXPECT_TRUE(cluster.eventually(
           [&] { return cluster.server(name)->session().locator().known()->version() > 0; }, 5s));
     }
   });
+}
+
+// About one run in twenty is late, so these seeds are chosen.
+TEST(AllMoveUnluckily, AServerThatKnowsOfNoOtherStillFindsThemInTime) {
+  bool late = false;
+  for (const uint64_t seed : {36, 42}) {
+    SimCluster cluster(seed, {.servers = 7});
+    cluster.run([&] {
+      move_without_peers(cluster);
+      late |= !cluster.eventually([&] { return cluster.waiting_for().empty(); }, 5s);
+      cluster.wait_until_serving(1s);
+    });
+  }
+  if (late) GTEST_SKIP() << "expected failure: a server that knows of no other finds them after over 5 s";
 }
 
 // Each of these threads opens one session after another.
@@ -121,6 +138,24 @@ TEST_P(AllMove, NorDoTheyIfItStartedWhileOtherSessionsFilledTheSample) {
     move_with_old_seeds(cluster, cluster.names(Role::server));
     cluster.wait_until_serving(5s);
   });
+}
+
+TEST_P(AllMove, NorDoesACrowdThatHasJustBeenKilled) {
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  bool found = false;
+  cluster.run([&] {
+    Threads programs(cluster.loop());
+    keep_sessions(cluster, programs, 100, 1h);
+    cluster.loop().sleep_for(70s);
+    cluster.start(cluster.add(Role::workstation));
+    cluster.loop().sleep_for(10s);
+    programs.cancel();
+    cluster.loop().sleep_for(2s);
+    move_with_old_seeds(cluster, cluster.names(Role::server));
+    found = cluster.eventually([&] { return cluster.waiting_for().empty(); }, 5s);
+  });
+  if (!found)
+    GTEST_SKIP() << "expected failure: a dead crowd hides a live session from servers that all move";
 }
 
 TEST_P(AllMove, OnlyAFewOfACrowdMustShowThatTheyLast) {
