@@ -1,7 +1,8 @@
 # A second check, from the outside
 
 **The problem.** `wick verify` shares code and assumptions with what it checks. `tests/promises` was written from
-the manual alone, and breaks the cluster only by means that the product knows nothing of.
+the manual alone, and breaks the cluster only by means that the product knows nothing of. Many of the commits that are named
+below are not in this repository's history, and serve only to tell the runs apart.
 
 ## Choices
 
@@ -39,7 +40,7 @@ Porcupine rejected two of the six names. With reads after the leader's lease it 
 directory that was missing, and the six names were linearizable. So it is weak against that bug, for which
 the simulator is the better test.
 
-## The last round
+## A timeout for each round trip
 
 Run again after those fixes, it found one more. With every packet delayed by up to 400 ms, a Python `unlink` with a
 timeout of 8 s returned after 11 s, because each round trip had a timeout of its own. Short calls now share one. The

@@ -6,7 +6,7 @@
 
 **Cause.** A member needs answers from most of the others that count, and an acceptance does not make a blank member's answer count.
 
-**Why it is open.** It was found too late for a change to recovery to be checked, and none was tried. Within an era, a blank heir could count
+**Why it is open.** No change to recovery has been tried. Within an era, a blank heir could count
 once every heir has answered. Meanwhile the manual has the blank servers given up, and they are then taken back by themselves.
 
 **Cost.** Availability, until an operator acts.

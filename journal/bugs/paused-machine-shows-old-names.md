@@ -6,10 +6,10 @@
 
 **Cause.** The machine's clock stopped with it, so its leases seemed to last.
 
-**Fix.** Servers, services and jobs [notice the lost time](../stopped-clocks.md) in other machines' packets, before anything
+**Partly fixed.** Servers, services and jobs [notice the lost time](../stopped-clocks.md) in other machines' packets, before anything
 leaves them. A workstation's mount stays open to it: Linux answers from its own cache of names, and the machine's state is
 the same as if it had not paused. Only a request for every name in every path would close that, and only with a round trip to
-the servers for each.
+the servers for each. `wick-sleep pre` before the pause avoids it, as it does for a suspend.
 
 **Cost.** A job that may have read an old name ends as lost.
 
