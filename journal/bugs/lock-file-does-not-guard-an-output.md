@@ -19,7 +19,7 @@ Lines that a task appends after finding no output are still merged, as are those
 its write, which has no condition. Reserving the lock file's name for the outputs' step would mend it, but would stall tasks whose supposed lock is
 a temporary folder that is in use again. That was not tried. It has an expected failure.
 
-**Still open** for an output that does not exist yet. Binding it under a lock file [failed ordinary renders](scratch-folder-counts-as-a-lock.md).
+An output that is missing or empty has [its own fix](new-output-ignores-a-lock-file.md).
 
 **Cost.** One lookup for each such output. A task that only reads before it overwrites fails if another's save came in between.
 

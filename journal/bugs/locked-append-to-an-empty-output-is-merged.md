@@ -8,9 +8,9 @@
 would not fail for that, every append to an empty output was merged, even after a real read.
 
 **Fix.** A real read is now told from a presumed one, and binds the task. A read through the appending descriptor itself
-still cannot be seen.
+still cannot be seen, so [under a named lock its open counts](new-output-ignores-a-lock-file.md).
 
 **Cost.** None.
 
 **Test.** `test_so_it_does_if_they_read_an_empty_output_and_append` in `tests/system/test_output_races.py`. The test
-after it is expected to fail.
+after it covers `a+`.

@@ -11,10 +11,10 @@ And [an open counted as a read](open-counts-as-reading-an-output.md).
 **Fix.** An output that the task has not read is never bound by a lock file, as in release 0.1.0. Nor is an append to an empty file, or one
 whose task read the output only before it made the name.
 
-**Cost.** Tasks that create one output under a real lock file lose each other's updates again. A task that reads a shared log and appends
+**Cost.** Tasks that create one output under a real lock file lose each other's updates again, [unless it is called a lock](new-output-ignores-a-lock-file.md). A task that reads a shared log and appends
 to it, both while it has a scratch folder, still fails if another's lines came first.
 
-**Test.** `test_a_scratch_folder_binds_no_output_that_was_not_read` in `tests/system/test_output_races.py`, with an expected failure for a new output.
+**Test.** `test_a_scratch_folder_binds_no_output_that_was_not_read` in `tests/system/test_output_races.py`.
 
 **Wrong guesses.** No rule tells a lock from a scratch folder. Both are made and removed by the same calls, names are only a habit, and tasks that
 take turns never meet at the lock. The mount also sees the same lookup whether a missing output was to be read or created.

@@ -67,6 +67,9 @@ struct Header {
 class ChangedNames {
  public:
   void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }
+  void add_all() {
+    for (std::atomic<uint64_t>& word : words_) word = UINT64_MAX;
+  }
   bool may_have(uint32_t mark) const { return (words_[mark / 64 % words_.size()] & bit_of(mark)) != 0; }
 
  private:

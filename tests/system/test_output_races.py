@@ -7,9 +7,29 @@ from mounts import MountTest, shell
 from test_mount_locks import Holder
 
 
-class OutputRacesTest(MountTest):
+class RaceTest(MountTest):
     shape = {"workstations": 2, "processors": 2}
 
+    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
+        """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
+        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
+                                  f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
+                                  stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.enterContext(task)
+        self.addCleanup(task.kill)
+        assert task.stdout
+        self.assertEqual(task.stdout.readline(), b"\n")
+        return task
+
+    def replace_after(self, old: str, script: str) -> tuple[int, str]:
+        """The task's status and the output's text, if a workstation saves it before the task ends."""
+        shell(f"rm -rf ./*; {old}", self.a)
+        task = self.start_task(script, "list")
+        shell("printf theirs > list; touch go", self.a)
+        return task.wait(), (self.b / "list").read_text()
+
+
+class OutputRacesTest(RaceTest):
     def test_an_output_can_be_opened_while_it_is_being_renamed_away(self) -> None:
         # Over the turns, the open falls into each round trip of the rename.
         (self.a / "rotate.py").write_text("""if True:
@@ -43,17 +63,6 @@ class OutputRacesTest(MountTest):
         self.assertIn(b"symlink", done.stderr)
         self.assertEqual((self.b / "latest").read_text(), "old")
         self.assertTrue(all(node["up"] for node in self.cluster.nodes().values()))
-
-    def start_task(self, script: str, output: str) -> "subprocess.Popen[bytes]":
-        """Starts a task that runs the script and then waits for `go`. Returns once it waits."""
-        task = self.cluster.start("run", "--cwd", self.name, "--output", output, "--", "sh", "-ec",
-                                  f"{script}; echo; until [ -e go ]; do sleep 0.05; done",
-                                  stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        self.enterContext(task)
-        self.addCleanup(task.kill)
-        assert task.stdout
-        self.assertEqual(task.stdout.readline(), b"\n")
-        return task
 
     def test_a_declared_database_waits_for_anothers_transaction(self) -> None:
         for statement, rows in (("insert into t values ('theirs')", "theirs"), ("select * from t", "task")):
@@ -127,7 +136,6 @@ class OutputRacesTest(MountTest):
     def test_so_does_one_of_two_that_make_a_lock_file(self) -> None:
         self.update_under_lock_files("old")
 
-    @known_bug("tasks that each create one output under a lock file all succeed, and the last one's stands")
     def test_so_it_does_if_the_output_is_new(self) -> None:
         self.update_under_lock_files("")
 
@@ -141,7 +149,6 @@ class OutputRacesTest(MountTest):
     def test_so_it_does_if_they_read_an_empty_output_and_append(self) -> None:
         self.append_a_count_under_a_lock_file("count=$(wc -l < list); echo $count >> list")
 
-    @known_bug("a read of an empty output through a descriptor that also appends does not bind the task")
     def test_so_it_does_if_they_use_one_descriptor_for_both(self) -> None:
         self.append_a_count_under_a_lock_file(
             """python3 -c 'f = open("list", "a+"); f.seek(0); print(len(f.readlines()), file=f)'""")
@@ -168,13 +175,6 @@ class OutputRacesTest(MountTest):
                 writer.write("grown")
             print(mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ)[:].decode())""")
         self.assertEqual(self.job("python3 map.py", "--output", "list").stdout, b"grown\n")
-
-    def replace_after(self, old: str, script: str) -> tuple[int, str]:
-        """The task's status and the output's text, if a workstation saves it before the task ends."""
-        shell(f"rm -rf ./*; {old}", self.a)
-        task = self.start_task(script, "list")
-        shell("printf theirs > list; touch go", self.a)
-        return task.wait(), (self.b / "list").read_text()
 
     def test_only_an_open_that_reads_binds_an_output(self) -> None:
         for old in ("printf old > list", ": > list", "head -c 5M /dev/urandom > list"):

@@ -1,5 +1,6 @@
 #include "mount/drafts/output_updates.h"
 
+#include <cctype>
 #include <ranges>
 
 #include "mount/drafts/patience.h"
@@ -10,6 +11,20 @@ namespace {
 
 constexpr size_t kMostTracked = 1 << 16;
 constexpr size_t kCallsAtOnce = 16;
+// No call makes this many lookups of one name, so they include a look.
+constexpr size_t kManyLookups = 64;
+
+bool is_called_a_lock(std::string name) {
+  for (char& letter : name) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  const auto is_other_word = [&](size_t at) {
+    return at > 0 && (name[at - 1] == 'b' || name[at - 1] == 'c') &&
+           (at == 1 || std::isalpha(static_cast<unsigned char>(name[at - 2])) == 0);
+  };
+  for (size_t at = name.find("lock"); at != std::string::npos; at = name.find("lock", at + 1)) {
+    if (!is_other_word(at)) return true;
+  }
+  return name.ends_with(".lck") || name.contains("mutex");
+}
 
 }  // namespace
 
@@ -42,14 +57,64 @@ void OutputUpdates::saw(const PlaceKey& output, uint64_t object) {
   sights.back().last_at = ++clock_;
 }
 
+bool OutputUpdates::is_blank(const Place& place, const Inode* found) const {
+  if (found != nullptr &&
+      (found->directory || found->entry.size > 0 || (found->unpublished() && found->writing->replaces())))
+    return false;
+  return tree_.outputs.covers(place) && !tree_.outputs.hides(*place.parent, place.name);
+}
+
+void OutputUpdates::looked_up(const Place& place, const Inode* found, pid_t thread) {
+  if (named_locks_.empty() || !tree_.outputs.covers(place) || tree_.processes.is_named(thread, "rm")) return;
+  std::vector<Blank>& blanks = outputs_[place.key()].blanks;
+  if (!is_blank(place, found)) {
+    if (!blanks.empty()) blanks.back().thread = 0;
+    return;
+  }
+  if (blanks.size() == kManyLookups) blanks.erase(blanks.begin() + kManyLookups / 2);
+  blanks.push_back({found != nullptr ? found->entry.capability.object : 0, ++clock_, thread});
+}
+
+void OutputUpdates::overwrites(const Place& place, pid_t thread) {
+  if (named_locks_.empty() || !place.parent || !outputs_.contains(place.key())) return;
+  // These examine their target first, but replace whatever they find.
+  const bool is_copier = tree_.processes.is_named(thread, "mv") || tree_.processes.copies_regardless(thread);
+  std::vector<Blank>& blanks = outputs_[place.key()].blanks;
+  while (!blanks.empty() && blanks.back().thread == thread) {
+    blanks.pop_back();
+    if (!is_copier) break;
+  }
+  if (!blanks.empty()) blanks.back().thread = 0;
+}
+
 void OutputUpdates::note_change(const Place& output) { outputs_[output.key()].changed_at = ++clock_; }
 
 void OutputUpdates::made_exclusively(const Place& place) {
   if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
   if (made_at_.size() < kMostTracked) {
     made_at_[place.key()] = ++clock_;
+    if (is_called_a_lock(place.name)) took_named_lock(place);
   } else if (!full_at_) {
     full_at_ = ++clock_;
+  }
+}
+
+void OutputUpdates::took_named_lock(const Place& place) {
+  named_locks_.insert(place.key());
+  tree_.index.bypass();
+  // An empty file that is open already can be read without any request.
+  for (const InodeRef& file : tree_.drafts.open_files()) {
+    if (file->parent && file->writing->writers.is_mappable())
+      looked_up({file->parent, file->entry.name}, file.get(), 0);
+  }
+}
+
+void OutputUpdates::gave_up_named_lock(uint64_t since) {
+  for (Output& output : outputs_ | std::views::values) {
+    const auto first = std::ranges::upper_bound(output.blanks, since, {}, &Blank::at);
+    if (first != output.blanks.end() && first->at < output.changed_at && !output.blank_under_lock)
+      output.blank_under_lock = first->object;
+    if (named_locks_.empty()) output.blanks.clear();
   }
 }
 
@@ -57,6 +122,7 @@ void OutputUpdates::removed(const Place& place) {
   const auto made = made_at_.extract(place.key());
   const std::optional<uint64_t> since = made ? made.mapped() : full_at_;
   if (!since) return;
+  if (named_locks_.erase(place.key()) > 0) gave_up_named_lock(*since);
   for (Output& output : outputs_ | std::views::values) {
     if (output.changed_at < *since) continue;
     const auto first = std::ranges::find_if(
@@ -71,6 +137,7 @@ void OutputUpdates::removed(const Place& place) {
 void OutputUpdates::renamed(const Place& from, const Place& to) {
   if (tree_.outputs.covers(to) && !from.name.ends_with("lock")) {
     made_at_.erase(from.key());
+    named_locks_.erase(from.key());
   } else {
     removed(from);
   }
@@ -78,8 +145,9 @@ void OutputUpdates::renamed(const Place& from, const Place& to) {
 
 std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
   const auto found = outputs_.find(Place{draft.parent, draft.entry.name}.key());
-  if (found == outputs_.end() || found->second.sights.empty()) return std::nullopt;
+  if (found == outputs_.end()) return std::nullopt;
   const Output& output = found->second;
+  if (output.blank_under_lock || output.sights.empty()) return output.blank_under_lock;
   const Sight& sight = output.sights[output.under_lock.value_or(output.sights.size() - 1)];
   const Writing& writing = *draft.writing;
   const bool was_read_under_lock = output.under_lock && (sight.is_certain || writing.appended_from > 0);

@@ -7,10 +7,14 @@
 // between, the first version that was read in between counts. An append that follows a read is then not added
 // to another's version either. A scratch folder looks the same, so it never binds an output that was not
 // read.
+//
+// Only a name that says so is surely a lock. Under such a *named lock*, finding an output *blank*, which is
+// missing or empty, binds it too.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "mount/fuse/inodes.h"
@@ -29,6 +33,11 @@ class OutputUpdates {
   void note_read(const Inode& file);
   // For an output whose saved version the job has read, or that it has found absent if the object is 0.
   void saw(const PlaceKey& output, uint64_t object);
+  // Whether the name is a blank output. Linux must not cache one, since only a lookup shows a look at it.
+  bool is_blank(const Place& place, const Inode* found) const;
+  void looked_up(const Place& place, const Inode* found, pid_t thread);
+  // For a call that writes or replaces the name without reading it. The lookup that led there was no look.
+  void overwrites(const Place& place, pid_t thread);
   void note_change(const Place& output);
   // For a name that the job changes while it is no output.
   void forget(const Place& place) { outputs_.erase(place.key()); }
@@ -47,11 +56,21 @@ class OutputUpdates {
     uint64_t last_at = 0;
     bool is_certain = false;  // An open alone counts as a read where Linux would not show one.
   };
+  struct Blank {
+    uint64_t object = 0;  // 0 if it was missing.
+    uint64_t at = 0;
+    pid_t thread = 0;  // 0 once it is known to have been a look.
+  };
   struct Output {
     std::vector<Sight> sights;  // The oldest comes first.
     uint64_t changed_at = 0;
     std::optional<size_t> under_lock;  // The sight that counts.
+    std::vector<Blank> blanks;         // The lookups that have found it so since a named lock was taken.
+    std::optional<uint64_t> blank_under_lock;
   };
+
+  void took_named_lock(const Place& place);
+  void gave_up_named_lock(uint64_t since);
 
   // The object of the only file that the draft may replace. Nothing if it may replace any.
   std::optional<uint64_t> base_of(const Inode& draft) const;
@@ -62,6 +81,7 @@ class OutputUpdates {
   std::map<PlaceKey, Output> outputs_;
   std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
   std::map<PlaceKey, uint64_t> made_at_;
+  std::set<PlaceKey> named_locks_;  // Those that the job has now.
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;
 };

@@ -140,9 +140,11 @@ void Listing::look_for_end(Tree& tree, size_t room, bool plus) {
 
 Found Listing::inode_for(Tree& tree, const Entry& entry) const {
   const bool fresh = changes_ == directory_->directory->changes && fresh_until_ > tree.loop.now();
-  // Linux never forgets "." and "..", so their inodes would be kept for good.
+  // Linux never forgets "." and "..", so their inodes would be kept for good. A look at an output must be a
+  // lookup.
   if (!fresh || entry.name == "." || entry.name == ".." ||
       std::ranges::any_of(tree.inodes.at_name(*directory_, entry.name), &Inode::unpublished) ||
+      (!tree.outputs.empty() && tree.outputs.covers({directory_, entry.name})) ||
       tree.replies.twins().is_in_doubt(tree.index, *directory_, entry)) {
     return {};
   }

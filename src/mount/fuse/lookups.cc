@@ -187,6 +187,8 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
     found.claimed = true;
     if (found.inode && found.inode->unpublished()) found.fresh_until = tree.claimed.fresh_until(*own);
   }
+  if (!tree.outputs.empty() && tree.output_updates.is_blank({parent, name}, found.inode.get()))
+    found.fresh_until = {};
   return found;
 }
 
@@ -206,7 +208,10 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
   }
-  if (tree.processes.for_job()) tree.locks.saw({parent, name}, found.inode.get(), false);
+  if (tree.processes.for_job()) {
+    tree.locks.saw({parent, name}, found.inode.get(), false);
+    tree.output_updates.looked_up({parent, name}, found.inode.get(), request.thread());
+  }
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
   tree.replies.answer(request, parent, name, found);

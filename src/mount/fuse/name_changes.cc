@@ -366,6 +366,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
 
 Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
+  tree.output_updates.overwrites(to, request.thread());
   const bool is_repeat = tree.retries.is_retry(request, from);
   if (!is_repeat && must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request, from);
   std::optional<HardLinks> links;

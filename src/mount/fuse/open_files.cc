@@ -19,6 +19,8 @@ constexpr int kOpenToExecute = 040;
 // Once a draft exists, it has the file's bytes.
 Draft* draft_of(const Inode& inode) { return inode.writing ? inode.writing->draft.get() : nullptr; }
 
+bool may_read_old_bytes(int flags) { return (flags & O_TRUNC) == 0 && (flags & O_ACCMODE) != O_WRONLY; }
+
 void add_handle(Tree& tree, Inode& inode) {
   if (inode.handles++ == 0 && inode.entry.version != 0 && draft_of(inode) == nullptr)
     inode.hold = Files(tree.client).hold(inode.entry.file());
@@ -183,7 +185,8 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & kOpenToExecute) == 0;
   const int needs = (reads ? R_OK : 0) | (access != Access::read ? W_OK : 0);
   if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
-  const bool needs_bytes = !truncates && (flags & O_ACCMODE) != O_WRONLY;
+  const bool needs_bytes = may_read_old_bytes(flags);
+  if (!needs_bytes) tree.output_updates.overwrites({inode->parent, inode->entry.name}, request.thread());
   const Result<void> readable =
       needs_bytes && !inode->emptied ? check_readable(tree, *inode) : Result<void>();
   // The name may have been given the file's new capability since Linux looked it up.
@@ -223,6 +226,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
 Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
   if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
     return request.refuse(refusal);
+  if (!may_read_old_bytes(flags)) tree.output_updates.overwrites(place, request.thread());
   if ((flags & O_EXCL) != 0 && must_forget_absence(tree, request, place))
     return tree.retries.ask_for(request, place);
   const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, flags));

@@ -39,6 +39,10 @@ void IndexFeeder::mark(uint32_t mark) {
   if (index_) index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize).add(mark);
 }
 
+void IndexFeeder::bypass() {
+  if (index_) index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize).add_all();
+}
+
 void IndexFeeder::will_change(const Inode& parent, std::string_view name) {
   mark(preload::mark_of(parent.entry.capability.object, preload::hash_of(name)));
   mark(preload::time_mark_of(parent.entry.capability.object));

@@ -40,6 +40,8 @@ class IndexFeeder {
   // tells this job of that name, or of the time of the directory that it is in.
   void will_change(const Inode& parent, std::string_view name);
   void will_change(const Inode& inode);
+  // From now on the job asks the mount about every name.
+  void bypass();
 
  private:
   using Directory = IndexWriter::Directory;

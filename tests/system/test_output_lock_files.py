@@ -1,0 +1,75 @@
+"""Declared outputs that tasks change under a lock file, or beside a scratch folder."""
+
+from cluster import known_bug
+from mounts import shell
+from test_output_races import RaceTest
+
+MISSING, EMPTY = ":", ": > list"
+
+
+def python(program: str) -> str:
+    return f"python3 -c 'import os\n{program}'"
+
+
+class LockFilesTest(RaceTest):
+    def test_finding_an_output_missing_or_empty_under_a_lock_binds_it(self) -> None:
+        for old in (MISSING, EMPTY):
+            for update in ("[ -s list ] || printf ours > list",
+                           "[ -s list ] || printf head >> list; printf ours >> list",
+                           "touch list; wc -l < list >> list",
+                           python('os.path.exists("list"); open("list", "w").write("ours")'),
+                           python('f = open("list", "a+"); f.seek(0); print(len(f.read()), file=f)')):
+                with self.subTest(old=old, update=update):
+                    # The listing and the first look fill the caches.
+                    script = f"ls -l > /dev/null; [ ! -s list ]; mkdir .Lock; {update}; rmdir .Lock"
+                    self.assertEqual(self.replace_after(old, script), (125, "theirs"))
+
+    def test_so_does_having_it_open_for_reading_and_appending_before_the_lock(self) -> None:
+        script = python('with open("list", "a+") as f:\n'
+                        '  os.mkdir("lock"); f.seek(0); print(len(f.read()), file=f, flush=True)\n'
+                        '  os.rmdir("lock")')
+        for old in (MISSING, EMPTY):
+            self.assertEqual(self.replace_after(old, script), (125, "theirs"), old)
+
+    def test_even_if_anothers_version_appears_before_the_write(self) -> None:
+        task = self.start_task("mkdir lock; [ ! -e list ]; echo; until [ -e later ]; do sleep 0.05; done; "
+                               "ls -l > /dev/null; printf ours > list; rmdir lock", "list")
+        shell("printf theirs > list; touch later go", self.a)
+        self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
+
+    def test_or_if_it_is_declared_through_a_symlink(self) -> None:
+        shell("mkdir real; ln -s real link", self.a)
+        script = "mkdir lock; [ -e link/list ] || printf ours > link/list; rmdir lock"
+        task = self.start_task(script, "link/list")
+        shell("printf theirs > real/list; touch go", self.a)
+        self.assertEqual((task.wait(), (self.b / "real/list").read_text()), (125, "theirs"))
+
+    @known_bug("a lock file that is not called one does not guard an output that is missing or empty")
+    def test_so_it_does_whatever_the_lock_is_called(self) -> None:
+        script = "mkdir busy; [ -s list ] || printf ours > list; rmdir busy"
+        self.assertEqual(self.replace_after(MISSING, script), (125, "theirs"))
+
+    def test_writing_it_without_a_look_does_not(self) -> None:
+        for old in (MISSING, EMPTY):
+            for write, text in (("printf ours > list; cat list > /dev/null", "ours"),
+                                ("rm -f list; printf ours > list", "ours"),
+                                ("printf ours > /tmp/t; cp /tmp/t list", "ours"),
+                                ("printf ours > t; mv t list", "ours"),
+                                ("printf ours > t; " + python('os.replace("t", "list")'), "ours"),
+                                (python('open("list", "w+").write("ours")'), "ours"),
+                                ("touch list; printf + >> list; printf + >> list", "theirs++")):
+                with self.subTest(old=old, write=write):
+                    script = f"[ ! -s list ]; mkdir lock; {write}; rmdir lock"
+                    self.assertEqual(self.replace_after(old, script), (0, text))
+
+    def test_nor_does_a_look_beside_a_scratch_folder(self) -> None:
+        for folder in ("work", "blocks", "wall-clock"):
+            script = f"mkdir {folder}; [ -s list ] || printf ours > list; rmdir {folder}"
+            self.assertEqual(self.replace_after(MISSING, script), (0, "ours"), folder)
+
+    def test_a_task_that_meets_no_other_succeeds(self) -> None:
+        for old in (MISSING, EMPTY):
+            shell(f"rm -f list; {old}", self.a)
+            script = "mkdir lock; [ -s list ] || printf a > list; printf b >> list; rmdir lock"
+            self.job(script, "--output=list")
+            self.assertEqual((self.b / "list").read_text(), "ab")
