@@ -1,6 +1,11 @@
 """A deployed cluster whose machines are network namespaces on one bridge, at an MTU of 1,500."""
 
+import contextlib
+import os
+import select
+import signal
 import subprocess
+from pathlib import Path
 
 from cluster import eventually
 from machines import MachinesTest
@@ -24,6 +29,47 @@ class Machines(MachinesTest):
         eventually(lambda: self.desk.nodes()["s0"]["address"] == "192.0.2.200:7447")
         self.desk.run("status", "--wait")
         self.machines["s1"].run("down")
+        self.copy_on_the_pool()
+
+    def move_with_running_node(self, name: str, number: int) -> None:
+        self.ip(self.networks[name], "address flush dev eth0", f"address add 192.0.2.{number}/24 dev eth0")
+
+    def test_down_stops_a_node_that_is_starting_afresh_at_a_new_address(self) -> None:
+        pid = self.desk.nodes()["w0"]["pid"]
+        process = os.pidfd_open(pid)
+        self.addCleanup(os.close, process)
+        # The new start reads this file before it takes its lock, and a pipe holds it there.
+        identity = self.desk.dir / "nodes/w0/identity.toml"
+        identity.unlink()
+        os.mkfifo(identity)
+
+        def open_once_it_reads() -> int:
+            with contextlib.suppress(OSError):
+                return os.open(identity, os.O_WRONLY | os.O_NONBLOCK)
+            return 0
+
+        try:
+            self.move_with_running_node("w0", 200)
+            self.addCleanup(os.close, eventually(open_once_it_reads, 60, "the new start"))
+            self.assertEqual(self.desk.json("down"), {"stopped": 1})
+            self.assertTrue(select.select([process], [], [], 0)[0])
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process, signal.SIGKILL)
+
+    def test_a_node_that_has_moved_twice_holds_its_lock_once(self) -> None:
+        machine = self.machines["p0"]
+        pid = machine.nodes()["p0"]["pid"]
+        for number in (200, 201):
+            self.move_with_running_node("p0", number)
+            eventually(lambda: f"processor at 192.0.2.{number}" in (machine.dir / "nodes/p0/log").read_text(),
+                       60, "the new start")
+        self.assertEqual(machine.nodes()["p0"]["pid"], pid)
+        opened = []
+        for file in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                opened.append(file.readlink())
+        self.assertEqual(opened.count(machine.dir.resolve() / "nodes/p0/lock"), 1)
         self.copy_on_the_pool()
 
     def test_doctor_finds_a_small_mtu_here_and_on_the_way(self) -> None:

@@ -95,6 +95,7 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
       auto* server = dynamic_cast<ServerNode*>(&node);
+      hand_lock_on(folder, config.name);
       start_afresh(node_arguments(folder, config.name,
                                   server != nullptr ? server->lost_servers() : std::vector<std::string>()));
     }

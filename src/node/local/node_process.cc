@@ -18,9 +18,35 @@
 #include "wick/threads.h"
 
 namespace wick {
+namespace {
+
+// The number of this process's descriptor for the lock, or -1.
+int open_lock(const Path& lock) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator at("/proc/self/fd", error), end; !error && at != end;
+       at.increment(error)) {
+    std::error_code ignored;
+    if (!std::filesystem::equivalent(at->path(), lock, ignored)) continue;
+    const int number = std::stoi(at->path().filename());
+    if ((::fcntl(number, F_GETFL) & O_ACCMODE) == O_RDWR) return number;
+  }
+  return -1;
+}
+
+}  // namespace
+
+void hand_lock_on(const Folder& folder, const std::string& name) {
+  if (const int number = open_lock(folder.lock(name)); number >= 0) ::fcntl(number, F_SETFD, 0);
+}
 
 Result<Descriptor> lock_node(const Folder& folder, const std::string& name) {
-  Descriptor file(::open(folder.lock(name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  // One that was handed on must be used in place of a new one, since closing either would give the lock up.
+  Descriptor file(open_lock(folder.lock(name)));
+  if (file) {
+    ::fcntl(file.get(), F_SETFD, FD_CLOEXEC);
+  } else {
+    file = Descriptor(::open(folder.lock(name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  }
   if (!file) return system_error("cannot open " + folder.lock(name).string());
   const flock whole{.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_SETLK, &whole) != 0) return fail(Code::exists, name + " is running already");

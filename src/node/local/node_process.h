@@ -17,6 +17,8 @@ namespace wick {
 
 // For the node itself, until the result is closed. `exists` if it runs already.
 Result<Descriptor> lock_node(const Folder& folder, const std::string& name);
+// For a node that is about to start afresh in the same process, so that it never looks stopped meanwhile.
+void hand_lock_on(const Folder& folder, const std::string& name);
 
 // Nothing if the node does not run; 0 if it runs in a pid namespace that this process cannot see.
 std::optional<pid_t> node_pid(const Folder& folder, const std::string& name);
