@@ -181,7 +181,13 @@ Result<void> node_run_command(Command& command) {
   command.parse();
   if (!name) name = WICK_TRY(read_settings(command.folder())).node;
   if (!name) command.wrong_usage("NAME is required");
-  return run_node(command.folder(), *name, lost);
+  const Folder& folder = command.folder();
+  // This is no failure, since a service manager would then start the node again for ever.
+  if (!is_present(folder.node_file(*name)) && is_present(folder.expelled_mark(*name))) {
+    print_error(*name + " has left the cluster, so there is nothing to run");
+    return {};
+  }
+  return run_node(folder, *name, lost);
 }
 
 }  // namespace wick::cli

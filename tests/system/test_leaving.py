@@ -20,6 +20,8 @@ class Leaving(MachinesTest):
         self.join("server", "b", "c", "d", "e")
         self.machines["e"].run("server", "retire", "a", "--timeout", 120)
         self.await_stop("a")
+        # With any other status, the systemd unit would start it again for ever.
+        self.assertIn("a has left the cluster", self.first.error("node", "run", status=0))
         hung = self.machines["b"].nodes()["b"]["pid"]
         os.kill(hung, signal.SIGSTOP)
         try:
