@@ -78,6 +78,21 @@ class MoveIn(ClusterTest):
             {"name": "c", "bytes": 9, "files": 1}]})
         self.assertRegex(cluster.text("du", "/du"), r"(?s)KiB +1 file +b\n.*4 files +total$")
 
+    def test_a_put_goes_into_a_linked_directory_and_keeps_the_link(self):
+        cluster, tree = self.cluster, self.cluster.scratch / "home"
+        (tree / "current").mkdir(parents=True)
+        (tree / "current/scene").write_text("mine")
+        cluster.run("mkdir", "-p", "/linked/home")
+        cluster.run("mkdir", "/linked/shared")
+        cluster.run("ln", "/linked/shared", "/linked/home/current")
+        cluster.run("put", "-r", tree, "/linked/home")
+        self.assertEqual(cluster.text("cat", "/linked/shared/scene"), "mine")
+
+        (tree / "current/scene").write_text("again")
+        cluster.run("ln", cluster.text("cap", "restrict", "/linked/shared", "r"), "/linked/home/current")
+        cluster.run("put", "-r", tree, "/linked/home", status=1)
+        self.assertEqual(cluster.text("cat", "/linked/home/current/scene"), "mine")
+
     def test_the_doctor_calls_a_processor(self):
         checks = {check["check"]: check for check in self.cluster.json("doctor", status=None)}
         self.assertRegex(checks["processor"]["detail"], "^p0 answers at")
