@@ -8,6 +8,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <sodium.h>
+#include <sys/resource.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <map>
@@ -15,9 +17,11 @@
 #include <set>
 
 #include "cli/file_transfer.h"
+#include "cli/local_file.h"
 #include "cli/output.h"
 #include "cli/signals.h"
 #include "cli/tar.h"
+#include "cli/temporary_files.h"
 #include "cli/with_target.h"
 #include "client/files/hash_tree.h"
 #include "client/names/scaffold.h"
@@ -32,6 +36,7 @@ using Type = TarEntry::Type;
 using Place = std::vector<std::string>;  // The names from the top.
 
 constexpr size_t kSavedAtOnce = 64;
+constexpr uint64_t kSpoolPiece = 1 << 20;
 
 Place place_of(const std::string& path) {
   Place place;
@@ -76,6 +81,46 @@ class Digest {
  private:
   crypto_generichash_state state_{};
   uint64_t size_ = 0;
+};
+
+// Keeps the bytes of files that are only compared, in case a hard link to one follows. Few archives have such
+// a link, so it takes at most half of the free space, and a failure only means that a file is not kept. Call
+// it off the loop.
+class Spool {
+ public:
+  // Returns where a file of this size starts.
+  std::optional<uint64_t> reserve(uint64_t size) {
+    if (!file_) open();
+    if (!file_ || size > room_ - used_) return std::nullopt;
+    return std::exchange(used_, used_ + size);
+  }
+
+  bool write(uint64_t offset, std::string_view bytes) const {
+    return ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
+  }
+
+  // What has not been written is zeros, also beyond the end.
+  Result<std::string> read(uint64_t offset, size_t size) const {
+    std::string bytes(size, '\0');
+    if (::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0)
+      return system_error("cannot read its bytes back");
+    WICK_TRY(read_up_to(file_.get(), bytes, "the temporary file"));
+    return bytes;
+  }
+
+ private:
+  void open() {
+    Result<Descriptor> file = make_nameless_file("the archive's files");
+    struct statvfs disk{};
+    rlimit largest{};
+    if (!file || ::fstatvfs(file->get(), &disk) != 0 || ::getrlimit(RLIMIT_FSIZE, &largest) != 0) return;
+    room_ = std::min<uint64_t>(disk.f_bavail * disk.f_frsize / 2, largest.rlim_cur);
+    file_ = *std::move(file);
+  }
+
+  Descriptor file_;
+  uint64_t room_ = 0;
+  uint64_t used_ = 0;
 };
 
 class Importer {
@@ -124,6 +169,7 @@ class Importer {
     TarEntry entry;
     files::Hash digest = {};
     Target target = {};
+    std::optional<uint64_t> spooled_at = std::nullopt;
   };
 
   static std::string path_of(const Place& place) { return fmt::format("./{}", fmt::join(place, "/")); }
@@ -249,16 +295,21 @@ class Importer {
     }
     if (parent == nullptr) return fail(Code::is_directory, "it would replace the target");
     const Target target = parent->target_of(place);
-    if (entry.type == Type::hard_link) return link(entry, target);
+    if (entry.type == Type::hard_link) return link(entry, place, target);
     if (entry.type == Type::symlink) {
       in_background(entry, place,
                     [=, this] { return names_.symlink(target, entry.link, attributes_of(entry)); });
       return {};
     }
-    in_background(entry, place, [=, this, draft = WICK_TRY(read_draft(entry))]() -> Result<Entry> {
+    save(entry, place, target, WICK_TRY(read_draft(entry)));
+    return {};
+  }
+
+  void save(const TarEntry& entry, const Place& place, const Target& target,
+            const std::shared_ptr<Draft>& draft) {
+    in_background(entry, place, [=, this]() -> Result<Entry> {
       return names_.save(target, WICK_TRY(draft->upload()), attributes_of(entry));
     });
-    return {};
   }
 
   Result<Entry> original_of(const TarEntry& hard_link) {
@@ -279,8 +330,40 @@ class Importer {
     return found;
   }
 
-  Result<void> link(const TarEntry& entry, const Target& target) {
-    const Entry found = WICK_TRY(original_of(entry));
+  // What the archive has for a hard link's first name, if that was only compared and its contents are at
+  // hand.
+  const Expected* kept_original_of(const TarEntry& hard_link) const {
+    const auto original = expected_.find(place_of(hard_link.link));
+    if (original == expected_.end() || passed_over_.contains(original->first)) return nullptr;
+    const Expected& kept = original->second;
+    return kept.spooled_at || kept.entry.type == Type::symlink ? &kept : nullptr;
+  }
+
+  Result<std::shared_ptr<Draft>> draft_of(const Expected& kept) {
+    std::shared_ptr<Draft> draft = Files(client_).draft();
+    WICK_TRY(draft->truncate(kept.entry.size));
+    for (uint64_t offset = 0; offset < kept.entry.size; offset += kSpoolPiece) {
+      const size_t size = std::min(kSpoolPiece, kept.entry.size - offset);
+      const std::string bytes =
+          WICK_TRY(offloaded(loop_, [&] { return spool_.read(*kept.spooled_at + offset, size); }));
+      if (bytes.find_first_not_of('\0') != std::string::npos) WICK_TRY(draft->write(offset, bytes));
+      progress_.bytes += size;
+    }
+    ++progress_.files;
+    return draft;
+  }
+
+  Result<void> link(const TarEntry& entry, const Place& place, const Target& target) {
+    Result<Entry> original = original_of(entry);
+    if (const Expected* kept = kept_original_of(entry);
+        !original && spoils_one_name(original.error()) && kept != nullptr) {
+      if (kept->spooled_at) {
+        save(entry, place, target, WICK_TRY(draft_of(*kept)));
+        return {};
+      }
+      original = Entry{.kind = EntryKind::symlink, .content = kept->entry.link};
+    }
+    const Entry found = WICK_TRY(std::move(original));
     // Unlike a save, a link would take the place of a link to a directory.
     if (const auto old = names_.lookup(target); old && old->kind == EntryKind::directory)
       return fail(Code::is_directory, "it would replace a directory");
@@ -313,11 +396,23 @@ class Importer {
   Result<void> expect(const TarEntry& entry, const Place& place, Target target) {
     Expected expected{entry};
     if (entry.type == Type::hard_link) expected = WICK_TRY(expected_of_original(entry));
-    if (entry.type == Type::file) expected.digest = WICK_TRY(read_digest(entry));
+    if (entry.type == Type::file) {
+      if (!seems_same(entry, target))
+        loop_.offload([&] { expected.spooled_at = spool_.reserve(entry.size); });
+      expected.digest = WICK_TRY(read_digest(entry, expected.spooled_at));
+    }
     expected.entry.path = entry.path;
     expected.target = std::move(target);
     expected_.insert_or_assign(place, std::move(expected));
     return {};
+  }
+
+  bool seems_same(const TarEntry& file, const Target& target) {
+    const Result<Entry> found = names_.lookup(target);
+    if (!found || found->kind != EntryKind::file || found->size != file.size) return false;
+    // Some formats of tar have only whole seconds.
+    const Duration stored(found->modified);
+    return stored == Duration(file.modified) || stored - stored % 1s == Duration(file.modified);
   }
 
   Result<Expected> expected_of_original(const TarEntry& hard_link) {
@@ -331,13 +426,18 @@ class Importer {
     return Expected{{.path = {}, .size = found.size}, WICK_TRY(digest_of(found))};
   }
 
-  Result<files::Hash> read_digest(const TarEntry& entry) {
-    if (entry.size > files::kMaxFileSize) return files::Hash();  // No stored file has its size.
+  // It also fills the file's place in the spool, if it has one, or clears `spooled_at`.
+  Result<files::Hash> read_digest(const TarEntry& entry, std::optional<uint64_t>& spooled_at) {
+    if (entry.size > files::kMaxFileSize) {  // No stored file has its size.
+      spooled_at.reset();
+      return files::Hash();
+    }
     Digest digest;
     while (const auto block = WICK_TRY(read_block(entry))) {
       loop_.offload([&] {
         digest.add_zeros_up_to(block->offset);
         digest.add(block->bytes);
+        if (spooled_at && !spool_.write(*spooled_at + block->offset, block->bytes)) spooled_at.reset();
       });
     }
     loop_.offload([&] { digest.add_zeros_up_to(entry.size); });
@@ -418,6 +518,7 @@ class Importer {
   Names names_{client_};
   std::map<Place, Directory> directories_;
   std::map<Place, Expected> expected_;
+  Spool spool_;
   std::set<Place> saving_;
   std::set<Place> passed_over_;
   Signal saved_{loop_};

@@ -3,26 +3,14 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <filesystem>
-
 #include "cli/output.h"
+#include "cli/temporary_files.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
 namespace {
 
 constexpr size_t kMostInMemory = 1 << 20;  // For each task.
-
-Result<Descriptor> make_nameless_file() {
-  std::error_code error;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
-  std::string path = (error ? "/tmp" : folder) / "wick-output-XXXXXX";
-  Descriptor file(mkostemp(path.data(), O_CLOEXEC));
-  if (!file) return system_error("cannot hold the job's output in " + path);
-  unlink(path.c_str());
-  return file;
-}
 
 }  // namespace
 
@@ -53,7 +41,7 @@ Result<void> JobOutput::finish() {
 
 Result<void> JobOutput::move_to_file(Task& task) {
   return offloaded(loop_, [&]() -> Result<void> {
-    if (!task.file) task.file = WICK_TRY(make_nameless_file());
+    if (!task.file) task.file = WICK_TRY(make_nameless_file("the job's output"));
     return write_all(task.file.get(), std::exchange(task.bytes, {}));
   });
 }

@@ -1,5 +1,6 @@
 #include "cli/temporary_files.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -57,6 +58,16 @@ void forget_temporary(const Path& path) {
   Temporaries& all = temporaries();
   const std::scoped_lock listing(all.listing);
   all.paths.erase(path);
+}
+
+Result<Descriptor> make_nameless_file(const std::string& contents) {
+  std::error_code error;
+  const Path folder = std::filesystem::temp_directory_path(error);
+  std::string path = (error ? "/tmp" : folder) / "wick-output-XXXXXX";
+  Descriptor file(mkostemp(path.data(), O_CLOEXEC));
+  if (!file) return system_error("cannot hold " + contents + " in " + path);
+  unlink(path.c_str());
+  return file;
 }
 
 }  // namespace wick::cli

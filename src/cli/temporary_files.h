@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cli/command.h"
+#include "platform/linux/descriptor.h"
 
 namespace wick::cli {
 
@@ -15,5 +16,8 @@ void remove_temporaries_on_signal();
 bool make_temporary(const Path& path, const std::function<bool()>& make);
 // For a file that has been renamed or removed.
 void forget_temporary(const Path& path);
+
+// An empty file in the folder for temporary files. `contents` is for the error.
+Result<Descriptor> make_nameless_file(const std::string& contents);
 
 }  // namespace wick::cli

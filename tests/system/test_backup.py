@@ -6,7 +6,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-from cluster import ClusterTest, known_bug
+from cluster import ClusterTest
 
 
 def tar_with_hard_link(original: str, link: str) -> bytes:
@@ -122,12 +122,42 @@ class Backup(ClusterTest):
         at_odds = tar_of(("latest/gone", b"1"), ("v2/gone", b"9"))
         self.assertIn(b"latest/gone", wick.run("import", "-", "/film", input=at_odds, status=1).stderr)
 
-    @known_bug("the bytes behind a link are not kept, so a hard link to them is passed over")
     def test_a_hard_link_whose_first_name_is_behind_a_link_is_restored(self) -> None:
         self.cluster.run("mkdir", "-p", "/paired/v2")
         self.cluster.run("ln", "/paired/v2", "/paired/latest")
         self.cluster.run("import", "-", "/paired", input=tar_with_hard_link("latest/scene", "v2/scene"))
         self.assertEqual(self.cluster.text("cat", "/paired/v2/scene"), "one")
+
+    def test_a_tar_of_a_mount_with_hard_links_is_restored_in_place(self) -> None:
+        wick, top = self.cluster, self.cluster.scratch / "mounted"
+        (top / "v2").mkdir(parents=True)
+        files = {"large": os.urandom(3_000_001), "changed": b"old", "empty": b"", "holes": b"start"}
+        for name, data in files.items():
+            (top / "v2" / name).write_bytes(data)
+        os.truncate(top / "v2/holes", 5_000_000)
+        (top / "v2/symlink").symlink_to("large")
+        (top / "v2/third").hardlink_to(top / "v2/large")
+        subprocess.run(["cp", "-al", "v2", "latest"], cwd=top, check=True)
+        subprocess.run(["tar", "--sparse", "--format=pax", "-cf", "../mounted.tar", "latest", "v2"], cwd=top,
+                       check=True)
+        wick.run("mkdir", "-p", "/mounted/v2")
+        wick.run("ln", "/mounted/v2", "/mounted/latest")
+        wick.run("put", "-", "/mounted/v2/changed", input=b"new")
+        wick.run("import", "mounted.tar", "/mounted")
+        wick.run("get", "-r", "/mounted/v2", "restored")
+        self.assertEqual(describe(wick.scratch / "restored"), describe(top / "v2"))
+
+    def test_bytes_that_cannot_be_kept_spoil_only_the_hard_link(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/cramped/v2")
+        wick.run("ln", "/cramped/v2", "/cramped/latest")
+        no_room = {"TMPDIR": "/proc"}
+        report = wick.run("import", "-", "/cramped", input=tar_with_hard_link("latest/scene", "v2/scene"),
+                          env=no_room, status=1).stderr
+        self.assertIn(b"v2/scene", report)
+        self.assertEqual(wick.text("ls", "/cramped/v2"), "")
+        wick.run("import", "-", "/cramped", input=tar_of(("latest/scene", b"one"), ("v2/scene", b"one")),
+                 env=no_room)
 
     def test_a_hard_link_behind_a_link_is_compared(self) -> None:
         wick = self.cluster
