@@ -7,8 +7,8 @@
 **Cause.** The test joined two servers from folders of their own to a cluster of `wick up`. In that cluster's folder,
 `wick status` asks only the folder's own nodes, so it was whole only until leaders moved to the new servers.
 
-**Fix.** The test asks from a joined server's folder, which sees them all. The command is unchanged, and the README
-lists it.
+**Fix.** The test asks from a joined server's folder, which sees them all. The command has
+[a fix of its own](status-misses-servers-of-other-folders.md).
 
 **Cost.** None.
 

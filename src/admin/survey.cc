@@ -68,6 +68,21 @@ Result<void> add_other_machines(Survey& survey, LinuxLoop& loop, const Folder& f
   return {};
 }
 
+// A cluster of `wick up` may have been joined by servers from other folders. Only then is the roster read, so
+// that the usual survey does not wait for it in an outage. Returns whether a row was added.
+Result<bool> add_joined_servers(Survey& survey, LinuxLoop& loop, const Folder& folder, Duration patience) {
+  const auto has_stranger = [](const Survey::Group& group) {
+    return std::ranges::any_of(group.members, [](const std::string& name) { return name.starts_with('#'); });
+  };
+  if (std::ranges::none_of(survey.groups, has_stranger)) return false;
+  const auto session =
+      WICK_TRY(Session::open(loop, WICK_TRY(read_cluster_address(folder)), {.address = {kObserverIp}}));
+  const size_t rows = survey.nodes.size();
+  if (const auto map = session->locator().map(loop.now() + patience)) WICK_TRY(add_servers(survey, **map));
+  std::ranges::sort(survey.nodes, listed_before);
+  return survey.nodes.size() > rows;
+}
+
 // Returns the servers that have said how they see the groups.
 std::vector<Witness> ask_nodes(Survey& survey, Observer& observer, Duration patience) {
   std::vector<ListedNode> asked;
@@ -185,6 +200,12 @@ Result<Survey> survey_cluster(LinuxLoop& loop, const Folder& folder, Duration pa
   Observer observer = WICK_TRY(Observer::open(loop, folder));
   if (!is_made_by_up(folder)) WICK_TRY(add_other_machines(survey, loop, folder, patience));
   question_nodes(survey, observer, patience);
+  // The settings may be unreadable, which must not hide the folder's own nodes.
+  if (is_made_by_up(folder) && add_joined_servers(survey, loop, folder, patience).value_or(false)) {
+    survey = {.nodes = std::move(survey.nodes)};
+    for (Survey::Node& node : survey.nodes) node.leads.clear();
+    question_nodes(survey, observer, patience);
+  }
   return survey;
 }
 

@@ -146,7 +146,6 @@ class ServersChange(ClusterTest):
         def holders(number: int) -> set[str]:
             return set(cluster.json("stat", f"/file{number}")["servers"])
 
-        # A folder of `wick up` shows only its own nodes.
         joined.run("status", "--wait")
         for number in range(60):
             cluster.run("put", "-", f"/file{number}", input=os.urandom(100_000))
