@@ -25,6 +25,16 @@ def run(*words: object, input: str | None = None) -> str:
     return subprocess.run(command, input=input, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
+def stop_for_good(folder: str | Path | None = None) -> None:
+    """Stops a cluster that is about to be deleted, and removes what its servers keep in memory."""
+    folder = Path(folder or os.environ["WICK_DIR"]).resolve()
+    run(WICK, "--dir", folder, "down")
+    for witness in Path("/dev/shm").glob("wick-witness-*"):
+        with contextlib.suppress(OSError):
+            if os.fsencode(f"\n{folder}/nodes/") in witness.read_bytes():
+                witness.unlink()
+
+
 def enter_private_network() -> None:
     """Starts the program again in new network and mount namespaces."""
     if "WICK_BENCH_INSIDE" not in os.environ:
@@ -118,7 +128,7 @@ class Wick(FileSystem):
 
     def start(self) -> None:
         self.command("up", "--processors", "1")
-        self.callback(self.command, "down")
+        self.callback(stop_for_good, self.folder / "cluster")
 
     def mount_command(self, point: Path) -> list[str | Path]:
         return [WICK, "--dir", self.folder / "cluster", "mount", "--foreground", point]

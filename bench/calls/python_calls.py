@@ -10,8 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-BUILD = Path(os.environ.get("WICK_BUILD", Path(__file__).resolve().parents[2] / "build"))
-sys.path.insert(0, str(BUILD / "python"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from rivals import WICK, stop_for_good  # noqa: E402
+
+sys.path.insert(0, str(WICK.parent / "python"))
 
 import wick  # noqa: E402
 
@@ -52,7 +54,7 @@ def measure(folder: str, capability: wick.Capability) -> None:
 def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         folder = f"{scratch}/cluster"
-        command = [str(BUILD / "wick"), "--dir", folder]
+        command = [str(WICK), "--dir", folder]
         subprocess.run([*command, "up", "--processors", "0"], check=True, stdout=subprocess.DEVNULL)
         service = subprocess.Popen([sys.executable, __file__, folder], stdout=subprocess.PIPE, text=True)
         try:
@@ -60,7 +62,7 @@ def main() -> None:
             measure(folder, wick.Capability(service.stdout.readline().strip()))
         finally:
             service.kill()
-            subprocess.run([*command, "down"], check=True, stdout=subprocess.DEVNULL)
+            stop_for_good(folder)
 
 
 if __name__ == "__main__":

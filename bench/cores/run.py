@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run  # noqa: E402
+from rivals import WICK, enter_private_network, run, stop_for_good  # noqa: E402
 
 NAME_GROUPS = 12
 WARM_UP_SECONDS = 0.3
@@ -65,7 +65,7 @@ def cluster(given: argparse.Namespace, cores: int, apart: bool) -> Iterator[None
             yield
         finally:
             os.sched_setaffinity(0, everywhere)
-            run(WICK, "down")
+            stop_for_good()
 
 
 def bench(*words: object) -> Any:

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK  # noqa: E402
+from rivals import WICK, stop_for_good  # noqa: E402
 
 sys.path.insert(0, str(WICK.parent / "python"))
 import wick  # noqa: E402
@@ -180,7 +180,7 @@ def main() -> None:
             compile_in_a_job(scratch)
         finally:
             subprocess.run([WICK, "unmount", "--lazy", scratch / "mount"])
-            command("down")
+            stop_for_good()
 
 
 if __name__ == "__main__":

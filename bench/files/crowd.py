@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
+from rivals import WICK, enter_private_network, run, set_loss, stop_for_good  # noqa: E402
 
 
 def count_packets_from_servers() -> None:
@@ -67,7 +67,7 @@ def main() -> None:
             read_together(Path(scratch), options, "first", 0)
             read_together(Path(scratch), options, "second", options.processors // 10)
         finally:
-            run(WICK, "down")
+            stop_for_good()
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, run, wait_until  # noqa: E402
+from rivals import WICK, run, stop_for_good, wait_until  # noqa: E402
 
 
 def bytes_in(folder: Path) -> int:
@@ -45,7 +45,7 @@ def main() -> None:
             try:
                 measure(Path(scratch) / "cluster", size, writers)
             finally:
-                run(WICK, "down")
+                stop_for_good()
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
+from rivals import WICK, enter_private_network, run, set_loss, stop_for_good  # noqa: E402
 
 FILES_EACH = 20
 SPAN = 20  # Seconds, in which all must finish.
@@ -71,7 +71,7 @@ def main() -> None:
                 for apart in (False, True):
                     write_together(Path(scratch), count, options.loss, apart)
         finally:
-            run(WICK, "down")
+            stop_for_good()
 
 
 if __name__ == "__main__":

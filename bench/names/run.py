@@ -26,7 +26,7 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE.parent))
-from rivals import WICK, enter_private_network, run, set_loss  # noqa: E402
+from rivals import WICK, enter_private_network, run, set_loss, stop_for_good  # noqa: E402
 
 Figures = dict[str, float]
 
@@ -80,7 +80,7 @@ def wick_cluster(scratch: Path, servers: int) -> Iterator[Wick]:
         wick("up", "--servers", servers, "--processors", 0)
         yield wick
     finally:
-        wick("down")
+        stop_for_good(wick.folder)
         shutil.rmtree(wick.folder)
 
 

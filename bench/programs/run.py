@@ -24,7 +24,7 @@ from pathlib import Path
 from cases import CASES, ENVIRONMENT, Case
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, run, wait_until  # noqa: E402
+from rivals import WICK, run, stop_for_good, wait_until  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -35,7 +35,7 @@ def cluster(case: Case, scratch: Path) -> Iterator[Path]:
         # A job has a /var/tmp of its own, which in the first release hides a mount under it.
         point = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="wick-programs-", dir="/tmp")))
         run(WICK, "up", "--processors", case.processors, "--slots", max(case.tasks, 8))
-        stack.callback(run, WICK, "down")
+        stack.callback(stop_for_good)
         run(WICK, "put", "-r", scratch / "local", "/case", "--timeout", "10m")
         run(WICK, "mount", point)
         stack.callback(run, WICK, "unmount", point)

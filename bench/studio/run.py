@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run  # noqa: E402
+from rivals import WICK, enter_private_network, run, stop_for_good  # noqa: E402
 
 SERVERS, PROCESSORS, WORKSTATIONS = 12, 700, 300
 JOBS, CALLS = 2000, 60_000
@@ -61,7 +61,7 @@ def cluster(trial: Trial) -> Iterator[float]:
             time.sleep(3 * trial.share)  # Processors build their first sandboxes.
             yield took
         finally:
-            run(WICK, "down")
+            stop_for_good()
 
 
 def bench(trial: Trial, jobs: float, calls: float, *options: str) -> list[str]:

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cluster import SOURCE, Cluster, ClusterTest
+from cluster import SOURCE, Cluster, ClusterTest, witnesses_in_memory
 
 PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), SOURCE / "bench/README.md"]
 MENTION = re.compile(r"(?:^|`|\$ |\$\(|  )wick ([a-z].*?)(?=`| -- |  | #|[);|\\]|$)", re.M)
@@ -34,7 +34,19 @@ class Manual(ClusterTest):
         self.assertEqual(done.returncode, 0, done.stdout)
 
     def test_the_demo(self) -> None:
-        self.follow(self.new_cluster(), str(SOURCE / "examples/demo/run"), "results")
+        cluster = self.new_cluster()
+        cluster.env["TMPDIR"] = str(cluster.root)
+        self.follow(cluster, str(SOURCE / "examples/demo/run"), "results")
+        self.assertEqual(witnesses_in_memory(cluster.root), [])
+
+    def test_a_benchmark_leaves_no_witnesses(self) -> None:
+        cluster, other = self.new_cluster(), self.new_cluster().up()
+        program = ("import pathlib, rivals\n"
+                   "with rivals.Wick(pathlib.Path.cwd()) as wick: wick.start()")
+        cluster.env.update(PYTHONPATH=str(SOURCE / "bench"), PYTHONDONTWRITEBYTECODE="1")
+        self.follow(cluster, sys.executable, "-c", program)
+        self.assertEqual(witnesses_in_memory(cluster.root), [])
+        self.assertEqual(len(witnesses_in_memory(other.root)), 3)
 
     def test_getting_started(self) -> None:
         python = f'python3() {{ "{sys.executable}" "$@"; }}\n'
