@@ -67,6 +67,35 @@ class LockFilesTest(RaceTest):
             script = f"mkdir {folder}; [ -s list ] || printf ours > list; rmdir {folder}"
             self.assertEqual(self.replace_after(MISSING, script), (0, "ours"), folder)
 
+    def test_a_read_binds_an_output_that_the_task_has_changed_already(self) -> None:
+        for old in (MISSING, EMPTY, "echo old > list"):
+            for script in ("echo ours >> list; sort -o list list",
+                           "touch list; flock lk sh -c '(cat list; echo ours) > /tmp/t; cat /tmp/t > list'",
+                           "touch list; chmod u+w list; sed -i '$a ours' list; echo ours >> list",
+                           "echo ours >> list; mv list t; mv t list",
+                           "echo ours >> list; (rm list; cat > list) < list",
+                           "echo ours >> list; mkdir lock; n=$(wc -l < list); echo $n >> list; rmdir lock"):
+                with self.subTest(old=old, script=script):
+                    self.assertEqual(self.replace_after(old, script), (125, "theirs"))
+                    shell(f"rm list; {old}", self.a)
+                    self.job(script, "--output=list")
+
+    def test_but_not_lines_that_it_adds_or_a_version_of_its_own(self) -> None:
+        for old in (MISSING, "echo old > list"):
+            for script, text in (
+                    ("mkdir d; printf + >> list; cat list > t; printf + >> list; rmdir d", "theirs++"),
+                    ("mkdir lock; printf + >> list; cat list > /dev/null; rmdir lock", "theirs+"),
+                    ("printf + >> list; printf ours > list; sed -i s/r/R/ list", "ouRs")):
+                self.assertEqual(self.replace_after(old, script), (0, text), (old, script))
+
+    @known_bug("only a task's last read of an output binds it, although that was only for a backup")
+    def test_a_second_look_does_not_free_a_task_from_the_first(self) -> None:
+        (self.a / "list").write_text("old")
+        task = self.start_task("cat list > /tmp/t; echo; until [ -e later ]; do sleep 0.05; done; "
+                               "cp list backup; cat /tmp/t > list", "list")
+        shell("printf theirs > list; touch later go", self.a)
+        self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
+
     def test_a_task_that_meets_no_other_succeeds(self) -> None:
         for old in (MISSING, EMPTY):
             shell(f"rm -f list; {old}", self.a)

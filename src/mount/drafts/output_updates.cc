@@ -29,9 +29,18 @@ bool is_called_a_lock(std::string name) {
 }  // namespace
 
 bool OutputUpdates::watch(const Inode& file, bool for_writing) {
-  if (!file.parent || file.unpublished()) return false;
+  if (!file.parent) return false;
   const Place place = {file.parent, file.entry.name};
   if (!tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return false;
+  if (file.unpublished()) {
+    if (!file.writing->builds_on_name()) return false;
+    if (file.entry.size == 0) {
+      saw_draft(place.key(), file);
+      return false;
+    }
+    watched_drafts_[file.id] = place.key();
+    return true;
+  }
   // Linux would not ask in these cases. A writer may map the file, so it cannot do without the page cache.
   if (file.passthrough || (for_writing && file.entry.size == 0)) {
     saw(place.key(), file.entry.capability.object);
@@ -42,6 +51,7 @@ bool OutputUpdates::watch(const Inode& file, bool for_writing) {
 }
 
 void OutputUpdates::note_read(const Inode& file) {
+  if (const auto draft = watched_drafts_.extract(file.id)) saw_draft(draft.mapped(), file);
   const auto watched = watched_.extract(file.id);
   if (!watched || (file.writing && !file.writing->has_saved_bytes)) return;
   const auto& [output, opened] = watched.mapped();
@@ -57,6 +67,22 @@ void OutputUpdates::saw(const PlaceKey& output, uint64_t object) {
   sights.back().last_at = ++clock_;
 }
 
+// Tasks that share a log read their own lines too, so this binds an append only under a named lock.
+void OutputUpdates::saw_draft(const PlaceKey& key, const Inode& draft) {
+  if (!draft.writing || !draft.writing->builds_on_name()) return;
+  Output& output = outputs_[key];
+  const uint64_t object = draft.entry.capability.object;
+  if (output.sights.empty() || output.sights.back().object != object)
+    output.sights.push_back({.object = object});
+  output.sights.back().by_draft = true;
+  if (!named_locks_.empty()) add_blank(output, {object, ++clock_});
+}
+
+void OutputUpdates::add_blank(Output& output, Blank blank) {
+  if (output.blanks.size() == kManyLookups) output.blanks.erase(output.blanks.begin() + kManyLookups / 2);
+  output.blanks.push_back(blank);
+}
+
 bool OutputUpdates::is_blank(const Place& place, const Inode* found) const {
   if (found != nullptr &&
       (found->directory || found->entry.size > 0 || (found->unpublished() && found->writing->replaces())))
@@ -66,13 +92,12 @@ bool OutputUpdates::is_blank(const Place& place, const Inode* found) const {
 
 void OutputUpdates::looked_up(const Place& place, const Inode* found, pid_t thread) {
   if (named_locks_.empty() || !tree_.outputs.covers(place) || tree_.processes.is_named(thread, "rm")) return;
-  std::vector<Blank>& blanks = outputs_[place.key()].blanks;
-  if (!is_blank(place, found)) {
-    if (!blanks.empty()) blanks.back().thread = 0;
-    return;
+  Output& output = outputs_[place.key()];
+  if (is_blank(place, found)) {
+    add_blank(output, {found != nullptr ? found->entry.capability.object : 0, ++clock_, thread});
+  } else if (!output.blanks.empty()) {
+    output.blanks.back().thread = 0;
   }
-  if (blanks.size() == kManyLookups) blanks.erase(blanks.begin() + kManyLookups / 2);
-  blanks.push_back({found != nullptr ? found->entry.capability.object : 0, ++clock_, thread});
 }
 
 void OutputUpdates::overwrites(const Place& place, pid_t thread) {
@@ -152,7 +177,7 @@ std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
   const Writing& writing = *draft.writing;
   const bool was_read_under_lock = output.under_lock && (sight.is_certain || writing.appended_from > 0);
   const bool is_merged = writing.can_follow_others() && !was_read_under_lock;
-  return sight.object != 0 && !is_merged ? std::optional(sight.object) : std::nullopt;
+  return (sight.object != 0 || sight.by_draft) && !is_merged ? std::optional(sight.object) : std::nullopt;
 }
 
 // The check is made here too, because a commit under a claim on the directory has no conditions.

@@ -33,6 +33,8 @@ class OutputUpdates {
   void note_read(const Inode& file);
   // For an output whose saved version the job has read, or that it has found absent if the object is 0.
   void saw(const PlaceKey& output, uint64_t object);
+  // For a draft that the job reads or moves aside, which shows it the version that the draft began from.
+  void saw_draft(const PlaceKey& output, const Inode& draft);
   // Whether the name is a blank output. Linux must not cache one, since only a lookup shows a look at it.
   bool is_blank(const Place& place, const Inode* found) const;
   void looked_up(const Place& place, const Inode* found, pid_t thread);
@@ -55,6 +57,7 @@ class OutputUpdates {
     uint64_t object = 0;
     uint64_t last_at = 0;
     bool is_certain = false;  // An open alone counts as a read where Linux would not show one.
+    bool by_draft = false;    // It then counts even if the output was missing.
   };
   struct Blank {
     uint64_t object = 0;  // 0 if it was missing.
@@ -65,10 +68,11 @@ class OutputUpdates {
     std::vector<Sight> sights;  // The oldest comes first.
     uint64_t changed_at = 0;
     std::optional<size_t> under_lock;  // The sight that counts.
-    std::vector<Blank> blanks;         // The lookups that have found it so since a named lock was taken.
+    std::vector<Blank> blanks;         // Since a named lock was taken. A read of its draft counts as one.
     std::optional<uint64_t> blank_under_lock;
   };
 
+  static void add_blank(Output& output, Blank blank);
   void took_named_lock(const Place& place);
   void gave_up_named_lock(uint64_t since);
 
@@ -80,6 +84,7 @@ class OutputUpdates {
   uint64_t clock_ = 0;  // Orders the events.
   std::map<PlaceKey, Output> outputs_;
   std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
+  std::map<uint64_t, PlaceKey> watched_drafts_;
   std::map<PlaceKey, uint64_t> made_at_;
   std::set<PlaceKey> named_locks_;  // Those that the job has now.
   // When `made_at_` first had no room. Any name that it lacks may have been made since.

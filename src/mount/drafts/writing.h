@@ -49,8 +49,10 @@ struct Writing {
   bool only_appended() const { return origin == Origin::appended || origin == Origin::merged; }
   bool merges() const { return origin == Origin::merged && !hides_entry; }
   bool replaces() const { return origin == Origin::truncated || hides_entry; }
+  // Whether it began from whatever its name had, or would have if there had been anything.
+  bool builds_on_name() const { return !replaces() && !reservation; }
   // For a held draft: whether it can be added to a version that another machine has saved meanwhile.
-  bool can_follow_others() const { return draft && only_appended() && !replaces() && !reservation; }
+  bool can_follow_others() const { return draft && only_appended() && builds_on_name(); }
 
   // Whether nothing is left of the version that it began from, or that had no bytes.
   bool is_all_new() const {

@@ -184,7 +184,10 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
 
 // A saved file that is moved onto or off a declared output becomes a draft, so that the output can wait.
 Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
-  if (source.draft) return {};
+  if (source.draft) {
+    if (tree.outputs.covers(from)) tree.output_updates.saw_draft(from.key(), *source.draft);
+    return {};
+  }
   std::optional<Entry> entry = WICK_TRY(tree.committer.current(from.target()));
   if (!entry) return fail(Code::not_found);
   if (entry->kind != EntryKind::file && entry->kind != EntryKind::symlink) return {};

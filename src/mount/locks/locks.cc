@@ -219,7 +219,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
 
 void Locks::saw(const Place& place, const Inode* found, bool reads) {
   if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
-  if (found != nullptr && found->unpublished()) return;
+  if (found != nullptr && found->unpublished() && !found->writing->builds_on_name()) return;
   seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
   if (found == nullptr) tree_.output_updates.saw(place.key(), 0);
 }
