@@ -15,10 +15,7 @@ claimed folder.
 
 Lines that a task appends after finding no output are still merged, as are those of a task that did not read it. None is lost.
 
-**Still open** if the lock's next holder is a workstation, or a task that has not declared the file. The output may appear between its read and
-its write, which has no condition. Reserving the lock file's name for the outputs' step would mend it, but would stall tasks whose supposed lock is
-a temporary folder that is in use again. That was not tried. It has an expected failure.
-
+The lock's next holder may be [a program that has not declared the file](output-appears-under-anothers-lock-file.md).
 An output that is missing or empty has [its own fix](new-output-ignores-a-lock-file.md).
 
 **Cost.** One lookup for each such output. A task that only reads before it overwrites fails if another's save came in between.

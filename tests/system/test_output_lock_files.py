@@ -1,5 +1,8 @@
 """Declared outputs that tasks change under a lock file, or beside a scratch folder."""
 
+import contextlib
+import subprocess
+
 from cluster import known_bug
 from mounts import shell
 from test_output_races import RaceTest
@@ -95,6 +98,49 @@ class LockFilesTest(RaceTest):
                                "cp list backup; cat /tmp/t > list", "list")
         shell("printf theirs > list; touch later go", self.a)
         self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
+
+    def update_beside_a_holder(self, lock: str, old: str, then: str, seconds: int = 2) -> tuple[int, str]:
+        """A workstation takes the lock after the task, and still has it when the task's command ends."""
+        shell(f"rm -rf ./*; {old}", self.a)
+        script = f"mkdir {lock}; t=$(cat list || true); printf $t+ > list; rmdir {lock}"
+        task = self.start_task(script, "list")
+        text = shell(f"mkdir {lock}; cat list || true; touch go", self.a)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            task.wait(seconds)
+        shell(f"{then}; rmdir {lock}", self.a, text)
+        return task.wait(), (self.b / "list").read_text()
+
+    def test_an_output_waits_for_the_locks_next_holder(self) -> None:
+        for old, text in ((MISSING, ""), (EMPTY, ""), ("printf old > list", "old")):
+            self.assertEqual(self.update_beside_a_holder("lock", old, "printf $1- > list"), (125, text + "-"))
+            self.assertEqual(self.update_beside_a_holder("lock", old, ":"), (0, text + "+"))
+            shell("mkdir lock", self.a)
+
+    @known_bug("an output appears while a workstation holds a lock file that is not called one")
+    def test_so_it_does_whatever_that_lock_is_called(self) -> None:
+        found = self.update_beside_a_holder("busy", "printf old > list", "printf $1- > list", 20)
+        self.assertIn(found, [(125, "old-"), (0, "old+-")])
+
+    def test_a_task_does_not_wait_for_a_lock_that_it_has_itself_or_that_has_no_folder(self) -> None:
+        for last in ("mkdir d/lock", "touch d/lock", "rmdir d", "mkdir d/lock; rmdir d/lock"):
+            for made in ("mkdir d", ":"):
+                shell(f"rm -rf ./*; printf old > list; {made}", self.a)
+                script = f"mkdir -p d; mkdir d/lock; sed -i s/old/new/ list; rmdir d/lock; {last}"
+                self.job(script, "--output=list")
+                self.assertEqual((self.b / "list").read_text(), "new")
+
+    def test_tasks_and_a_workstation_that_take_turns_lose_no_update(self) -> None:
+        for take, release in (("mkdir lock", "rmdir lock"), ("(set -C; : > lock)", "rm lock"),
+                              ("ln -s me lock", "rm lock")):
+            update = (f"until {take} 2> /dev/null; do sleep 0.01; done; "
+                      f"text=$(cat list || true); echo $text $1 > list; {release}")
+            shell("rm -f list", self.a)
+            job = self.cluster.text("submit", "--cwd", self.name, "--frames=1-4", "--retries=100",
+                                    "--output=list", "--", "sh", "-ec", update, "sh", "{frame}")
+            for number in range(5, 25):
+                shell(update, self.a, str(number))
+            self.cluster.run("wait", job)
+            self.assertCountEqual(map(int, (self.b / "list").read_text().split()), range(1, 25), take)
 
     def test_a_task_that_meets_no_other_succeeds(self) -> None:
         for old in (MISSING, EMPTY):

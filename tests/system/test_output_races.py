@@ -200,7 +200,6 @@ class OutputRacesTest(RaceTest):
                 script = f"t=$(mktemp -d -p .); {write}; rmdir $t"
                 self.assertEqual(self.replace_after(old, script), (0, text), (old, write))
 
-    @known_bug("an output appears while a workstation holds its lock file, and is then overwritten")
     def test_a_workstation_that_holds_the_lock_file_does_not_undo_a_tasks_update(self) -> None:
         (self.a / "list").write_text("old")
         task = self.start_task("mkdir lock; text=$(cat list); printf $text+ > list; rmdir lock", "list")

@@ -114,6 +114,11 @@ void OutputUpdates::overwrites(const Place& place, pid_t thread) {
 
 void OutputUpdates::note_change(const Place& output) { outputs_[output.key()].changed_at = ++clock_; }
 
+void OutputUpdates::forget(const Place& place) {
+  outputs_.erase(place.key());
+  if (const auto guard = guards_.find(place.key()); guard != guards_.end()) guard->second.is_own = true;
+}
+
 void OutputUpdates::made_exclusively(const Place& place) {
   if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
   if (made_at_.size() < kMostTracked) {
@@ -134,20 +139,28 @@ void OutputUpdates::took_named_lock(const Place& place) {
   }
 }
 
-void OutputUpdates::gave_up_named_lock(uint64_t since) {
+void OutputUpdates::gave_up_named_lock(const Place& place, uint64_t since) {
   for (Output& output : outputs_ | std::views::values) {
     const auto first = std::ranges::upper_bound(output.blanks, since, {}, &Blank::at);
-    if (first != output.blanks.end() && first->at < output.changed_at && !output.blank_under_lock)
-      output.blank_under_lock = first->object;
+    if (first != output.blanks.end() && first->at < output.changed_at) {
+      if (!output.blank_under_lock) output.blank_under_lock = first->object;
+      guard_with(place, first->object);
+    }
     if (named_locks_.empty()) output.blanks.clear();
   }
 }
 
+void OutputUpdates::guard_with(const Place& lock, uint64_t seen_object) {
+  guards_.try_emplace(lock.key(), lock).first->second.is_needed |= seen_object != 0;
+}
+
 void OutputUpdates::removed(const Place& place) {
+  if (const auto guard = guards_.find(place.key()); guard != guards_.end()) guard->second.is_own = false;
   const auto made = made_at_.extract(place.key());
   const std::optional<uint64_t> since = made ? made.mapped() : full_at_;
   if (!since) return;
-  if (named_locks_.erase(place.key()) > 0) gave_up_named_lock(*since);
+  const bool is_named = named_locks_.erase(place.key()) > 0;
+  if (is_named) gave_up_named_lock(place, *since);
   for (Output& output : outputs_ | std::views::values) {
     if (output.changed_at < *since) continue;
     const auto first = std::ranges::find_if(
@@ -155,6 +168,7 @@ void OutputUpdates::removed(const Place& place) {
     if (first == output.sights.end()) continue;
     const size_t index = first - output.sights.begin();
     output.under_lock = std::min(output.under_lock.value_or(index), index);
+    if (is_named) guard_with(place, first->object);
   }
 }
 
@@ -196,9 +210,30 @@ Result<void> OutputUpdates::guard(Inode& draft) {
   return {};
 }
 
+// A reservation keeps others from making the name, and is not left behind if this machine dies.
+Result<void> OutputUpdates::take_again(Guard& guard) {
+  tree_.behind.queue().flush();
+  const Instant deadline = tree_.client.deadline();
+  const auto reserve = [&] { return tree_.committer.reserve(guard.place.target()); };
+  auto taken = retry(
+      {tree_.loop, 5ms, 100ms}, [&] { return outlast_outage(tree_.loop, reserve); },
+      [&](const Error& error) { return error.code == Code::exists && tree_.loop.now() < deadline; });
+  // Its folder may have gone. And a frame that is rendered only if it is missing must not fail for the next.
+  if (!taken && (taken.error().code == Code::not_found || !guard.is_needed)) return {};
+  if (!taken && taken.error().code == Code::exists) {
+    return fail(Code::version_conflict, "its outputs were written under the lock file " +
+                                            quoted_name(guard.place.name) + ", which another has kept since");
+  }
+  guard.reservation = WICK_TRY(std::move(taken));
+  return {};
+}
+
 Result<void> OutputUpdates::guard() {
   std::vector<InodeRef> drafts = tree_.drafts.held_files();
   std::erase_if(drafts, [](const InodeRef& draft) { return !draft->parent || !has_new_bytes(*draft); });
+  for (Guard& each : guards_ | std::views::values) {
+    if (!drafts.empty() && !each.is_own) WICK_TRY(take_again(each));
+  }
   return parallel_for(tree_.loop, drafts.size(), kCallsAtOnce,
                       [&](size_t index) { return guard(*drafts[index]); });
 }

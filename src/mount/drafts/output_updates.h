@@ -9,7 +9,8 @@
 // read.
 //
 // Only a name that says so is surely a lock. Under such a *named lock*, finding an output *blank*, which is
-// missing or empty, binds it too.
+// missing or empty, binds it too. And the job takes it again while its outputs are named, since its next
+// holder may be a program whose save has no condition.
 #pragma once
 
 #include <map>
@@ -18,6 +19,7 @@
 #include <vector>
 
 #include "mount/fuse/inodes.h"
+#include "wick/names.h"
 
 namespace wick::mount {
 
@@ -42,7 +44,7 @@ class OutputUpdates {
   void overwrites(const Place& place, pid_t thread);
   void note_change(const Place& output);
   // For a name that the job changes while it is no output.
-  void forget(const Place& place) { outputs_.erase(place.key()); }
+  void forget(const Place& place);
 
   void made_exclusively(const Place& place);
   void removed(const Place& place);
@@ -51,6 +53,7 @@ class OutputUpdates {
   // Call it before the held drafts are named. Fails if one comes too late already, and gives the others their
   // conditions. Blocks.
   Result<void> guard();
+  void end_guard() { guards_.clear(); }
 
  private:
   struct Sight {
@@ -72,9 +75,19 @@ class OutputUpdates {
     std::optional<uint64_t> blank_under_lock;
   };
 
+  // A named lock under which an output was looked at and changed.
+  struct Guard {
+    Place place;
+    bool is_needed = false;  // An output had an old version then.
+    bool is_own = false;     // The job has used the name since, and not given it up.
+    std::unique_ptr<Reservation> reservation = nullptr;
+  };
+
   static void add_blank(Output& output, Blank blank);
   void took_named_lock(const Place& place);
-  void gave_up_named_lock(uint64_t since);
+  void gave_up_named_lock(const Place& place, uint64_t since);
+  void guard_with(const Place& lock, uint64_t seen_object);
+  Result<void> take_again(Guard& guard);
 
   // The object of the only file that the draft may replace. Nothing if it may replace any.
   std::optional<uint64_t> base_of(const Inode& draft) const;
@@ -86,7 +99,8 @@ class OutputUpdates {
   std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
   std::map<uint64_t, PlaceKey> watched_drafts_;
   std::map<PlaceKey, uint64_t> made_at_;
-  std::set<PlaceKey> named_locks_;  // Those that the job has now.
+  std::set<PlaceKey> named_locks_;    // Those that the job has now.
+  std::map<PlaceKey, Guard> guards_;  // All tasks take them in this order.
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;
 };
