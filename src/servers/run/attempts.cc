@@ -82,7 +82,9 @@ Result<void> Attempts::load() {
   threads_.spawn([this] { fence_ended(); });
   for (const auto& [epoch, attempt] : attempts_) {
     const Processor& processor = processor_of(*attempt);
-    if (processor.record.down() || attempt->record.port() != processor.boot().port()) {
+    if (attempt->ending().cause() == Ending::LOST) {
+      end(attempt, attempt->ending());
+    } else if (processor.record.down() || attempt->record.port() != processor.boot().port()) {
       lose(attempt, processor.record.expelled() ? "was expelled" : "was lost");
     } else if (attempt->stopping()) {
       send_stop(attempt);
@@ -121,6 +123,7 @@ std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::
   auto attempt = std::make_shared<Placement>(
       Placement{std::move(record), job, need_of(*job), Stage::placed, loop_.now()});
   limits_.take(job->record.uses());
+  if (job->record.service()) limits_.note_service_started(job->record.uses());
   job->running.emplace(attempt->task(), attempt->epoch());
   backlog_.charge(job->record.account(), attempt->need.cores);
   attempts_.emplace(attempt->epoch(), attempt);
@@ -133,6 +136,7 @@ void Attempts::leave(Placement& attempt) {
   journal_.erase(key(Table::placement, attempt.epoch()));
   pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
   backlog_.refund(job.record.account(), attempt.need.cores);
+  if (job.record.service()) limits_.note_service_ended(job.record.uses());
   if (attempt.ending().cause() == Ending::LOST) {
     limits_.withhold(attempt.processor(), attempt.epoch(), job.record.uses());
   } else {
@@ -402,6 +406,8 @@ void Attempts::end(const std::shared_ptr<Placement>& attempt, Ending ending) {
   if (first || (kept.cause() == Ending::LOST && stands_alone(ending))) kept = std::move(ending);
   if (!first) return;
   if (!needs_fence(kept)) return record(*attempt);
+  // A processor repeats its own endings to the next leader, but knows nothing of a loss.
+  if (kept.cause() == Ending::LOST) journal_.put(key(Table::placement, attempt->epoch()), attempt->record);
   to_fence_.push_back(attempt);
   fence_needed_.notify_one();
 }

@@ -67,6 +67,14 @@ void Limits::give_back(const Uses& uses) {
   }
 }
 
+void Limits::note_service_started(const Uses& uses) {
+  for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services += use.units();
+}
+
+void Limits::note_service_ended(const Uses& uses) {
+  for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services -= use.units();
+}
+
 void Limits::enter(Holder holder, const Uses& uses) {
   withheld_[holder] = {uses, loop_.now()};
   for (const proto::LimitUse& use : uses) limits_.at(use.name()).withheld += use.units();

@@ -14,10 +14,11 @@ constexpr uint32_t kDoubtfulAfter = 3;
 
 bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits) {
   const auto attainable = [&](const proto::LimitUse& use) {
-    return limits.at(use.name()).count.value_or(UINT32_MAX) >= use.units();
+    const Limits::Limit& limit = limits.at(use.name());
+    return !limit.count || *limit.count >= limit.held_by_services + use.units();
   };
   return std::ranges::all_of(job.record.uses(), attainable) &&
-         pool.any_up([&](const Processor& each) { return each.can_run(job.record); });
+         pool.any_up([&](const Processor& each) { return each.can_run_when_empty(job.record); });
 }
 
 // A warm cache only breaks ties, because sharing a processor while another idles costs more than a cold
@@ -115,10 +116,10 @@ std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
 }
 
 // Small tasks would keep a large one waiting for ever, so one processor is left to empty for it. Returns 0 if
-// none is large enough.
+// none would then have room.
 uint64_t Scheduler::hold_for(Job& job) {
   const auto able = [&](const Processor& processor) {
-    return processor.state() == proto::ProcessorStatus::UP && processor.can_run(job.record);
+    return processor.state() == proto::ProcessorStatus::UP && processor.can_run_when_empty(job.record);
   };
   if (job.held_processor != 0 && able(pool_.at(job.held_processor))) return job.held_processor;
   const Processor* emptiest = nullptr;

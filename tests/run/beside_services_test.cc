@@ -1,0 +1,77 @@
+// A service never ends by itself, so the run service must not wait for that.
+#include <gtest/gtest.h>
+
+#include "directory/name_space.h"
+#include "run/studio.h"
+
+namespace wick::test {
+namespace {
+
+TEST(BesideServices, ALargeJobWaitsForAProcessorThatCanEmpty) {
+  Studio::test({.processors = 2, .slots = 4}, [](Studio& studio) {
+    const auto submit = [&](Body body, uint32_t cores, const JobOptions& options) {
+      Command command = studio.command(std::move(body));
+      command.cores = cores;
+      return must(studio.jobs().submit(command, options));
+    };
+    submit(lasting(1h), 4, {.service = true});
+    // The service's processor starts the fewest of these, which makes it look the emptiest.
+    const auto uneven = [&](Execution& run) { return run.exit_after(1s + studio.random(1s)); };
+    const Capability small = submit(uneven, 2, {.frames = "1-1000"});
+    studio.sleep(3s);
+    const Capability large = submit(lasting(1s), 7, {.priority = 10});
+    EXPECT_OK(studio.jobs().result(large, studio.now() + 10s));
+    EXPECT_GT(must(studio.jobs().status(small)).counts(proto::WAITING), 0);
+  });
+}
+
+TEST(BesideServices, NoUnitsAreKeptForAJobThatNeedsTheirsToo) {
+  Studio::test({.processors = 2}, [](Studio& studio) {
+    EXPECT_OK(studio.jobs().set_limit("nuke", 4));
+    const Capability service = studio.submit(lasting(1h), {.uses = {{"nuke", 1}}, .service = true});
+    const Capability large = studio.submit(lasting(1s), {.uses = {{"nuke", 4}}});
+    const auto uneven = [&](Execution& run) { return run.exit_after(1s + studio.random(1s)); };
+    const Capability small = studio.submit(uneven, {.frames = "1-3", .uses = {{"nuke", 1}}});
+    EXPECT_OK(studio.jobs().result(small, studio.now() + 10s));
+    // Once the service has gone they are kept again.
+    studio.submit(uneven, {.frames = "1-1000", .uses = {{"nuke", 1}}});
+    EXPECT_OK(studio.jobs().kill(service));
+    EXPECT_OK(studio.jobs().result(large, studio.now() + 10s));
+  });
+}
+
+TEST(BesideServices, OneThatWasFencedStartsAgainAlthoughTheLeaderIsLostMeanwhile) {
+  Studio::test({.processors = 2}, [](Studio& studio) {
+    std::string node;
+    Client stale = studio.cluster.client();
+    const auto serve = [&](Execution& run) {
+      if (run.attempt == 1) {
+        node = run.node;
+        stale.login = run.process.client().login;
+      }
+      return run.exit_after(1h);
+    };
+    const Capability service = studio.submit(serve, {.service = true});
+    ASSERT_TRUE(studio.cluster.eventually([&] { return !node.empty(); }));
+    // With this delay the first refusal arrives well before the leader can have recorded the loss.
+    studio.cluster.world().network().delay = 20ms;
+    studio.cluster.machine(node).pause();
+    NameSpace names(stale);
+    bool fenced = false;
+    Threads probes(studio.cluster.loop());
+    ASSERT_TRUE(studio.cluster.eventually([&] {
+      probes.spawn([&] {
+        const auto saved = names.write(names.at("/state"), "");
+        fenced |= !saved && saved.error().code == Code::fenced;
+      });
+      return fenced;
+    }));
+    studio.cluster.kill(studio.cluster.leader(kRunGroup));
+    studio.cluster.machine(node).resume();
+    EXPECT_TRUE(studio.cluster.eventually([&] { return studio.executions(service) == 2; }, 5s));
+    EXPECT_TRUE(studio.cluster.eventually([&] { return studio.running() == 1; }));
+  });
+}
+
+}  // namespace
+}  // namespace wick::test
