@@ -40,6 +40,16 @@ TEST(BesideServices, NoUnitsAreKeptForAJobThatNeedsTheirsToo) {
   });
 }
 
+TEST(BesideServices, ThoseThatKeepEndingHoldUpNoOther) {
+  Studio::test({.processors = 4}, [](Studio& studio) {
+    for (int count = 0; count < 40; ++count) studio.submit(lasting(0s), {.service = true});
+    // All are now in a pause of 16 s.
+    studio.sleep(20s);
+    const Capability sound = studio.submit(lasting(1h), {.service = true});
+    EXPECT_TRUE(studio.cluster.eventually([&] { return studio.executions(sound) == 1; }, 1s));
+  });
+}
+
 TEST(BesideServices, OneThatWasFencedStartsAgainAlthoughTheLeaderIsLostMeanwhile) {
   Studio::test({.processors = 2}, [](Studio& studio) {
     std::string node;

@@ -176,7 +176,7 @@ void Attempts::preempt() {
   std::vector<uint64_t> victims;
   KeptBack ahead;
   backlog_.offer_urgent([&](Job& job) {
-    if (loop_.now() < job.not_before) return Backlog::Answer::job_waits;
+    if (loop_.now() < job.not_before) return Backlog::Answer::lane_waits;
     if (job.record.preempts()) victims = choose_victims(job, attempts_, pool_, limits_, ahead);
     ahead.add(job, pool_, limits_);
     if (!job.record.preempts()) return Backlog::Answer::job_waits;

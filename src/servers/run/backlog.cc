@@ -19,7 +19,9 @@ Backlog::Place Backlog::place_of(const Job& job) {
   for (const proto::LimitUse& use : record.uses())
     labels += use.name() + '=' + std::to_string(use.units()) + ' ';
   Needs needs(record.cores(), record.memory(), record.service(), std::move(labels));
-  if (record.service()) return {kUrgent, std::move(needs), {INT64_MIN, job.id()}};
+  // A service that is waiting out a pause stands behind all that are not.
+  const int64_t pause_ends = std::max(job.not_before, Instant()).time_since_epoch() / 1ns;
+  if (record.service()) return {kUrgent, std::move(needs), {INT64_MIN + pause_ends, job.id()}};
   // The latest rush is the most pressing.
   if (record.rushed_at() != 0)
     return {kUrgent, std::move(needs), {-static_cast<int64_t>(record.rushed_at()), job.id()}};

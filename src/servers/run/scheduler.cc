@@ -149,7 +149,7 @@ std::optional<Scheduler::Choice> Scheduler::next() {
   uint64_t held = 0;
   std::set<std::string_view> awaited;
   const auto take = [&](Job& job) {
-    if (job.record.service() && loop_.now() < job.not_before) return Backlog::Answer::job_waits;
+    if (job.record.service() && loop_.now() < job.not_before) return Backlog::Answer::lane_waits;
     const bool lacks = lacks_units(job, awaited);
     if (!lacks) choice = choose(job, held);
     if (choice) return Backlog::Answer::taken;
