@@ -1,13 +1,16 @@
-# A rename on a mount replaces a link to a directory that has names
+# A rename on a mount replaced a link to a directory that had names
 
 **Found by** the independent check of the operator's tools.
 
-**Symptom.** `mv -T shot shared` succeeds where `shared` is a `wick ln` link to a directory with names. POSIX says `ENOTEMPTY`. The link
-is gone, and the linked directory is untouched.
+**Symptom.** `mv -T shot shared` succeeded where `shared` was a `wick ln` link to a directory with names. POSIX says `ENOTEMPTY`. The link
+was gone, and the linked directory was untouched.
 
-**Cause.** The servers replace a link as they would an empty directory, and only the command and Python look first.
+**Cause.** The servers replace a link as they would an empty directory, and only the command and Python looked first.
 
-**Still open.** No fix was tried on the mount. It would have to list the linked directory inside each such rename, and agree with the
-entries that a job's declared outputs hide there.
+**Fix.** The mount lists the linked directory first, leaving out the outputs that its job has removed. As with the command, a link still
+gives way to another link, and if its directory has gone or cannot be listed. A name that another machine makes between the listing and
+the rename is missed, and stays in its directory.
 
-**Test.** `test_a_rename_spares_a_link_to_a_directory_with_names` in `tests/system/test_mount_posix.py`, which is expected to fail.
+**Cost.** Two lookups and a listing, only for a rename onto a link.
+
+**Test.** `test_a_rename_spares_a_link_to_a_directory_with_names` in `tests/system/test_mount_posix.py`, and the one after it.

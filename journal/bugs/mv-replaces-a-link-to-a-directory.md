@@ -6,8 +6,8 @@
 
 **Cause.** The servers replace a link as they would an empty directory.
 
-**Fix.** Both commands look first, and refuse if the linked directory has names, unless the newcomer is such a link too. The C++ calls and
-[`rename` on a mount](mount-rename-replaces-a-link-to-a-directory.md) still replace a link.
+**Fix.** Both commands look first, and refuse if the linked directory has names, unless the newcomer is such a link too. So does
+[`rename` on a mount](mount-rename-replaces-a-link-to-a-directory.md). The C++ calls still replace a link.
 
 **Cost.** A lookup.
 

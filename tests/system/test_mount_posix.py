@@ -186,12 +186,19 @@ class NamesTest(MountTest):
         shell("rm work/input", self.b)
         shell("echo new > repo/scene", self.a)
 
-    @known_bug("a rename on a mount replaces a link to a directory that has names")
     def test_a_rename_spares_a_link_to_a_directory_with_names(self) -> None:
         shell("mkdir team shot; echo x > team/f", self.a)
         self.cluster.run("ln", f"{self.name}/team", f"{self.name}/shared")
         with failing_with(self, errno.ENOTEMPTY):
             (self.a / "shot").rename(self.a / "shared")
+        self.assertEqual(shell("cat shared/f; ls", self.b), "x\nshared\nshot\nteam\n")
+
+    def test_a_link_gives_way_to_another_link_or_if_its_directory_is_empty_or_gone(self) -> None:
+        shell("mkdir old new empty gone one two; touch old/o new/n one/1 two/2", self.a)
+        for name in ("old", "new", "empty", "gone"):
+            self.cluster.run("ln", f"{self.name}/{name}", f"{self.name}/to-{name}")
+        shell("rmdir gone; mv -T to-new to-old; mv -T one to-empty; mv -T two to-gone", self.a)
+        self.assertEqual(shell("echo */*", self.b), "new/n old/o to-empty/1 to-gone/2 to-old/n\n")
 
     def test_symlinks(self) -> None:
         shell("mkdir d; echo x > d/f; ln -s d link; ln -s nowhere dangling; ln -s loop loop", self.a)

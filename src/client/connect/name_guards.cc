@@ -7,8 +7,6 @@
 namespace wick {
 namespace {
 
-bool is_link_to_directory(const Entry& entry) { return entry.kind == EntryKind::directory && !entry.home; }
-
 Result<void> spare_linked_directory(Names& names, const Target& target, const NameOptions& options) {
   if (options.if_version == 0) return {};
   const Result<Entry> old = names.lookup(target);

@@ -7,6 +7,10 @@
 
 namespace wick {
 
+inline bool is_link_to_directory(const Entry& entry) {
+  return entry.kind == EntryKind::directory && !entry.home;
+}
+
 // As in POSIX, dots name nothing that can be removed, and a final slash only a directory.
 Result<void> check_removable(std::string_view text, Names& names, const Target& target);
 

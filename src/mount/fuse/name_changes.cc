@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <ranges>
 
+#include "client/connect/name_guards.h"
 #include "mount/fuse/hard_links.h"
 #include "mount/fuse/permissions.h"
 
@@ -102,6 +103,26 @@ struct LockedInodes {
   InodeRef draft;
 };
 
+// Fails with `not_empty` if the directory has a name that the job has not removed.
+Result<void> check_shows_no_names(Tree& tree, const Inode& directory) {
+  return Names(tree.client).list({directory.entry.capability}, [&](const Entry& entry) {
+    return tree.outputs.hides(directory, entry.name) ? Result<void>() : fail(Code::not_empty);
+  });
+}
+
+// The servers replace a link as they would an empty directory. As with `wick mv`, one whose directory is seen
+// to have names gives way only to another link.
+Result<void> spare_linked_directory(Tree& tree, const Place& from, const Place& to,
+                                    const LockedInodes& replaced) {
+  if (std::ranges::none_of(replaced.inodes, is_link_to_directory, &Inode::entry)) return {};
+  const std::optional<Entry> old = WICK_TRY(tree.committer.current(to.target()));
+  const std::optional<Entry> moved = WICK_TRY(tree.committer.current(from.target()));
+  if (!old || !moved || !is_link_to_directory(*old) || is_link_to_directory(*moved)) return {};
+  Result<void> empty = check_shows_no_names(tree, *tree.inodes.find_or_add(to.parent, *old));
+  if (!empty && (empty.error().code == Code::not_empty || is_outage(empty.error()))) return empty;
+  return {};
+}
+
 // Whether the directory at the name has only entries whose removal waits for the job's outcome.
 Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
   const auto hides_any = [&](const InodeRef& inode) {
@@ -109,9 +130,7 @@ Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
   };
   const auto found = std::ranges::find_if(there.inodes, hides_any);
   if (found == there.inodes.end()) return false;
-  WICK_TRY(Names(tree.client).list({(*found)->entry.capability}, [&](const Entry& entry) {
-    return tree.outputs.hides(**found, entry.name) ? Result<void>() : fail(Code::not_empty);
-  }));
+  WICK_TRY(check_shows_no_names(tree, **found));
   return true;
 }
 
@@ -395,6 +414,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     LockedInodes source(tree, from);
     const LockedInodes replaced(tree, to);
     if (replaced.has_drafts_inside(tree)) return fail(Code::not_empty);
+    WICK_TRY(spare_linked_directory(tree, from, to, replaced));
     // A rename between two names of one file does nothing. Linux takes them for two files, so it must forget
     // both.
     if (source.has_links() && replaced.has_links() &&
