@@ -119,6 +119,24 @@ class OneDraftTest(MountTest):
                 holder.process.send_signal(signal.SIGCONT)
         self.assertEqual((self.b / "real/f").read_text(), ".12.")
 
+    def test_a_lookup_that_waits_for_a_save_does_not_wait_for_a_lease_too(self):
+        def timed(call, argument):
+            began = time.monotonic()
+            call(argument)
+            return time.monotonic() - began
+
+        shell("for n in $(seq 20); do printf .. > $n; done", self.b)
+        delays = []
+        for path in self.a.iterdir():
+            warm(path.stat)
+            with open(path, "r+b", buffering=0) as file:
+                file.write(b"1")
+                save = timed(os.fsync, file)  # Linux drops the name, so it must ask while the close is saved.
+                file.write(b"2")
+            delays.append(timed(os.stat, path) - save)
+        # Over 0.2 s of the lease is left each time. A busy machine slows the save as much as the lookup.
+        self.assertLess(sorted(delays)[4], 0.15, delays)
+
     def test_a_mapping_undoes_no_write(self):
         for name in "abc":
             with open(self.a / name, "wb", buffering=0) as records:

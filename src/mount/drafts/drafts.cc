@@ -55,7 +55,10 @@ Drafts::Drafts(const Client& client, const Processes& processes, Connection& con
       released_(loop_),
       for_job_(for_job),
       splits_(processes, releases_),
-      logs_(loop_, *this, publisher) {}
+      logs_(loop_, *this, publisher) {
+  // A lookup that waits for the save holds the directory's lock, which the rest of the release needs.
+  publisher.on_saved = [this] { released_.notify_all(); };
+}
 
 void Drafts::isolate(Behind& behind) {
   behind_ = &behind;

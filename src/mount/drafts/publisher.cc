@@ -533,6 +533,7 @@ void Publisher::mark_saved(Inode& inode) {
   if (writing.edits) writing.edits.emplace();
   writing.become(DraftState::saved);
   inode.uncached_until = loop.now() + kUncachedAfterChange;
+  on_saved();
 }
 
 void Publisher::published(Inode& inode) {

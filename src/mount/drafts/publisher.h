@@ -52,6 +52,9 @@ class Publisher {
   // Gives the inode's saved file a new mode or time, unless that has been replaced or removed.
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
 
+  // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
+  std::function<void()> on_saved = [] {};
+
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
