@@ -115,10 +115,10 @@ class BetweenWorkstations(MountTest):
         self.assertEqual((self.a / "log").read_text(), "012345")
         self.assertEqual((self.a / "count").read_bytes()[0], 6)
 
-    def share_memory(self):
+    def share_memory(self, folder=None):
         """As LMDB does, it sets the memory up under an exclusive lock, and uses it under a shared one."""
         (self.a / "memory").write_text("....")
-        holder = Holder(self, self.a)
+        holder = Holder(self, folder or self.a)
         self.assertEqual(holder("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX, 1)"), "ok")
         self.assertEqual(holder("memory = mmap.mmap(f, 4); memory[:] = b'init'"), "ok")
         self.assertEqual(holder("fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
@@ -141,6 +141,28 @@ class BetweenWorkstations(MountTest):
 
     def test_so_it_is_when_its_process_is_killed(self):
         self.check_that_the_next_machine_gets_the_memory(lambda first: first.process.kill())
+
+    def try_to_be_first(self, holder):
+        return holder("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)")
+
+    def test_whoever_came_second_to_memory_is_refused_once_its_machine_has_died(self):
+        mount, folder = self.new_mount("w0")
+        first, waiters = self.share_memory(folder), [Holder(self, self.a), Holder(self, self.b)]
+        self.assertEqual([self.try_to_be_first(each) for each in waiters], ["EAGAIN"] * 2)
+        self.assertEqual(first("memory[:] = b'last'"), "ok")
+        mount.process.kill()
+        mount.process.wait()
+        for waiter in waiters:
+            self.assertEqual(waiter("fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "EIO")
+        # The next try sets the memory up afresh, and others may trust that.
+        first, second = waiters
+        self.assertEqual(self.try_to_be_first(first), "ok")
+        self.assertEqual(first("memory = mmap.mmap(f, 4); memory[:] = b'anew'"), "ok")
+        self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
+        self.assertEqual(self.try_to_be_first(second), "EAGAIN")
+        second.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1); print(os.pread(f, 4, 0).decode(), end=' ')")
+        self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
+        self.assertEqual(second.answer(), "anew ok")
 
     @known_bug("shared memory that a dead machine has not published is replaced by its older version")
     def test_memory_does_not_go_back_when_its_machine_dies(self):

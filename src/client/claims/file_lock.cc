@@ -17,6 +17,8 @@ using proto::LockRequest;
 constexpr LockRange kWholeFile{.mode = LockMode::exclusive};
 constexpr Duration kLongestAnswer = kRecallAnsweredWithin * 3 / 4;
 constexpr Duration kRetryPause = 100ms;
+// An owner that gives up after one try never calls again.
+constexpr size_t kMostTurnedAway = 1024;
 
 }  // namespace
 
@@ -111,6 +113,19 @@ std::optional<FileLock::Obstacle> FileLock::local_obstacle(Owner owner, const Lo
 
 Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const LockRange& range, bool wait,
                                                          uint64_t copy) {
+  const auto tried = turned_away_.extract(owner);
+  const bool trusts = tried && wait && range.mode == LockMode::shared;
+  auto outcome = take(owner, range, wait, copy, trusts ? std::optional(tried.mapped()) : std::nullopt);
+  if (outcome && *outcome && copy != 0 && range.mode == LockMode::exclusive) {
+    if (turned_away_.size() >= kMostTurnedAway) turned_away_.erase(turned_away_.begin());
+    turned_away_[owner] = last_revoked_;
+  }
+  return outcome;
+}
+
+Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const LockRange& range, bool wait,
+                                                         uint64_t copy,
+                                                         std::optional<uint64_t> trusts_since) {
   check();
   hooks_.finish_unlocks();
   Loop& loop = client_.session.loop();
@@ -137,6 +152,8 @@ Result<std::optional<FileLock::Obstacle>> FileLock::lock(Owner owner, const Lock
     } else if (!just_granted && claim_->safe_until() <= loop.now()) {
       WICK_TRY(client_.session.claims().confirm_held(claim_->id(), client_.deadline()));
       just_granted = true;
+    } else if (whole_ && trusts_since && *trusts_since != last_revoked_) {
+      return fail(Code::io, "the machine that had the file as memory was lost");
     } else {
       if (held().size() >= LockRanges::kMost) return fail(Code::no_space, "the file has too many locks");
       owners_[owner].set(range);
@@ -183,6 +200,7 @@ Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Pati
   auto reply =
       proto::ClaimsStub(client_.session.kernel()).lock(client_.login.file_pass, request, {deadline, port});
   whole_ |= reply && reply->is_memory();
+  if (reply && reply->last_revoked() != 0) last_revoked_ = reply->last_revoked();
   const bool revoked = !reply && reply.error().code == Code::fenced;
   if (claim_->id() != request.terms().id() && (revoked || patience != LockRequest::TEST))
     return proto::LockReply();

@@ -39,6 +39,9 @@ class FileLock {
   // Gives the owner the range in its mode, unless another's lock is in the way and it does not wait. Blocks,
   // and may be cancelled. `copy` says which copy of the file the owner could write as memory, and is 0 for
   // none.
+  //
+  // An owner that fails to get an exclusive lock on shared memory, and then waits for a shared one, trusts
+  // the holder to have kept that memory valid, as LMDB does. So it fails if a holder is revoked in between.
   Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0);
   // Returns what would be in the way of that lock, without taking it.
   Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range);
@@ -61,6 +64,8 @@ class FileLock {
   void check_by(Instant deadline);
 
  private:
+  Result<std::optional<Obstacle>> take(Owner owner, const LockRange& range, bool wait, uint64_t copy,
+                                       std::optional<uint64_t> trusts_since);
   LockRanges held() const;
   std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range, uint64_t copy = 0) const;
   Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place);
@@ -76,6 +81,9 @@ class FileLock {
   Hooks hooks_;
   std::map<Owner, LockRanges> owners_;  // No owner in this map has an empty set of ranges.
   std::map<Owner, uint64_t> copies_;    // Only of those that have a lock and a copy.
+  uint64_t last_revoked_ = 0;           // As in `LockReply`.
+  // Those whose last call was a try for an exclusive lock that failed, with `last_revoked_` as it was then.
+  std::map<Owner, uint64_t> turned_away_;
   LockRanges granted_;
   bool whole_ = false;
   bool unlocked_in_doubt_ = false;

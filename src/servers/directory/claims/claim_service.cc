@@ -37,7 +37,9 @@ Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& reque
   Result<proto::LockReply> reply = request.patience() == LockRequest::WAIT
                                        ? wait_in_turn(claim, request, is_memory)
                                        : try_lock(claim, request, is_memory);
-  if (reply) reply->set_is_memory(is_memory);
+  if (!reply) return reply;
+  reply->set_is_memory(is_memory);
+  reply->set_last_revoked(names_.recalls().last_revoked_lock(request.file()));
   return reply;
 }
 

@@ -22,12 +22,13 @@ constexpr Duration kLongestRecall = 5s;
 constexpr Duration kShortestCall = 50ms;
 constexpr Duration kContendedFor = 2s;
 constexpr size_t kContendedSlots = 1021;
+constexpr size_t kRevokedSlots = 1021;
 constexpr Duration kForgottenAfter = 7 * 24h;
 
 }  // namespace
 
 Recalls::Recalls(NameGroup& names)
-    : names_(names), one_contested_(names.loop()), contended_(kContendedSlots) {}
+    : names_(names), one_contested_(names.loop()), contended_(kContendedSlots), revoked_(kRevokedSlots) {}
 
 Result<void> Recalls::make_way(const stored::Step& step) {
   if (step.has_create() || step.has_reparent() || step.put().unfinished()) return {};
@@ -90,6 +91,11 @@ Result<void> Recalls::recall(uint64_t id) {
 bool Recalls::contended(uint64_t directory) const {
   const auto& [which, until] = contended_[directory % kContendedSlots];
   return which == directory && names_.loop().now() < until;
+}
+
+uint64_t Recalls::last_revoked_lock(uint64_t file) const {
+  const auto& [which, id] = revoked_[file % kRevokedSlots];
+  return which == file ? id : 0;
 }
 
 Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallRequest request) {
@@ -158,7 +164,10 @@ Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
   proto::ClaimIds locks;
   for (const uint64_t id : ids) {
     command.mutable_revoke_claims()->add_ids(id);
-    if (is_lock(*names_.claims().find(id))) locks.add_ids(id);
+    const stored::Claim& claim = *names_.claims().find(id);
+    if (!is_lock(claim)) continue;
+    locks.add_ids(id);
+    revoked_[claim.object() % kRevokedSlots] = {claim.object(), id};
   }
   // A lock guards changes in any directory, so every group must refuse those before it goes to another.
   if (!locks.ids().empty()) WICK_TRY(fence_everywhere(locks));

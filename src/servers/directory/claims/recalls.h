@@ -43,6 +43,8 @@ class Recalls {
 
   // Whether a claim on the directory has been recalled lately, so that another would only be recalled too.
   bool contended(uint64_t directory) const;
+  // As in `LockReply`.
+  uint64_t last_revoked_lock(uint64_t file) const;
 
  private:
   // Askers of one claim take turns, and share any answer to a question that was put after they came.
@@ -68,6 +70,7 @@ class Recalls {
   std::set<uint64_t> contested_;
   Signal one_contested_;
   std::vector<std::pair<uint64_t, Instant>> contended_;  // By hash of the directory, with when that ends.
+  std::vector<std::pair<uint64_t, uint64_t>> revoked_;   // By hash of the file, with the lock's id.
 };
 
 }  // namespace wick::directory
