@@ -17,7 +17,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually, known_bug, slow
 from mounts import MountTest, failing_with, shell
 
 WAYS = {"append": os.O_WRONLY | os.O_APPEND, "edit": os.O_RDWR, "truncate": os.O_WRONLY | os.O_TRUNC}
@@ -263,7 +263,7 @@ class SavesTest(MountTest):
             file.write(b" and half")
         self.assertEqual(shell("cat backup; echo; cat f", self.b), "old\nhalf and half")
 
-    def check_a_stalled_append(self, here, pieces, size, flags):
+    def check_a_stalled_append(self, here, pieces, size, flags, seconds=3):
         program = """if True:
             import mmap, os, sys
             pieces, size, flags = map(int, sys.argv[2:])
@@ -286,7 +286,7 @@ class SavesTest(MountTest):
                 writer.stdin.write(b"\n")
                 writer.stdin.flush()
                 eventually(lambda: "wait_bit" in Path(f"/proc/{writer.pid}/wchan").read_text())
-                time.sleep(3)  # A save is due each second.
+                time.sleep(seconds)  # A save is due each second.
                 append(self.b / "log", "b\n")
             finally:
                 mount.process.send_signal(signal.SIGCONT)
@@ -302,6 +302,11 @@ class SavesTest(MountTest):
     def test_so_does_one_from_outside_the_mounts_pid_namespace(self):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         self.check_a_stalled_append(folder, 1, 1 << 21, os.O_WRONLY)
+
+    @slow
+    @known_bug("another machine's line can land inside an append that lasts a minute")
+    def test_so_does_one_that_lasts_over_a_minute(self):
+        self.check_a_stalled_append(self.a, 1, 1 << 21, os.O_WRONLY, seconds=65)
 
     def test_appends_through_descriptors_that_also_read_stay_whole(self):
         done = threading.Event()
