@@ -44,7 +44,8 @@ class UserService {
   // How much longer `may_serve` is sure to stay true.
   virtual Duration lease_left() const = 0;
   // The time by which the call's handler must start, or else answer `busy`. `fenced` if the caller is a job's
-  // attempt that has ended. `serve` checks this too, but not after a handler's own waits. May block.
+  // attempt that has ended, and an error too if its login is no longer valid. `serve` checks this too, but
+  // not after a handler's own waits. May block.
   virtual Result<Instant> start_by(const Call& call) = 0;
 };
 

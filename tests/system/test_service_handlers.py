@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
+from unittest import mock
 
 from cluster import ClusterTest, eventually
 
@@ -71,6 +72,20 @@ class Handlers(ClusterTest):
         self.go.set()
         self.w.call(self.capability, 1, b"next")
         self.assertEqual(self.started[HANDLERS:], [b"next"])
+
+    def test_nor_does_one_whose_user_is_removed_meanwhile(self) -> None:
+        login = self.cluster.text("user", "add", "leaver")
+        with mock.patch.dict(os.environ, WICK_LOGIN=login):
+            leaver = self.connect()
+        self.occupy_all_handlers()
+        leaver.info(self.capability)
+        waiting = self.threads.submit(leaver.call, self.capability, 1, b"removed")
+        eventually(waiting.running)
+        leaver.info(self.capability)
+        self.cluster.run("user", "remove", "leaver")
+        self.go.set()
+        self.assertIsInstance(waiting.exception(), wick.Error)
+        self.assertEqual(self.started[HANDLERS:], [])
 
     def check_move(self, w) -> None:
         old = self.occupy_all_handlers(w)

@@ -163,9 +163,12 @@ class LeasedService final : public UserService {
   bool may_serve() const override { return tenure_.held(); }
 
   Result<Instant> start_by(const Call& call) override {
-    const uint64_t epoch = WICK_TRY(caller_of(call)).epoch;
-    if (epoch == 0) return kNever;
-    const Result<Instant> lease = attempts_.lease(epoch, session_.loop().now() + kAttemptLease);
+    const Caller caller = WICK_TRY(caller_of(call));
+    const Result<void> valid =
+        session_.permits().check_visitor(caller.pass, key_.port, session_.loop().now() + kLeasePatience);
+    if (!valid) return busy_if_silence(valid.error());
+    if (caller.epoch == 0) return kNever;
+    const Result<Instant> lease = attempts_.lease(caller.epoch, session_.loop().now() + kAttemptLease);
     return lease ? lease : busy_if_silence(lease.error());
   }
 
@@ -184,13 +187,6 @@ class LeasedService final : public UserService {
     });
   }
 
-  Result<void> check_caller(const Call& call) {
-    WICK_TRY(session_.permits().check_visitor(WICK_TRY(caller_of(call)).pass, key_.port,
-                                              session_.loop().now() + kLeasePatience));
-    WICK_TRY(start_by(call));
-    return {};
-  }
-
   Result<Message> guard(Call& call, const Server::Proceed& run) {
     // Calls that are waiting for the lease are counted too, or closing the port would leave their outcome
     // unknown.
@@ -201,9 +197,9 @@ class LeasedService final : public UserService {
     if (outcome_ || !(tenure_.held() || tenure_.wait_until_held(session_.loop().now() + kLeasePatience))) {
       return fail(Code::not_here);
     }
-    const Result<void> admitted = check_caller(call);
+    const Result<Instant> admitted = start_by(call);
     if (!tenure_.held()) return fail(Code::not_here);
-    if (!admitted) return busy_if_silence(admitted.error());
+    if (!admitted) return fail(admitted.error());
     Result<Message> reply = run(call);
     last_reply_ = session_.loop().now();
     return reply;
