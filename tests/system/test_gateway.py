@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import BUILD, SANITIZED, ClusterTest, eventually
 
@@ -27,6 +28,22 @@ try:
 except wick.Error:
     print("replaced in attempt", os.environ["WICK_ATTEMPT"])
 time.sleep(600)
+"""
+
+# Operation 1 holds its handler until there is a file `go`, and 2 answers with the payloads that 2 has had.
+HOLD = """
+import os, time, wick
+service, seen = wick.Service(wick.connect(), "holding/key"), []
+def handle(object, rights, op, payload):
+    if op == 1:
+        os.write(1, b"held\\n")
+        while not os.path.exists("holding/go"):
+            time.sleep(0.02)
+    if op == 2:
+        seen.append(payload)
+    return b",".join(seen)
+print(service.capability(), flush=True)
+service.serve(handle)
 """
 
 OWN_LOGIN = SERVE.replace('"key"', '"own/key"')
@@ -91,6 +108,22 @@ class Gateway(WithPython):
         self.addCleanup(thread.join)
         self.addCleanup(service.stop)
         return service.capability()
+
+    def test_a_call_given_up_while_it_waits_for_a_jobs_handler_never_runs(self):
+        self.w.mkdir("/software/holding")
+        job = self.w.submit([PYTHON, "-Bc", HOLD], "/software", service=True)
+        threads = self.enterContext(ThreadPoolExecutor(32))
+        self.addCleanup(job.kill)
+        capability = eventually(job.logs).split()[0].decode()
+        held = [threads.submit(self.w.call, capability, 1, timeout=120) for _ in range(32)]
+        eventually(lambda: job.logs().count(b"held") == 32)
+        with self.assertRaises((wick.Error, wick.OutcomeUnknown)):
+            self.w.call(capability, 2, b"given up", timeout=0.2)
+        self.w.info(capability)  # It follows the cancellation on the same channel.
+        self.cluster.run("put", "-", "/software/holding/go")
+        for call in held:
+            call.result()
+        self.assertEqual(self.w.call(capability, 2, b"next"), b"next")
 
     def test_a_service_that_was_replaced_is_not_started_again(self):
         old = self.w.submit([PYTHON, "-Bc", SERVE], "/software", service=True)

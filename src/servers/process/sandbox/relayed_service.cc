@@ -40,8 +40,9 @@ Result<Message> RelayedService::dispatch(Call& call) {
   idle_.pop_front();
   ++at_work_;
   const Finally done([&] { --at_work_; });
-  // During the wait the caller may have been given up, or the capability revoked.
-  const Result<Instant> latest = host_.start_by(call);
+  // During the wait the call or its caller may have been given up, or the capability revoked.
+  const Result<Instant> latest =
+      call.server->listener().is_awaited(call) ? host_.start_by(call) : fail(Code::busy);
   if (const Result<void> admitted = latest ? admit(call, 0) : fail(latest.error()); !admitted) {
     release(std::move(handler));
     return fail(admitted.error());
