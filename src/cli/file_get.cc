@@ -68,6 +68,7 @@ class Replacement {
 
   Result<void> finish() {
     if (!exists_) WICK_TRY(create());
+    if (output_ && old_) keep_access(*old_);
     if (output_) WICK_TRY(close_written(std::move(output_), path_.string()));
     if (has_attributes()) WICK_TRY(set_attributes(temporary_, entry_));
     if (rename(temporary_.c_str(), path_.c_str()) != 0) return cannot_write(path_);
@@ -79,10 +80,22 @@ class Replacement {
   // A file that was reached by its capability, and not by a name, has no mode or time.
   bool has_attributes() const { return entry_.version != 0; }
 
+  // Whatever the user or the file system cannot keep leaves the file more private. So the old group's rights
+  // do not pass to another group.
+  void keep_access(const struct stat& old) {
+    std::ignore = fchown(output_.get(), -1, old.st_gid);
+    struct stat made = {};
+    const bool same_group = fstat(output_.get(), &made) == 0 && made.st_gid == old.st_gid;
+    fchmod(output_.get(), old.st_mode & (same_group ? ACCESSPERMS : S_IRWXU | S_IRWXO));
+    std::ignore = fchown(output_.get(), old.st_uid, -1);
+  }
+
   Result<void> create() {
+    if (struct stat old{}; !has_attributes() && lstat(path_.c_str(), &old) == 0 && S_ISREG(old.st_mode))
+      old_ = old;
     exists_ = make_temporary(temporary_, [&] {
       if (entry_.kind == EntryKind::symlink) return symlink(entry_.content.c_str(), temporary_.c_str()) == 0;
-      const mode_t mode = has_attributes() ? S_IRUSR | S_IWUSR : DEFFILEMODE;
+      const mode_t mode = has_attributes() || old_ ? S_IRUSR | S_IWUSR : DEFFILEMODE;
       output_ = Descriptor(open(temporary_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
       return static_cast<bool>(output_);
     });
@@ -92,6 +105,7 @@ class Replacement {
   const Entry& entry_;
   const Path& path_;
   Path temporary_;
+  std::optional<struct stat> old_;  // The file that is replaced, if the entry brings no mode.
   Descriptor output_;
   off_t size_ = 0;
   bool exists_ = false;

@@ -412,6 +412,20 @@ for turn in range(1, 16):
         self.assertTrue(real.read_bytes() in (b"old", data))
         self.assertEqual(sorted(os.listdir(cluster.scratch)), ["link", "real"])
 
+    def test_a_file_that_a_capability_replaces_keeps_its_mode_and_owner(self):
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/f", input=b"new")
+        capability, local = cluster.text("cap", "show", "/f"), cluster.scratch / "local"
+        owner = (1234, 4321) if os.geteuid() == 0 else (os.geteuid(), os.getegid())
+        for mode in (0o600, 0o750):
+            local.write_text("old")
+            os.chown(local, *owner)
+            local.chmod(mode)
+            cluster.run("get", capability, "local")
+            status = local.stat()
+            self.assertEqual((local.read_text(), status.st_mode & 0o7777, (status.st_uid, status.st_gid)),
+                             ("new", mode, owner))
+
     def test_the_file_behind_a_symlink_keeps_what_the_copy_does_not_bring(self):
         cluster = self.new_cluster().up()
         cluster.run("put", "-", "/f", input=b"new")
