@@ -115,6 +115,24 @@ class NameCommands(ClusterTest):
         wick.run("seal", "/remade", "/remade-v1")
         self.assertEqual(wick.json("restore", "-r", "/remade-v1/out"), {"restored": 0})
 
+    def test_so_it_does_of_a_sealed_one(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/published/source")
+        self.put("/published/source/frame", b"pixels")
+        wick.run("seal", "/published/source", "/published/v1")
+        wick.run("rm", "-r", "/published/v1")
+        wick.run("mkdir", "/published/v1")
+        for top in ("/published", "/published/v1"):
+            said = wick.run("restore", "-r", top, status=1).stderr
+            self.assertIn(b"v1 has taken the name of a removed directory", said)
+        wick.run("mv", "/published/v1", "/published/newcomer")
+        self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 1})
+        self.assertEqual(wick.text("cat", "/published/v1/frame"), "pixels")
+        self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 0})
+        wick.run("mv", "/published/v1", "/published/v0")
+        wick.run("mkdir", "/published/v1")
+        self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 0})
+
     def test_a_job_cannot_start_in_an_empty_target(self) -> None:
         self.assertIn("empty", self.cluster.error("submit", "--cwd", "", "--", "true", status=2))
 

@@ -36,7 +36,7 @@ Result<void> each_version(const Client& client, const Capability& directory, con
   }
 }
 
-bool is_removed_tree(const Version& past) { return past.removed && !past.moved && is_own_tree(past.entry); }
+bool is_removed_tree(const Version& past) { return past.removed && !past.moved && past.entry.home; }
 
 // A directory that has only passed through a name does not hide another that was removed there before.
 bool hides(const Version& later, const Version& earlier) {
