@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/connect/text.h"
+#include "protocol/disk_reserve.h"
 
 namespace wick::watch {
 namespace {
@@ -78,8 +79,8 @@ std::vector<std::string> Sample::troubles() const {
     found.push_back(
         fmt::format("{} job{} that no processor can take", stranded_jobs, stranded_jobs == 1 ? "" : "s"));
   note(found, servers, "servers", "nearly full", [](const Server& server) {
-    return (server.disk.total - server.disk.free) * 100 > server.disk.total * kNearlyFullPercent ? server.name
-                                                                                                 : "";
+    const uint64_t taken = server.disk.total - server.disk.free + reserve_of(server.disk.total);
+    return taken * 100 > server.disk.total * kNearlyFullPercent ? server.name : "";
   });
   for (const auto& [state, what] : {std::pair(ProcessorStatus::DOWN, "down"),
                                     {ProcessorStatus::SILENT, "silent"},

@@ -32,6 +32,19 @@ until wick history /told | grep -q unfinished; do sleep 0.2; done
 ls studio | grep -v probe
 """
 
+# A tenth of the disk stays free, which is less than the servers keep for their own work.
+NEARLY_FULL = r"""
+ip link set lo up
+mkdir disk
+mount -t tmpfs -o size=1500M tmpfs disk
+export WICK_DIR=$PWD/disk/cluster
+wick up --processors 0 >&2
+wick top
+echo filling
+fallocate -l $(($(df -B1 --output=avail disk | tail -1) - 150 * 2**20)) disk/filler
+wick top
+"""
+
 
 @unittest.skipUnless(os.geteuid() == 0, "it mounts a small disk")
 class FullDisks(ClusterTest):
@@ -43,3 +56,11 @@ class FullDisks(ClusterTest):
         done = subprocess.run([*apart, "bash", "-ec", SCRIPT], cwd=cluster.scratch, env=cluster.env,
                               capture_output=True, text=True, timeout=240)
         self.assertEqual(done.stdout.split(), ["0", "old", "half", "logged", "frame", "log"], done.stderr)
+
+    def test_top_tells_of_a_small_disk_that_has_only_its_reserve_left(self):
+        cluster = self.new_cluster()
+        apart = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+        done = subprocess.run([*apart, "bash", "-ec", NEARLY_FULL], cwd=cluster.scratch, env=cluster.env,
+                              capture_output=True, text=True, timeout=240)
+        self.assertEqual(["nearly full" in screen for screen in done.stdout.split("filling")], [False, True],
+                         done.stdout + done.stderr)

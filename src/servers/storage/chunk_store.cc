@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/disk_reserve.h"
+
 namespace wick::files {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr Duration kFlushEvery = 2s;
 constexpr uint64_t kFlushBytes = 32 << 20;
 constexpr int kTurnsBeforeReleasesAreFlushed = 5;
 constexpr int kTurnsBetweenRereads = 5;
-
-uint64_t reserve_of(uint64_t total) { return std::min<uint64_t>(total / 8, uint64_t{2} << 30); }
 
 // Compacting one volume must fit well within the disk's reserve.
 uint64_t volume_limit_of(uint64_t total) { return reserve_of(total) / 8; }
