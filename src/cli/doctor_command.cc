@@ -169,7 +169,7 @@ Finding check_cluster(Command& command, Report& report) {
   }));
   for (size_t index = 0; index < servers.size(); ++index)
     report.add("server " + servers[index].name(), findings[index]);
-  if (settings || is_present(command.folder().login()))
+  if (settings || is_present(command.folder().login()) || environment("WICK_LOGIN"))
     report.add("login", check_login(*session, settings, patience));
   if (settings) report.add("processor", check_processor({*session, settings->login, patience}));
   if (servers.size() >= 3) return fmt::format("{} servers", servers.size());

@@ -55,6 +55,7 @@ class Deployed(ClusterTest):
         self.assertEqual({node["name"] for node in listed if node["up"]}, {"a", "b", "c", "blade", "desk"})
         checks = {check["check"]: check["ok"] for check in desk.json("doctor", env=self.login, status=None)}
         self.assertTrue(all(checks[name] for name in ("server b", "login", "secrets", "cluster")), checks)
+        self.assertIn("FAIL login", desk.text("doctor", env={"WICK_LOGIN": "mistyped.toml"}, status=1))
 
         self.machines["b"].run("down")
         self.assertRegex(desk.text("doctor", "--timeout", 0.5, status=1), "FAIL server b")
