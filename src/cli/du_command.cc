@@ -60,7 +60,7 @@ Result<void> print_usage(const Command& command, std::vector<Usage> parts) {
   for (const Usage& part : parts) {
     total.bytes += part.bytes;
     total.files += part.files;
-    entries.push_back({{"name", printable(part.name)}, {"bytes", part.bytes}, {"files", part.files}});
+    entries.push_back({{"name", part.name}, {"bytes", part.bytes}, {"files", part.files}});
   }
   if (command.json())
     return print_json({{"bytes", total.bytes}, {"files", total.files}, {"entries", entries}});

@@ -78,6 +78,12 @@ class MoveIn(ClusterTest):
             {"name": "c", "bytes": 9, "files": 1}]})
         self.assertRegex(cluster.text("du", "/du"), r"(?s)KiB +1 file +b\n.*4 files +total$")
 
+    def test_du_gives_names_as_they_are_in_json(self):
+        names = [os.fsdecode(b"caf\xe9"), "back\\slash", "two\nlines"]
+        for name in names:
+            self.cluster.run("mkdir", "-p", f"/odd/{name}")
+        self.assertCountEqual([entry["name"] for entry in self.cluster.json("du", "/odd")["entries"]], names)
+
     def test_a_put_goes_into_a_linked_directory_and_keeps_the_link(self):
         cluster, tree = self.cluster, self.cluster.scratch / "home"
         (tree / "current").mkdir(parents=True)
