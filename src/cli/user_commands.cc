@@ -131,6 +131,10 @@ Result<void> user_remove_command(Command& command) {
     const Result<void> revoked = revoke_own_root(client, name, accounts);
     if (!revoked && is_outage(revoked.error())) return fail(revoked.error());
     WICK_TRY(admin.remove_account(name));
+    if (!revoked && revoked.error().code == Code::not_found) {
+      print_error("/users/" + name +
+                  " is not there, so it has not been revoked; if it was moved, use `wick cap revoke` on it");
+    }
     if (revoked || revoked.error().code != Code::bad_capability) return {};
     return fail(Code::incomplete, "the user has been removed, but had revoked /users/" + name +
                                       " themselves, so that name no longer leads to their files");

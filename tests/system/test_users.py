@@ -65,6 +65,19 @@ class Users(ClusterTest):
             self.assertIn("has been removed", cluster.error(*command, env=mover))
         self.assertEqual(cluster.text("cat", f"{noted}/plan"), "kept")
 
+    def remove_after_moving_root(self, name):
+        """Returns what the removal said, and the capability that the root had."""
+        root = self.cluster.text("cap", "show", "/", env=self.add(name))
+        self.cluster.run("mv", f"/users/{name}", f"/former-{name}")
+        return self.cluster.error("user", "remove", name, status=0), root
+
+    def test_a_removal_says_that_it_has_not_found_the_root(self):
+        self.assertIn("has not been revoked", self.remove_after_moving_root("early")[0])
+
+    @known_bug("a root that was moved out of /users is not revoked")
+    def test_a_root_that_was_moved_is_revoked_too(self):
+        self.cluster.error("ls", self.remove_after_moving_root("earlier")[1])
+
     def test_a_user_who_destroyed_their_passes_is_still_listed_and_removed(self):
         for name, kinds in (("hider", ["run_pass"]), ("vanisher", ["run_pass", "file_pass"])):
             user = self.add(name)
