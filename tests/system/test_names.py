@@ -133,6 +133,16 @@ class NameCommands(ClusterTest):
         wick.run("mkdir", "/published/v1")
         self.assertEqual(wick.json("restore", "-r", "/published"), {"restored": 0})
 
+    def test_restoring_a_tree_skips_the_copy_of_a_failed_seal(self) -> None:
+        wick = self.cluster
+        wick.run("mkdir", "-p", "/looped/tree")
+        wick.run("ln", "/looped/tree", "/looped/tree/loop")
+        wick.run("seal", "/looped/tree", "/looped/v1", status=1)
+        wick.run("mkdir", "/looped/.sealing-notes")
+        wick.run("rm", "/looped/.sealing-notes")
+        wick.run("restore", "-r", "/looped")
+        self.assertEqual(wick.text("ls", "/looped").split(), [".sealing-notes", "tree"])
+
     def test_a_job_cannot_start_in_an_empty_target(self) -> None:
         self.assertIn("empty", self.cluster.error("submit", "--cwd", "", "--", "true", status=2))
 

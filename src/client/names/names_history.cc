@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/names/name_calls.h"
+#include "client/names/scaffold.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
 
@@ -106,6 +107,7 @@ class TreeRestorer {
   Result<void> bring_back(const Branch& branch, const Version& past) {
     // A directory has one home, so bringing back one that was moved would take it from its later name.
     if (!past.removed || (past.moved && past.entry.home) || !is_recent(past)) return {};
+    if (past.entry.home && is_scaffold_name(past.entry.name)) return {};
     WICK_TRY(require_rights(branch.directory(), kWrite));
     const NameChange change{past.entry.name, NameChange::Restore{past.entry.version}, {.if_version = 0}};
     const auto result = progress_.note(names_.change(branch.directory(), {&change, 1}));

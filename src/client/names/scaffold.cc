@@ -8,12 +8,20 @@ namespace wick {
 namespace {
 
 constexpr int kRemovals = 3;
+constexpr std::string_view kPrefix = ".sealing-";
+constexpr size_t kDigits = 16;
 
 }  // namespace
 
+bool is_scaffold_name(std::string_view name) {
+  return name.size() == kPrefix.size() + kDigits && name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
+}
+
 Scaffold::Scaffold(const Client& client, const Capability& parent, std::string final_name)
     : names_(client),
-      place_{parent, {fmt::format(".sealing-{:016x}", client.session.loop().random_below(UINT64_MAX))}},
+      place_{parent,
+             {fmt::format("{}{:0{}x}", kPrefix, client.session.loop().random_below(UINT64_MAX), kDigits)}},
       final_name_(std::move(final_name)) {}
 
 Result<Entry> Scaffold::make(std::optional<uint32_t> mode) {

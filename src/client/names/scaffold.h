@@ -6,6 +6,8 @@
 
 namespace wick {
 
+bool is_scaffold_name(std::string_view name);
+
 class Scaffold {
  public:
   Scaffold(const Client& client, const Capability& parent, std::string final_name);
