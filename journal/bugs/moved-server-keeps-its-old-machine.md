@@ -9,13 +9,14 @@
 **Fix.** A server that starts at a new IP address takes the present host name as its machine, and announces that with
 its address. Copies that then share a machine are moved apart, as before.
 
-**Cost.** None. A move that keeps the IP address is still not noticed, and has an expected failure.
+That missed a move that keeps the IP address, and a join after a renaming. So a running server also looks at the host name
+each second. It takes a new one if another server has that as its machine, or if no other shares its own.
 
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the test after
+**Cost.** None. Servers that share a name keep it until another appears under their new one. So two such sets, all moved to
+one new machine with their addresses, still count as two machines.
+
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the three after
 it.
 
 **Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
 servers and restarted one, and they then counted as two machines.
-
-**Still open.** A server that joins after its machine was renamed counts apart from the one that is there, as in 0.1.0. It has an
-expected failure too. Counting servers with one IP address as one machine was not tried.

@@ -7,6 +7,8 @@
 
 #include "client/connect/faults.h"
 #include "client/files/file_cache.h"
+#include "client/locate/cluster_map.h"
+#include "client/locate/locator.h"
 #include "node/disk/witness_files.h"
 #include "node/job_mounts.h"
 #include "node/local/address_watch.h"
@@ -71,8 +73,8 @@ void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::st
   ::_exit(0);
 }
 
-// A server at a new address may be on another machine. A new host name alone does not count, since other
-// servers there would keep the old one.
+// A server at a new address may be on another machine. A new host name alone is left to
+// `follow_host_name`.
 void note_machine(const Folder& folder, NodeConfig& config) {
   if (config.role != Role::server) return;
   const auto self = std::ranges::find(config.peers, config.id, &proto::ServerRecord::id);
@@ -85,6 +87,32 @@ void note_machine(const Folder& folder, NodeConfig& config) {
   }
   // A full disk must not stop the server.
   std::ignore = write_identity(folder, config);
+}
+
+// A new host name may mean a move, or only a renaming that other servers on the machine have not seen. So
+// servers that share a name keep it, until one appears under the new name.
+bool is_better_name(const proto::ClusterMap& map, ServerId id, const std::string& name) {
+  const proto::ServerRecord* self = find_server(map, id);
+  if (map.version() == 0 || self == nullptr || name.empty() || self->machine() == name) return false;
+  const auto has_another = [&](const std::string& machine) {
+    return std::ranges::any_of(map.servers(), [&](const proto::ServerRecord& server) {
+      return server.id() != id && server.state() != proto::ServerRecord::GONE && server.machine() == machine;
+    });
+  };
+  return has_another(name) || !has_another(self->machine());
+}
+
+void follow_host_name(ServerNode& server, const Folder& folder, NodeConfig config) {
+  constexpr Duration kLookInterval = 1s;
+  for (Loop& loop = server.session().loop();; loop.sleep_for(kLookInterval)) {
+    const std::string name = host_name();
+    if (!is_better_name(*server.session().locator().known(), config.id, name)) continue;
+    spdlog::info("this server now counts as being on the machine {}", name);
+    config.machine = name;
+    // After a failure, the next start only has to notice the name again.
+    loop.offload([&] { std::ignore = write_identity(folder, config); });
+    claim_address(server.context(), name);
+  }
 }
 
 // The cluster must not depend on one machine for its administration.
@@ -132,6 +160,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
     if (!is_made_by_up(folder)) {
       background.spawn([&, server] { see_to_login(*server, folder); });
+      background.spawn([&, server] { follow_host_name(*server, folder, config); });
       background.spawn([&, server] { stop_for(await_twin(*server, folder, config).message); });
     }
   }

@@ -9,7 +9,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 
 
 class Load:
@@ -138,7 +138,6 @@ class ServersChange(ClusterTest):
     def test_copies_part_when_a_server_is_moved_to_anothers_machine(self) -> None:
         self.move_to_anothers_machine(number=202, seconds=120)
 
-    @known_bug("a server that keeps its address is not seen to have moved")
     def test_so_they_do_if_it_takes_its_address_along(self) -> None:
         self.move_to_anothers_machine(number=201, seconds=20)
 
@@ -160,7 +159,6 @@ class ServersChange(ClusterTest):
         restarted.run("node", "restart", "s4")
         self.check_copies_part(cluster, restarted, 120)
 
-    @known_bug("a machine is known by its host name at each server's join")
     def test_so_do_they_if_one_joined_after_the_renaming(self) -> None:
         cluster = self.new_cluster().up()
         first = self.join_on(cluster, "s3", "one", 200)

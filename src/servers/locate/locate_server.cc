@@ -42,7 +42,7 @@ class LocateServer final : public Hosted {
     locator_.keep_to_era(context.replicas.era());
     context.replicas.on_new_era([this] { enter_era(); });
     learn_ports();
-    claim_address();
+    claim_address(context_, context_.machine);
     locator_.on_change([this](const proto::ClusterMap& map) { on_change(map); });
     on_change(*locator_.known());
     threads_.spawn([this] { keep_comparing(); });
@@ -76,25 +76,10 @@ class LocateServer final : public Hosted {
     locator_.learn(ports);
   }
 
-  // The new version is based on the wall clock. That only saves a second round, if this server has forgotten
-  // its last version.
-  void claim_address() {
-    const auto map = locator_.known();
-    const proto::ServerRecord* known = find_server(*map, context_.self);
-    if (known == nullptr) return;
-    proto::ClusterMap claim;
-    proto::ServerRecord& self = *claim.add_servers();
-    self.set_id(context_.self);
-    self.set_address(context_.kernel().address().packed());
-    self.set_machine(context_.machine);
-    self.set_address_version(
-        std::max<int64_t>(known->address_version() + 1, context_.loop().wall_time() / 1'000'000));
-    locator_.learn(claim);
-  }
-
   void on_change(const proto::ClusterMap& map) {
     const proto::ServerRecord* self = find_server(map, context_.self);
-    if (self != nullptr && self->address() != context_.kernel().address().packed()) return claim_address();
+    if (self != nullptr && self->address() != context_.kernel().address().packed())
+      return claim_address(context_, context_.machine);
     context_.replicas.set_roster(map);
     for (const proto::ServerRecord& peer : map.servers()) {
       if (peer.id() != context_.self && peers_.insert(peer.id()).second) {
@@ -186,6 +171,22 @@ class LocateServer final : public Hosted {
 
 std::unique_ptr<Hosted> host_locate(ServerContext& context) {
   return std::make_unique<LocateServer>(context);
+}
+
+// The new version is based on the wall clock. That only saves a second round, if this server has forgotten
+// its last version.
+void claim_address(const ServerContext& context, const std::string& machine) {
+  const auto map = context.session.locator().known();
+  const proto::ServerRecord* known = find_server(*map, context.self);
+  if (known == nullptr) return;
+  proto::ClusterMap claim;
+  proto::ServerRecord& self = *claim.add_servers();
+  self.set_id(context.self);
+  self.set_address(context.kernel().address().packed());
+  self.set_machine(machine);
+  self.set_address_version(
+      std::max<int64_t>(known->address_version() + 1, context.loop().wall_time() / 1'000'000));
+  context.session.locator().learn(claim);
 }
 
 bool has_left(const ServerContext& context) {
