@@ -7,7 +7,13 @@ others kept theirs. Nothing said why.
 
 **Cause.** Each leader goes by its own file. Only [`join`](rejoined-server-keeps-old-settings.md) compares the settings with the cluster's.
 
-**Still open.** No fix was tried. The cure is to keep these four settings in a group, with a command to change them. Going by the most cautious server
-instead would still erase early while that one is down.
+**Fix.** Before a leader erases history that has outlasted its own `retention`, it asks every other server that runs for theirs, and goes by
+the longest. It logs the first longer one that it hears of. A leader hears a majority, so one server's file never erases early. If an asked
+server does not answer, only what was forgotten is erased in that round.
 
-**Test.** `tests/system/test_settings_that_differ.py`, which is expected to fail.
+**Cost.** One call to each server in a round that finds something expired. A shorter `retention` counts only once all running servers have it.
+
+**Still open.** Each leader goes by its own `repair_after`, `job_memory` and `jobs_may_use_network`, as the guide says. The cure for those is
+to keep them in a group, with a command to change them.
+
+**Test.** `tests/system/test_settings_that_differ.py`.

@@ -2,13 +2,12 @@
 
 import time
 
-from cluster import ClusterTest, known_bug
+from cluster import ClusterTest, eventually
 
 
 class SettingsThatDiffer(ClusterTest):
     shape = None
 
-    @known_bug("each server goes by its own retention, in the groups that it leads")
     def test_one_servers_shorter_retention_erases_no_history(self) -> None:
         cluster = self.new_cluster().up()
         cluster.write_settings(retention="1s")
@@ -22,3 +21,9 @@ class SettingsThatDiffer(ClusterTest):
         while time.monotonic() < until:
             for path in paths:
                 self.assertEqual(len(cluster.json("history", path)), 1, path)
+
+        eventually(lambda: "longer `retention`" in (cluster.dir / "nodes/s0/log").read_text())
+        for server in ("s1", "s2"):
+            cluster.run("status", "--wait")
+            cluster.run("node", "restart", server)
+        eventually(lambda: not any(cluster.run("history", path, status=None).stdout for path in paths))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "servers/common/shared_settings.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -137,24 +138,46 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
   return {};
 }
 
+bool has_expired(const stored::PastEntry& past, Duration retention, Duration time) {
+  return past.forgotten() || time - Duration(past.log_time()) >= retention;
+}
+
+// The other servers are asked for their retention only once something has outlasted this one's.
+Result<void> sweep_history(NameGroup& names, bool& left_some) {
+  Duration read_at{};
+  const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
+    read_at = time;
+    auto past = parse_record<stored::PastEntry>(value);
+    if (has_expired(past, names.context().settings.retention, time)) return past;
+    return std::nullopt;
+  };
+  std::optional<Duration> longest;
+  return each_page(names, key::kHistory, old, [&](Records records) {
+    const auto is_forgotten = [](const auto& record) { return record.second.forgotten(); };
+    if (!longest && !std::ranges::all_of(records, is_forgotten)) {
+      const Result<Duration> heard = longest_retention(names.context());
+      left_some |= !heard;
+      longest = heard.value_or(Duration::max());
+    }
+    if (longest)
+      std::erase_if(records,
+                    [&](const auto& record) { return !has_expired(record.second, *longest, read_at); });
+    return end_records(names, records, left_some);
+  });
+}
+
 // Returns false if something that has expired could not be erased.
 bool sweep_once(NameGroup& names) {
   const Chooser lapsed = [](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
     if (Duration(parse_record<stored::Reservation>(value).expires()) > time) return std::nullopt;
     return stored::PastEntry();
   };
-  const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
-    auto past = parse_record<stored::PastEntry>(value);
-    if (past.forgotten() || Duration(past.log_time()) + names.context().settings.retention <= time)
-      return past;
-    return std::nullopt;
-  };
   const Chooser old_save = [](std::string_view value, Duration time) {
     return is_old_save(value, time) ? std::optional(stored::PastEntry()) : std::nullopt;
   };
   bool left_some = false;
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
-  return each_page(names, key::kReservations, lapsed, end) && each_page(names, key::kHistory, old, end) &&
+  return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
          each_page(names, key::kLastSaves, old_save, end) && !left_some;
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/run.wick.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
+#include "servers/common/shared_settings.h"
 #include "servers/common/silence.h"
 #include "servers/locate/group_founder.h"
 #include "servers/storage/roster_news.h"
@@ -216,12 +217,7 @@ Result<proto::Roster> TableService::get_roster(Call& call, const proto::Nothing&
 
 Result<proto::SharedSettings> TableService::get_settings(Call& call, const proto::Nothing& /*request*/) {
   WICK_TRY(require_admin(call));
-  proto::SharedSettings settings;
-  settings.set_retention_ns(context_.settings.retention.count());
-  settings.set_repair_after_ns(context_.settings.repair_after.count());
-  settings.set_job_memory_ns(context_.settings.job_memory.count());
-  settings.set_jobs_may_use_network(context_.settings.jobs_may_use_network);
-  return settings;
+  return own_settings(context_);
 }
 
 Result<proto::PassGeneration> TableService::get_pass_generation(Call& call,
