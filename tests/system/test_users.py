@@ -129,14 +129,32 @@ class Users(ClusterTest):
         self.assertIn("founder", self.cluster.error("user", "remove", "admin"))
         self.cluster.run("ls", given)
 
-    @known_bug("a pass that has been revoked still admits every call but saves and jobs")
     def test_a_login_whose_passes_are_revoked_reads_nothing(self):
         self.cluster.run("mkdir", "/noted")
         noted, pat = self.cluster.text("cap", "show", "/noted"), self.add("pat")
         login = tomllib.loads(Path(pat["WICK_LOGIN"]).read_text())
+        self.cluster.run("ls", noted, env=pat)
+        renewed = Path(pat["WICK_LOGIN"]).read_text()
         for key in ("file_pass", "run_pass"):
-            self.cluster.run("cap", "revoke", login[key])
+            renewed = renewed.replace(login[key], self.cluster.text("cap", "revoke", login[key]))
         self.cluster.error("ls", noted, env=pat)
+        self.cluster.error("mkdir", "/mine", env=pat)
+        Path(pat["WICK_LOGIN"]).write_text(renewed)
+        self.cluster.run("ls", noted, env=pat)
+        self.cluster.run("put", "-", "/mine", env=pat, input=b"mine")
+
+    @known_bug("the revoked pass of a processor's ticket still admits calls")
+    def test_nor_does_a_used_ticket(self):
+        cluster = self.cluster
+        cluster.run("ticket", "processor", "blade", "blade.ticket")
+        spent = tomllib.loads((cluster.scratch / "blade.ticket").read_text())["pool_pass"]
+        host, port = cluster.nodes()["s0"]["address"].split(":")
+        address = f"{host.rpartition('.')[0]}.200:{port}"
+        self.new_cluster().run("join", cluster.scratch / "blade.ticket", "--address", address)
+        sam = self.add("sam")
+        login = Path(sam["WICK_LOGIN"])
+        login.write_text(login.read_text().replace(tomllib.loads(login.read_text())["file_pass"], spent))
+        cluster.error("ls", env=sam)
 
     def test_bad_names_are_refused(self):
         for name in ("", "../x", "a b", "x" * 64):

@@ -24,8 +24,9 @@ bool is_pass(const Capability& capability) {
          kind <= ObjectKind::server_pass;
 }
 
-bool is_as_first_issued(const ServerContext& context, const Capability& pass) {
-  return context.keys.make(pass.object, 0, pass.rights) == pass;
+bool is_valid_by_its_hash(const ServerContext& context, const Capability& pass) {
+  return context.keys.make(pass.object, 0, pass.rights) == pass &&
+         !context.session.permits().removed.contains(revocation_mark(sequence_of(pass.object)));
 }
 
 class GroupRemovals final : public proto::RemovalsService, public StateMachine {
@@ -48,7 +49,7 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
     const uint64_t account = WICK_TRY(admit_caller(context_, call));
     if (!call.id) {
       // Such a pass was judged under the locate group's lease, which no warrant of this group covers.
-      if (call.reuse == Request::Reuse::wanted && !is_as_first_issued(context_, *call.pass))
+      if (call.reuse == Request::Reuse::wanted && !is_valid_by_its_hash(context_, *call.pass))
         call.reuse = Request::Reuse::no;
       Result<Message> reply = proceed(call);
       WICK_TRY(require_not_removed(context_, account));
@@ -127,7 +128,7 @@ Result<uint64_t> admit_caller(const ServerContext& context, const Call& call) {
   // A pass without `w` is refused, since that is what clients show to ports that may be a stranger's.
   if (!is_pass(pass) || !pass.allows(kWrite))
     return fail(Code::bad_capability, "the call shows no login of this cluster");
-  if (!is_as_first_issued(context, pass)) {
+  if (!is_valid_by_its_hash(context, pass)) {
     WICK_TRY(busy_if_silent(
         context.session.permits().check(pass, kind_of(pass.object), 0, context.loop().now() + kPatience)));
   }

@@ -4,6 +4,7 @@
 
 #include "platform/encoding.h"
 #include "replica/skipped_numbers.h"
+#include "servers/common/callers.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -42,6 +43,15 @@ std::optional<AccountRecord> load_account(View& view, uint64_t account) {
   record.emplace().set_name(std::string(kFounderName));
   record->mutable_passes()->Resize(kPassKinds.size(), 1);
   return record;
+}
+
+// A processor's account does not count, though its one pass is revoked when it joins.
+bool has_had_a_pass_revoked(const AccountRecord& record) {
+  const auto stored = [&](ObjectKind kind) { return record.passes(*slot_of(std::to_underlying(kind))); };
+  const uint64_t file = stored(ObjectKind::file_pass);
+  const uint64_t run = stored(ObjectKind::run_pass);
+  if (file == 0 && run == 0 && stored(ObjectKind::pool_pass) != 0) return false;
+  return file != 1 || run != 1 || stored(ObjectKind::admin_pass) > 1;
 }
 
 proto::Account describe(uint64_t number, const AccountRecord& record) {
@@ -88,7 +98,11 @@ std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last) {
   if (last >= end) return std::nullopt;
   std::vector<uint64_t> removed;
   while (last < end) {
-    if (!load_account(view, ++last)) removed.push_back(last);
+    if (const std::optional<AccountRecord> record = load_account(view, ++last); !record) {
+      removed.push_back(last);
+    } else if (has_had_a_pass_revoked(*record)) {
+      removed.push_back(revocation_mark(last));
+    }
     last = std::max(last, number_at(view, gap_key(last)));
   }
   return removed;

@@ -38,8 +38,8 @@ Result<void> set_generation(Transaction& transaction, const Command::SetGenerati
 // Accounts.
 Result<uint64_t> pass_generation(View& view, uint64_t pass);
 proto::AccountList accounts_after(View& view, std::string_view name);
-// Those of the next few numbers after `last` whose accounts have been removed. Moves `last` on; nothing at
-// the end.
+// Those of the next few numbers after `last` whose accounts have been removed, and the `revocation_mark` of
+// those that have had a pass revoked. Moves `last` on; nothing at the end.
 std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last);
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request);

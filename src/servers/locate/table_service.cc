@@ -59,7 +59,25 @@ Result<proto::Info> TableService::info(Call& /*call*/) {
   return info;
 }
 
+// It comes before the change, whose reply leaves as soon as that is applied, and is harmless without it. A
+// group that is down must not keep a leaked pass in force, so it is told later.
+void TableService::mark_as_revoked(const Call& call) {
+  std::ignore = shut_out(context_, std::array{revocation_mark(sequence_of(call.object()))});
+}
+
+void TableService::spread_soon() {
+  ++removals_;
+  removed_.notify_all();
+}
+
 Result<proto::Granted> TableService::revoke(Call& call) {
+  mark_as_revoked(call);
+  Result<proto::Granted> granted = raise_generation(call);
+  spread_soon();
+  return granted;
+}
+
+Result<proto::Granted> TableService::raise_generation(Call& call) {
   Command command;
   command.set_revoke_pass(call.capability.rights);
   command.set_skipped(WICK_TRY(skipped_numbers(group_)));
@@ -67,9 +85,12 @@ Result<proto::Granted> TableService::revoke(Call& call) {
 }
 
 Result<proto::Nothing> TableService::destroy(Call& call) {
+  mark_as_revoked(call);
   Command command;
   command.set_destroy_pass(true);
-  return commit<proto::Nothing>(call, command);
+  Result<proto::Nothing> destroyed = commit<proto::Nothing>(call, command);
+  spread_soon();
+  return destroyed;
 }
 
 Result<proto::PortAddress> TableService::look_up(Call& /*call*/, const proto::PortQuery& query) {
@@ -155,8 +176,7 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
   Command command;
   command.set_remove_account(request.name());
   Result<proto::Account> account = commit<proto::Account>(call, command);
-  ++removals_;
-  removed_.notify_all();
+  spread_soon();
   return account;
 }
 
@@ -177,7 +197,7 @@ Result<void> TableService::tell_groups_of_removals() {
 
 Result<void> TableService::shut_out_removed() {
   using Page = std::optional<std::vector<uint64_t>>;
-  for (uint64_t last = kFounderAccount;; context_.loop().yield()) {
+  for (uint64_t last = kFounderAccount - 1;; context_.loop().yield()) {
     const Page page =
         WICK_TRY(group_.query([&](View& view) -> Result<Page> { return removed_after(view, last); }));
     if (!page) return {};
@@ -240,7 +260,7 @@ Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption&
     if (proto::RunStub(context_.kernel()).find_processor(context_.keys.make(run_pass, *now), name, via))
       return fail(Code::bad_capability, "the ticket has been used");
   }
-  return revoke(call);
+  return raise_generation(call);
 }
 
 Result<proto::ServerRecord> TableService::add_server(Call& call, const proto::ServerRecord& server) {

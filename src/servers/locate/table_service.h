@@ -48,6 +48,9 @@ class TableService final : public proto::LocateService {
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
   Result<void> shut_out_removed();
+  void spread_soon();
+  Result<proto::Granted> raise_generation(Call& call);
+  void mark_as_revoked(const Call& call);
   template <typename Reply>
   Result<Reply> commit(Call& call, Command& command);
 
