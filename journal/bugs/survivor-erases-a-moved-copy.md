@@ -10,7 +10,7 @@ survivors. Within a minute the new server erased the bytes.
 for holders only where a whole record was lost, and a server erases what no group lists for it.
 
 **Fix.** Salvage asks each file's holders, and if neither shows the bytes, every other server. One that has them becomes
-a holder before anybody may erase. A server that is down during salvage is not waited for.
+a holder before anybody may erase. A server that is down during salvage [is asked again](search-for-stray-copies-misses-or-sticks.md).
 
 **Cost.** Salvage makes at least one call for each file of a group that has gone back, and no space is freed meanwhile.
 

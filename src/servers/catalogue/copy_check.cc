@@ -32,6 +32,18 @@ Result<bool> shows_copy(ServerContext& context, ServerId server, const BlobId& b
   return !is_silent(context, server) && WICK_TRY(examine(context, server, blob)) != CopyState::LACKING;
 }
 
+// A silent server that the content does not name would erase its copy when it came back.
+Result<void> require_others_heard(const ServerContext& context, const std::vector<ServerId>& silent,
+                                  const Content& content) {
+  const auto map = context.session.locator().known();
+  for (const ServerId server : silent) {
+    if (std::ranges::count(content.places, server) == 0 && !has_gone(*map, server) &&
+        !context.replicas.is_given_up(server))
+      return fail(Code::busy, "a server that may have a file's last copy is not answering");
+  }
+  return {};
+}
+
 Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   size_t sound = 0;
   size_t lacking = 0;
@@ -63,7 +75,7 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
   std::vector<ServerId> silent;
   for (const proto::ServerRecord& server : map->servers()) {
     if (server.state() == proto::ServerRecord::GONE) continue;
-    if (is_silent(context, server.id())) silent.push_back(server.id());
+    if (is_absent(context, *map, server.id())) silent.push_back(server.id());
     if (WICK_TRY(shows_copy(context, server.id(), content.blob))) holders.push_back(server.id());
   }
   const auto add_hints = [&](bool only_silent) {
@@ -73,7 +85,10 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
     }
   };
   add_hints(true);
-  if (holders.empty()) return std::nullopt;
+  if (holders.empty()) {
+    WICK_TRY(require_others_heard(context, silent, content));
+    return std::nullopt;
+  }
   add_hints(false);
   return Places{holders.at(0), holders.at(1)};
 }
@@ -83,11 +98,13 @@ Result<std::optional<ServerId>> find_stray_holder(ServerContext& context, const 
     if (WICK_TRY(shows_copy(context, place, content.blob))) return std::nullopt;
   }
   const auto map = context.session.locator().known();
+  std::vector<ServerId> silent;
   for (const proto::ServerRecord& server : map->servers()) {
-    if (std::ranges::count(content.places, server.id()) == 0 &&
-        WICK_TRY(shows_copy(context, server.id(), content.blob)))
-      return server.id();
+    if (std::ranges::count(content.places, server.id()) > 0) continue;
+    if (WICK_TRY(shows_copy(context, server.id(), content.blob))) return server.id();
+    if (is_absent(context, *map, server.id())) silent.push_back(server.id());
   }
+  WICK_TRY(require_others_heard(context, silent, content));
   return std::nullopt;
 }
 

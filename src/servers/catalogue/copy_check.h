@@ -17,7 +17,8 @@ Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file);
 // Nothing if no server has them, and neither hint names one that may yet come back with them.
 Result<std::optional<Places>> find_holders(ServerContext& context, const Content& content);
 
-// A server that has the bytes, if neither of the content's places answers that it has.
+// A server that has the bytes, if neither of the content's places answers that it has. Both of these
+// say `busy` instead of nothing while any other server is silent that has not been given up.
 Result<std::optional<ServerId>> find_stray_holder(ServerContext& context, const Content& content);
 
 }  // namespace wick::files

@@ -113,25 +113,33 @@ Result<void> Salvage::salvage() {
   all.set_skipped(WICK_TRY(collect_debts(context_, std::nullopt)));
   WICK_TRY(raise_doubt(group_, all.skipped()));
   const Survey found = WICK_TRY(survey());
+  // A copy that cannot be adopted yet holds up erasing, but not the mending of names.
+  Result<void> adopted;
   if (done.own() != own) {
     std::vector<const proto::NamedFile*> files;
     files.reserve(found.given_up.size());
     for (const auto& [number, file] : found.given_up) files.push_back(&file);
     WICK_TRY(parallel_for(context_.loop(), files.size(), kReinstatedAtOnce,
                           [&](size_t index) { return reinstate(*files[index]); }));
-    WICK_TRY(adopt_stray_copies(context_, group_));
+    adopted = adopt_stray_copies(context_, group_);
     WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
       WICK_TRY(
           proto::LedgerStub(context_.kernel()).tell_of_loss(context_.keys.server_pass(), all, to(group)));
       return {};
     }));
-    done.set_own(own);
-    WICK_TRY(record(done));
+    if (adopted) {
+      done.set_own(own);
+      WICK_TRY(record(done));
+    } else {
+      spdlog::warn("{} frees no space until it has found its files: {}", group_name(group_.id()),
+                   adopted.error().message);
+    }
   }
   const Result<void> rehomed = rehome(found);
   WICK_TRY(shelter_nameless(found));
   WICK_TRY(relink_cut_off(found));
   WICK_TRY(Result<void>(rehomed));
+  WICK_TRY(Result<void>(adopted));
   done.set_total(all.skipped());
   return record(done);
 }

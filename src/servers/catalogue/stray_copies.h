@@ -7,7 +7,8 @@
 
 namespace wick::files {
 
-// Gives each of the group's files whose holders lack it a server that has it, if one answers.
+// Gives each of the group's files whose holders lack it a server that has it. A failure with one file does
+// not stop the rest, and means that no bytes may be erased yet.
 Result<void> adopt_stray_copies(ServerContext& context, Group& group);
 
 }  // namespace wick::files
