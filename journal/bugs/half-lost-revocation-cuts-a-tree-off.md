@@ -21,5 +21,7 @@ revocation during salvage can leave a needless link.
 **Wrong guesses.** The first fix linked whatever had no name of its generation, and took the extra links for harmless.
 The check of that fix showed that they gave objects which had been revoked by capability back to every holder of `/`.
 
-**Still open.** A revocation through a name that has since been forgotten looks the same, and gets a link. No fix was tried. The last
+**Still open.** A revocation through a name that has since been forgotten looks the same, and gets a link. The object's record says
+only that some name got the new generation. It would have to say which, so that salvage could look for that very entry, and that changes stored
+records and commands. Without it, dropping these links would cut trees off again. The last
 test in that file is expected to fail for it.

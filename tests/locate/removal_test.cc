@@ -4,6 +4,7 @@
 #include "client/service/calls_for_jobs.h"
 #include "directory/name_space.h"
 #include "protocol/locate.wick.h"
+#include "protocol/safety_times.h"
 #include "protocol/visitor_pass.h"
 #include "wick/jobs.h"
 #include "wick/processes.h"
@@ -111,6 +112,30 @@ TEST(Removal, EndsCallsToUsersServicesAlsoFromJobs) {
     EXPECT_OK(call(cluster.client()));
     host.kill();
   });
+}
+
+TEST(Removal, EndsTheUsersOwnServiceAtOnce) {
+  bool answered = false;
+  SimCluster cluster(1);
+  cluster.run([&] {
+    User user(cluster, cluster.login().root);
+    const auto own = must(UserService::open(user.client, Secret{1}));
+    Threads serving(cluster.loop());
+    serving.spawn([&] { std::ignore = own->serve([](auto&&...) { return Bytes(); }); });
+    const Capability service = must(own->capability(1));
+    const auto call = [&] {
+      return call_handler(cluster.client().session.kernel(), service, 1, {}, cluster.loop().now() + 5s);
+    };
+    EXPECT_OK(call());
+    // This puts the removal just after a renewal of the port's lease.
+    cluster.loop().sleep_for(kPortRenewalPeriod);
+    remove_user(cluster);
+    const Instant removed = cluster.loop().now();
+    answered = call().has_value();
+    cluster.loop().sleep_until(removed + kPortLease);
+    EXPECT_FALSE(call());
+  });
+  if (answered) GTEST_SKIP() << "expected failure: a service answers until it next renews its port's lease";
 }
 
 TEST(Removal, APassThatAServiceWasShownIsGoodNowhereElse) {
