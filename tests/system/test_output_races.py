@@ -276,6 +276,17 @@ class OutputRacesTest(RaceTest):
         self.assertEqual(shell("cat log.1; sort log", self.b), "old\none\ntwo\n")
         self.assertFalse((self.b / "log").samefile(self.b / "log.1"))
 
+    def test_a_log_can_be_opened_again_after_another_has_appended(self) -> None:
+        for then, text in (("echo one >> log; echo two >&2; echo three >> log", "one\ntwo\nthree\n"),
+                           ("cat log > /dev/null; echo one >> log; echo two >&2", "one\ntwo\n"),
+                           (": >> log; grep -q theirs log", "")):
+            shell("rm -f go later; echo old > log", self.a)
+            script = f"exec 2>> log; echo; until [ -e later ]; do sleep 0.05; done; {then}"
+            task = self.start_task(script, "log")
+            shell("echo theirs >> log; touch later go", self.a)
+            self.assertEqual(task.wait(), 0, then)
+            self.assertEqual((self.b / "log").read_text(), "old\ntheirs\n" + text)
+
     def test_a_new_output_that_was_copied_in_keeps_nobody_from_its_name(self) -> None:
         shell("printf first > first; printf other > other", self.a)
         for copy in ("cp", "cp -p", "install -m644"):

@@ -231,6 +231,17 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   return end_change(inode, draft->truncate(size));
 }
 
+InodeRef Drafts::unwritten_output(const Inode& parent, std::string_view name) const {
+  if (open_.empty() || outputs_.empty()) return nullptr;
+  for (const InodeRef& inode : inodes_.at_name(parent, name)) {
+    const Writing* writing = inode->writing.get();
+    if (inode->parent.get() == &parent && writing != nullptr && writing->handles > 0 && !writing->closing &&
+        writing->is(DraftState::saved) && writing->writers.is_log() && is_declared(*inode))
+      return inode;
+  }
+  return nullptr;
+}
+
 std::vector<InodeRef> Drafts::unsaved_logs(const Inode& parent, std::string_view name) const {
   if (open_.empty()) return {};
   std::vector<InodeRef> logs = inodes_.at_name(parent, name);

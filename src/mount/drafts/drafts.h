@@ -71,6 +71,8 @@ class Drafts {
   void answered_write(const Inode& inode) { splits_.answered(inode); }
   // Call it for each request other than a read or a write.
   void heard_from(pid_t thread) { splits_.heard_from(thread); }
+  // The declared output at the name, if the job has it open for appending and has not written it yet.
+  InodeRef unwritten_output(const Inode& parent, std::string_view name) const;
   // The logs at the name that are open, and have lines that the servers lack.
   std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
   // Blocks until the servers have those lines, or never will. An error if they may yet.

@@ -85,6 +85,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
   bool displaced = false;        // When it was last locked, another machine had removed or renamed it.
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
+  bool awaits_appender =
+      false;  // Lookups give it after all, until an open that was sent back has come again.
   // Its size before an append, which Linux is told until it has dropped the page that ended there.
   std::optional<uint64_t> shown_size;
   bool mode_set = false;      // A program has set its draft's mode.

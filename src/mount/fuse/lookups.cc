@@ -172,6 +172,9 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
     tree.behind.queue().wait_for_sent(*parent, name);
   }
   Found found = {tree.inodes.unpublished(*parent, name)};
+  if (const InodeRef log = found.inode ? nullptr : tree.drafts.unwritten_output(*parent, name);
+      log && log->awaits_appender)
+    found.inode = log;
   if (!found.inode) {
     if (is_written_by_another_path(tree, *parent, name)) tree.drafts.wait_for_closes();
     const auto entry = WICK_TRY(find_entry(tree, *parent, name));

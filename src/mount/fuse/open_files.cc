@@ -76,8 +76,15 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
   if (inode.superseded || (inode.writing && inode.writing->spoiled())) return true;
   const InodeRef draft = tree.inodes.unpublished(*inode.parent, inode.entry.name);
   if (draft && draft.get() != &inode) return true;
-  if (inode.handles == 0 || inode.being_written()) return false;
   const bool keeps_bytes = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
+  // An output takes only one draft, so an appender joins the job's earlier one, whatever has been saved
+  // since.
+  const InodeRef log = keeps_bytes ? tree.drafts.unwritten_output(*inode.parent, inode.entry.name) : nullptr;
+  if (log && log->serial == inode.serial && !inode.being_written()) {
+    log->awaits_appender = true;
+    return true;
+  }
+  if (inode.handles == 0 || inode.being_written()) return false;
   // A reader that holds a lock expects others to change the file, and has its own way to wait for them.
   const bool is_shared = (flags & O_TRUNC) == 0 && tree.locks.is_range_locked(inode);
   inode.superseded = inode.passthrough || !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
@@ -104,6 +111,7 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   const bool retry = tree.retries.is_retry(request, &inode);
   if (!retry && inode.parent && needs_other_inode(tree, inode, flags))
     return !tree.retries.ask_for(request, &inode);
+  inode.awaits_appender = false;
   if (inode.emptied) return !request.refuse(ESTALE);
   // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
   if (inode.passthrough) return !request.refuse(ETXTBSY);
