@@ -153,7 +153,6 @@ class OutputRacesTest(RaceTest):
         self.append_a_count_under_a_lock_file(
             """python3 -c 'f = open("list", "a+"); f.seek(0); print(len(f.readlines()), file=f)'""")
 
-    @known_bug("a read-only connection misses its own task's commits")
     def test_a_tasks_reader_sees_what_it_commits_to_a_declared_database(self) -> None:
         shell("sqlite3 db 'create table t(x)'", self.a)
         (self.a / "both.py").write_text("""if True:
@@ -164,6 +163,25 @@ class OutputRacesTest(RaceTest):
                 writer.execute("insert into t values (1)")
             print(len(reader.execute("select * from t").fetchall()))""")
         self.assertEqual(self.job("python3 both.py", "--output", "db").stdout, b"1\n")
+
+    def test_so_it_does_as_the_database_grows_and_shrinks(self) -> None:
+        (self.a / "both.py").write_text("""if True:
+            import sqlite3, sys
+            reader = sqlite3.connect("file:db?mode=ro", uri=True)
+            reader.execute(f"pragma mmap_size = {sys.argv[1]}")
+            for turn in range(1, 9):
+                writer = sqlite3.connect("db", isolation_level=None)
+                writer.execute("insert into t values (randomblob(100000))")
+                if turn % 3 == 0:
+                    writer.executescript("update t set x = 1; vacuum")
+                writer.close()
+                assert reader.execute("select count(*) from t").fetchall() == [(turn,)]
+                assert reader.execute("pragma integrity_check").fetchall() == [("ok",)]""")
+        for journal, mapped in (("delete", 0), ("delete", 1 << 24), ("wal", 0)):
+            shell(f"rm -f db*; sqlite3 db 'pragma journal_mode = {journal}; create table t(x)'", self.a)
+            self.job(f"python3 both.py {mapped}", "--output", "db")
+            found = shell("sqlite3 db 'select count(*) from t; pragma integrity_check'", self.b)
+            self.assertEqual(found, "8\nok\n")
 
     @known_bug("a descriptor that was opened on an empty output cannot be mapped")
     def test_an_empty_output_can_be_mapped_once_it_has_grown(self) -> None:

@@ -93,6 +93,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool time_set = false;      // A program has set its draft's time, and not written since.
   bool only_touched = false;  // The time that was last set was the present one.
   bool emptied = false;       // Its draft equals no saved file, and has been let go with the last handle.
+  InodeRef follows;  // The draft of a declared output, whose bytes a lock has given this inode's readers.
   std::shared_ptr<void> hold;
   std::shared_ptr<Reading> reading;
   std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.

@@ -112,7 +112,7 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   if (!retry && inode.parent && needs_other_inode(tree, inode, flags))
     return !tree.retries.ask_for(request, &inode);
   inode.awaits_appender = false;
-  if (inode.emptied) return !request.refuse(ESTALE);
+  if (inode.emptied || inode.follows) return !request.refuse(ESTALE);
   // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
   if (inode.passthrough) return !request.refuse(ETXTBSY);
   if (!inode.writing) inode.superseded = false;
@@ -260,6 +260,10 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
 }
 
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size) {
+  if (const InodeRef followed = inode->follows) {
+    tree.output_updates.note_read(*inode);
+    return read_file(tree, request, followed, offset, size);
+  }
   const std::shared_ptr<Draft> draft = inode->writing ? inode->writing->draft : nullptr;
   const File file = inode->entry.file();
   Inputs::read(*inode, offset, size);

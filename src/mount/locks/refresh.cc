@@ -18,6 +18,7 @@ void become_version(Tree& tree, Inode& inode, Entry entry) {
   inode.entry = std::move(entry);
   inode.hold = Files(tree.client).hold(inode.entry.file());
   inode.has_stale_pages = true;
+  inode.follows = nullptr;
   if (inode.writing) {
     // The holder of another range may write before this lock's taker goes on.
     const bool under_range_locks = inode.writing->edits.has_value();
@@ -54,6 +55,16 @@ bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Ta
   };
   return std::ranges::none_of(inode.readers, may_be_takers) &&
          show_others_lines(tree.client, tree.kernel_cache, inode, newer.file(), newer.file());
+}
+
+// No unlock publishes a declared output, so a reader that locks it is shown the job's draft instead.
+void follow_draft(Tree& tree, Inode& inode) {
+  if (inode.writing || !inode.was_locked) return;
+  if (inode.parent && tree.outputs.covers({inode.parent, inode.entry.name})) {
+    const InodeRef draft = tree.inodes.unpublished(*inode.parent, inode.entry.name);
+    if (draft && draft->serial == inode.serial && draft->writing->builds_on_name()) inode.follows = draft;
+  }
+  if (inode.follows) inode.superseded = inode.has_stale_pages = true;
 }
 
 // Whether it was made by an open that would have taken another machine's file as well, and has nothing
@@ -128,6 +139,7 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
         !extend_for_followers(tree, inode, *entry, takers))
       become_version(tree, inode, *std::move(entry));
   }
+  follow_draft(tree, inode);
   WICK_TRY(tree.inputs.locked(inode));
   return inode.has_stale_pages ? drop_pages(tree, inode) : Result<void>();
 }
