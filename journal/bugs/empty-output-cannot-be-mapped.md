@@ -6,9 +6,10 @@
 
 **Cause.** Such a descriptor bypasses the page cache, or Linux would not show that it was read.
 
-**Open.** No fix has been tried.
+**Fix.** A job's mount allows such descriptors to be mapped, which Linux offers since 6.6.
+
+**Still open** on an older Linux.
 
 **Cost.** None.
 
-**Test.** `test_an_empty_output_can_be_mapped_once_it_has_grown` in `tests/system/test_output_races.py`, which is
-expected to fail.
+**Test.** `test_an_empty_output_can_be_mapped_once_it_has_grown` in `tests/system/test_output_races.py`.

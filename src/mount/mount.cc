@@ -16,7 +16,7 @@ class FuseMount final : public Mount {
     dispatcher_.emplace(loop, client, options, *connection_);
     name_watch_ = client.session.name_cache().watch(dispatcher_->tree.kernel_cache);
     requests_ = &loop.counter("mount_requests_total");
-    if (options.for_job) connection_->ask_for_passthrough();
+    if (options.for_job) connection_->serve_job();
     connection_->listen([this](const fuse_in_header& header) { on_request(header); }, [this] { end(); });
     return {};
   }

@@ -1,10 +1,15 @@
 """Declared outputs that several processes or machines work on at once."""
 
+import os
+import re
 import subprocess
+import unittest
 
 from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
+
+LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 class RaceTest(MountTest):
@@ -183,7 +188,7 @@ class OutputRacesTest(RaceTest):
             found = shell("sqlite3 db 'select count(*) from t; pragma integrity_check'", self.b)
             self.assertEqual(found, "8\nok\n")
 
-    @known_bug("a descriptor that was opened on an empty output cannot be mapped")
+    @unittest.skipIf(LINUX < (6, 6), "an older Linux cannot map a descriptor for direct reads")
     def test_an_empty_output_can_be_mapped_once_it_has_grown(self) -> None:
         (self.a / "list").touch()
         (self.a / "map.py").write_text("""if True:

@@ -28,6 +28,9 @@ struct BackingMap {
 constexpr auto kOpenBacking = _IOW(FUSE_DEV_IOC_MAGIC, 1, BackingMap);
 constexpr auto kCloseBacking = _IOW(FUSE_DEV_IOC_MAGIC, 2, uint32_t);
 
+// Since Linux 6.6, a descriptor for direct reads can be mapped shared if the mount allows it.
+constexpr uint32_t kInitDirectMappings = 1 << (36 - 32);
+
 // All of a loop's mounts share one buffer, and get another only while a write is holding on to it.
 Connection::Message message_buffer() {
   thread_local Connection::Message spare;
@@ -35,18 +38,18 @@ Connection::Message message_buffer() {
   return spare;
 }
 
-// Set while libfuse answers INIT, to whether passthrough is wanted.
-thread_local std::optional<bool> answering_init;
+// Set while libfuse answers INIT, to the further flags that are wanted.
+thread_local std::optional<uint32_t> answering_init;
 
 // libfuse 3.14 knows nothing of passthrough, and leaves parallel lookups out of its reply to INIT. Without
 // those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
-  if (const std::optional<bool> passthrough = std::exchange(answering_init, {}); passthrough && count == 2) {
+  if (const std::optional<uint32_t> wanted = std::exchange(answering_init, {}); wanted && count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_PARALLEL_DIROPS;
-    if (*passthrough) {
-      reply.flags |= FUSE_INIT_EXT;
-      reply.flags2 |= kInitPassthrough;
+    if (*wanted != 0) reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= *wanted;
+    if ((*wanted & kInitPassthrough) != 0) {
       const uint32_t max_stack_depth = 1;
       std::memcpy(reinterpret_cast<char*>(&reply) + kMaxStackDepthOffset, &max_stack_depth,
                   sizeof max_stack_depth);
@@ -104,8 +107,8 @@ bool Connection::receive() {
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
   if (header->opcode == FUSE_INIT) {
     const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
-    can_pass_through_ = can_pass_through_ && (offer.flags2 & kInitPassthrough) != 0;
-    answering_init = can_pass_through_;
+    answering_init = offer.flags2 & (for_job_ ? kInitPassthrough | kInitDirectMappings : 0);
+    can_pass_through_ = (*answering_init & kInitPassthrough) != 0;
   }
   on_request_(*header);
   const fuse_buf buffer = {.size = static_cast<size_t>(size), .mem = message.get()};

@@ -38,9 +38,9 @@ class Connection {
   // The request that is being dispatched, for an operation that needs its bytes after it has returned.
   const Message& message() const { return message_; }
 
-  // Call it before `listen`. Passthrough needs Linux 6.9, and a node with CAP_SYS_ADMIN. Files of a
-  // connection that has it cannot themselves be backing files.
-  void ask_for_passthrough() { can_pass_through_ = true; }
+  // Call it before `listen`, to ask for passthrough and direct mappings. Passthrough needs Linux 6.9, and a
+  // node with CAP_SYS_ADMIN. Files of a connection that has it cannot themselves be backing files.
+  void serve_job() { for_job_ = true; }
   bool can_pass_through() const { return can_pass_through_; }
   // Null if Linux refuses.
   Backing open_backing(int descriptor);
@@ -53,6 +53,7 @@ class Connection {
   std::function<void(const fuse_in_header&)> on_request_;
   std::function<void()> on_end_;
   Message message_;
+  bool for_job_ = false;
   bool can_pass_through_ = false;
   BusyPoll busy_poll_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
