@@ -11,8 +11,11 @@ And [an open counted as a read](open-counts-as-reading-an-output.md).
 **Fix.** An output that the task has not read is never bound by a lock file, as in release 0.1.0. Nor is an append to an empty file, or one
 whose task read the output only before it made the name.
 
-**Cost.** Tasks that create one output under a real lock file lose each other's updates again, [unless it is called a lock](new-output-ignores-a-lock-file.md). A task that reads a shared log and appends
-to it, both while it has a scratch folder, still fails if another's lines came first.
+**Cost.** Tasks that create one output under a real lock file lose each other's updates again, [unless it is called a lock](new-output-ignores-a-lock-file.md).
+
+**Partly fixed** for a task that reads a shared log and appends to it, both while it has a scratch folder, and finds that another's lines came first.
+A private file or folder with the default name of `mktemp` or `tempfile` is no lock, and nor is what the task makes inside. Any other scratch folder
+still fails it. `tests/system/test_output_lock_files.py` has a test and an expected failure.
 
 **Test.** `test_a_scratch_folder_binds_no_output_that_was_not_read` in `tests/system/test_output_races.py`.
 

@@ -142,6 +142,22 @@ class LockFilesTest(RaceTest):
             self.cluster.run("wait", job)
             self.assertCountEqual(map(int, (self.b / "list").read_text().split()), range(1, 25), take)
 
+    def test_a_log_can_be_read_and_added_to_beside_a_temporary_folder(self) -> None:
+        update = "grep -q old list; printf + >> list"
+        for script in (f"t=$(mktemp -d -p .); mkdir $t/sub; cp list $t/sub; {update}; rm -r $t",
+                       f"t=$(mktemp -p .); {update}; rm $t",
+                       python(f'import tempfile\nwith tempfile.TemporaryDirectory(dir="."): '
+                              f'os.system("{update}")')):
+            self.assertEqual(self.replace_after("printf old > list", script), (0, "theirs+"), script)
+        for lock in ("tmp", "tmp.guard", "tmp.table.lock"):
+            script = f"mkdir -m 700 {lock}; {update}; rmdir {lock}"
+            self.assertEqual(self.replace_after("printf old > list", script), (125, "theirs"), lock)
+
+    @known_bug("a scratch folder with a name of the task's own choice counts as a lock file")
+    def test_or_beside_any_other_scratch_folder(self) -> None:
+        script = "mkdir work.$$; grep -q old list; printf + >> list; rmdir work.$$"
+        self.assertEqual(self.replace_after("printf old > list", script), (0, "theirs+"))
+
     def test_a_task_that_meets_no_other_succeeds(self) -> None:
         for old in (MISSING, EMPTY):
             shell(f"rm -f list; {old}", self.a)

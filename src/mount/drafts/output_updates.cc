@@ -26,6 +26,15 @@ bool is_called_a_lock(std::string name) {
   return name.ends_with(".lck") || name.contains("mutex");
 }
 
+// Whether it has the mode and the name that `mktemp` or Python's `tempfile` gives. No other task knows that
+// name.
+bool has_random_name(const Entry& made) {
+  const std::string& name = made.name;
+  const bool fits =
+      name.starts_with("tmp.") ? name.size() == 14 : name.starts_with("tmp") && name.size() >= 11;
+  return fits && (made.mode & 077) == 0;
+}
+
 }  // namespace
 
 bool OutputUpdates::watch(const Inode& file, bool for_writing) {
@@ -119,8 +128,14 @@ void OutputUpdates::forget(const Place& place) {
   if (const auto guard = guards_.find(place.key()); guard != guards_.end()) guard->second.is_own = true;
 }
 
-void OutputUpdates::made_exclusively(const Place& place) {
+void OutputUpdates::made_exclusively(const Place& place, const Entry& made) {
   if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
+  const bool is_temporary = has_random_name(made) || temporary_folders_.contains(place.key().first);
+  if (is_temporary && !is_called_a_lock(place.name)) {
+    if (made.kind == EntryKind::directory && temporary_folders_.size() < kMostTracked)
+      temporary_folders_.insert(made.capability.object);
+    return;
+  }
   if (made_at_.size() < kMostTracked) {
     made_at_[place.key()] = ++clock_;
     if (is_called_a_lock(place.name)) took_named_lock(place);

@@ -3,10 +3,10 @@
 // Others go on seeing the old version until the job ends, so even tasks that take turns build on the same
 // one. An output that the job has read therefore replaces only the version that it read last.
 //
-// A *lock file* is any name that the job makes exclusively and later gives up. If an output was changed in
-// between, the first version that was read in between counts. An append that follows a read is then not added
-// to another's version either. A scratch folder looks the same, so it never binds an output that was not
-// read.
+// A *lock file* is any name that the job makes exclusively and later gives up, unless it is plainly
+// `mktemp`'s. If an output was changed in between, the first version that was read in between counts. An
+// append that follows a read is then not added to another's version either. A scratch folder looks the same,
+// so it never binds an output that was not read.
 //
 // Only a name that says so is surely a lock. Under such a *named lock*, finding an output *blank*, which is
 // missing or empty, binds it too. And the job takes it again while its outputs are named, since its next
@@ -46,7 +46,7 @@ class OutputUpdates {
   // For a name that the job changes while it is no output.
   void forget(const Place& place);
 
-  void made_exclusively(const Place& place);
+  void made_exclusively(const Place& place, const Entry& made);
   void removed(const Place& place);
   void renamed(const Place& from, const Place& to);
 
@@ -99,8 +99,9 @@ class OutputUpdates {
   std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
   std::map<uint64_t, PlaceKey> watched_drafts_;
   std::map<PlaceKey, uint64_t> made_at_;
-  std::set<PlaceKey> named_locks_;    // Those that the job has now.
-  std::map<PlaceKey, Guard> guards_;  // All tasks take them in this order.
+  std::set<uint64_t> temporary_folders_;  // By object number.
+  std::set<PlaceKey> named_locks_;        // Those that the job has now.
+  std::map<PlaceKey, Guard> guards_;      // All tasks take them in this order.
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;
 };

@@ -46,7 +46,7 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request, place);
   return change_names(tree, request, place, place, [&]() -> Result<bool> {
     const InodeRef inode = WICK_TRY(make());
-    tree.output_updates.made_exclusively(place);
+    tree.output_updates.made_exclusively(place, inode->entry);
     tree.kernel_cache.changed(place.parent, place.name);
     place.parent->directory->cached_names.erase(place.name);
     return tree.replies.answer(request, place.parent, place.name, {inode});

@@ -153,7 +153,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   if ((flags & O_TRUNC) != 0) writing.origin = Origin::truncated;
   tree.drafts.create(*inode);
   tree.moved_inputs.note_made(*inode);
-  if ((flags & O_EXCL) != 0) tree.output_updates.made_exclusively(place);
+  if ((flags & O_EXCL) != 0) tree.output_updates.made_exclusively(place, entry);
   tree.kernel_cache.changed(place.parent, place.name);
   place.parent->directory->cached_names.erase(place.name);
   return inode;
