@@ -9,6 +9,17 @@
 namespace wick::cli {
 namespace {
 
+// The link would get the new capability, and the directory's home would stop working. That is the opposite of
+// ending a share, and removing the link next would leave the tree with no name.
+Result<void> refuse_link_to_directory(Names& names, const Target& target) {
+  if (target.names.empty()) return {};
+  const Entry entry = WICK_TRY(names.lookup(target));
+  if (entry.kind != EntryKind::directory || entry.home || !entry.capability.allows(kOwn)) return {};
+  return fail(Code::invalid,
+              "this is a link, and revoking through it would cut off the directory's home; to end a share, "
+              "revoke the home's path, or give --link to make this the only name that works");
+}
+
 Result<void> print_capability(const Command& command, const Capability& capability) {
   if (!command.json()) return print_line(capability.text());
   return print_json({{"capability", capability.text()}, {"rights", rights_text(capability.rights)}});
@@ -45,11 +56,14 @@ Result<void> cap_restrict_command(Command& command) {
 
 Result<void> cap_revoke_command(Command& command) {
   std::string text;
+  bool through_link = false;
+  command.flag("--link", through_link, "even through a link to a directory, whose home then stops working");
   command.argument("TARGET", text, "a path, whose entry gets the new capability; or a capability");
   command.parse();
   // Dying of a closed pipe would lose the new capability.
   std::signal(SIGPIPE, SIG_IGN);
-  return with_target(command, text, [&](Client& client, Names&, const Target&) -> Result<void> {
+  return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
+    if (!through_link) WICK_TRY(refuse_link_to_directory(names, target));
     return print_capability(command, WICK_TRY(revoke_at(client, text)));
   });
 }

@@ -20,6 +20,11 @@ std::string summary(const NameCensus& census) {
   note(census.dead_links, "names for what has been revoked or removed");
   note(census.files_short_of_copies, "files that are waiting for a second copy");
   note(census.unreadable_directories, "directories that this login cannot read");
+  for (const std::string& path : census.revoked_homes) {
+    text += fmt::format(
+        "\n{}: not checked, as this home has been revoked; to mend it, move a working link onto it",
+        printable(path));
+  }
   return text;
 }
 
@@ -50,6 +55,7 @@ Result<void> fsck_command(Command& command) {
                            {"dead_links", census.dead_links},
                            {"files_short_of_copies", census.files_short_of_copies},
                            {"unreadable_directories", census.unreadable_directories},
+                           {"revoked_homes", census.revoked_homes},
                            {"problem_count", census.problems},
                            {"problems", problems}});
       });

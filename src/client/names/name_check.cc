@@ -143,6 +143,7 @@ class Checker {
     if (is_file) files_reached_[group_of(entry.capability.object)].push_back(entry.capability.object);
     census.bytes += is_file ? entry.size : 0;
     census.other_names += is_file || entry.home ? 0 : 1;
+    if (entry.home && verdict == AuditReply::REVOKED) census.revoked_homes.push_back(path + '/' + entry.name);
     const auto fault = [&](const char* what) { problem(path + '/' + entry.name, what); };
     switch (verdict) {
       case AuditReply::GONE:

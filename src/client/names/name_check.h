@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "wick/names.h"
 
@@ -23,10 +24,11 @@ struct NameCensus {
   uint64_t files = 0;
   uint64_t bytes = 0;
   uint64_t other_names = 0;
-  // These three counts are not faults: either a user caused them, or they mend by themselves.
+  // These four are not faults: either a user caused them, or they mend by themselves.
   uint64_t dead_links = 0;  // To what has been revoked, or to a directory that has gone.
   uint64_t files_short_of_copies = 0;
   uint64_t unreadable_directories = 0;
+  std::vector<std::string> revoked_homes;  // Their paths. Nothing below them has been checked.
 
   uint64_t problems = 0;
 };
