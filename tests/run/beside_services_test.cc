@@ -50,6 +50,28 @@ TEST(BesideServices, ThoseThatKeepEndingHoldUpNoOther) {
   });
 }
 
+TEST(BesideServices, DrainingStopsOnlyAsManyAsFitElsewhere) {
+  Studio::test({.processors = 2}, [](Studio& studio) {
+    // Two of these fill a processor.
+    const auto serve = [&](const std::vector<std::string>& tags) {
+      Command command = studio.command(lasting(1h));
+      command.cores = 4;
+      must(studio.jobs().submit(command, {.tags = tags, .service = true}));
+    };
+    EXPECT_OK(studio.jobs().tag("disk", std::vector<std::string>{"p1"}));
+    serve({"disk"});
+    EXPECT_OK(studio.jobs().drain("p1"));
+    serve({});
+    serve({});
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 3; }));
+    EXPECT_OK(studio.jobs().drain("p1", false));
+    EXPECT_OK(studio.jobs().drain("p0"));
+    studio.sleep(20s);
+    EXPECT_EQ(studio.running(), 3);
+    EXPECT_EQ(studio.cluster.world().total("run_attempts_total"), 4);
+  });
+}
+
 TEST(BesideServices, OneThatWasFencedStartsAgainAlthoughTheLeaderIsLostMeanwhile) {
   Studio::test({.processors = 2}, [](Studio& studio) {
     std::string node;

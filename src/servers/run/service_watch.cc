@@ -19,14 +19,15 @@ void ServiceWatch::start() {
     for (const Group& group = context_.replicas.group(kRunGroup);; context_.loop().sleep_for(kTick)) {
       if (!group.leading()) continue;
       std::erase_if(unanswered_, [&](const auto& each) { return pool_.at(each.first).services == 0; });
+      Promised promised;
       for (auto& [id, processor] : pool_.all()) {
-        if (processor.services > 0) tick(processor);
+        if (processor.services > 0) tick(processor, promised);
       }
     }
   });
 }
 
-void ServiceWatch::tick(Processor& processor) {
+void ServiceWatch::tick(Processor& processor, Promised& promised) {
   const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence;
   context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
   threads_.spawn([this, id = processor.id(), server = processor.capability(kPoolObject)] {
@@ -37,12 +38,19 @@ void ServiceWatch::tick(Processor& processor) {
 
   for (const auto& [slot, epoch] : std::map(processor.epochs)) {
     const std::shared_ptr<Placement> attempt = attempts_.find(epoch);
-    if (!attempt || attempt->need.kind != Need::Kind::service || attempt->has_ended()) continue;
+    if (!attempt || attempt->need.kind != Need::Kind::service) continue;
     // A service stays if no other processor would take it, since it may still be serving where it is.
-    const auto would_take_it = [&](const Processor& other) {
-      return &other != &processor && other.can_run(attempt->job->record) && other.has_room(attempt->need);
+    const auto promise_room = [&](const Processor& other) {
+      if (&other == &processor || !other.can_run(attempt->job->record)) return false;
+      auto& [room, count] = promised[other.id()];
+      const Need more{room.cores + attempt->need.cores, room.memory + attempt->need.memory,
+                      Need::Kind::service};
+      if (!other.has_room(more) || other.services + count >= kMaxServices) return false;
+      room = more;
+      ++count;
+      return true;
     };
-    if (!pool_.any_up(would_take_it)) continue;
+    if (!pool_.any_up(promise_room) || attempt->has_ended()) continue;
     if (silent) {
       processor.answering = false;
       pool_.update(processor);

@@ -17,7 +17,10 @@ class ServiceWatch {
   void close() { threads_.cancel(); }
 
  private:
-  void tick(Processor& processor);
+  // By processor: the room that one round has meant for services that must move, and how many those are.
+  using Promised = std::map<uint64_t, std::pair<Need, uint32_t>>;
+
+  void tick(Processor& processor, Promised& promised);
 
   ServerContext& context_;
   Pool& pool_;
