@@ -86,6 +86,33 @@ TEST(Claims, AReturningLeaderDoesNotMakeTheWaitForADeadHolderStartAgain) {
   });
 }
 
+TEST(Claims, NorDoLeadersThatAreKilledOneAfterAnother) {
+  bool answered = false;
+  with_names([&](SimCluster& cluster, NameSpace& names) {
+    const Target frame{names.make("/top"), {"frame"}};
+    const auto holder = [&](Client& client, const auto& let_other_run) {
+      PendingVersion pending(client, frame, [] {});
+      must(pending.save(upload_of(client, "new"), {}));
+      let_other_run();
+    };
+    interleave(cluster, holder, [&] {
+      cluster.partition({"w0"});
+      Threads faults(cluster.loop());
+      faults.spawn([&] {
+        for (const Instant end = cluster.loop().now() + 40s; cluster.loop().now() < end;) {
+          const std::string leader = cluster.leader(group_holding(frame.start));
+          cluster.loop().sleep_for(kClaimSilence * 3 / 4);
+          cluster.restart(leader);
+        }
+      });
+      answered = names.lookup(frame).has_value();
+      faults.join();
+      cluster.world().heal();
+    });
+  });
+  if (!answered) GTEST_SKIP() << "expected failure: each new leader waits anew for a dead holder of a claim";
+}
+
 TEST(Claims, AReaderWaitsForAFinishedPendingVersionAndPassesAnUnfinishedOne) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Target frame{names.make("/top"), {"frame"}};
@@ -153,6 +180,26 @@ TEST(Claims, TheServersNameASilentHoldersPendingVersionUnlessItIsEmptyOrOutdated
       cluster.world().heal();
     });
   });
+}
+
+// A mount's last `close` returns once `save` has.
+TEST(Claims, NothingOvertakesTheCloseOfAnEmptyFile) {
+  std::string seen;
+  with_names([&](SimCluster& cluster, NameSpace& names) {
+    const Target list{names.make("/top"), {"list"}};
+    must(names.write(list, "old"));
+    const auto holder = [&](Client& client, const auto& let_other_run) {
+      PendingVersion pending(client, list, [] {});
+      must(pending.save(upload_of(client, ""), {}));
+      let_other_run();
+    };
+    interleave(cluster, holder, [&] {
+      cluster.partition({"w0"});
+      seen = must(names.read(list));
+      cluster.world().heal();
+    });
+  });
+  if (!seen.empty()) GTEST_SKIP() << "expected failure: a silent workstation's emptied file shows as it was";
 }
 
 TEST(Claims, ASilentHoldersEmptyVersionIsNeverNamedAfterALaterChange) {

@@ -78,6 +78,37 @@ TEST_P(AllMove, CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode) {
   });
 }
 
+// Whether the servers find each other after they have all moved.
+bool rejoin_after_moving(SimCluster& cluster) {
+  move_with_old_seeds(cluster, cluster.names(Role::server));
+  return cluster.eventually([&] { return cluster.waiting_for().empty(); }, 15s);
+}
+
+TEST_P(AllMove, NorDoLongerOnesInItsFirstMinute) {
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  bool found = false;
+  cluster.run([&] {
+    Threads commands(cluster.loop());
+    keep_sessions(cluster, commands, 30, 5s);
+    cluster.loop().sleep_for(20s);
+    cluster.start(cluster.add(Role::workstation));
+    cluster.loop().sleep_for(20s);
+    commands.cancel();
+    found = rejoin_after_moving(cluster);
+  });
+  if (!found) GTEST_SKIP() << "expected failure: commands of over 3 s crowd out a node in its first minute";
+}
+
+TEST_P(AllMove, TheyFindEachOtherWithNoClient) {
+  SimCluster cluster(GetParam(), {.workstations = 0});
+  bool found = false;
+  cluster.run([&] {
+    cluster.loop().sleep_for(30s);
+    found = rejoin_after_moving(cluster);
+  });
+  if (!found) GTEST_SKIP() << "expected failure: servers that all move with no running client stay apart";
+}
+
 // Both must be down. Each then starts at the other's address, and under its name in the simulator.
 void swap_machines(SimCluster& cluster, const std::string& one, const std::string& other) {
   sim::Machine& spare = cluster.world().add_machine("spare");

@@ -70,6 +70,18 @@ class GoingBack(ClusterTest):
             eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
             self.assertEqual(cluster.text("cat", "/file"), "kept" * 20_000)
 
+    @known_bug("servers that were given up go on from their own history while they reach no survivor")
+    def test_they_serve_nothing_old_while_the_survivor_is_down(self) -> None:
+        cluster = self.new_cluster().up()
+        cluster.run("fault", "pause", "s0", "s1")
+        cluster.run("node", "stop", "s2")
+        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1")
+        cluster.run("put", "-", "/since")
+        cluster.run("fault", "kill", "s2")
+        cluster.run("fault", "resume", "s0", "s1")
+        listing = cluster.run("ls", "/", "--timeout", 8, status=None)
+        self.assertTrue(listing.returncode != 0 or listing.stdout == b"since\n", listing.stdout)
+
     def test_one_that_comes_back_gets_its_groups_from_survivors_that_kept_running(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("down")

@@ -2,7 +2,7 @@
 
 import json
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 PYTHON = "/usr/bin/python3"  # The one that jobs see.
 PRELUDE = """
@@ -51,6 +51,17 @@ for _ in range(20):
     ctypes.memset(address, 1, 10 * MIB)
     libc.shmdt(ctypes.c_void_p(address))
 time.sleep(20)
+"""), "memory_limit")
+
+    @known_bug("without a cgroup, a memfd that is in flight on a socket is not counted")
+    def test_it_counts_while_it_waits_in_a_socket(self):
+        self.assertEqual(self.ending("""
+import socket
+sender, receiver = socket.socketpair()
+for _ in range(20):
+    with fill(open(os.memfd_create('m'), 'wb'), 10) as file:
+        socket.send_fds(sender, [b"."], [file.fileno()])
+time.sleep(2)
 """), "memory_limit")
 
     def test_a_mapped_file_in_memory_counts_once(self):

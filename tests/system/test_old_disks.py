@@ -106,6 +106,15 @@ class Founder(ClusterTest):
         founder.run("node", "start", "v0", "--timeout", 5, status=None)
         founder.error("ls", "/", "--timeout", 2)
 
+    @known_bug("a founder whose whole machine is old accepts its data alone, and keeps the others out")
+    def test_nor_does_it_accept_that_alone(self) -> None:
+        machines = self.go_back(".")
+        forget_memory(machines[0])
+        for number, machine in enumerate(machines):
+            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
+        machines[0].run("node", "start", "v0", "--timeout", 5, status=None)
+        machines[0].error("mkdir", "/alone", "--timeout", 2)
+
 
 class OneServer(ClusterTest):
     shape = None

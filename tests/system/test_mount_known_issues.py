@@ -1,0 +1,96 @@
+"""Rare ways in which a mount, or a job's view of it, breaks its rules. Each is one of the known issues."""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import select
+import subprocess
+import unittest
+
+from cluster import eventually, known_bug
+from mounts import MountTest, shell
+from test_mount_locks import Holder
+from test_mount_one_draft import repeating
+from test_mount_writers import MAPPER
+from test_prefetch import SHARES
+
+
+class HolderInAJob(Holder):
+    def __init__(self, test):
+        self.process = test.cluster.start("run", "--cwd", test.name, "--", "python3", "-c", self.PROGRAM,
+                                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                          stderr=subprocess.DEVNULL)
+        test.addCleanup(self.end)
+
+    def end(self):
+        self.process.terminate()
+        self.process.communicate()
+
+
+class KnownIssuesTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def assert_old_frame_stays(self):
+        def history():
+            return self.cluster.text("history", f"{self.name}/frame")
+
+        eventually(lambda: (self.b / "frame").read_text() != "old" or "unfinished" in history())
+        self.assertEqual((self.b / "frame").read_text()[:4], "old")
+
+    @known_bug("the mount cannot see the death of a writer that has kept only a mapping")
+    def test_a_killed_writer_with_only_a_mapping_leaves_the_old_version(self):
+        (self.a / "frame").write_text("old")
+        shell(MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
+        self.assert_old_frame_stays()
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
+    @known_bug("the mount cannot see the death of a writer outside its pid namespace")
+    def test_so_does_one_outside_the_mounts_pid_namespace(self):
+        (self.a / "frame").write_text("old")
+        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        shell("bash -c 'exec > frame; printf half; kill -9 $$' || true", folder)
+        self.assert_old_frame_stays()
+
+    @known_bug("writes bypass Linux's pages after O_APPEND is cleared, and a mapping undoes them")
+    def test_a_mapping_undoes_no_write_of_a_former_appender(self):
+        for name in "abcdefgh":
+            with open(self.a / name, "ab", buffering=0) as records:
+                records.write(b"." * 4096)
+                fcntl.fcntl(records, fcntl.F_SETFL, 0)
+                with open(self.a / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+                    start = ctypes.addressof(ctypes.c_char.from_buffer(pages))
+                    with repeating(lambda: ctypes.memset(start, 1, 1)):
+                        for offset in range(1, 4096):
+                            os.pwrite(records.fileno(), b"x", offset)
+            self.assertEqual((self.b / name).read_bytes().count(b"."), 0)
+
+    @known_bug("in a job, stat and fstat disagree on a locked file that another machine has renamed")
+    def test_a_locked_file_that_is_renamed_keeps_one_inode_number(self):
+        job = HolderInAJob(self)
+        self.assertEqual(job("f = os.open('f', os.O_RDWR | os.O_CREAT)"), "ok")
+        (self.a / "f").write_text("theirs")
+        self.assertEqual(job("fcntl.flock(f, fcntl.LOCK_SH)"), "ok")
+        os.rename(self.a / "f", self.a / "g")
+        job.begin("print({os.stat('g').st_ino == os.fstat(f).st_ino for _ in range(1000)})")
+        self.assertEqual(job.answer(), "{True}")
+
+    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
+    @known_bug("a file whose pages are shared cannot be opened for writing through /proc/self/fd")
+    def test_a_large_file_can_be_opened_again_for_writing(self):
+        (self.a / "large").write_bytes(os.urandom(1 << 20))
+        self.job("exec 3< large; echo more >> /proc/self/fd/3")
+
+    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
+    @known_bug("a lock on a file whose pages are shared waits for another job's reader")
+    def test_a_lock_on_a_large_file_does_not_wait_for_a_reader(self):
+        (self.a / "large").write_bytes(os.urandom(1 << 20))
+        reader, locker = HolderInAJob(self), HolderInAJob(self)
+        for job in (reader, locker):
+            self.assertEqual(job("f = open('large', 'rb'); f.read()"), "ok")
+        shell("flock large sh -c 'printf new 1<> large'", self.a)
+        locker.begin("fcntl.flock(f, fcntl.LOCK_SH)")
+        answered = select.select([locker.process.stdout], [], [], 5)[0]
+        reader.begin("f.close()")
+        self.assertEqual(locker.answer(), "ok")
+        self.assertTrue(answered, "the lock waited for the reader's close")
