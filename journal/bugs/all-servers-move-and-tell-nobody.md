@@ -22,3 +22,4 @@ cluster's first second, or with no running client.
 session gets 10 bytes every 3 s for ten minutes. A firewall that lets only replies through stops them.
 
 **Test.** tests/locate/moves_test.cc and tests/system/test_new_addresses.py, where the node that was off is expected to fail.
+So is `AllMove.TheyFindEachOtherWithNoClient`.

@@ -17,4 +17,4 @@ longest, and a crowded table drops those that never renewed.
 
 **Cost.** Two more calls for each session that lives for 3 s.
 
-**Test.** `AllMove.CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode` in tests/locate.
+**Test.** `AllMove.CommandsThatHaveEndedDoNotCrowdOutTheOnlyNode` in tests/locate. `NorDoLongerOnesInItsFirstMinute` is expected to fail.

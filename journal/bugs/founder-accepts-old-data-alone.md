@@ -16,3 +16,4 @@ kept out unasked, as the manual has always said.
 **Cost.** Going on from such a copy takes `--give-up-on` for each server that is left out.
 
 **Test.** `test_it_accepts_nothing_alone_unless_the_others_are_given_up` in `tests/system/test_old_disks.py`.
+`test_nor_does_it_accept_that_alone` has the whole machine go back, and is expected to fail.

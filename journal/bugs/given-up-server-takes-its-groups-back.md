@@ -19,3 +19,4 @@ A group now takes it back once it has dropped it as a voter.
 **Cost.** A few bytes in each envelope for each server that was ever given up. A server that returns must fetch its groups again. It keeps its files.
 
 **Test.** `test_servers_that_were_given_up_come_back_only_without_their_groups_data` in `tests/system/test_giving_up.py`.
+`test_they_serve_nothing_old_while_the_survivor_is_down` is expected to fail.

@@ -13,4 +13,5 @@ whose `O_APPEND` is cleared with `fcntl` still bypasses them.
 
 **Cost.** Other writes are copied into Linux's cache, and may be split at a page's end. This was not measured.
 
-**Test.** `tests/system/test_mount_one_draft.py`.
+**Test.** `tests/system/test_mount_one_draft.py`. With `O_APPEND` cleared, a mapping still undoes some writes, and
+`test_a_mapping_undoes_no_write_of_a_former_appender` in `tests/system/test_mount_known_issues.py` is expected to fail.

@@ -15,4 +15,4 @@ it, such as a `memfd` in flight on a socket, is still counted only by a cgroup.
 
 **Cost.** Descriptors are listed five times a second, and mappings are read while a job seems to be over its limit.
 
-**Test.** tests/system/test_memory_meter.py.
+**Test.** tests/system/test_memory_meter.py. `test_it_counts_while_it_waits_in_a_socket` is expected to fail.

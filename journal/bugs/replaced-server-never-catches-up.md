@@ -16,4 +16,5 @@ or [charged](write-brake-starves-large-changes.md).
 commits in order, so at the lowest rate all of it may wait 2 s behind a very large order. A copy that takes longer than six minutes
 can still be outrun at that rate.
 
-**Test.** tests/replica/catching_up_test.cc.
+**Test.** tests/replica/catching_up_test.cc. `SoDoesOneWhoseCopyTakesOverSixMinutes` is expected to fail. Its member catches up in
+556 s with no writer, and had not after 30 minutes beside one.
