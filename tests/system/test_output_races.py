@@ -84,6 +84,26 @@ class OutputRacesTest(RaceTest):
             found = shell("sqlite3 db 'select * from t; pragma integrity_check'", self.b)
             self.assertEqual(found, f"{rows}\nok\n")
 
+    def test_a_write_ahead_log_is_not_left_beside_anothers_database(self) -> None:
+        # A process that exits without closing leaves its commit in the log alone.
+        (self.a / "add.py").write_text("""if True:
+            import os, sqlite3, sys
+            database = sqlite3.connect("db", isolation_level=None)
+            database.execute("insert into t values (?)", sys.argv[1:2])
+            if sys.argv[2] == "closes":
+                database.close()
+            os._exit(0)""")
+        for slow, quick in (("exits", "closes"), ("closes", "exits"), ("exits", "exits")):
+            with self.subTest(slow=slow, quick=quick):
+                shell("rm -f go db*; sqlite3 db 'pragma journal_mode = wal; create table t(x)'", self.a)
+                task = self.start_task(f"python3 add.py slow {slow}", "db")
+                self.job(f"python3 add.py quick {quick}", "--output=db")
+                (self.a / "go").touch()
+                self.assertEqual(task.wait(), 125)
+                self.job(f"python3 add.py slow {slow}", "--output=db")
+                found = shell("sqlite3 db 'select * from t; pragma integrity_check'", self.b)
+                self.assertEqual(found, "quick\nslow\nok\n")
+
     def test_of_two_tasks_that_rewrite_an_output_under_a_lock_one_fails(self) -> None:
         for start in ("echo old > list", ""):
             for ending in ("cat new.$0 > list", "mv new.$0 list"):

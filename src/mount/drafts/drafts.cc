@@ -231,6 +231,27 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   return end_change(inode, draft->truncate(size));
 }
 
+// The log fits only the version that it was written for. So each task that commits must replace that version.
+Result<void> Drafts::tie_to_database(const Inode& log, pid_t thread) {
+  constexpr std::string_view kEnding = "-wal";
+  const std::string& name = log.entry.name;
+  if (!name.ends_with(kEnding) || !is_declared(log)) return {};
+  for (const InodeRef& database :
+       inodes_.at_name(*log.parent, name.substr(0, name.size() - kEnding.size()))) {
+    const auto is_unchanged = [&] {
+      const Writing* writing = database->writing.get();
+      return writing != nullptr && writing->handles > 0 && !writing->closing && !writing->draft;
+    };
+    if (!is_unchanged() || !is_declared(*database)) continue;
+    const auto turn = take_turn(loop_, *database);
+    if (!is_unchanged()) continue;
+    WICK_TRY(begin_change(*database, thread));
+    database->writing->edits.reset();
+    database->writing->changed_in_place(0);
+  }
+  return {};
+}
+
 InodeRef Drafts::unwritten_output(const Inode& parent, std::string_view name) const {
   if (open_.empty() || outputs_.empty()) return nullptr;
   for (const InodeRef& inode : inodes_.at_name(parent, name)) {

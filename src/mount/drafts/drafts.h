@@ -63,6 +63,8 @@ class Drafts {
   // undone.
   Result<std::optional<uint64_t>> write(Inode& inode, Request& request, const Write& write);
   Result<void> truncate(Inode& inode, pid_t thread, uint64_t size, uint64_t handle = 0);
+  // For a file that has been written. If it is a declared database's write-ahead log, that gets a draft too.
+  Result<void> tie_to_database(const Inode& log, pid_t thread);
   Result<void> sync(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);

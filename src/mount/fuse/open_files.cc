@@ -288,6 +288,7 @@ Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write&
   const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
   if (!offset) return {};
   const Finally watch([&] { tree.drafts.answered_write(inode); });
+  WICK_TRY(tree.drafts.tie_to_database(inode, request.thread()));
   const auto drop_pages = [&](uint64_t from, size_t size) {
     return tree.kernel_cache.drop_pages(inode, from, size, tree.client.deadline());
   };
