@@ -231,6 +231,26 @@ class OutputRacesTest(RaceTest):
                     script = f": < list; {read}; printf ours > list"
                     self.assertEqual(self.replace_after(old, script), (125, "theirs"), read)
 
+    def test_so_does_reading_through_a_symlink_that_is_then_replaced(self) -> None:
+        for script, status, text in (("sed -i s/old/ours/ list", 125, "theirs"),
+                                     ("rm list; printf ours > list", 0, "ours")):
+            shell("rm -rf ./*; printf old > first; ln -s first list", self.a)
+            task = self.start_task(script, "list")
+            shell("printf theirs > t; mv t list; touch go", self.a)
+            self.assertEqual((task.wait(), (self.b / "list").read_text()), (status, text))
+        shell("ln -sf first list", self.a)
+        self.job("sed -i s/old/ours/ list", "--output=list")
+        self.assertEqual(shell("cat first list", self.b), "oldours")
+
+    def test_a_symlink_that_a_failed_task_replaced_is_outdated(self) -> None:
+        for write in ("printf new > t; mv t list", "rm list; printf new > list"):
+            shell("rm -rf ./*; printf old > first; ln -s first list", self.a)
+            script = f"[ -e stamp ] || {{ {write}; touch stamp; exit 1; }}"
+            self.job(script, "--output=list", status=1)
+            self.job(script, "--output=list", status=125)
+            shell("touch -h list", self.a)
+            self.job(script, "--output=list")
+
     def test_so_does_reading_through_a_mapping(self) -> None:
         read = "import mmap, os; mmap.mmap(os.open('list', os.O_RDONLY), 0, prot=mmap.PROT_READ)[0]"
         script = f'python3 -c "{read}"; printf ours > list'

@@ -74,6 +74,11 @@ void OutputUpdates::saw(const PlaceKey& output, uint64_t object) {
   std::vector<Sight>& sights = outputs_[output].sights;
   if (sights.empty() || sights.back().object != object) sights.push_back({.object = object});
   sights.back().last_at = ++clock_;
+  if (const auto links = symlinks_.find(output.second); object != 0 && links != symlinks_.end()) {
+    for (const PlaceKey& link : links->second) {
+      if (link != output && outputs_[link].sights.empty()) bind(outputs_[link], 0);
+    }
+  }
 }
 
 // Tasks that share a log read their own lines too, so this binds an append only under a named lock.
@@ -81,10 +86,18 @@ void OutputUpdates::saw_draft(const PlaceKey& key, const Inode& draft) {
   if (!draft.writing || !draft.writing->builds_on_name()) return;
   Output& output = outputs_[key];
   const uint64_t object = draft.entry.capability.object;
+  bind(output, object);
+  if (!named_locks_.empty()) add_blank(output, {object, ++clock_});
+}
+
+void OutputUpdates::bind(Output& output, uint64_t object) {
   if (output.sights.empty() || output.sights.back().object != object)
     output.sights.push_back({.object = object});
-  output.sights.back().by_draft = true;
-  if (!named_locks_.empty()) add_blank(output, {object, ++clock_});
+  output.sights.back().binds_zero = true;
+}
+
+void OutputUpdates::note_symlink(const Place& place, const std::string& points_to) {
+  if (tree_.outputs.covers(place)) symlinks_[points_to.substr(points_to.rfind('/') + 1)].insert(place.key());
 }
 
 void OutputUpdates::add_blank(Output& output, Blank blank) {
@@ -206,7 +219,7 @@ std::optional<uint64_t> OutputUpdates::base_of(const Inode& draft) const {
   const Writing& writing = *draft.writing;
   const bool was_read_under_lock = output.under_lock && (sight.is_certain || writing.appended_from > 0);
   const bool is_merged = writing.can_follow_others() && !was_read_under_lock;
-  return (sight.object != 0 || sight.by_draft) && !is_merged ? std::optional(sight.object) : std::nullopt;
+  return (sight.object != 0 || sight.binds_zero) && !is_merged ? std::optional(sight.object) : std::nullopt;
 }
 
 // The check is made here too, because a commit under a claim on the directory has no conditions.

@@ -37,6 +37,8 @@ class OutputUpdates {
   void saw(const PlaceKey& output, uint64_t object);
   // For a draft that the job reads or moves aside, which shows it the version that the draft began from.
   void saw_draft(const PlaceKey& output, const Inode& draft);
+  // For a symlink that Linux is given. If it is an output, whoever reads its target has read that output.
+  void note_symlink(const Place& place, const std::string& points_to);
   // Whether the name is a blank output. Linux must not cache one, since only a lookup shows a look at it.
   bool is_blank(const Place& place, const Inode* found) const;
   void looked_up(const Place& place, const Inode* found, pid_t thread);
@@ -60,7 +62,7 @@ class OutputUpdates {
     uint64_t object = 0;
     uint64_t last_at = 0;
     bool is_certain = false;  // An open alone counts as a read where Linux would not show one.
-    bool by_draft = false;    // It then counts even if the output was missing.
+    bool binds_zero = false;  // It counts although the output had no file, or only a symlink.
   };
   struct Blank {
     uint64_t object = 0;  // 0 if it was missing.
@@ -84,6 +86,7 @@ class OutputUpdates {
   };
 
   static void add_blank(Output& output, Blank blank);
+  static void bind(Output& output, uint64_t object);
   void took_named_lock(const Place& place);
   void gave_up_named_lock(const Place& place, uint64_t since);
   void guard_with(const Place& lock, uint64_t seen_object);
@@ -98,6 +101,7 @@ class OutputUpdates {
   std::map<PlaceKey, Output> outputs_;
   std::map<uint64_t, std::pair<PlaceKey, uint64_t>> watched_;  // Each one's output and object, by inode id.
   std::map<uint64_t, PlaceKey> watched_drafts_;
+  std::map<std::string, std::set<PlaceKey>> symlinks_;  // By their targets' last names.
   std::map<PlaceKey, uint64_t> made_at_;
   std::set<uint64_t> temporary_folders_;  // By object number.
   std::set<PlaceKey> named_locks_;        // Those that the job has now.

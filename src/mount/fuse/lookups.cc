@@ -192,6 +192,8 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
   }
   if (!tree.outputs.empty() && tree.output_updates.is_blank({parent, name}, found.inode.get()))
     found.fresh_until = {};
+  if (!tree.outputs.empty() && found.inode && found.inode->is(EntryKind::symlink))
+    tree.output_updates.note_symlink({parent, name}, found.inode->entry.content);
   return found;
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 bool has_old_version(const Tree& tree, const Place& place) {
   const auto is_saved = [](const InodeRef& inode) {
-    return inode->is(EntryKind::file) && inode->entry.version != 0;
+    return (inode->is(EntryKind::file) || inode->is(EntryKind::symlink)) && inode->entry.version != 0;
   };
   return tree.outputs.hides(*place.parent, place.name) ||
          std::ranges::any_of(tree.inodes.at_name(*place.parent, place.name), is_saved);

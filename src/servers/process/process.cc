@@ -362,7 +362,10 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
     if (found->entry->kind != EntryKind::file) return missing("is not a file");
     if (found->entry->size == 0) return missing("is empty");
     if (found->entry->version == 0) return {};
-    const Result<bool> outdated = is_outdated(found->path, deadline);
+    Result<bool> outdated = is_outdated(found->path, deadline);
+    // The failed attempt may have replaced the symlink instead of writing through it.
+    if (outdated && !*outdated && !found->last_links.empty() && !held.contains(found->last_links.front()))
+      outdated = is_outdated(found->last_links.front(), deadline);
     if (!outdated) return missing("could not be checked: " + outdated.error().message);
     if (*outdated) {
       return missing(
