@@ -17,4 +17,6 @@ file itself, has moved it on, or the name has been used again.
 **Test.** `tests/system/test_moved_outputs.py`, with an expected failure for a lost processor.
 
 **Wrong guesses.** Holding the removal back with the output would cover a lost processor. But two tasks could then both take one file from a
-queue with `mv`, and both succeed.
+queue with `mv`, and both succeed. A pending version at the old name, which the servers name when its holder is silent, was weighed and not built.
+They would do so after any 2 s of silence, while the task goes on and may succeed, so the file could be taken twice. A sound fix must wait for the attempt's
+fence, which needs a new stored record at the run server.

@@ -42,14 +42,10 @@ class FuseMount final : public Mount {
 
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
     mount::Tree& tree = dispatcher_->tree;
-    const Finally unlock([&] {
-      tree.locks.end_guard();
-      tree.output_updates.end_guard();
-    });
+    const Finally unlock([&] { tree.output_updates.give_locks_back(); });
     return mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
-      Result<void> guarded = tree.locks.guard_outputs();
-      if (guarded) guarded = tree.output_updates.guard();
+      const Result<void> guarded = tree.output_updates.guard();
       if (!guarded) tree.drafts.failures().note(guarded.error());
       return guarded.has_value();
     });

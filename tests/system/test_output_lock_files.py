@@ -116,6 +116,17 @@ class LockFilesTest(RaceTest):
             self.assertEqual(self.update_beside_a_holder("lock", old, ":"), (0, text + "+"))
             shell("mkdir lock", self.a)
 
+    def test_it_keeps_no_other_lock_while_it_waits(self) -> None:
+        for inner in ("flock lk sh -c '%s'", "until mkdir a.lock; do sleep 0.01; done; %s; rmdir a.lock"):
+            shell("rm -f go; printf old > list", self.a)
+            edit = inner % "sed -i s/old/new/ list"
+            task = self.start_task(f"mkdir b.lock; {edit}; rmdir b.lock", "list")
+            shell("mkdir b.lock; touch go", self.a)
+            with self.assertRaises(subprocess.TimeoutExpired):
+                task.wait(2)
+            shell(f"{inner % ':'}; rmdir b.lock", self.a)
+            self.assertEqual((task.wait(), (self.b / "list").read_text()), (0, "new"), inner)
+
     @known_bug("an output appears while a workstation holds a lock file that is not called one")
     def test_so_it_does_whatever_that_lock_is_called(self) -> None:
         found = self.update_beside_a_holder("busy", "printf old > list", "printf $1- > list", 20)

@@ -239,29 +239,62 @@ Result<void> OutputUpdates::guard(Inode& draft) {
 }
 
 // A reservation keeps others from making the name, and is not left behind if this machine dies.
-Result<void> OutputUpdates::take_again(Guard& guard) {
-  tree_.behind.queue().flush();
-  const Instant deadline = tree_.client.deadline();
-  const auto reserve = [&] { return tree_.committer.reserve(guard.place.target()); };
-  auto taken = retry(
-      {tree_.loop, 5ms, 100ms}, [&] { return outlast_outage(tree_.loop, reserve); },
-      [&](const Error& error) { return error.code == Code::exists && tree_.loop.now() < deadline; });
-  // Its folder may have gone. And a frame that is rendered only if it is missing must not fail for the next.
-  if (!taken && (taken.error().code == Code::not_found || !guard.is_needed)) return {};
-  if (!taken && taken.error().code == Code::exists) {
-    return fail(Code::version_conflict, "its outputs were written under the lock file " +
-                                            quoted_name(guard.place.name) + ", which another has kept since");
+Result<OutputUpdates::Guard*> OutputUpdates::try_named_locks() {
+  for (Guard& guard : guards_ | std::views::values) {
+    if (guard.is_own || guard.is_waived) continue;
+    tree_.behind.queue().flush();
+    auto taken = outlast_outage(tree_.loop, [&] { return tree_.committer.reserve(guard.place.target()); });
+    if (!taken && taken.error().code == Code::exists) return &guard;
+    // Its folder may have gone.
+    if (!taken && (taken.error().code == Code::not_found || !guard.is_needed)) continue;
+    guard.reservation = WICK_TRY(std::move(taken));
   }
-  guard.reservation = WICK_TRY(std::move(taken));
-  return {};
+  return nullptr;
+}
+
+// Nothing queues for a lock file, so each new holder starts the patience afresh.
+Result<void> OutputUpdates::wait_for(Guard& guard, Instant give_up) {
+  const auto look = [&] { return tree_.committer.current(guard.place.target()); };
+  for (Backoff backoff(tree_.loop, 5ms, 40ms);;) {
+    tree_.loop.sleep_for(backoff.next());
+    const auto found = outlast_outage(tree_.loop, look);
+    const uint64_t holder = found && *found ? (*found)->version : 0;
+    if (!guard.holder || (guard.is_needed && guard.holder != holder))
+      guard.deadline = std::min(tree_.client.deadline(), give_up);
+    guard.holder = holder;
+    if (tree_.loop.now() > guard.deadline) break;
+    if (holder == 0) return {};
+  }
+  // A frame that is rendered only if it is missing must not fail for the next one's sake.
+  guard.is_waived = !guard.is_needed;
+  if (guard.is_waived) return {};
+  return fail(Code::version_conflict, "its outputs were written under the lock file " +
+                                          quoted_name(guard.place.name) + ", which another has kept since");
+}
+
+// Programs take their locks in an order of their own, so none is kept while a lock file is awaited.
+Result<void> OutputUpdates::take_locks() {
+  for (const Instant give_up = tree_.loop.now() + kPatienceWithOutputs;;) {
+    WICK_TRY(tree_.locks.guard_outputs());
+    if (std::ranges::none_of(tree_.drafts.held_files(),
+                             [](const InodeRef& draft) { return has_new_bytes(*draft); }))
+      return {};
+    Guard* busy = WICK_TRY(try_named_locks());
+    if (busy == nullptr) return {};
+    give_locks_back();
+    WICK_TRY(wait_for(*busy, give_up));
+  }
+}
+
+void OutputUpdates::give_locks_back() {
+  tree_.locks.end_guard();
+  for (Guard& guard : guards_ | std::views::values) guard.reservation = nullptr;
 }
 
 Result<void> OutputUpdates::guard() {
+  WICK_TRY(take_locks());
   std::vector<InodeRef> drafts = tree_.drafts.held_files();
   std::erase_if(drafts, [](const InodeRef& draft) { return !draft->parent || !has_new_bytes(*draft); });
-  for (Guard& each : guards_ | std::views::values) {
-    if (!drafts.empty() && !each.is_own) WICK_TRY(take_again(each));
-  }
   return parallel_for(tree_.loop, drafts.size(), kCallsAtOnce,
                       [&](size_t index) { return guard(*drafts[index]); });
 }

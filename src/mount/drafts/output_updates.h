@@ -55,7 +55,8 @@ class OutputUpdates {
   // Call it before the held drafts are named. Fails if one comes too late already, and gives the others their
   // conditions. Blocks.
   Result<void> guard();
-  void end_guard() { guards_.clear(); }
+  // `guard` also takes the locks under which the outputs were written, which this gives up.
+  void give_locks_back();
 
  private:
   struct Sight {
@@ -82,6 +83,9 @@ class OutputUpdates {
     Place place;
     bool is_needed = false;  // An output had an old version then.
     bool is_own = false;     // The job has used the name since, and not given it up.
+    bool is_waived = false;
+    std::optional<uint64_t> holder = std::nullopt;  // The name's version, when it was last awaited.
+    Instant deadline = {};
     std::unique_ptr<Reservation> reservation = nullptr;
   };
 
@@ -90,7 +94,10 @@ class OutputUpdates {
   void took_named_lock(const Place& place);
   void gave_up_named_lock(const Place& place, uint64_t since);
   void guard_with(const Place& lock, uint64_t seen_object);
-  Result<void> take_again(Guard& guard);
+  // Gives the first that another has, if any.
+  Result<Guard*> try_named_locks();
+  Result<void> wait_for(Guard& guard, Instant give_up);
+  Result<void> take_locks();
 
   // The object of the only file that the draft may replace. Nothing if it may replace any.
   std::optional<uint64_t> base_of(const Inode& draft) const;
@@ -105,7 +112,7 @@ class OutputUpdates {
   std::map<PlaceKey, uint64_t> made_at_;
   std::set<uint64_t> temporary_folders_;  // By object number.
   std::set<PlaceKey> named_locks_;        // Those that the job has now.
-  std::map<PlaceKey, Guard> guards_;      // All tasks take them in this order.
+  std::map<PlaceKey, Guard> guards_;
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;
 };

@@ -276,7 +276,7 @@ Result<void> Locks::guard_outputs() {
     file->unlocks.wait();
   }
   // All tasks take them in one order.
-  for (const auto& [key, inode] : std::exchange(guards_, {}))
+  for (const auto& [key, inode] : std::map(guards_))
     WICK_TRY(take_for_outputs(file_for(*inode, key.second), inode));
   for (const InodeRef& output : tree_.drafts.held_files()) {
     if (output->parent) output->writing->replaces_only = seen_.bound_version(*output);
