@@ -4,13 +4,15 @@
 
 **Symptom.** The processor that was left to empty for a large job ran a service, so it stood idle for good and the job
 never started. Likewise, a job that needed all of a limit's units, of which a service held one, kept the other units
-from every later job.
+from every later job. A seventeenth service kept a processor idle too.
 
-**Cause.** Both rules asked whether the job could start if nothing else ran, but a service does not end.
+**Cause.** These rules asked whether the job could start if nothing else ran, but a service does not end.
 
-**Fix.** Each processor and limit counts what services hold, and both rules leave that out.
+**Fix.** Each processor and limit counts what is held by services that have run for 10 s, and the rules leave that out.
 
-**Cost.** A job that fits only once a service has gone has nothing kept for it until then.
+**Cost.** A job that fits only once such a service has gone has nothing kept for it until then.
 
-**Test.** `BesideServices.ALargeJobWaitsForAProcessorThatCanEmpty` and
-`BesideServices.NoUnitsAreKeptForAJobThatNeedsTheirsToo` in tests/run.
+**Test.** The first four of `BesideServices` in tests/run.
+
+**Wrong guesses.** The first fix counted every service from its start. The independent check of that fix showed that one
+which kept failing then restarted on the held processor, and so moved the hold each time.

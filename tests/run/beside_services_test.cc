@@ -3,25 +3,47 @@
 
 #include "directory/name_space.h"
 #include "run/studio.h"
+#include "servers/run/pool.h"
 
 namespace wick::test {
 namespace {
 
+Capability submit(Studio& studio, Body body, uint32_t cores, const JobOptions& options) {
+  Command command = studio.command(std::move(body));
+  command.cores = cores;
+  return must(studio.jobs().submit(command, options));
+}
+
 TEST(BesideServices, ALargeJobWaitsForAProcessorThatCanEmpty) {
   Studio::test({.processors = 2, .slots = 4}, [](Studio& studio) {
-    const auto submit = [&](Body body, uint32_t cores, const JobOptions& options) {
-      Command command = studio.command(std::move(body));
-      command.cores = cores;
-      return must(studio.jobs().submit(command, options));
-    };
-    submit(lasting(1h), 4, {.service = true});
+    submit(studio, lasting(1h), 4, {.service = true});
     // The service's processor starts the fewest of these, which makes it look the emptiest.
     const auto uneven = [&](Execution& run) { return run.exit_after(1s + studio.random(1s)); };
-    const Capability small = submit(uneven, 2, {.frames = "1-1000"});
-    studio.sleep(3s);
-    const Capability large = submit(lasting(1s), 7, {.priority = 10});
+    const Capability small = submit(studio, uneven, 2, {.frames = "1-1000"});
+    studio.sleep(12s);
+    const Capability large = submit(studio, lasting(1s), 7, {.priority = 10});
     EXPECT_OK(studio.jobs().result(large, studio.now() + 10s));
     EXPECT_GT(must(studio.jobs().status(small)).counts(proto::WAITING), 0);
+  });
+}
+
+TEST(BesideServices, OneThatKeepsEndingDoesNotChaseTheHoldAway) {
+  Studio::test({.processors = 2, .slots = 4}, [](Studio& studio) {
+    const auto uneven = [&](Execution& run) { return run.exit_after(1min + studio.random(1min)); };
+    submit(studio, uneven, 1, {.frames = "1-1000"});
+    submit(studio, lasting(6s), 2, {.service = true});
+    studio.sleep(1s);
+    const Capability large = submit(studio, lasting(1s), 7, {.priority = 10});
+    EXPECT_OK(studio.jobs().result(large, studio.now() + 130s));
+  });
+}
+
+TEST(BesideServices, NoProcessorIsLeftToEmptyForOneThatHasNoPlace) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    for (uint32_t count = 0; count < run::kMaxServices; ++count)
+      studio.submit(lasting(1h), {.service = true});
+    submit(studio, lasting(1h), 1, {.service = true});
+    EXPECT_OK(studio.jobs().result(studio.submit(lasting(1s)), studio.now() + 15s));
   });
 }
 
@@ -29,6 +51,7 @@ TEST(BesideServices, NoUnitsAreKeptForAJobThatNeedsTheirsToo) {
   Studio::test({.processors = 2}, [](Studio& studio) {
     EXPECT_OK(studio.jobs().set_limit("nuke", 4));
     const Capability service = studio.submit(lasting(1h), {.uses = {{"nuke", 1}}, .service = true});
+    studio.sleep(12s);
     const Capability large = studio.submit(lasting(1s), {.uses = {{"nuke", 4}}});
     const auto uneven = [&](Execution& run) { return run.exit_after(1s + studio.random(1s)); };
     const Capability small = studio.submit(uneven, {.frames = "1-3", .uses = {{"nuke", 1}}});
@@ -54,9 +77,7 @@ TEST(BesideServices, DrainingStopsOnlyAsManyAsFitElsewhere) {
   Studio::test({.processors = 2}, [](Studio& studio) {
     // Two of these fill a processor.
     const auto serve = [&](const std::vector<std::string>& tags) {
-      Command command = studio.command(lasting(1h));
-      command.cores = 4;
-      must(studio.jobs().submit(command, {.tags = tags, .service = true}));
+      submit(studio, lasting(1h), 4, {.tags = tags, .service = true});
     };
     EXPECT_OK(studio.jobs().tag("disk", std::vector<std::string>{"p1"}));
     serve({"disk"});

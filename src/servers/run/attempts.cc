@@ -123,11 +123,26 @@ std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::
   auto attempt = std::make_shared<Placement>(
       Placement{std::move(record), job, need_of(*job), Stage::placed, loop_.now()});
   limits_.take(job->record.uses());
-  if (job->record.service()) limits_.note_service_started(job->record.uses());
   job->running.emplace(attempt->task(), attempt->epoch());
   backlog_.charge(job->record.account(), attempt->need.cores);
   attempts_.emplace(attempt->epoch(), attempt);
   return attempt;
+}
+
+void Attempts::note_lasting_services(Processor& processor) {
+  const uint32_t before = processor.lasting_services;
+  if (before == processor.services) return;
+  for (const auto& [slot, epoch] : processor.epochs) {
+    Placement& attempt = *attempts_.at(epoch);
+    if (attempt.need.kind != Need::Kind::service || attempt.lasts || loop_.now() < attempt.since + kSoundRun)
+      continue;
+    attempt.lasts = true;
+    ++processor.lasting_services;
+    processor.reserved_for_good.cores += attempt.need.cores;
+    processor.reserved_for_good.memory += attempt.need.memory;
+    limits_.note_service_lasts(attempt.job->record.uses());
+  }
+  if (processor.lasting_services > before) dispatch_later_.start(loop_.now());
 }
 
 void Attempts::leave(Placement& attempt) {
@@ -136,7 +151,13 @@ void Attempts::leave(Placement& attempt) {
   journal_.erase(key(Table::placement, attempt.epoch()));
   pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
   backlog_.refund(job.record.account(), attempt.need.cores);
-  if (job.record.service()) limits_.note_service_ended(job.record.uses());
+  if (attempt.lasts) {
+    Processor& processor = processor_of(attempt);
+    --processor.lasting_services;
+    processor.reserved_for_good.cores -= attempt.need.cores;
+    processor.reserved_for_good.memory -= attempt.need.memory;
+    limits_.note_service_ended(job.record.uses());
+  }
   if (attempt.ending().cause() == Ending::LOST) {
     limits_.withhold(attempt.processor(), attempt.epoch(), job.record.uses());
   } else {

@@ -34,6 +34,10 @@ class Attempts {
   // Stops tasks to make room for the first rushed job that may do so and is still waiting. Never blocks.
   void preempt();
 
+  // The scheduler waits for a new service to end, since one that keeps ending would chase its plans away.
+  // Call this often, so that it stops waiting for those that do not.
+  void note_lasting_services(Processor& processor);
+
   // A processor has been given this epoch, so all later ones must be higher.
   void pass_epoch(uint64_t epoch);
 

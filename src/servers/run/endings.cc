@@ -7,8 +7,6 @@ using proto::Ending;
 
 // A command that never ran costs no retry, until it has failed on this many processors.
 constexpr size_t kFalseStarts = 8;
-// A service that ends sooner than this is started again only after a pause, which doubles each time.
-constexpr Duration kSoundRun = 10s;
 constexpr Duration kFirstPause = 250ms;
 constexpr int kMostDoublings = 7;
 constexpr uint8_t kMostQuickEnds = 100;

@@ -6,6 +6,9 @@
 
 namespace wick::run {
 
+// A service that ends sooner than this is started again only after a pause, which doubles each time.
+inline constexpr Duration kSoundRun = 10s;
+
 // A command may fail because a change timed out, and that change may still be on its way. A processor reports
 // success only once every change has had its answer.
 bool needs_fence(const proto::Ending& ending);

@@ -67,7 +67,7 @@ void Limits::give_back(const Uses& uses) {
   }
 }
 
-void Limits::note_service_started(const Uses& uses) {
+void Limits::note_service_lasts(const Uses& uses) {
   for (const proto::LimitUse& use : uses) limits_.at(use.name()).held_by_services += use.units();
 }
 

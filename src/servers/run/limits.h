@@ -21,7 +21,7 @@ class Limits {
     std::optional<uint32_t> count;  // None once it has been lifted.
     uint64_t in_use = 0;            // With those that are withheld.
     uint64_t withheld = 0;
-    uint64_t held_by_services = 0;  // Waiting does not free these.
+    uint64_t held_by_services = 0;  // Only by lasting ones, so waiting does not free these.
 
     uint64_t free() const { return count ? *count - std::min<uint64_t>(*count, in_use) : UINT32_MAX; }
   };
@@ -38,8 +38,8 @@ class Limits {
 
   void take(const Uses& uses);
   void give_back(const Uses& uses);
-  // For a service, which starts after `take`, and ends before `give_back` or `withhold`.
-  void note_service_started(const Uses& uses);
+  // For a lasting service, after `take` and before `give_back` or `withhold`.
+  void note_service_lasts(const Uses& uses);
   void note_service_ended(const Uses& uses);
 
   // In place of `give_back`, for an attempt that was lost.

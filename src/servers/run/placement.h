@@ -30,6 +30,7 @@ struct Placement {
   Stage stage = Stage::placed;
   Instant since;            // On this leader's clock: when it was placed or taken over.
   uint64_t generation = 0;  // The generation that its processor has confirmed.
+  bool lasts = false;       // It is a service that is expected to stay.
   bool may_have_pieces = false;
   Instant lease_ends = Instant::min();  // Until then a user's service may start its calls.
 

@@ -28,8 +28,8 @@ bool Processor::can_run(const stored::Job& job) const {
 }
 
 bool Processor::can_run_when_empty(const stored::Job& job) const {
-  return can_run(job) && is_large_enough({reserved_by_services.cores + job.cores(),
-                                          reserved_by_services.memory + job.memory()});
+  return can_run(job) && (!job.service() || lasting_services < kMaxServices) &&
+         is_large_enough({reserved_for_good.cores + job.cores(), reserved_for_good.memory + job.memory()});
 }
 
 bool Processor::has_room(Need need) const {
@@ -150,11 +150,7 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
   uint32_t chosen = slot.value_or(0);
   while (!processor.epochs.try_emplace(chosen, epoch).second) ++chosen;
   ++processor.tasks_by_job[job];
-  if (need.kind == Need::Kind::service) {
-    ++processor.services;
-    processor.reserved_by_services.cores += need.cores;
-    processor.reserved_by_services.memory += need.memory;
-  }
+  if (need.kind == Need::Kind::service) ++processor.services;
   processor.reserved.cores += need.cores;
   processor.reserved.memory += need.memory;
   processor.last_used = ++uses_;
@@ -165,11 +161,7 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
 void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need) {
   processor.epochs.erase(slot);
   if (--processor.tasks_by_job.at(job) == 0) processor.tasks_by_job.erase(job);
-  if (need.kind == Need::Kind::service) {
-    --processor.services;
-    processor.reserved_by_services.cores -= need.cores;
-    processor.reserved_by_services.memory -= need.memory;
-  }
+  if (need.kind == Need::Kind::service) --processor.services;
   processor.reserved.cores -= need.cores;
   processor.reserved.memory -= need.memory;
   update(processor);

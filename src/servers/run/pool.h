@@ -35,7 +35,9 @@ struct Processor {
   // The jobs for which attempts here were pre-empted. While there are any, its room is kept for rushed jobs.
   std::set<uint64_t> cleared_for;
   Need reserved;
-  Need reserved_by_services;
+  // The services that have run for long enough to be expected to stay, and what they reserve.
+  uint32_t lasting_services = 0;
+  Need reserved_for_good;
   uint64_t last_used = 0;
 
   bool answering = false;
@@ -61,7 +63,7 @@ struct Processor {
   }
   // Whether it has the job's tags and is large enough, busy or not.
   bool can_run(const stored::Job& job) const;
-  // Whether it could once its tasks had ended. Its services stay.
+  // Whether it could once its tasks had ended. Its lasting services stay.
   bool can_run_when_empty(const stored::Job& job) const;
   uint32_t slots_in_use() const { return static_cast<uint32_t>(epochs.size()) - services; }
   bool has_room(Need need) const;

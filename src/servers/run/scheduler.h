@@ -11,7 +11,7 @@
 
 namespace wick::run {
 
-// Whether it could start on the pool as it is, if nothing but the services ran.
+// Whether it could start on the pool as it is, if nothing but the lasting services ran.
 bool could_ever_start(const Job& job, const Pool& pool, const Limits& limits);
 
 class Scheduler {

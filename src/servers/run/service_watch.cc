@@ -28,6 +28,7 @@ void ServiceWatch::start() {
 }
 
 void ServiceWatch::tick(Processor& processor, Promised& promised) {
+  attempts_.note_lasting_services(processor);
   const bool silent = ++unanswered_[processor.id()] > kTicksOfSilence;
   context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
   threads_.spawn([this, id = processor.id(), server = processor.capability(kPoolObject)] {
