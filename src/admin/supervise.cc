@@ -5,8 +5,10 @@
 
 #include <csignal>
 #include <map>
+#include <set>
 
 #include "admin/observer.h"
+#include "admin/survey.h"
 #include "node/local/deployed.h"
 #include "node/local/node_process.h"
 
@@ -20,8 +22,8 @@ constexpr Duration kTimeToDie = 30s;
 
 class Starter {
  public:
-  Starter(const Folder& folder, Observer observer, std::span<const std::string> lost)
-      : folder_(folder), observer_(std::move(observer)), lost_(lost) {}
+  Starter(LinuxLoop& loop, const Folder& folder, Observer observer, std::span<const std::string> lost)
+      : loop_(loop), folder_(folder), observer_(std::move(observer)), lost_(lost) {}
 
   // Starts each node that is not running, including one that was still dying at the last check. It fails if a
   // node that was started here has ended.
@@ -51,6 +53,7 @@ class Starter {
     std::vector<std::string> reasons;
     std::vector<ListedNode> again;
     std::vector<bool> led(kFoundedGroups);
+    std::set<ServerId> members;
     for (size_t index = 0; index < answers.size(); ++index) {
       const auto& answer = answers[index];
       const std::string reason = answer ? answer->waiting_for() : "no answer yet";
@@ -59,6 +62,7 @@ class Starter {
       for (int group = 0; answer && group < answer->groups_size(); ++group) {
         if (group == std::ssize(led)) led.push_back(false);
         if (answer->groups(group).leading()) led[group] = true;
+        members.insert(answer->groups(group).members().begin(), answer->groups(group).members().end());
       }
     }
     pending = std::move(again);
@@ -70,12 +74,22 @@ class Starter {
     }
     const size_t leaderless = std::ranges::find(led, false) - led.begin();
     if (reasons.empty() && goal == Goal::cluster_serves && leaderless < led.size()) {
+      // Only servers are still pending. Any further member is in another folder, and may lead.
+      if (members.size() > pending.size() && all_groups_are_led()) return {};
       return "a leader for " + group_name(leaderless);
     }
     return fmt::format("{}", fmt::join(reasons, ", "));
   }
 
  private:
+  bool all_groups_are_led() {
+    const Result<Survey> survey = survey_cluster(loop_, folder_);
+    return survey && !survey->groups.empty() &&
+           std::ranges::all_of(survey->groups,
+                               [](const Survey::Group& one) { return one.leader.has_value(); });
+  }
+
+  LinuxLoop& loop_;
   const Folder& folder_;
   Observer observer_;
   std::span<const std::string> lost_;
@@ -90,7 +104,7 @@ Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span
   raise_descriptor_limit();
   std::error_code ignored;
   std::filesystem::remove(folder.stopped_mark(), ignored);
-  Starter starter(folder, WICK_TRY(Observer::open(loop, folder)), lost);
+  Starter starter(loop, folder, WICK_TRY(Observer::open(loop, folder)), lost);
   std::vector<ListedNode> pending(nodes.begin(), nodes.end());
   WICK_TRY(starter.keep_running(pending));
   while (true) {

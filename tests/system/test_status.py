@@ -19,6 +19,7 @@ class JoinedServer(ClusterTest):
 
         eventually(shows_it_as_a_leader)
         cluster.run("status", "--wait")
+        cluster.run("up")
         machine.run("down")
         guest = cluster.nodes()["guest"]
         self.assertEqual((guest["up"], guest["pid"]), (False, None))
