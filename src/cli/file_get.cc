@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "cli/file_transfer.h"
@@ -81,12 +82,13 @@ class Replacement {
   bool has_attributes() const { return entry_.version != 0; }
 
   // Whatever the user or the file system cannot keep leaves the file more private. So the old group's rights
-  // do not pass to another group.
+  // do not pass to another group. Nor do they count with an ACL, whose mask stands in their place.
   void keep_access(const struct stat& old) {
     std::ignore = fchown(output_.get(), -1, old.st_gid);
     struct stat made = {};
     const bool same_group = fstat(output_.get(), &made) == 0 && made.st_gid == old.st_gid;
-    fchmod(output_.get(), old.st_mode & (same_group ? ACCESSPERMS : S_IRWXU | S_IRWXO));
+    const bool has_acl = lgetxattr(path_.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+    fchmod(output_.get(), old.st_mode & (same_group && !has_acl ? ACCESSPERMS : S_IRWXU | S_IRWXO));
     std::ignore = fchown(output_.get(), old.st_uid, -1);
   }
 

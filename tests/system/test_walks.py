@@ -7,6 +7,7 @@ import os
 import random
 import re
 import signal
+import struct
 import subprocess
 import sys
 import tarfile
@@ -425,6 +426,21 @@ for turn in range(1, 16):
             status = local.stat()
             self.assertEqual((local.read_text(), status.st_mode & 0o7777, (status.st_uid, status.st_gid)),
                              ("new", mode, owner))
+
+    def test_its_group_does_not_get_what_an_acl_gave_to_one_user(self):
+        cluster = self.new_cluster().up()
+        cluster.run("put", "-", "/f", input=b"new")
+        local = cluster.scratch / "local"
+        local.write_text("old")
+        # The tags are those of the owner, one user, the group, the mask and others.
+        entries = [(1, 6, 0), (2, 6, os.geteuid()), (4, 0, 0), (16, 6, 0), (32, 0, 0)]
+        acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+        try:
+            os.setxattr(local, "system.posix_acl_access", acl)
+        except OSError as error:
+            self.skipTest(f"the scratch folder has no ACLs: {error}")
+        cluster.run("get", cluster.text("cap", "show", "/f"), "local")
+        self.assertEqual((local.read_text(), local.stat().st_mode & 0o7777), ("new", 0o600))
 
     def test_the_file_behind_a_symlink_keeps_what_the_copy_does_not_bring(self):
         cluster = self.new_cluster().up()

@@ -1,0 +1,13 @@
+# `wick get` gives a file's group what its ACL gave to one user
+
+**Found by** the independent check of [the fix that keeps the mode](get-of-a-capability-exposes-a-private-file.md).
+
+**Symptom.** A private file that was shared with one user became mode 660 when it was replaced from a capability.
+
+**Cause.** With an ACL, the group's bits of the mode are its mask.
+
+**Fix.** The group gets no rights if the old file had an ACL.
+
+**Cost.** As with any file that `get` replaces, the ACL is lost.
+
+**Test.** `test_its_group_does_not_get_what_an_acl_gave_to_one_user` in tests/system/test_walks.py.
