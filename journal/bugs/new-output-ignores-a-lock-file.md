@@ -14,7 +14,7 @@ such a lock stops using the shared index. An open for reading and writing counts
 
 **Still open** for a lock with another name, which no call tells from a scratch folder. The name's history could show that others use it too, but
 only afterwards, when the looks have gone unseen, and a lock file that is removed before its close leaves none. A listing is not counted either,
-nor is the size of a descriptor that only writes.
+nor is the size of a descriptor that only writes, nor a lookup that stops at a missing folder on the way, which has an expected failure too.
 
 **Cost.** A task that declares outputs and takes such a lock, as Git does, asks the mount for every name from then on. One that examines a missing
 or empty output under it for no reason, or opens it with `a+` only to append, fails if another's version comes first.
@@ -22,4 +22,5 @@ or empty output under it for no reason, or opens it with `a+` only to append, fa
 **Test.** `tests/system/test_output_lock_files.py`, with an expected failure for another name, and
 `test_so_it_does_if_the_output_is_new` in `tests/system/test_output_races.py`.
 
-**Wrong guesses.** Taking off one lookup for each open took off a real look, if the output had bytes by the time of the open.
+**Wrong guesses.** Taking off one lookup for each open took off a real look, if the output had bytes by the time of the open. Taking off
+the latest lookup, whoever made it, failed pipelines that only append. And a shell's test was taken for `cp`'s if the shell then became `cp`.

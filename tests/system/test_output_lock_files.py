@@ -19,6 +19,7 @@ class LockFilesTest(RaceTest):
         for old in (MISSING, EMPTY):
             for update in ("[ -s list ] || printf ours > list",
                            "[ -s list ] || printf head >> list; printf ours >> list",
+                           "printf ours > t; ([ -s list ] || exec cp t list)",
                            "touch list; wc -l < list >> list",
                            python('os.path.exists("list"); open("list", "w").write("ours")'),
                            python('f = open("list", "a+"); f.seek(0); print(len(f.read()), file=f)')):
@@ -52,12 +53,22 @@ class LockFilesTest(RaceTest):
         script = "mkdir busy; [ -s list ] || printf ours > list; rmdir busy"
         self.assertEqual(self.replace_after(MISSING, script), (125, "theirs"))
 
+    @known_bug("a named lock does not guard an output whose folder is missing too")
+    def test_or_if_its_folder_is_missing_too(self) -> None:
+        script = "mkdir lock; [ -e d/list ] || { mkdir -p d; printf ours > d/list; }; rmdir lock"
+        task = self.start_task(script, "d/list")
+        shell("printf theirs > d/list; touch go", self.a)
+        self.assertEqual(task.wait(), 125)
+
     def test_writing_it_without_a_look_does_not(self) -> None:
         for old in (MISSING, EMPTY):
             for write, text in (("printf ours > list; cat list > /dev/null", "ours"),
                                 ("rm -f list; printf ours > list", "ours"),
                                 ("printf ours > /tmp/t; cp /tmp/t list", "ours"),
                                 ("printf ours > t; mv t list", "ours"),
+                                ("printf ours > /tmp/t; mv /tmp/t list", "ours"),
+                                ("printf ours > t; install t list", "ours"),
+                                (": 2>> list | : 2>> list | : 2>> list | printf + >> list", "theirs+"),
                                 ("printf ours > t; " + python('os.replace("t", "list")'), "ours"),
                                 (python('open("list", "w+").write("ours")'), "ours"),
                                 ("touch list; printf + >> list; printf + >> list", "theirs++")):

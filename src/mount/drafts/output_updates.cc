@@ -105,6 +105,10 @@ void OutputUpdates::add_blank(Output& output, Blank blank) {
   output.blanks.push_back(blank);
 }
 
+bool OutputUpdates::needs_lookups(const Place& place, const Inode* found) const {
+  return is_blank(place, found) || (!named_locks_.empty() && tree_.outputs.covers(place));
+}
+
 bool OutputUpdates::is_blank(const Place& place, const Inode* found) const {
   if (found != nullptr &&
       (found->directory || found->entry.size > 0 || (found->unpublished() && found->writing->replaces())))
@@ -115,23 +119,29 @@ bool OutputUpdates::is_blank(const Place& place, const Inode* found) const {
 void OutputUpdates::looked_up(const Place& place, const Inode* found, pid_t thread) {
   if (named_locks_.empty() || !tree_.outputs.covers(place) || tree_.processes.is_named(thread, "rm")) return;
   Output& output = outputs_[place.key()];
-  if (is_blank(place, found)) {
-    add_blank(output, {found != nullptr ? found->entry.capability.object : 0, ++clock_, thread});
-  } else if (!output.blanks.empty()) {
-    output.blanks.back().thread = 0;
+  if (!is_blank(place, found)) return keep_blanks(output, thread);
+  const Processes& processes = tree_.processes;
+  add_blank(output, {found != nullptr ? found->entry.capability.object : 0, ++clock_, thread,
+                     processes.copies_regardless(thread) || processes.moves_regardless(thread)});
+}
+
+// The thread has gone on to another call, so its earlier lookups were looks.
+void OutputUpdates::keep_blanks(Output& output, pid_t thread) {
+  for (Blank& blank : output.blanks) {
+    if (blank.thread == thread && !blank.by_copier) blank.thread = 0;
   }
 }
 
 void OutputUpdates::overwrites(const Place& place, pid_t thread) {
-  if (named_locks_.empty() || !place.parent || !outputs_.contains(place.key())) return;
-  // These examine their target first, but replace whatever they find.
-  const bool is_copier = tree_.processes.is_named(thread, "mv") || tree_.processes.copies_regardless(thread);
-  std::vector<Blank>& blanks = outputs_[place.key()].blanks;
-  while (!blanks.empty() && blanks.back().thread == thread) {
-    blanks.pop_back();
-    if (!is_copier) break;
+  if (named_locks_.empty() || thread == 0 || !place.parent || !outputs_.contains(place.key())) return;
+  Output& output = outputs_[place.key()];
+  std::vector<Blank>& blanks = output.blanks;
+  if (std::erase_if(blanks, [&](const Blank& blank) { return blank.thread == thread && blank.by_copier; }) ==
+      0) {
+    const auto own = std::ranges::find(blanks.rbegin(), blanks.rend(), thread, &Blank::thread);
+    if (own != blanks.rend()) blanks.erase(std::prev(own.base()));
   }
-  if (!blanks.empty()) blanks.back().thread = 0;
+  keep_blanks(output, thread);
 }
 
 void OutputUpdates::note_change(const Place& output) { outputs_[output.key()].changed_at = ++clock_; }

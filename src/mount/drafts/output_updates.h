@@ -39,8 +39,8 @@ class OutputUpdates {
   void saw_draft(const PlaceKey& output, const Inode& draft);
   // For a symlink that Linux is given. If it is an output, whoever reads its target has read that output.
   void note_symlink(const Place& place, const std::string& points_to);
-  // Whether the name is a blank output. Linux must not cache one, since only a lookup shows a look at it.
-  bool is_blank(const Place& place, const Inode* found) const;
+  // Whether Linux must not cache the name, since only a lookup shows a look at a blank output.
+  bool needs_lookups(const Place& place, const Inode* found) const;
   void looked_up(const Place& place, const Inode* found, pid_t thread);
   // For a call that writes or replaces the name without reading it. The lookup that led there was no look.
   void overwrites(const Place& place, pid_t thread);
@@ -68,7 +68,8 @@ class OutputUpdates {
   struct Blank {
     uint64_t object = 0;  // 0 if it was missing.
     uint64_t at = 0;
-    pid_t thread = 0;  // 0 once it is known to have been a look.
+    pid_t thread = 0;        // 0 once it is known to have been a look.
+    bool by_copier = false;  // These examine their target first, but replace whatever they find.
   };
   struct Output {
     std::vector<Sight> sights;  // The oldest comes first.
@@ -89,6 +90,8 @@ class OutputUpdates {
     std::unique_ptr<Reservation> reservation = nullptr;
   };
 
+  bool is_blank(const Place& place, const Inode* found) const;
+  static void keep_blanks(Output& output, pid_t thread);
   static void add_blank(Output& output, Blank blank);
   static void bind(Output& output, uint64_t object);
   void took_named_lock(const Place& place);

@@ -105,7 +105,14 @@ bool Processes::is_named(pid_t thread, std::string_view program) const {
 }
 
 bool Processes::copies_regardless(pid_t thread) const {
-  if (!is_named(thread, "cp") && !is_named(thread, "install")) return false;
+  return (is_named(thread, "cp") || is_named(thread, "install")) && spares_no_target(thread);
+}
+
+bool Processes::moves_regardless(pid_t thread) const {
+  return is_named(thread, "mv") && spares_no_target(thread);
+}
+
+bool Processes::spares_no_target(pid_t thread) const {
   // These are the options for backups, questions, no clobbering and updates, and some others that do no harm.
   const auto may_spare_target = [](const auto& part) {
     const std::string_view word(part);

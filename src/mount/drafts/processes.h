@@ -43,8 +43,10 @@ class Processes {
   bool has_ended(pid_t process) const;
   bool is_named(pid_t thread, std::string_view program) const;
   // Whether it is a `cp` or `install` that would have overwritten its target, had it found one. It must be
-  // waiting in an `open`.
+  // waiting for the mount.
   bool copies_regardless(pid_t thread) const;
+  // The same for `mv`.
+  bool moves_regardless(pid_t thread) const;
   bool for_job() const { return for_job_; }
   bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }
 
@@ -82,6 +84,8 @@ class Processes {
     pid_t process = 0;
     Instant until = {};
   };
+
+  bool spares_no_target(pid_t thread) const;
 
   // The last thread is remembered, because one that makes many files asks again and again.
   mutable KnownThread last_;

@@ -190,7 +190,7 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
     found.claimed = true;
     if (found.inode && found.inode->unpublished()) found.fresh_until = tree.claimed.fresh_until(*own);
   }
-  if (!tree.outputs.empty() && tree.output_updates.is_blank({parent, name}, found.inode.get()))
+  if (!tree.outputs.empty() && tree.output_updates.needs_lookups({parent, name}, found.inode.get()))
     found.fresh_until = {};
   if (!tree.outputs.empty() && found.inode && found.inode->is(EntryKind::symlink))
     tree.output_updates.note_symlink({parent, name}, found.inode->entry.content);
