@@ -10,13 +10,16 @@
 its address. Copies that then share a machine are moved apart, as before.
 
 That missed a move that keeps the IP address, and a join after a renaming. So a running server also looks at the host name
-each second. It takes a new one if another server has that as its machine, or if no other shares its own.
+each second. It always takes a new one, since the other servers that run there see it too.
 
-**Cost.** None. Servers that share a name keep it until another appears under their new one. So two such sets, all moved to
-one new machine with their addresses, still count as two machines.
+**Cost.** None.
 
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the three after
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the four after
 it.
 
 **Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
 servers and restarted one, and they then counted as two machines.
+
+The next let servers that shared a name keep it. Its check showed that two machines which both booted as `localhost` then counted
+as one for good. The test of a renamed machine had renamed it for the restarted server only, which no real renaming does. It now
+renames it for both.

@@ -89,24 +89,14 @@ void note_machine(const Folder& folder, NodeConfig& config) {
   std::ignore = write_identity(folder, config);
 }
 
-// A new host name may mean a move, or only a renaming that other servers on the machine have not seen. So
-// servers that share a name keep it, until one appears under the new name.
-bool is_better_name(const proto::ClusterMap& map, ServerId id, const std::string& name) {
-  const proto::ServerRecord* self = find_server(map, id);
-  if (map.version() == 0 || self == nullptr || name.empty() || self->machine() == name) return false;
-  const auto has_another = [&](const std::string& machine) {
-    return std::ranges::any_of(map.servers(), [&](const proto::ServerRecord& server) {
-      return server.id() != id && server.state() != proto::ServerRecord::GONE && server.machine() == machine;
-    });
-  };
-  return has_another(name) || !has_another(self->machine());
-}
-
+// All the servers that run on a machine see its renaming, and one that is stopped takes no copies meanwhile.
 void follow_host_name(ServerNode& server, const Folder& folder, NodeConfig config) {
   constexpr Duration kLookInterval = 1s;
   for (Loop& loop = server.session().loop();; loop.sleep_for(kLookInterval)) {
     const std::string name = host_name();
-    if (!is_better_name(*server.session().locator().known(), config.id, name)) continue;
+    const auto map = server.session().locator().known();
+    const proto::ServerRecord* self = find_server(*map, config.id);
+    if (map->version() == 0 || self == nullptr || name.empty() || self->machine() == name) continue;
     spdlog::info("this server now counts as being on the machine {}", name);
     config.machine = name;
     // After a failure, the next start only has to notice the name again.

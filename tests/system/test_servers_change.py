@@ -153,8 +153,14 @@ class ServersChange(ClusterTest):
 
     def test_two_servers_on_a_renamed_machine_still_count_as_one(self) -> None:
         cluster = self.new_cluster().up()
-        self.join_on(cluster, "s3", "one", 200)
+        running = self.join_on(cluster, "s3", "one", 200)
         restarted = self.join_on(cluster, "s4", "one", 201)
+        # Each stands in a namespace of its own, and a renaming reaches every process of a machine.
+        own_user = [] if os.getuid() == 0 else ["--user", "--preserve-credentials"]
+        pid = str(running.nodes()["s3"]["pid"])
+        self.assertNotEqual(os.readlink(f"/proc/{pid}/ns/uts"), os.readlink("/proc/self/ns/uts"))
+        subprocess.run(["nsenter", "--target", pid, *own_user, "--uts", "hostname", "one.example"],
+                       check=True)
         set_host_name(restarted, "one.example")
         restarted.run("node", "restart", "s4")
         self.check_copies_part(cluster, restarted, 120)
@@ -166,6 +172,27 @@ class ServersChange(ClusterTest):
         first.run("node", "restart", "s3")
         self.join_on(cluster, "s4", "one.example", 201)
         self.check_copies_part(cluster, first, 10)
+
+    def test_machines_that_had_one_name_for_a_while_count_apart_again(self) -> None:
+        cluster = self.new_cluster().up()
+        machines = {"s3": self.join_on(cluster, "s3", "one", 200),
+                    "s4": self.join_on(cluster, "s4", "two", 201)}
+
+        def is_on_both() -> bool:
+            cluster.run("put", "-", "/file", input=os.urandom(100_000))
+            return set(cluster.json("stat", "/file")["servers"]) == {"s3", "s4"}
+
+        def restart_as(name: str, host_name: str) -> None:
+            set_host_name(machines[name], host_name)
+            machines[name].run("node", "restart", name)
+            log = machines[name].dir / "nodes" / name / "log"
+            eventually(lambda: f"on the machine {host_name}" in log.read_text())
+
+        restart_as("s3", "localhost")
+        restart_as("s4", "localhost")
+        restart_as("s3", "one")
+        restart_as("s4", "two")
+        eventually(is_on_both, 120)
 
     def test_name_groups_are_added_under_load(self) -> None:
         load = self.start_load(4)
