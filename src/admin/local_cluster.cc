@@ -12,6 +12,7 @@
 #include "client/connect/faults.h"
 #include "client/connect/seeds.h"
 #include "node/founding.h"
+#include "node/local/admin_login.h"
 #include "node/local/deployed.h"
 
 namespace wick {
@@ -115,7 +116,10 @@ Result<void> enrol_all(LinuxLoop& loop, const Folder& folder, std::span<const Li
   const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
   const ClusterAddress cluster = WICK_TRY(find_cluster(keys.cluster_key().port, folder, {}));
   const auto session = WICK_TRY(Session::open(loop, cluster, {.address = {kObserverIp}}));
-  const Client admin{*session, founder_login(keys), kEnrolTime};
+  Login login = founder_login(keys);
+  login.admin_pass =
+      WICK_TRY(present_founder_pass(*session, keys, ObjectKind::admin_pass, loop.now() + kEnrolTime));
+  const Client admin{*session, login, kEnrolTime};
   // Servers are added first and one at a time, so that their ids are in the order of their names.
   const size_t servers = std::ranges::count(missing, Role::server, &ListedNode::role);
   for (size_t index = 0; index < servers; ++index) WICK_TRY(enrol_locally(admin, folder, missing[index]));

@@ -143,6 +143,15 @@ class Users(ClusterTest):
         self.cluster.run("ls", noted, env=pat)
         self.cluster.run("put", "-", "/mine", env=pat, input=b"mine")
 
+    def test_nodes_can_be_added_after_the_founders_passes_were_revoked(self):
+        cluster = self.new_cluster().up(processors=0)
+        path = cluster.dir / "login.toml"
+        for key in ("admin_pass", "run_pass", "file_pass"):
+            old = tomllib.loads(path.read_text())[key]
+            path.write_text(path.read_text().replace(old, cluster.text("cap", "revoke", old)))
+        cluster.run("up", "--servers", 4, "--processors", 1)
+        cluster.run("run", "--", "true")
+
     @known_bug("the revoked pass of a processor's ticket still admits calls")
     def test_nor_does_a_used_ticket(self):
         cluster = self.cluster
