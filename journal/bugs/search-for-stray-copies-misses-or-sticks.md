@@ -16,3 +16,7 @@ over, once the lost holders have been expelled. A failure with one copy holds up
 **Cost.** In those cases no space comes back until the silent server returns or is expelled.
 
 **Test.** `tests/file/stray_copies_test.cc`.
+
+**Wrong guesses.** The first fix repeated the whole salvage while it waited. Its independent check showed that each round then put files
+that had been revoked since into `/lost+found`. A group now records that it has mended its names, which
+`Mending.IsNotRepeatedWhileTheSearchForCopiesWaits` shows.

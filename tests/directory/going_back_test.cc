@@ -7,6 +7,7 @@
 #include "client/names/name_check.h"
 #include "directory/name_space.h"
 #include "platform/random.h"
+#include "servers/catalogue/salvage.h"
 #include "servers/common/mending.wick.h"
 
 namespace wick::test {
@@ -228,6 +229,55 @@ TEST_P(GoingBack, AGroupWithOneMemberLeftSavesNothingOnItsDiskAlone) {
         }));
       },
       {.servers = 4}, GetParam());
+}
+
+bool some_group_lacks_records(SimCluster& cluster) {
+  bool lacks = false;
+  for (GroupId group = kFirstNameGroup; group < kFoundedGroups; ++group) {
+    const std::string leader = cluster.leader(group);
+    cluster.on(leader, [&](Client&) {
+      lacks |= must(cluster.server(leader)->context().replicas.group(group).query(
+          [](View& view) -> Result<bool> { return files::may_lack_records(view); }));
+    });
+  }
+  return lacks;
+}
+
+TEST(Mending, IsNotRepeatedWhileTheSearchForCopiesWaits) {
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        const auto path = [](int number, std::string_view name) {
+          return fmt::format("/d{}/{}", number % kFolders, name);
+        };
+        for (int number = 0; number < kFolders; ++number) names.make(fmt::format("/d{}", number));
+        // Some of these have both copies on the two servers that are given up.
+        for (int number = 0; number < 200; ++number)
+          must(names.write(names.at(path(number, std::to_string(number))), std::string(70'000, 'x')));
+        cluster.loop().sleep_for(5s);
+        for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
+        for (const char* survivor : {"s0", "s1", "s2", "s3", "s6"}) {
+          cluster.config(survivor).lost_servers = {"s4", "s5"};
+          cluster.start(survivor);
+        }
+        for (GroupId group = 0; group < kFoundedGroups; ++group) cluster.leader(group);
+        cluster.kill("s6");
+        cluster.loop().sleep_for(30s);
+        for (int number = 0; number < kFolders; ++number) {
+          const Target secret = names.at(path(number, "secret"));
+          must(names.link(names.at(path(number, "shared")), must(names.write(secret, "")).capability));
+          must(names.revoke(secret));
+          must(names.unlink(secret));
+          must(names.forget(secret));
+        }
+        cluster.loop().sleep_for(2min);
+        ASSERT_TRUE(some_group_lacks_records(cluster));
+        EXPECT_CODE(names.lookup(names.at("/lost+found")), Code::not_found);
+        cluster.start("s6");
+        cluster.loop().sleep_for(2min);
+        EXPECT_FALSE(some_group_lacks_records(cluster));
+        EXPECT_CODE(names.lookup(names.at("/lost+found")), Code::not_found);
+      },
+      {.servers = 7});
 }
 
 TEST(Mending, AListingFindsANameThatMovesBehindIt) {

@@ -108,6 +108,12 @@ Result<void> Salvage::salvage() {
     return {};
   }));
   if (done.own() == own && done.total() == doubted) return {};
+  // Mending again would link whatever has been revoked since.
+  if (done.searching() == own && done.total() == doubted) {
+    WICK_TRY(adopt_stray_copies(context_, group_));
+    done.set_own(own);
+    return record(done);
+  }
 
   proto::Collected all;
   all.set_skipped(WICK_TRY(collect_debts(context_, std::nullopt)));
@@ -139,9 +145,10 @@ Result<void> Salvage::salvage() {
   WICK_TRY(shelter_nameless(found));
   WICK_TRY(relink_cut_off(found));
   WICK_TRY(Result<void>(rehomed));
-  WICK_TRY(Result<void>(adopted));
   done.set_total(all.skipped());
-  return record(done);
+  if (!adopted) done.set_searching(own);
+  WICK_TRY(record(done));
+  return adopted;
 }
 
 Result<void> Salvage::record(const proto::Salvaged& done) {
