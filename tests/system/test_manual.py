@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from cluster import SOURCE, Cluster, ClusterTest, witnesses_in_memory
+from cluster import BUILD, SOURCE, Cluster, ClusterTest, witnesses_in_memory
 
 PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), SOURCE / "bench/README.md"]
 MENTION = re.compile(r"(?:^|`|\$ |\$\(|  )wick ([a-z].*?)(?=`| -- |  | #|[);|\\]|$)", re.M)
@@ -43,7 +43,8 @@ class Manual(ClusterTest):
         cluster, other = self.new_cluster(), self.new_cluster().up()
         program = ("import pathlib, rivals\n"
                    "with rivals.Wick(pathlib.Path.cwd()) as wick: wick.start()")
-        cluster.env.update(PYTHONPATH=str(SOURCE / "bench"), PYTHONDONTWRITEBYTECODE="1")
+        cluster.env.update(PYTHONPATH=str(SOURCE / "bench"), PYTHONDONTWRITEBYTECODE="1",
+                           WICK_BUILD=str(BUILD))
         self.follow(cluster, sys.executable, "-c", program)
         self.assertEqual(witnesses_in_memory(cluster.root), [])
         self.assertEqual(len(witnesses_in_memory(other.root)), 3)
