@@ -45,3 +45,16 @@ Commits `1d645ad` and `ee9bfde` then ran in turn on a third machine. No job or c
 
 These show no cost either. They do not show a gain, since `1d645ad` was as fast on the machine before, and its third run waited four times
 as long for the host's processors.
+
+## The fixes after `75b73b0`
+
+Commits `75b73b0` and `8155d12` ran in turn on a fourth machine. No job or call failed.
+
+| Job overhead in milliseconds | Before, p50 | Before, p99 | After, p50 | After, p99 |
+| --- | --- | --- | --- | --- |
+| First pair, whose first run was the machine's first | 88.4 | 311 | 64.8 | 199 |
+| Second | 65.0 | 169 | 66.5 | 188 |
+| Third, in which both runs waited for the host's processors | 77.0 | 203 | 70.3 | 234 |
+
+The medians show no cost. The p99 was 19 and 31 ms worse in the two pairs that can be compared, and the median of the kind `toolchain` rose
+from 113 to 139 and 143 ms. Those jobs are mostly on cold processors, and three pairs cannot tell that from chance. No cause was looked for.

@@ -14,6 +14,6 @@ server does not answer, only what was forgotten is erased in that round.
 **Cost.** One call to each server in a round that finds something expired. A shorter `retention` counts only once all running servers have it.
 
 **Still open.** Each leader goes by its own `repair_after`, `job_memory` and `jobs_may_use_network`, as the guide says. The cure for those is
-to keep them in a group, with a command to change them.
+to keep them in a group, with a command to change them. A longer `retention` also stops counting while its only server is down.
 
-**Test.** `tests/system/test_settings_that_differ.py`.
+**Test.** `tests/system/test_settings_that_differ.py`, where the case of `job_memory` is expected to fail.

@@ -10,7 +10,7 @@ was at the symlink's name.
 
 **Fix.** A symlink is marked and asked about too. A read of its target binds the symlink's name, which must not have become a file meanwhile.
 
-**Still open,** by reading, for a read through a chain of symlinks, and if another writes through the symlink while the task replaces it. That update
+**Still open,** with an expected failure each, for a read through a chain of symlinks, and if another writes through the symlink while the task replaces it. That update
 stays in the target.
 
 **Cost.** One more call for such an output that a task leaves alone.

@@ -242,6 +242,18 @@ class OutputRacesTest(RaceTest):
         self.job("sed -i s/old/ours/ list", "--output=list")
         self.assertEqual(shell("cat first list", self.b), "oldours")
 
+    @known_bug("a read through a chain of symlinks does not bind an output")
+    def test_or_through_two_symlinks(self) -> None:
+        shell("printf old > first; ln -s first second; ln -s second list", self.a)
+        task = self.start_task("sed -i s/old/ours/ list", "list")
+        shell("printf theirs > t; mv t list; touch go", self.a)
+        self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
+
+    @known_bug("an output that replaces a symlink hides what another wrote through that")
+    def test_nor_may_it_hide_what_was_written_through_the_symlink(self) -> None:
+        found = self.replace_after("printf old > first; ln -s first list", "sed -i s/old/ours/ list")
+        self.assertEqual(found, (125, "theirs"))
+
     def test_a_symlink_that_a_failed_task_replaced_is_outdated(self) -> None:
         for write in ("printf new > t; mv t list", "rm list; printf new > list"):
             shell("rm -rf ./*; printf old > first; ln -s first list", self.a)

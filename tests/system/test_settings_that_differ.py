@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import ClusterTest, eventually
+from cluster import ClusterTest, eventually, known_bug
 
 
 class SettingsThatDiffer(ClusterTest):
@@ -27,3 +27,20 @@ class SettingsThatDiffer(ClusterTest):
             cluster.run("status", "--wait")
             cluster.run("node", "restart", server)
         eventually(lambda: not any(cluster.run("history", path, status=None).stdout for path in paths))
+
+    @known_bug("the run group's leader goes by its own job_memory")
+    def test_nor_does_a_shorter_job_memory_forget_jobs(self) -> None:
+        cluster = self.new_cluster().up(processors=1)
+
+        def leader() -> str:
+            return next(each["leader"] for each in cluster.json("status")["groups"] if each["name"] == "run")
+
+        edited = eventually(leader)
+        cluster.write_settings(job_memory="1m")
+        cluster.run("node", "restart", edited)
+        eventually(lambda: leader() == edited, 60)
+        cluster.run("run", "--name", "kept", "--", "true")
+        until = time.monotonic() + 90
+        while time.monotonic() < until:
+            self.assertIn("kept", cluster.text("jobs"))
+            time.sleep(1)
