@@ -56,6 +56,7 @@ class FuseMount final : public Mount {
     connection_->drain();
     dispatcher_->threads.spawn([this] { dispatcher_->tree.drafts.stop(); });
   }
+  void give_up_waiting() override { dispatcher_->tree.output_updates.give_up_waiting(); }
   void disconnect() override { connection_->end(); }
   bool was_written() const override { return written_; }
   bool in_use() override { return std::exchange(asked_, false) || dispatcher_->tree.inodes.any_open(); }

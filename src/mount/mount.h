@@ -57,6 +57,8 @@ class Mount {
   virtual SettledFiles settle(bool command_succeeded, const Verdict& verdict) = 0;
   // Publishes only logs from now on. For a job that is being killed. Never blocks.
   virtual void stop() = 0;
+  // Makes `settle` fail instead of waiting for another's lock file. Never blocks.
+  virtual void give_up_waiting() = 0;
   // Fails every call that a process waits for or makes from now on. The drafts remain.
   virtual void disconnect() = 0;
   // Whether any file has been made or written through it.

@@ -33,6 +33,7 @@ process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capabi
                              [mount] { return mount->lets_output_pass(); },
                              std::bind_front(&Mount::settle, mount),
                              [mount] { mount->stop(); },
+                             [mount] { mount->give_up_waiting(); },
                              [mount] { mount->disconnect(); },
                              [mount](const proto::Plan& plan) {
                                mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),

@@ -127,6 +127,18 @@ class LockFilesTest(RaceTest):
             self.assertEqual(self.update_beside_a_holder("lock", old, ":"), (0, text + "+"))
             shell("mkdir lock", self.a)
 
+    def test_a_kill_ends_that_wait(self) -> None:
+        (self.a / "list").write_text("old")
+        task = self.start_task("mkdir lock; sed -i s/old/new/ list; rmdir lock", "list")
+        job = self.cluster.json("jobs", "--unfinished")["jobs"][0]["id"]
+        shell("mkdir lock; touch go", self.a)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            task.wait(2)
+        # Left alone, it would fail only after 30 s.
+        self.cluster.run("kill", job, "--timeout", "20s")
+        self.assertNotEqual(task.wait(), 0)
+        self.assertEqual((self.b / "list").read_text(), "old")
+
     def test_it_keeps_no_other_lock_while_it_waits(self) -> None:
         for inner in ("flock lk sh -c '%s'", "until mkdir a.lock; do sleep 0.01; done; %s; rmdir a.lock"):
             shell("rm -f go; printf old > list", self.a)
@@ -179,6 +191,11 @@ class LockFilesTest(RaceTest):
     def test_or_beside_any_other_scratch_folder(self) -> None:
         script = "mkdir work.$$; grep -q old list; printf + >> list; rmdir work.$$"
         self.assertEqual(self.replace_after("printf old > list", script), (0, "theirs+"))
+
+    @known_bug("under a named lock, a mere stat of an empty log keeps an append from being merged")
+    def test_or_if_the_task_examines_the_log_under_a_lock_of_its_own(self) -> None:
+        script = "mkdir own.lock; exec 3>> list; stat list > /dev/null; printf + >&3; rmdir own.lock"
+        self.assertEqual(self.replace_after(MISSING, script), (0, "theirs+"))
 
     def test_a_task_that_meets_no_other_succeeds(self) -> None:
         for old in (MISSING, EMPTY):

@@ -254,6 +254,13 @@ class OutputRacesTest(RaceTest):
         found = self.replace_after("printf old > first; ln -s first list", "sed -i s/old/ours/ list")
         self.assertEqual(found, (125, "theirs"))
 
+    @known_bug("reading a file by its own name binds a declared symlink that leads to it")
+    def test_but_reading_its_target_by_name_does_not(self) -> None:
+        shell("printf old > first; ln -s first list", self.a)
+        task = self.start_task("cat first > /tmp/t; rm list; printf ours > list", "list")
+        shell("printf theirs > t; mv t list; touch go", self.a)
+        self.assertEqual((task.wait(), (self.b / "list").read_text()), (0, "ours"))
+
     def test_a_symlink_that_a_failed_task_replaced_is_outdated(self) -> None:
         for write in ("printf new > t; mv t list", "rm list; printf new > list"):
             shell("rm -rf ./*; printf old > first; ln -s first list", self.a)

@@ -268,6 +268,10 @@ Result<void> OutputUpdates::wait_for(Guard& guard, Instant give_up) {
   for (Backoff backoff(tree_.loop, 5ms, 40ms);;) {
     tree_.loop.sleep_for(backoff.next());
     const auto found = outlast_outage(tree_.loop, look);
+    if (!may_wait_) {
+      return fail(Code::io, "it was stopped while its outputs waited for the lock file " +
+                                quoted_name(guard.place.name));
+    }
     const uint64_t holder = found && *found ? (*found)->version : 0;
     if (!guard.holder || (guard.is_needed && guard.holder != holder))
       guard.deadline = std::min(tree_.client.deadline(), give_up);

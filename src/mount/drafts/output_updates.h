@@ -57,6 +57,8 @@ class OutputUpdates {
   Result<void> guard();
   // `guard` also takes the locks under which the outputs were written, which this gives up.
   void give_locks_back();
+  // Makes `guard` fail instead of waiting for a named lock.
+  void give_up_waiting() { may_wait_ = false; }
 
  private:
   struct Sight {
@@ -116,6 +118,7 @@ class OutputUpdates {
   std::set<uint64_t> temporary_folders_;  // By object number.
   std::set<PlaceKey> named_locks_;        // Those that the job has now.
   std::map<PlaceKey, Guard> guards_;
+  bool may_wait_ = true;
   // When `made_at_` first had no room. Any name that it lacks may have been made since.
   std::optional<uint64_t> full_at_;
 };

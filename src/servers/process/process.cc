@@ -190,7 +190,10 @@ void Process::wait_out_grace() {
 
 void Process::kill(Ending::Cause cause, std::string reason) {
   if (ending_ || killed_) return;
-  if (publishes_outputs_) return give_up_reader();
+  if (publishes_outputs_) {
+    sandbox_->give_up_waiting();
+    return give_up_reader();
+  }
   killed_ = make_ending(cause, std::move(reason), kKilledStatus);
   sandbox_->kill();
   give_up_reader();

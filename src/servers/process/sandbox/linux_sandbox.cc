@@ -210,6 +210,10 @@ class LinuxSandbox final : public Sandbox {
     hurry_.start(loop_.now() + kPatienceAfterKill);
   }
 
+  void give_up_waiting() override {
+    if (mount_.connection) mount_.give_up_waiting();
+  }
+
  private:
   // Until it is known which sandbox will run the command, the note is kept.
   void tell(const Note& note) {

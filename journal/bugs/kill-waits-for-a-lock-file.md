@@ -1,0 +1,15 @@
+# A kill does not end a task whose outputs wait for a lock file
+
+**Found by** the independent check of [the fix that takes the lock again](output-appears-under-anothers-lock-file.md).
+
+**Symptom.** `wick kill` blocked for as long as another held the lock file. If that came free, the task published its
+outputs long after the kill.
+
+**Cause.** Once a task's outputs have passed their checks a kill is ignored, since naming them cannot be called back.
+The new wait came after that point.
+
+**Fix.** Such a kill now fails the wait. The outputs go into the history.
+
+**Cost.** None.
+
+**Test.** `test_a_kill_ends_that_wait` in tests/system/test_output_lock_files.py.
