@@ -6,8 +6,11 @@
 
 **Cause.** With an ACL, the group's bits of the mode are its mask.
 
-**Fix.** The group gets no rights if the old file had an ACL.
+**Fix.** The ACL is copied. If that fails, the group gets no rights.
 
-**Cost.** As with any file that `get` replaces, the ACL is lost.
+**Cost.** None.
 
 **Test.** `test_its_group_does_not_get_what_an_acl_gave_to_one_user` in tests/system/test_walks.py.
+
+**Wrong guesses.** The first fix cleared the group's bits whenever there was an ACL. Its check showed that this locked a
+team out of a shared folder's file.

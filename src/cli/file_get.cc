@@ -2,6 +2,7 @@
 // part of a file, and nothing in a tree is written through a symlink that was there before.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -81,14 +82,21 @@ class Replacement {
   // A file that was reached by its capability, and not by a name, has no mode or time.
   bool has_attributes() const { return entry_.version != 0; }
 
+  // Returns false if the old file has an ACL that the new one could not be given.
+  bool copy_acl() {
+    constexpr const char* kAcl = "system.posix_acl_access";
+    std::string acl(XATTR_SIZE_MAX, '\0');
+    const ssize_t size = lgetxattr(path_.c_str(), kAcl, acl.data(), acl.size());
+    return size <= 0 || fsetxattr(output_.get(), kAcl, acl.data(), size, 0) == 0;
+  }
+
   // Whatever the user or the file system cannot keep leaves the file more private. So the old group's rights
-  // do not pass to another group. Nor do they count with an ACL, whose mask stands in their place.
+  // do not pass to another group. Nor does the mask of an ACL, which stands in their place, count without it.
   void keep_access(const struct stat& old) {
     std::ignore = fchown(output_.get(), -1, old.st_gid);
     struct stat made = {};
     const bool same_group = fstat(output_.get(), &made) == 0 && made.st_gid == old.st_gid;
-    const bool has_acl = lgetxattr(path_.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
-    fchmod(output_.get(), old.st_mode & (same_group && !has_acl ? ACCESSPERMS : S_IRWXU | S_IRWXO));
+    fchmod(output_.get(), old.st_mode & (same_group && copy_acl() ? ACCESSPERMS : S_IRWXU | S_IRWXO));
     std::ignore = fchown(output_.get(), old.st_uid, -1);
   }
 

@@ -439,8 +439,10 @@ for turn in range(1, 16):
             os.setxattr(local, "system.posix_acl_access", acl)
         except OSError as error:
             self.skipTest(f"the scratch folder has no ACLs: {error}")
+        before = os.getxattr(local, "system.posix_acl_access")
         cluster.run("get", cluster.text("cap", "show", "/f"), "local")
-        self.assertEqual((local.read_text(), local.stat().st_mode & 0o7777), ("new", 0o600))
+        self.assertIn("system.posix_acl_access", os.listxattr(local))
+        self.assertEqual((local.read_text(), os.getxattr(local, "system.posix_acl_access")), ("new", before))
 
     def test_the_file_behind_a_symlink_keeps_what_the_copy_does_not_bring(self):
         cluster = self.new_cluster().up()
