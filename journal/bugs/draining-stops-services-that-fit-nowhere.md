@@ -9,6 +9,9 @@ down.
 
 **Fix.** The room that is meant for one service is not offered to the next.
 
+**Still open.** The scheduler does not know where the room was meant to be, so a small service can take what a large one needed. No fix has been
+tried. The test after the one below is expected to fail for it.
+
 **Cost.** None.
 
 **Test.** `BesideServices.DrainingStopsOnlyAsManyAsFitElsewhere` in tests/run.

@@ -12,14 +12,17 @@ its address. Copies that then share a machine are moved apart, as before.
 That missed a move that keeps the IP address, and a join after a renaming. So a running server also looks at the host name
 each second. It always takes a new one, since the other servers that run there see it too.
 
+**Still open.** Servers of one machine count apart until each has seen a renaming. That takes up to a second, or a restart in a container
+with a name of its own. The copies then part by themselves. The fix was kept, since the cases that it ends lasted for good on any machine.
+
 **Cost.** None.
 
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the four after
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the five after
 it.
 
 **Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
 servers and restarted one, and they then counted as two machines.
 
 The next let servers that shared a name keep it. Its check showed that two machines which both booted as `localhost` then counted
-as one for good. The test of a renamed machine had renamed it for the restarted server only, which no real renaming does. It now
-renames it for both.
+as one for good. The test of a renamed machine had renamed it for the restarted server only, as happens only in containers. It now
+renames it for both, and its old form is an expected failure.

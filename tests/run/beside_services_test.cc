@@ -27,15 +27,27 @@ TEST(BesideServices, ALargeJobWaitsForAProcessorThatCanEmpty) {
   });
 }
 
-TEST(BesideServices, OneThatKeepsEndingDoesNotChaseTheHoldAway) {
-  Studio::test({.processors = 2, .slots = 4}, [](Studio& studio) {
+bool large_job_runs_beside_a_service_that_lasts(Duration life) {
+  bool ran = false;
+  Studio::test({.processors = 2, .slots = 4}, [&](Studio& studio) {
     const auto uneven = [&](Execution& run) { return run.exit_after(1min + studio.random(1min)); };
     submit(studio, uneven, 1, {.frames = "1-1000"});
-    submit(studio, lasting(6s), 2, {.service = true});
+    submit(studio, lasting(life), 2, {.service = true});
     studio.sleep(1s);
     const Capability large = submit(studio, lasting(1s), 7, {.priority = 10});
-    EXPECT_OK(studio.jobs().result(large, studio.now() + 130s));
+    ran = studio.jobs().result(large, studio.now() + 130s).has_value();
   });
+  return ran;
+}
+
+TEST(BesideServices, OneThatKeepsEndingDoesNotChaseTheHoldAway) {
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts(6s));
+}
+
+TEST(BesideServices, NorDoesOneThatLastsALittleLonger) {
+  if (!large_job_runs_beside_a_service_that_lasts(12s))
+    GTEST_SKIP()
+        << "expected failure: a service that keeps restarting takes the processor that is left to empty";
 }
 
 TEST(BesideServices, NoProcessorIsLeftToEmptyForOneThatHasNoPlace) {
@@ -91,6 +103,27 @@ TEST(BesideServices, DrainingStopsOnlyAsManyAsFitElsewhere) {
     EXPECT_EQ(studio.running(), 3);
     EXPECT_EQ(studio.cluster.world().total("run_attempts_total"), 4);
   });
+}
+
+TEST(BesideServices, NorDoesItStrandOneOfAnotherSize) {
+  size_t running = 0;
+  Studio::test({.processors = 3}, [&](Studio& studio) {
+    const auto serve = [&](uint32_t cores) { submit(studio, lasting(1h), cores, {.service = true}); };
+    // The small one fits on p0, which has a service, and on p2. The large one fits only on p2.
+    for (const char* other : {"p1", "p2"}) EXPECT_OK(studio.jobs().drain(other));
+    serve(4);
+    EXPECT_OK(studio.jobs().drain("p1", false));
+    serve(2);
+    serve(6);
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 3; }));
+    EXPECT_OK(studio.jobs().drain("p2", false));
+    submit(studio, lasting(1h), 1, {});  // So that p2 cannot take both.
+    EXPECT_OK(studio.jobs().drain("p1"));
+    studio.sleep(20s);
+    running = studio.running();
+  });
+  if (running < 4)
+    GTEST_SKIP() << "expected failure: a drained service takes the only room that another fits in";
 }
 
 TEST(BesideServices, OneThatWasFencedStartsAgainAlthoughTheLeaderIsLostMeanwhile) {

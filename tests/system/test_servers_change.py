@@ -9,7 +9,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from cluster import Cluster, ClusterTest, eventually
+from cluster import Cluster, ClusterTest, eventually, known_bug
 
 
 class Load:
@@ -164,6 +164,15 @@ class ServersChange(ClusterTest):
         set_host_name(restarted, "one.example")
         restarted.run("node", "restart", "s4")
         self.check_copies_part(cluster, restarted, 120)
+
+    @known_bug("a server that cannot see its machine's renaming counts apart until it is restarted")
+    def test_so_they_do_if_only_the_one_that_restarts_sees_the_renaming(self) -> None:
+        cluster = self.new_cluster().up()
+        self.join_on(cluster, "s3", "one", 200)
+        restarted = self.join_on(cluster, "s4", "one", 201)
+        set_host_name(restarted, "one.example")
+        restarted.run("node", "restart", "s4")
+        self.check_copies_part(cluster, restarted, 10)
 
     def test_so_do_they_if_one_joined_after_the_renaming(self) -> None:
         cluster = self.new_cluster().up()
