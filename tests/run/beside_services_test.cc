@@ -105,24 +105,26 @@ TEST(BesideServices, DrainingStopsOnlyAsManyAsFitElsewhere) {
   });
 }
 
-TEST(BesideServices, NorDoesItStrandOneOfAnotherSize) {
+// The small service fits on both other processors, and the large one only on `roomy`.
+bool draining_p1_keeps_all_running(const std::string& tight, const std::string& roomy) {
   size_t running = 0;
   Studio::test({.processors = 3}, [&](Studio& studio) {
-    const auto serve = [&](uint32_t cores) { submit(studio, lasting(1h), cores, {.service = true}); };
-    // The small one fits on p0, which has a service, and on p2. The large one fits only on p2.
-    for (const char* other : {"p1", "p2"}) EXPECT_OK(studio.jobs().drain(other));
-    serve(4);
-    EXPECT_OK(studio.jobs().drain("p1", false));
-    serve(2);
-    serve(6);
-    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 3; }));
-    EXPECT_OK(studio.jobs().drain("p2", false));
-    submit(studio, lasting(1h), 1, {});  // So that p2 cannot take both.
+    for (const std::string& name : {tight, roomy}) EXPECT_OK(studio.jobs().tag(name, std::vector{name}));
+    submit(studio, lasting(1h), 4, {.tags = {tight}, .service = true});
+    submit(studio, lasting(1h), 1, {.tags = {roomy}});
+    for (const std::string& name : {tight, roomy}) EXPECT_OK(studio.jobs().drain(name));
+    for (const uint32_t cores : {2, 6}) submit(studio, lasting(1h), cores, {.service = true});
+    ASSERT_TRUE(studio.cluster.eventually([&] { return studio.running() == 4; }));
+    for (const std::string& name : {tight, roomy}) EXPECT_OK(studio.jobs().drain(name, false));
     EXPECT_OK(studio.jobs().drain("p1"));
     studio.sleep(20s);
     running = studio.running();
   });
-  if (running < 4)
+  return running == 4;
+}
+
+TEST(BesideServices, NorDoesItStrandOneOfAnotherSize) {
+  if (!draining_p1_keeps_all_running("p0", "p2") || !draining_p1_keeps_all_running("p2", "p0"))
     GTEST_SKIP() << "expected failure: a drained service takes the only room that another fits in";
 }
 
