@@ -7,8 +7,10 @@ namespace wick::mount {
 namespace {
 
 Result<void> drop_pages(Tree& tree, Inode& inode) {
+  const Capability version = inode.entry.capability;
   WICK_TRY(tree.kernel_cache.drop_pages(inode, 0, 0, tree.client.deadline()));
-  inode.has_stale_pages = false;
+  // Another lock's taker may have brought the file up to date meanwhile.
+  if (inode.entry.capability == version) inode.has_stale_pages = false;
   return {};
 }
 
@@ -141,7 +143,9 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
   }
   follow_draft(tree, inode);
   WICK_TRY(tree.inputs.locked(inode));
-  return inode.has_stale_pages ? drop_pages(tree, inode) : Result<void>();
+  if (inode.has_stale_pages) WICK_TRY(drop_pages(tree, inode));
+  tree.kernel_cache.wait_for_page_drops(inode);
+  return {};
 }
 
 Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers) {
