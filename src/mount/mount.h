@@ -57,7 +57,7 @@ class Mount {
   virtual SettledFiles settle(bool command_succeeded, const Verdict& verdict) = 0;
   // Publishes only logs from now on. For a job that is being killed. Never blocks.
   virtual void stop() = 0;
-  // Makes `settle` fail instead of waiting for another's lock file. Never blocks.
+  // Makes `settle` fail instead of waiting for another's lock. Never blocks.
   virtual void give_up_waiting() = 0;
   // Fails every call that a process waits for or makes from now on. The drafts remain.
   virtual void disconnect() = 0;

@@ -1,6 +1,7 @@
 """Declared outputs that tasks change under a lock file, or beside a scratch folder."""
 
 import contextlib
+import fcntl
 import subprocess
 
 from cluster import known_bug
@@ -136,7 +137,20 @@ class LockFilesTest(RaceTest):
             task.wait(2)
         # Left alone, it would fail only after 30 s.
         self.cluster.run("kill", job, "--timeout", "20s")
-        self.assertNotEqual(task.wait(), 0)
+        self.assertEqual(task.wait(), 137)
+        self.assertEqual((self.b / "list").read_text(), "old")
+
+    def test_and_the_wait_for_an_flock(self) -> None:
+        (self.a / "list").write_text("old")
+        task = self.start_task("flock lk sed -i s/old/new/ list", "list")
+        job = self.cluster.json("jobs", "--unfinished")["jobs"][0]["id"]
+        with open(self.a / "lk") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            (self.a / "go").write_text("go")
+            with self.assertRaises(subprocess.TimeoutExpired):
+                task.wait(2)
+            self.cluster.run("kill", job, "--timeout", "20s")
+            self.assertEqual(task.wait(), 137)
         self.assertEqual((self.b / "list").read_text(), "old")
 
     def test_it_keeps_no_other_lock_while_it_waits(self) -> None:

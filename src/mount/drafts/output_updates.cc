@@ -262,16 +262,18 @@ Result<OutputUpdates::Guard*> OutputUpdates::try_named_locks() {
   return nullptr;
 }
 
+Result<void> OutputUpdates::check_may_wait(const std::string& lock) const {
+  if (may_wait_) return {};
+  return fail(Code::io, "it was stopped while its outputs waited for the lock " + quoted_name(lock));
+}
+
 // Nothing queues for a lock file, so each new holder starts the patience afresh.
 Result<void> OutputUpdates::wait_for(Guard& guard, Instant give_up) {
   const auto look = [&] { return tree_.committer.current(guard.place.target()); };
   for (Backoff backoff(tree_.loop, 5ms, 40ms);;) {
     tree_.loop.sleep_for(backoff.next());
     const auto found = outlast_outage(tree_.loop, look);
-    if (!may_wait_) {
-      return fail(Code::io, "it was stopped while its outputs waited for the lock file " +
-                                quoted_name(guard.place.name));
-    }
+    WICK_TRY(check_may_wait(guard.place.name));
     const uint64_t holder = found && *found ? (*found)->version : 0;
     if (!guard.holder || (guard.is_needed && guard.holder != holder))
       guard.deadline = std::min(tree_.client.deadline(), give_up);

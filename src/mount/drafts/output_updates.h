@@ -57,8 +57,9 @@ class OutputUpdates {
   Result<void> guard();
   // `guard` also takes the locks under which the outputs were written, which this gives up.
   void give_locks_back();
-  // Makes `guard` fail instead of waiting for a named lock.
+  // Makes `guard` fail instead of waiting for a lock.
   void give_up_waiting() { may_wait_ = false; }
+  Result<void> check_may_wait(const std::string& lock) const;
 
  private:
   struct Sight {

@@ -38,6 +38,14 @@ bool gives_up_exclusive(const LockRanges& held, const LockRanges& kept) {
   });
 }
 
+// A process's threads are one owner, so a call must leave alone what another takes outside its range
+// meanwhile.
+LockRanges all_but(const LockRange& range) {
+  LockRanges all({.mode = LockMode::exclusive});
+  all.set(range);
+  return all;
+}
+
 bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
@@ -93,15 +101,15 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
         holder != file->holders.end() && !holder->second.handles.contains(call.handle))
       file->unlocks.wait();
     const LockRanges held = file->lock.held_by(call.owner);
-    LockRanges kept = held;
-    kept.set(call.range);
-    kept.limit_to(held);
+    LockRanges most = all_but(call.range);
     // As in Linux, a shared `flock` is given up before it is made exclusive. Otherwise two processes doing
     // that would wait for ever.
-    if (call.kind == kFlock && !held.covers(call.range)) kept = {};
+    if (call.kind == kFlock && !held.covers(call.range)) most = {};
+    LockRanges kept = held;
+    kept.limit_to(most);
     if (kept != held) {
       const Releases::Ticket ticket(file->unlocks);
-      WICK_TRY(give_up(file, call.owner, kept, open_now(),
+      WICK_TRY(give_up(file, call.owner, most, open_now(),
                        access_in(call.handle) == Access::write ? Pages::unsent : Pages::sent));
     }
   }
@@ -153,8 +161,10 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
   if (fresh && file->lock.held_by(call.owner).empty()) return fail(lock_lost(*inode));
   if (fresh && request.answer()) return {};
-  file->lock.limit(call.owner, before);
-  if (before.empty()) file->holders.erase(call.owner);
+  LockRanges most = all_but({call.range.start, call.range.end});
+  most.add(before);
+  file->lock.limit(call.owner, most);
+  if (file->lock.held_by(call.owner).empty()) file->holders.erase(call.owner);
   return fresh;
 }
 
@@ -176,12 +186,14 @@ Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall
 }
 
 // The lock is given up even if publishing fails. If a change may yet take effect, the lock counts as lost.
-Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
+Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
                             const OpenDrafts& open, Pages pages) {
   const auto found = file->holders.find(owner);
   if (found == file->holders.end()) return {};
   const Holder holder = found->second;
   Inode& inode = *holder.inode;
+  LockRanges kept = file->lock.held_by(owner);
+  kept.limit_to(most);
   const bool was_writer = gives_up_exclusive(file->lock.held_by(owner), kept);
   const std::set<pid_t> processes = was_writer && !open.empty() ? processes_of(holder) : std::set<pid_t>();
   // Programs write shared memory under locks of any mode, so the next machine needs it after any last unlock.
@@ -211,7 +223,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
   if (!file->holders.contains(owner)) return fail(lock_lost(inode));
-  file->lock.limit(owner, kept);
+  file->lock.limit(owner, most);
   if (file->lock.held_by(owner).empty()) file->holders.erase(owner);
   file->last_used = tree_.loop.now();
   return published;
@@ -259,7 +271,10 @@ Result<void> Locks::take_for_outputs(const File& file, const InodeRef& inode) {
     if (*outcome) file->holders.try_emplace(kSettlement, inode);
     ended.notify_all();
   });
-  if (!ended.wait_for([&] { return outcome.has_value(); }, tree_.client.deadline())) {
+  const Instant deadline = tree_.client.deadline();
+  while (!ended.wait_for([&] { return outcome.has_value(); }, tree_.loop.now() + kCheckPeriod)) {
+    WICK_TRY(tree_.output_updates.check_may_wait(inode->entry.name));
+    if (tree_.loop.now() < deadline) continue;
     return fail(Code::version_conflict, "its outputs were written under the lock on " +
                                             quoted_name(inode->entry.name) +
                                             ", which another machine has kept since");

@@ -89,7 +89,7 @@ class Locks {
 
   File file_for(const Inode& inode, FileLock::Kind kind);
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
-  Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& kept,
+  Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
                        const OpenDrafts& open, Pages pages);
   void see_open_outputs(const InodeRef& locked);
   void note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind);

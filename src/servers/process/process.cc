@@ -191,6 +191,7 @@ void Process::wait_out_grace() {
 void Process::kill(Ending::Cause cause, std::string reason) {
   if (ending_ || killed_) return;
   if (publishes_outputs_) {
+    if (!killed_late_) killed_late_ = make_ending(cause, std::move(reason), kKilledStatus);
     sandbox_->give_up_waiting();
     return give_up_reader();
   }
@@ -335,6 +336,8 @@ std::string Process::judge_files(Ending& ending) {
                                  "it exited with 0, and its declared outputs may or may not have "
                                  "changed: " +
                                      files.saved.error().message));
+  } else if (killed_late_ && !files.saved) {
+    ending.MergeFrom(*killed_late_);
   } else if (!ready) {
     ending.MergeFrom(make_ending(Ending::NOT_SAVED, ready.error().message));
   } else if (ending.cause() == Ending::EXITED && !files.saved) {

@@ -97,6 +97,7 @@ class Process {
   bool in_doubt_ = false;
   std::optional<proto::Ending> terminated_;
   std::optional<proto::Ending> killed_;
+  std::optional<proto::Ending> killed_late_;  // It counts only if the outputs are not published after all.
   // It has succeeded, so it is too late for a kill to keep the old versions of its outputs.
   bool publishes_outputs_ = false;
   std::optional<proto::Ending> ending_;

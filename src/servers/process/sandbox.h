@@ -54,7 +54,7 @@ class Sandbox {
   virtual void terminate() = 0;
   // Makes `run` return soon. Nothing more is published, except logs.
   virtual void kill() = 0;
-  // For a kill that comes after the verdict. `settle` fails if it is still waiting for another's lock file.
+  // For a kill that comes after the verdict. `settle` fails if it is still waiting for another's lock.
   virtual void give_up_waiting() = 0;
 };
 
