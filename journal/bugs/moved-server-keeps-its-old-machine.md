@@ -17,7 +17,7 @@ with a name of its own. The copies then part by themselves. The fix was kept, si
 
 **Cost.** None.
 
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_servers_change.py`, and the five after
+**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_host_names.py`, and the five after
 it.
 
 **Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
@@ -26,3 +26,5 @@ servers and restarted one, and they then counted as two machines.
 The next let servers that shared a name keep it. Its check showed that two machines which both booted as `localhost` then counted
 as one for good. The test of a renamed machine had renamed it for the restarted server only, as happens only in containers. It now
 renames it for both, and its old form is an expected failure.
+
+Two of these tests gave up after 10 and 20 s while they were expected to fail. They now wait 120 s for a copy to move, as the others do.

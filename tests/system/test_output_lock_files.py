@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import signal
 import subprocess
 
 from cluster import known_bug
@@ -137,7 +138,7 @@ class LockFilesTest(RaceTest):
             task.wait(2)
         # Left alone, it would fail only after 30 s.
         self.cluster.run("kill", job, "--timeout", "20s")
-        self.assertEqual(task.wait(), 137)
+        self.assertEqual(task.wait(), -signal.SIGKILL)
         self.assertEqual((self.b / "list").read_text(), "old")
 
     def test_and_the_wait_for_an_flock(self) -> None:
@@ -150,7 +151,7 @@ class LockFilesTest(RaceTest):
             with self.assertRaises(subprocess.TimeoutExpired):
                 task.wait(2)
             self.cluster.run("kill", job, "--timeout", "20s")
-            self.assertEqual(task.wait(), 137)
+            self.assertEqual(task.wait(), -signal.SIGKILL)
         self.assertEqual((self.b / "list").read_text(), "old")
 
     def test_it_keeps_no_other_lock_while_it_waits(self) -> None:
