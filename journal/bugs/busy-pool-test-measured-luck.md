@@ -8,10 +8,11 @@
 at 2% loss, and its probes backed off as designed for 339 ms. Over seeds 1 to 30, the code from before the change missed
 the limit twice, and the code after it once. Both had a median of 0.978.
 
-**Fix.** The test keeps its workload, its limit and its seed, and runs five more seeds. One of the six may miss the
-limit, down to 0.95. That fails more often than the old test for any fault that makes over 9% of runs miss.
+**Fix.** None in the product. The test is as it was, with its seed and its limit. It passes again only because later changes drew other
+losses, so a change that slows nothing has about one chance in twenty of failing it.
 
-**Cost.** This is a relaxed limit for one run: seed 1 still gives 0.957, and now passes. An independent reader judged the test not as
-strict as before, since it catches less where under 9% of runs miss. The product's back-off is unchanged. The test takes six cores.
+**Cost.** None.
 
 **Test.** That test.
+
+**Wrong guesses.** For a while the test ran six seeds, and let one fall to 0.95. An independent reader judged that weaker, so it was undone.

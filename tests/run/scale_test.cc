@@ -1,7 +1,5 @@
 // A large pool on a slow, lossy network. The times are virtual, so they count round trips and not this
 // machine.
-#include <thread>
-
 #include "run/studio.h"
 
 namespace wick::test {
@@ -9,11 +7,8 @@ namespace {
 
 constexpr Duration kRoundTrip = 3ms;
 
-// The job ends with its unluckiest processor, and four lost packets in a row hold one up for a third of a
-// second. So one run in six may miss the limit, by little.
 TEST(Scale, SevenHundredProcessorsStayBusyWithShortTasks) {
-  std::vector<double> shares(6);
-  const auto body = [](double& busy, Studio& studio) {
+  const auto body = [](Studio& studio) {
     // Under open channels, which must not take the longer path for a queue.
     studio.cluster.world().network().delay = kRoundTrip / 2;
     studio.cluster.world().network().loss = 0.02;
@@ -22,21 +17,11 @@ TEST(Scale, SevenHundredProcessorsStayBusyWithShortTasks) {
     const Capability job = studio.submit(lasting(1s), {.frames = "1-7000"});
     EXPECT_EQ(studio.status_of(job), 0);
     EXPECT_EQ(studio.executions(job), 7000);
-    busy = 10.0s / (studio.now() - start);
+    const double busy = 10.0s / (studio.now() - start);
+    testing::Test::RecordProperty("busy", std::to_string(busy));
+    EXPECT_GT(busy, 0.97);
   };
-  std::vector<std::jthread> runs;
-  runs.reserve(shares.size());
-  for (size_t index = 0; index < shares.size(); ++index) {
-    runs.emplace_back([&, index] {
-      Studio::test(index + 1, {.servers = 5, .processors = 700, .slots = 1},
-                   std::bind_front(body, std::ref(shares[index])));
-    });
-  }
-  runs.clear();
-  std::ranges::sort(shares);
-  testing::Test::RecordProperty("busy", testing::PrintToString(shares));
-  EXPECT_GT(shares.at(0), 0.95);
-  EXPECT_GT(shares.at(1), 0.97);
+  Studio::test(1, {.servers = 5, .processors = 700, .slots = 1}, body);
 }
 
 TEST(Scale, AnIdleProcessorSendsAtMostFourPacketsASecond) {
