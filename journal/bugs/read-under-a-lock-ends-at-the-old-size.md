@@ -12,6 +12,8 @@ then kept the old one.
 **Fix.** A lock is granted only once every drop that has begun for that file has ended. A drop no longer counts for a
 version that came after it began.
 
+**Still open** for [a drop that begins after the grant](unlock-cuts-anothers-read-short.md).
+
 **Cost.** A taker may wait for another's drop. The load that showed the bug then lost none of 19,100 lines.
 
 **Test.** `test_each_reads_the_whole_of_the_file_that_it_has_locked` in tests/system/test_mount_lock_threads.py. It is

@@ -6,6 +6,7 @@ The orders that go wrong lie inside Linux and the mount, and cannot be staged. S
 import subprocess
 import sys
 
+from cluster import known_bug
 from mounts import MountTest
 
 THREADS = 4
@@ -44,6 +45,22 @@ class LockThreads(MountTest):
         os.close(file)""")
         sizes = [(self.a / str(number)).stat().st_size for number in range(THREADS)]
         self.assertEqual(sizes, [500] * THREADS)
+
+    @known_bug("the unlock of another range can make a read under a lock end at the old size")
+    def test_nor_does_the_unlock_of_another_range_cut_a_read_short(self) -> None:
+        (self.a / "list").write_bytes(b"head")
+        self.take_turns(150, """file = os.open("list", os.O_RDWR)
+
+    def turn(number):
+        if number > 0:
+            for _ in range(5):
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, number)
+                fcntl.lockf(file, fcntl.LOCK_UN, 1, number)
+            return
+        fcntl.lockf(file, fcntl.LOCK_EX, 0, 4)
+        os.pwrite(file, b"+", len(os.pread(file, 1 << 20, 0)))
+        fcntl.lockf(file, fcntl.LOCK_UN, 0, 4)""")
+        self.assertEqual((self.a / "list").read_bytes(), b"head" + b"+" * 300)
 
     def test_an_unlock_leaves_another_threads_range_locked(self) -> None:
         (self.a / "counts").write_bytes(b"%20d" % 0 * THREADS)

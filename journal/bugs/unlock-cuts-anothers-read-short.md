@@ -1,0 +1,20 @@
+# One process's unlock makes another's locked read end at the old size
+
+**Found by** the independent check of [the fix for reads under a lock](read-under-a-lock-ends-at-the-old-size.md).
+
+**Symptom.** On each of two mounts, a process locked a file's body, read to its end and wrote a line there, while others
+locked only its header. 408 of 1,605 confirmed lines were lost, and 21 of 1,080 at a slow pace. None was lost with the
+size from `fstat`. It happened before that fix too.
+
+**Cause.** Every exclusive unlock has Linux drop the file's pages, to collect mapped writes. If that lands while Linux
+is asking for the size on another's behalf, Linux discards the answer. That fix covers only drops that began before the
+grant.
+
+**Open.** Linux needs the new size before the grant. Storing no bytes at the new end was tried, and changed nothing,
+probably because Linux extends a file only for a store that has bytes. Storing the true last byte was not tried. It
+needs a read, and a thread that may wait for the page.
+
+**Cost.** None.
+
+**Test.** `test_nor_does_the_unlock_of_another_range_cut_a_read_short` in tests/system/test_mount_lock_threads.py, which
+is expected to fail.
