@@ -14,3 +14,4 @@
 
 **Wrong guesses.** The first fix cleared the group's bits whenever there was an ACL. Its check showed that this locked a
 team out of a shared folder's file.
+The second left a file that had no ACL with its folder's default one, which is now removed.

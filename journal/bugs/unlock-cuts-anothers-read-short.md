@@ -10,6 +10,8 @@ size from `fstat`. It happened before that fix too.
 is asking for the size on another's behalf, Linux discards the answer. That fix covers only drops that began before the
 grant.
 
+A process that has the file mapped, and unlocks any other file, does the same to the holder of a whole-file `flock`. That lost 41 of 1,059 lines.
+
 **Open.** Linux needs the new size before the grant. Storing no bytes at the new end was tried, and changed nothing,
 probably because Linux extends a file only for a store that has bytes. Storing the true last byte was not tried. It
 needs a read, and a thread that may wait for the page.

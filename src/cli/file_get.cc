@@ -87,6 +87,7 @@ class Replacement {
     constexpr const char* kAcl = "system.posix_acl_access";
     std::string acl(XATTR_SIZE_MAX, '\0');
     const ssize_t size = lgetxattr(path_.c_str(), kAcl, acl.data(), acl.size());
+    if (size <= 0) fremovexattr(output_.get(), kAcl);  // The new file may have inherited its folder's.
     return size <= 0 || fsetxattr(output_.get(), kAcl, acl.data(), size, 0) == 0;
   }
 

@@ -444,6 +444,13 @@ for turn in range(1, 16):
         self.assertIn("system.posix_acl_access", os.listxattr(local))
         self.assertEqual((local.read_text(), os.getxattr(local, "system.posix_acl_access")), ("new", before))
 
+        # Nor does a file that had none get its folder's.
+        (cluster.scratch / "team").mkdir()
+        (cluster.scratch / "team/local").write_text("old")
+        os.setxattr(cluster.scratch / "team", "system.posix_acl_default", acl)
+        cluster.run("get", cluster.text("cap", "show", "/f"), "team/local")
+        self.assertNotIn("system.posix_acl_access", os.listxattr(cluster.scratch / "team/local"))
+
     def test_the_file_behind_a_symlink_keeps_what_the_copy_does_not_bring(self):
         cluster = self.new_cluster().up()
         cluster.run("put", "-", "/f", input=b"new")
