@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <latch>
 
 #include "platform/linux/helper_thread.h"
@@ -16,6 +17,7 @@ namespace wick::mount {
 namespace {
 
 constexpr int kOpenFlags = O_RDONLY | O_CLOEXEC;
+constexpr int kMostTries = 100;
 
 // If the node is killed while this thread waits for it, Linux ends the wait only once /dev/fuse is closed. So
 // the thread has a table of descriptors of its own, without that one.
@@ -80,7 +82,9 @@ Result<void> InodeOpener::look_up(uint64_t number, Instant deadline) {
 Result<Descriptor> InodeOpener::open(uint64_t number, Instant deadline) {
   if (Descriptor cached = answers_ > 0 ? open_cached(number) : Descriptor()) return cached;
   WICK_TRY(look_up(number, deadline));
+  // A mount or unmount anywhere on the machine makes Linux give up a walk that must stay in its cache.
   Descriptor opened = open_cached(number);
+  for (int tries = 1; !opened && errno == EAGAIN && tries < kMostTries; ++tries) opened = open_cached(number);
   if (!opened) return system_error("cannot open a shared file");
   return opened;
 }
