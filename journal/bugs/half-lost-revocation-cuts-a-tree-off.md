@@ -8,20 +8,11 @@ intact on the survivors, and `wick fsck` reported nothing. `wick user remove` co
 **Cause.** Revoking a path raises the generation in the object's group and in the entry's. If only one of the two goes
 back in time, they disagree. Salvage compared only object numbers, so the dead entry counted as a name.
 
-**Fix.** Salvage also notes the highest generation among each object's entries. The object gets a link in `/lost+found`
-if that is above its own, or if it is below and the record says that the latest revocation was of a path. The dead names
-stay dead, since nothing shows who was meant to keep access.
+**Fix.** The administrator mends a dead name with `wick cap recover`, and `wick fsck` lists them. Salvage undoes no revocation: even
+the name that it gives a nameless object is dead if that was ever revoked. See [custody.md](../custody.md).
 
-**Cost.** Salvage reads the record of every named file, and records of files and directories have one more field. A
-revocation during salvage can leave a needless link.
+**Test.** Two tests in `test_salvage.py`, through `lose_half_of_some_revocations`, one for each half, and the file's last.
 
-**Test.** Two tests in `test_salvage.py`, through `lose_half_of_some_revocations`, one for each half. They cut off 6 and
-20 of 24 objects.
-
-**Wrong guesses.** The first fix linked whatever had no name of its generation, and took the extra links for harmless.
-The check of that fix showed that they gave objects which had been revoked by capability back to every holder of `/`.
-
-**Still open.** A revocation through a name that has since been forgotten looks the same, and gets a link. The object's record says
-only that some name got the new generation. It would have to say which, so that salvage could look for that very entry, and that changes stored
-records and commands. Without it, dropping these links would cut trees off again. The last
-test in that file is expected to fail for it.
+**Wrong guesses.** The first fix linked whatever had no name of its generation into `/lost+found`, and took the extra links for harmless.
+They gave objects which had been revoked by capability back to every holder of `/`. The second linked only what had last been revoked
+through a name. A revocation through a name that had since been forgotten looked the same, and so did one made during the salvage.

@@ -16,12 +16,5 @@ then clear it.
 
 **Test.** `tests/system/test_revoked_homes.py`.
 
-**Still open.** Python and C++ revoke through any path, as their interface promises. A file has no home, so nothing tells
-which of its names is the owner's. If the new capability is lost, nobody can read the data or remove the directory. The last
-test in that file is expected to fail for it. These ways were weighed and not built:
-
-- Renewing the home along with the link gives the directory back to all who can read the home's parent, from whom it may have
-  been revoked.
-- Making the link the home lets `rm -r` of what was a link delete the tree.
-- Letting a revoked home be removed with its tree lets those who were shut out destroy the new holder's data.
-- An administrator's call that renews a home would be sound, but is a new power and a new operation in the protocol.
+**And then.** Python and C++ revoke through any path, and a file has no home, so the new capability could still be lost for good.
+`wick cap recover` ended that. [custody.md](../custody.md) has the ways that were weighed.

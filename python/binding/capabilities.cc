@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "client/connect/text.h"
+#include "client/names/custody.h"
 #include "wick/service.h"
 
 namespace wick::python {
@@ -36,6 +37,12 @@ Capability restrict(PyConnection& connection, const py::object& target, std::str
 
 Capability revoke(PyConnection& connection, const py::object& target) {
   return connection.call([text = text_from(target)](Client& client) { return revoke_at(client, text); });
+}
+
+Capability recover(PyConnection& connection, const py::object& target) {
+  return connection.call([text = text_from(target)](Client& client) -> Result<Capability> {
+    return recover_capability(client, WICK_TRY(Names(client).target(text)));
+  });
 }
 
 void destroy(PyConnection& connection, const py::object& target) {
@@ -73,6 +80,8 @@ void bind_capabilities(py::module_& module, ConnectionClass& connection) {
       .def("restrict", restrict, "cap"_a, "rights"_a,
            "A capability with only those of its rights that are named.")
       .def("revoke", revoke, "cap"_a, "Ends every earlier capability for the object, and returns a new one.")
+      .def("recover_capability", recover, "cap"_a,
+           "For an administrator: makes a revoked name work again, and returns the present capability.")
       .def("destroy", destroy, "cap"_a, "Destroys the object.");
 }
 

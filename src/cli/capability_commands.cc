@@ -1,9 +1,10 @@
-// `wick cap`: showing, restricting and revoking capabilities.
+// `wick cap`: showing, restricting, revoking and recovering capabilities.
 #include <csignal>
 
 #include "cli/output.h"
 #include "cli/with_target.h"
 #include "client/connect/target_text.h"
+#include "client/names/custody.h"
 #include "wick/service.h"
 
 namespace wick::cli {
@@ -65,6 +66,16 @@ Result<void> cap_revoke_command(Command& command) {
   return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
     if (!through_link) WICK_TRY(refuse_link_to_directory(names, target));
     return print_capability(command, WICK_TRY(revoke_at(client, text)));
+  });
+}
+
+Result<void> cap_recover_command(Command& command) {
+  std::string text;
+  command.argument("TARGET", text,
+                   "a path, whose entry gets the present capability; or a revoked capability");
+  command.parse();
+  return with_target(command, text, [&](Client& client, Names&, const Target& target) -> Result<void> {
+    return print_capability(command, WICK_TRY(recover_capability(client, target)));
   });
 }
 

@@ -17,13 +17,12 @@ std::string summary(const NameCensus& census) {
   const auto note = [&](uint64_t count, std::string_view what) {
     if (count > 0) text += fmt::format("\n{}: {}", what, count);
   };
-  note(census.dead_links, "names for what has been revoked or removed");
+  note(census.dead_links, "names for what has been revoked or removed (--json lists the revoked)");
   note(census.files_short_of_copies, "files that are waiting for a second copy");
   note(census.unreadable_directories, "directories that this login cannot read");
   for (const std::string& path : census.revoked_homes) {
-    text += fmt::format(
-        "\n{}: not checked, as this home has been revoked; to mend it, move a working link onto it",
-        printable(path));
+    text += fmt::format("\n{}: not checked, as this home has been revoked; `wick cap recover` mends it",
+                        printable(path));
   }
   return text;
 }
@@ -56,6 +55,7 @@ Result<void> fsck_command(Command& command) {
                            {"files_short_of_copies", census.files_short_of_copies},
                            {"unreadable_directories", census.unreadable_directories},
                            {"revoked_homes", census.revoked_homes},
+                           {"revoked_links", census.revoked_links},
                            {"problem_count", census.problems},
                            {"problems", problems}});
       });

@@ -92,8 +92,9 @@ Result<void> user_add_command(Command& command) {
     const Capability root = WICK_TRY(Names(client).mkdir_with_parents(home_of(client, name))).capability;
     if (auto alive = Names(client).directory_time(root); !alive) {
       if (is_outage(alive.error())) return fail(alive.error());
-      return fail(Code::exists,
-                  "/users/" + name + " has been revoked or destroyed; rename it with `wick mv` first");
+      return fail(
+          Code::exists,
+          "/users/" + name + " has been revoked or destroyed; `wick cap recover` or `wick mv` it first");
     }
     const auto passes = WICK_TRY(admin.add_account(name, {ObjectKind::file_pass, ObjectKind::run_pass}));
     const LoginFile login{settings.cluster.port,

@@ -107,7 +107,7 @@ class Stranger {
     const auto any = [&](std::initializer_list<ObjectKind> kinds) { return dice.among(held(kinds)); };
 
     if (service == "Object") return {dice.one_in(3) ? any({}) : any({directory, file, job}), {}};
-    if (method.schema.name() == "Census") return {admin, group};
+    if (method.schema.name() == "Census" || service == "Custody") return {admin, group};
     if (service.starts_with("Directory") && service != "DirectoryPeers") return {any({directory}), {}};
     if (service == "Lease") return {{any({directory, file}).port}, {}};
     if (service == "Storage") return {client_.login.file_pass, server.key().port};

@@ -2,9 +2,8 @@
 
 import itertools
 import os
-import time
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from giving_up import FOLDERS, give_up
 
 import wick
@@ -83,7 +82,7 @@ class Salvage(ClusterTest):
         cluster = self.lose_some_links(files_too=True)
         eventually(lambda: "link-" not in cluster.text("fsck", status=None))
 
-    def lose_some_renames(self) -> Cluster:
+    def lose_some_renames(self, revoked: bool = False) -> Cluster:
         """Every folder moves a file to every other, and then some of the groups go back to before."""
         cluster = self.new_cluster().up(servers=4)
         with wick.connect(cluster.dir) as system:
@@ -92,6 +91,8 @@ class Salvage(ClusterTest):
             for one, other in PAIRS:
                 system.save(f"{one}/to-{other[1:]}", b"")
                 system.save(f"{one}/to-{other[1:]}", b"")  # The first version has a name only in history.
+                if revoked:
+                    system.revoke(system.lookup(f"{one}/to-{other[1:]}").capability)
             cluster.run("node", "restart", "s2")
             cluster.run("node", "stop", "s2")
             for one, other in PAIRS:
@@ -110,6 +111,16 @@ class Salvage(ClusterTest):
         nameless = self.count_nameless(cluster)
         eventually(lambda: len(cluster.text("ls", "/lost+found", status=None).split()) == nameless)
         cluster.run("fsck")
+
+    def test_but_one_that_was_revoked_stays_so_until_it_is_recovered(self) -> None:
+        cluster = self.lose_some_renames(revoked=True)
+        self.wait_for_salvage(cluster)
+        sheltered = cluster.text("ls", "/lost+found", status=None).split()
+        self.assertEqual(len(sheltered), self.count_nameless(cluster))
+        for name in sheltered:
+            self.assertIn("revoked", cluster.error("cat", f"/lost+found/{name}"))
+            cluster.run("cap", "recover", f"/lost+found/{name}")
+            cluster.run("cat", f"/lost+found/{name}")
 
     def lose_half_of_some_revocations(self, behind: str) -> None:
         cluster = self.new_cluster().up(servers=4)
@@ -133,25 +144,35 @@ class Salvage(ClusterTest):
             cluster.run("cap", "revoke", path)
         give_up(cluster, "s2", "s3")
 
-        links = {}
-        with wick.connect(cluster.dir) as system:
-            for path, kind in kinds.items():
-                capability = system.lookup(path).capability
-                try:
-                    system.info(capability)
-                except wick.Error as error:
-                    self.assertEqual(error.code, "bad_capability")
-                    links[f"{kind}-{capability.object:016x}"] = path
-            self.assertTrue(links)
-            eventually(lambda: set(cluster.text("ls", "/lost+found", status=None).split()) == {*links}, 120)
-            for name, path in links.items():
-                system.rename(f"/lost+found/{name}", path)
-                system.info(system.lookup(path).capability)
+        def works(path: str) -> bool:
+            try:
+                system.info(path)
+            except wick.Error as error:
+                self.assertEqual(error.code, "bad_capability")
+                return False
+            return True
 
-    def test_what_has_lost_its_revocation_but_not_its_names_gets_a_link(self) -> None:
+        self.wait_for_salvage(cluster)
+        self.assertEqual(cluster.text("ls", "/lost+found", status=None), "")
+        with wick.connect(cluster.dir) as system:
+            dead = {path for path in kinds if not works(path)}
+            self.assertTrue(dead)
+            found = cluster.json("fsck")
+            self.assertEqual({*found["revoked_homes"], *found["revoked_links"]},
+                             dead | {"/private", "/private.file", "/narrowed"})
+            for path in dead:
+                system.recover_capability(path)
+                self.assertTrue(works(path))
+
+    def wait_for_salvage(self, cluster: Cluster) -> None:
+        eventually(lambda: len({line.split()[-1] for log in cluster.dir.glob("nodes/*/log")
+                                for line in log.read_text().splitlines()
+                                if "mended the names of" in line}) == 12, 120)
+
+    def test_what_has_lost_its_revocation_but_not_its_names_can_be_recovered(self) -> None:
         self.lose_half_of_some_revocations(behind="s2")
 
-    def test_so_does_what_has_kept_its_revocation_while_its_name_has_lost_it(self) -> None:
+    def test_so_can_what_has_kept_its_revocation_while_its_name_has_lost_it(self) -> None:
         self.lose_half_of_some_revocations(behind="s3")
 
     def test_later_links_between_groups_are_counted(self) -> None:
@@ -173,7 +194,6 @@ class Salvage(ClusterTest):
                 self.assertEqual([entry.name for entry in system.list("/shot")], ["work"])
             self.assertEqual([entry.name for entry in system.list("/")], ["shot"])
 
-    @known_bug("a revocation whose name has been forgotten looks like half a revocation")
     def test_what_was_revoked_through_a_forgotten_name_gets_no_link(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("put", "-", "/secret")
@@ -182,6 +202,5 @@ class Salvage(ClusterTest):
             cluster.run(*words, "/second")
         cluster.run("node", "restart", "s2")
         give_up(cluster, "s2")
-        # The link would come within a second or two, and nothing shows that the mending is over.
-        time.sleep(5)
+        self.wait_for_salvage(cluster)
         self.assertEqual(cluster.text("ls", "/lost+found", status=None), "")

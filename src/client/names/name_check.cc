@@ -21,6 +21,7 @@ constexpr int kSuspectsInACall = 64;
 constexpr int kFilesInASearch = 8192;
 constexpr Duration kSearchTime = 10min;
 constexpr size_t kShownOfDeepPath = 256;
+constexpr size_t kMostRevokedLinks = 10'000;
 
 class Checker {
  public:
@@ -143,7 +144,8 @@ class Checker {
     if (is_file) files_reached_[group_of(entry.capability.object)].push_back(entry.capability.object);
     census.bytes += is_file ? entry.size : 0;
     census.other_names += is_file || entry.home ? 0 : 1;
-    if (entry.home && verdict == AuditReply::REVOKED) census.revoked_homes.push_back(path + '/' + entry.name);
+    if (verdict == AuditReply::REVOKED && (entry.home || census.revoked_links.size() < kMostRevokedLinks))
+      (entry.home ? census.revoked_homes : census.revoked_links).push_back(path + '/' + entry.name);
     const auto fault = [&](const char* what) { problem(path + '/' + entry.name, what); };
     switch (verdict) {
       case AuditReply::GONE:

@@ -29,6 +29,7 @@ struct NameCensus {
   uint64_t files_short_of_copies = 0;
   uint64_t unreadable_directories = 0;
   std::vector<std::string> revoked_homes;  // Their paths. Nothing below them has been checked.
+  std::vector<std::string> revoked_links;  // The paths of the other revoked names, or of the first 10,000.
 
   uint64_t problems = 0;
 };

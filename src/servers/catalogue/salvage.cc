@@ -108,7 +108,7 @@ Result<void> Salvage::salvage() {
     return {};
   }));
   if (done.own() == own && done.total() == doubted) return {};
-  // Mending again would link whatever has been revoked since.
+  // The names have been mended, and only some copies are still to be found.
   if (done.searching() == own && done.total() == doubted) {
     WICK_TRY(adopt_stray_copies(context_, group_));
     done.set_own(own);
@@ -143,11 +143,11 @@ Result<void> Salvage::salvage() {
   }
   const Result<void> rehomed = rehome(found);
   WICK_TRY(shelter_nameless(found));
-  WICK_TRY(relink_cut_off(found));
   WICK_TRY(Result<void>(rehomed));
   done.set_total(all.skipped());
   if (!adopted) done.set_searching(own);
   WICK_TRY(record(done));
+  spdlog::info("has mended the names of {}", group_name(group_.id()));
   return adopted;
 }
 
@@ -174,9 +174,6 @@ Result<Salvage::Survey> Salvage::survey() {
       home.name().empty() ? void(survey.records[home.directory()] = home)
                           : void(survey.homes.emplace(home.directory(), home));
     }
-    survey.live.insert(survey.live.end(), page.live_files().begin(), page.live_files().end());
-    for (const auto& [object, generation] : page.named_generations())
-      survey.named_generations[object] = std::max(survey.named_generations[object], generation);
   };
   const proto::MendingStub stub(context_.kernel());
   proto::GivenUpFiles wanted;
@@ -198,11 +195,7 @@ Result<Salvage::Survey> Salvage::survey() {
       cursor.set_from(page.next());
     }
   }));
-  context_.loop().offload([&] {
-    std::ranges::sort(survey.named);
-    std::ranges::sort(survey.live);
-    survey.live.erase(std::ranges::unique(survey.live).begin(), survey.live.end());
-  });
+  context_.loop().offload([&] { std::ranges::sort(survey.named); });
   return survey;
 }
 
@@ -246,43 +239,6 @@ Result<void> Salvage::rehome(const Survey& survey) {
   return all;
 }
 
-// A revocation by capability is meant to leave no name, and a link would undo it.
-bool Salvage::Survey::is_cut_off(uint64_t object, uint64_t generation, bool revoked_by_name) const {
-  const auto found = named_generations.find(object);
-  const uint64_t in_names = found == named_generations.end() ? 0 : found->second;
-  return in_names > generation || (in_names < generation && revoked_by_name);
-}
-
-// The dead names stay dead, because nothing shows whether their holders were meant to keep their access.
-Result<void> Salvage::relink_cut_off(const Survey& survey) {
-  std::vector<uint64_t> objects;
-  for (const auto& [directory, record] : survey.records) {
-    if (survey.is_cut_off(directory, record.generation(), record.revoked_by_name()) &&
-        survey.homes.contains(directory))
-      objects.push_back(directory);
-  }
-  for (size_t first = 0; first < survey.live.size(); first += kRecordsPerPage) {
-    const auto page = std::span(survey.live).subspan(first);
-    WICK_TRY(group_.read([&](View& view) -> Result<void> {
-      for (const uint64_t file : page.first(std::min(page.size(), kRecordsPerPage))) {
-        const Result<proto::FileRecord> record = read_record(view, file);
-        if (record && survey.is_cut_off(file, record->generation(), record->revoked_by_name()))
-          objects.push_back(file);
-      }
-      return {};
-    }));
-    context_.loop().sleep_for(kPagePause);
-  }
-  for (const uint64_t object : objects) {
-    proto::CutOff cut_off;
-    cut_off.set_object(object);
-    const auto mended =
-        proto::MendingStub(context_.kernel()).relink(context_.keys.server_pass(), cut_off, to(group_.id()));
-    WICK_TRY(unless_hopeless(mended, object));
-  }
-  return {};
-}
-
 Result<void> Salvage::shelter_nameless(const Survey& survey) {
   std::vector<uint64_t> suspects;
   uint64_t after = 0;
@@ -305,7 +261,6 @@ Result<void> Salvage::shelter(std::span<const uint64_t> suspects) {
   for (const auto& [number, record] : nameless) {
     proto::NamedFile file;
     file.set_file(number);
-    file.set_generation(record.generation());
     file.set_size(record.size());
     file.set_content(record.content());
     file.set_reference(WICK_TRY(

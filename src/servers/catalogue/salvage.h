@@ -4,9 +4,9 @@
 //   A file that has a name, but whose record was given up, gets the record back from that entry.
 //   A file whose holders both lack it is looked for on the other servers.
 //   A file or directory that has lost its last name gets one in /lost+found.
-//   So does one whose names are all of another generation, as when half of a revocation is lost.
 //   A directory with two home entries keeps one, and the other becomes a link.
 //
+// No revocation is undone, even one that is half lost: the administrator recovers such a name.
 // No server erases any bytes until a group that has gone back has done the first two.
 #pragma once
 
@@ -35,13 +35,9 @@ class Salvage {
  private:
   struct Survey {
     std::vector<uint64_t> named;  // In rising order.
-    std::vector<uint64_t> live;   // Those of them that are named outside history, in rising order.
     std::map<uint64_t, proto::NamedFile> given_up;
     std::map<uint64_t, proto::DirectoryHome> records;  // By directory.
     std::multimap<uint64_t, proto::DirectoryHome> homes;
-    std::map<uint64_t, uint64_t> named_generations;  // As in `Mentions`.
-
-    bool is_cut_off(uint64_t object, uint64_t generation, bool revoked_by_name) const;
   };
 
   Result<void> salvage();
@@ -50,7 +46,6 @@ class Salvage {
   Result<void> shelter_nameless(const Survey& survey);
   Result<void> shelter(std::span<const uint64_t> suspects);
   Result<void> rehome(const Survey& survey);
-  Result<void> relink_cut_off(const Survey& survey);
   Result<void> record(const proto::Salvaged& done);
   Via to(GroupId group) const;
 

@@ -4,6 +4,7 @@
 
 #include "servers/directory/cache_service.h"
 #include "servers/directory/claims/claim_service.h"
+#include "servers/directory/custody_service.h"
 #include "servers/directory/directory_service.h"
 #include "servers/directory/machine.h"
 #include "servers/directory/mending_service.h"
@@ -25,6 +26,7 @@ struct HostedGroup {
     group.add_service(claims);
     group.add_service(search);
     group.add_service(mending);
+    group.add_service(custody);
     group.while_leading([this] { names.recalls().recall_contested(); });
     group.while_leading([this] { names.recalls().recall_forgotten(); });
     group.while_leading([this] { coordinator.settle_transactions(); });
@@ -42,6 +44,7 @@ struct HostedGroup {
   ClaimService claims{names};
   SearchService search{names};
   MendingService mending{names, coordinator};
+  CustodyService custody{names, coordinator};
 };
 
 struct DirectoryServer : Hosted {

@@ -42,9 +42,7 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
     const auto directory = parse_record<stored::Directory>(value);
     const uint64_t object = key::directory_in(key, own);
     if (own != wanted || directory.removed() || object == kRootDirectory) return;
-    proto::DirectoryHome& record = add_home(page, object, directory.parent());
-    record.set_generation(directory.generation());
-    record.set_revoked_by_name(directory.revoked_by_name());
+    add_home(page, object, directory.parent());
     return;
   }
   if (key.starts_with(key::kParts)) {
@@ -61,11 +59,6 @@ void add_mention(proto::Mentions& page, GroupId own, GroupId wanted, std::string
     add_home(page, entry.object(), key::directory_in(key, own))
         .set_name(std::string(key.substr(key::kPrefixSize)));
   add_file(page, entry);
-  if (live && kind_of(entry) == EntryKind::file) page.add_live_files(entry.object());
-  if (entry.generation() > 0) {
-    uint64_t& highest = (*page.mutable_named_generations())[entry.object()];
-    highest = std::max(highest, entry.generation());
-  }
 }
 
 void add_move(Plan& plan, uint64_t directory, uint64_t into) {
@@ -128,7 +121,6 @@ Result<proto::Nothing> MendingService::shelter(Call& call, const proto::NamedFil
   stored::Entry entry;
   entry.set_kind(static_cast<uint32_t>(EntryKind::file));
   entry.set_object(file.file());
-  entry.set_generation(file.generation());
   entry.set_reference(file.reference());
   entry.set_size(file.size());
   entry.set_content(file.content());
@@ -144,25 +136,6 @@ Result<proto::Nothing> MendingService::rehome(Call& call, const proto::Directory
       (!suspect.name().empty() && !is_directory(suspect.parent())))
     return fail(Code::invalid, "that is not a directory with a parent");
   WICK_TRY(names_.persist([&] { return mend_directory(call, suspect); }));
-  return proto::Nothing();
-}
-
-Result<proto::Nothing> MendingService::relink(Call& /*call*/, const proto::CutOff& cut_off) {
-  const uint64_t object = cut_off.object();
-  const ObjectKind kind = wick::kind_of(object);
-  if (group_of(object) != names_.id() || (kind != ObjectKind::file && kind != ObjectKind::directory))
-    return fail(Code::invalid, "that is not a file or directory of this group");
-  WICK_TRY(names_.persist([&]() -> Result<void> {
-    const proto::Inspection found = WICK_TRY(names_.inspect(object));
-    if (!found.exists()) return {};
-    proto::NameEdit edit;
-    edit.set_name(name_in_shelter(object));
-    edit.set_if_version(0);
-    edit.set_link(names_.keys().make(object, found.generation()).wire());
-    WICK_TRY(edit_directory(WICK_TRY(find_shelter()), edit));
-    note_sheltered(edit.name());
-    return {};
-  }));
   return proto::Nothing();
 }
 
@@ -191,7 +164,6 @@ Result<void> MendingService::mend_directory(Call& call, const proto::DirectoryHo
   stored::Entry entry;
   entry.set_kind(static_cast<uint32_t>(EntryKind::directory));
   entry.set_object(object);
-  entry.set_generation(found.generation());
   entry.set_home(true);
   entry.set_sealed(found.directory().sealed());
   return put_in_shelter(call, std::move(entry));
@@ -217,6 +189,8 @@ Result<bool> MendingService::has_home(uint64_t directory, uint64_t parent) {
   return held_up();
 }
 
+// The entry has the first generation, so it is dead if the object was ever revoked. Nothing shows whether
+// those who can read the shelter were meant to keep their access.
 Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry) {
   const uint64_t shelter = WICK_TRY(find_shelter());
   const std::string name = name_in_shelter(entry.object());
@@ -228,13 +202,9 @@ Result<void> MendingService::put_in_shelter(Call& call, stored::Entry entry) {
   *step.mutable_put()->mutable_entry() = entry;
   if (entry.home()) add_move(plan, entry.object(), shelter);
   WICK_TRY(coordinator_.carry_out(std::move(plan), call, {}));
-  note_sheltered(name);
-  return {};
-}
-
-void MendingService::note_sheltered(std::string_view name) {
   spdlog::warn("{} lost its name when a group went back in time, and is now in /{}", name, kShelterName);
   ++names_.loop().counter("directory_objects_sheltered_total");
+  return {};
 }
 
 Result<void> MendingService::edit_directory(uint64_t directory, proto::NameEdit edit) {

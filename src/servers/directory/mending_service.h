@@ -19,12 +19,10 @@ class MendingService : public proto::MendingService {
   Result<proto::Mentions> list(Call& call, const proto::MentionsCursor& cursor) override;
   Result<proto::Nothing> shelter(Call& call, const proto::NamedFile& file) override;
   Result<proto::Nothing> rehome(Call& call, const proto::DirectoryHome& suspect) override;
-  Result<proto::Nothing> relink(Call& call, const proto::CutOff& cut_off) override;
 
   Result<void> mend_directory(Call& call, const proto::DirectoryHome& suspect);
   Result<bool> has_home(uint64_t directory, uint64_t parent);
   Result<void> put_in_shelter(Call& call, stored::Entry entry);
-  void note_sheltered(std::string_view name);
   Result<void> edit_directory(uint64_t directory, proto::NameEdit edit);
   Result<uint64_t> find_shelter();
 

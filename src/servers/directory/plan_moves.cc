@@ -187,7 +187,6 @@ Result<Plan> Planner::revoke_entry(const proto::RevokeEntryRequest& request) {
   Step& revoke = plan_.add(entry.object());
   revoke.set_generation(revoked);
   revoke.set_skipped(skipped);
-  revoke.set_by_name(true);
   revoke.mutable_revoke();
 
   proto::Granted granted;

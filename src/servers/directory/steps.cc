@@ -190,7 +190,6 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       break;
     case Step::kRevoke:
       directory.set_generation(next_generation(directory.generation(), step.skipped()));
-      directory.set_revoked_by_name(step.by_name());
       break;
     case Step::kDestroy:
       transaction_.erase(key::directory(step.object()));
@@ -415,7 +414,7 @@ Result<void> Steps::revoke_file(const Step& step) {
   if (WICK_TRY(names_.catalogue().generation(transaction_, step.object())) != step.generation()) {
     return fail(Code::bad_capability, "the file's capability has been revoked");
   }
-  names_.catalogue().revoke(transaction_, step.object(), step.skipped(), step.by_name());
+  names_.catalogue().revoke(transaction_, step.object(), step.skipped());
   return {};
 }
 

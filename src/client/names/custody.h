@@ -1,0 +1,16 @@
+// What only an administrator or a server may do to a file or directory. protocol/custody.proto has the rules.
+#pragma once
+
+#include "wick/names.h"
+
+namespace wick {
+
+// The present capability, with every right.
+Result<Capability> present_capability(Session& session, const Capability& pass, uint64_t object,
+                                      Instant deadline);
+
+// A name works again, with the rights that it had, and the result is what it holds. A bare capability gives
+// the present one with every right, and no name changes.
+Result<Capability> recover_capability(const Client& administrator, const Target& target);
+
+}  // namespace wick

@@ -1,0 +1,103 @@
+#include "servers/directory/custody_service.h"
+
+#include "client/leases/permits.h"
+#include "replica/skipped_numbers.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+// The entry keeps its rights and attributes, and leaves nothing in the history.
+Plan giving_generation(uint64_t directory, const std::string& name, const stored::Entry& entry,
+                       uint64_t generation) {
+  Plan plan;
+  stored::Step& step = plan.add(directory);
+  step.set_name(name);
+  step.set_planned(entry.version());
+  step.mutable_put()->set_amends(true);
+  *step.mutable_put()->mutable_entry() = entry;
+  step.mutable_put()->mutable_entry()->set_generation(generation);
+  return plan;
+}
+
+proto::Granted granted(const Capability& capability) {
+  proto::Granted reply;
+  reply.set_capability(capability.wire());
+  return reply;
+}
+
+}  // namespace
+
+Result<void> CustodyService::verify(Call& call) {
+  if (names_.keys().require_server(call.capability)) return {};
+  return busy_if_silent(names_.context().session.permits().check(
+      call.capability, ObjectKind::admin_pass, kAllRights, names_.loop().now() + kPeerTimeout));
+}
+
+Result<proto::Inspection> CustodyService::inspect_own(uint64_t object) {
+  const ObjectKind kind = wick::kind_of(object);
+  if (group_of(object) == names_.id() && (kind == ObjectKind::file || kind == ObjectKind::directory)) {
+    proto::Inspection found = WICK_TRY(names_.inspect(object));
+    if (found.exists()) return found;
+  }
+  return fail(Code::not_found, "the file or directory does not exist any more");
+}
+
+Result<proto::Granted> CustodyService::present(Call& /*call*/, const proto::ObjectNumber& request) {
+  return granted(names_.keys().make(request.object(), WICK_TRY(inspect_own(request.object())).generation()));
+}
+
+Result<proto::Granted> CustodyService::revive(Call& call, const proto::DeadEntry& request) {
+  WICK_TRY(check_name(request.name()));
+  if (wick::kind_of(request.directory()) != ObjectKind::directory ||
+      group_of(request.directory()) < kFirstNameGroup)
+    return fail(Code::invalid, "that is not a directory");
+  return names_.persist([&]() -> Result<proto::Granted> {
+    const proto::Inspection found = WICK_TRY(names_.inspect(request.directory(), request.name()));
+    if (!found.has_entry()) return no_such_name(request.name());
+    const stored::Entry& entry = found.entry();
+    if (entry.object() != request.object())
+      return fail(Code::version_conflict, quoted_name(request.name()) + " has just been replaced: try again");
+    const uint64_t generation = WICK_TRY(inspect_own(entry.object())).generation();
+    proto::Granted reply =
+        granted(names_.keys().make(entry.object(), generation, shown_rights(found.directory(), entry)));
+    if (generation == entry.generation()) return reply;
+    if (found.directory().sealed()) {
+      return fail(Code::denied,
+                  "a sealed directory never changes; recover the capability that `wick cap show` prints");
+    }
+    Plan plan = giving_generation(request.directory(), request.name(), entry, generation);
+    plan.reply = reply.SerializeAsString();
+    return coordinator_.carry_out<proto::Granted>(std::move(plan), call, {});
+  });
+}
+
+Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::HomeRevocation& request) {
+  const Capability directory = WICK_TRY(Capability::from_wire(request.directory()));
+  if (wick::kind_of(directory.object) != ObjectKind::directory || directory.object == kRootDirectory)
+    return fail(Code::invalid, "that is not a directory with a home");
+  return names_.persist([&]() -> Result<proto::Nothing> {
+    const proto::Inspection found = WICK_TRY(inspect_own(directory.object));
+    if (!names_.keys().mint().verify(directory, found.generation())) return proto::Nothing();
+    proto::InspectRequest search;
+    search.set_object(found.directory().parent());
+    search.set_home_of(directory.object);
+    const proto::Inspection home = WICK_TRY(names_.inspect(search));
+    // A home that cannot change is left dead. One that is missing has been renamed during the search.
+    const bool is_sealed = home.directory().sealed();
+    if (!home.has_entry() && !is_sealed) return held_up();
+
+    const uint64_t skipped = WICK_TRY(skipped_numbers(names_.group()));
+    Plan plan = is_sealed ? Plan()
+                          : giving_generation(search.object(), home.name(), home.entry(),
+                                              next_generation(found.generation(), skipped));
+    stored::Step& revoke = plan.add(directory.object);
+    revoke.set_generation(found.generation());
+    revoke.set_skipped(skipped);
+    revoke.mutable_revoke();
+    plan.reply.emplace();
+    return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
+  });
+}
+
+}  // namespace wick::directory
