@@ -20,7 +20,7 @@
 namespace wick::directory {
 
 // The format of records and commands that this release writes.
-inline constexpr uint32_t kFormat = 3;
+inline constexpr uint32_t kFormat = 4;
 // How long a server waits for another group before it hands the wait back to its own caller.
 inline constexpr Duration kPeerTimeout = 2s;
 
