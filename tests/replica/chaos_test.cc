@@ -123,6 +123,7 @@ uint64_t run_seed(uint64_t seed, Tallies& tallies, bool grown = false) {
       EXPECT_EQ(history.violation({final->ids().begin(), final->ids().end()}), "") << group_name(group);
       tallies["calls"] += std::ssize(history.calls);
     }
+    EXPECT_EQ(rig.total("conflicts"), 0);
     for (auto& [event, count] : tallies) count += rig.total(event);
   });
   return rig.world().digest();

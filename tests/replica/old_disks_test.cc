@@ -48,7 +48,7 @@ TEST(OldDisks, AFounderDoesNotServeACopyFromBeforeTheOthersJoined) {
       rig.machine(1).roll_back_disk();
       rig.start(1);
       EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
-      EXPECT_TRUE(rig.node(1).replicas->status(kGroup).waiting_for.contains("before they joined"));
+      EXPECT_TRUE(rig.node(1).replicas->status(kGroup).waiting_for.contains("servers that joined later"));
       start_all(rig);
       expect_all_at(rig, client, 3);
     });
@@ -68,7 +68,7 @@ TEST(OldDisks, AFounderWhoseLogIsDamagedDoesNotServeItsFirstStore) {
   });
 }
 
-TEST(OldDisks, NobodyGivesWayToAFounderWhoseWholeMachineWentBack) {
+TEST(OldDisks, AFounderWhoseWholeMachineWentBackStopsAndBothHistoriesAreKept) {
   for (const uint64_t seed : seeds(8)) {
     SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
     Random random(seed);
@@ -80,7 +80,8 @@ TEST(OldDisks, NobodyGivesWayToAFounderWhoseWholeMachineWentBack) {
       rig.machine(1).roll_back_disk();
       rig.node(1).saved = witnessed;
       // Its terms and indexes pass those of the others.
-      for (uint64_t starts = 1 + random.below(8); starts > 0; --starts) {
+      uint64_t alone = 1;
+      for (uint64_t starts = 1 + random.below(8); starts > 0; --starts, alone += 8) {
         rig.kill(1);
         rig.start(1);
         add_to_all(client, 8);
@@ -92,6 +93,18 @@ TEST(OldDisks, NobodyGivesWayToAFounderWhoseWholeMachineWentBack) {
         rig.lose_power(server);
         rig.start(server);
       }
+      const Replicas* const& founder = rig.node(1).replicas;
+      ASSERT_TRUE(rig.await([&] { return founder != nullptr && !founder->refusal().empty(); }));
+      rig.loop().sleep_for(5s);
+
+      stop_all(rig);
+      rig.node(1).saved = witnessed;
+      rig.start(1);
+      for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.get(group)), alone);
+
+      stop_all(rig);
+      rig.machine(1).wipe_disk();
+      start_all(rig);
       expect_all_at(rig, client, 3);
     });
   }

@@ -155,7 +155,7 @@ TEST(Recovery, ARestartedMemberWaitsForAMajorityOfTheOthers) {
   group[1].propose("a");
   group.run(2s);
   EXPECT_EQ(group.committed(1), "");
-  EXPECT_EQ(group[2].unanswered(), std::vector<ServerId>{3});
+  EXPECT_EQ(group[2].unanswered(), std::set<ServerId>{3});
 
   for (const ServerId survivor : {1, 2}) group[survivor].give_up_on(3);
   group.run(1s);
@@ -240,7 +240,9 @@ TEST(Recovery, AMemberThatLeftDoesNotRejoinThoseItLeft) {
   group[1].propose("a");
   group.settle();
   ASSERT_EQ(group.committed(1), "a");
-  group[3].leave(group[1].log().last(), group.now());
+  group[3].leave(1, group[1].log().last(), group.now());
+  group.settle();
+  ASSERT_TRUE(group[3].log().blank());
 
   // Server 2 missed all that, and server 1 forgets it.
   group.disk(1) = old_disk;

@@ -23,7 +23,7 @@ Scenario::Scenario(ServerId size) {
 void Scenario::start(ServerId server) {
   PersistentState persistent;
   for (const LogRecord& record : disk(server).records) persistent.replay(record);
-  if (disk(server).founded) persistent.rest_on({0, 1}, founders_);
+  if (disk(server).founded) persistent.rest_on({0, 1}, founders_, {});
   members_[server].emplace(0, server, std::move(persistent), now_, ++starts_ << 20, [](std::string_view) {});
   members_[server]->prefer(1);
 }
@@ -59,7 +59,7 @@ bool Scenario::serve(ServerId server) {
   // No log is ever trimmed here, so the only snapshot is the founding state.
   if (const ServerId source = raft.snapshot_source(); source != 0 && members_[source]) {
     disk(server).founded = true;
-    raft.restore({0, 1}, founders_, members_[source]->term(), now_);
+    raft.restore({0, 1}, founders_, {}, members_[source]->term(), now_);
   }
   const std::vector<Outgoing> messages = intercept(server);
   deliver(server, messages);

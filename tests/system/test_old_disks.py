@@ -41,20 +41,39 @@ class Founder(ClusterTest):
         for folder in FOLDERS:
             self.assertEqual(machines[0].text("cat", f"/{folder}/file"), "kept")
 
+    def assert_stops_with_its_data(self, machines: list[Cluster], names: str) -> None:
+        """Leaves all three stopped, and the founder without the groups' data."""
+        founder = machines[0]
+        for number in (1, 2):
+            machines[number].run("node", "start", f"v{number}", "--timeout", 1, status=None)
+        eventually(lambda: "its data was left as it is" in (founder.dir / "nodes/v0/log").read_text())
+        for machine in machines:
+            machine.run("down")
+        # Nothing but the founder's own disk may tell what it holds.
+        forget_memory(founder)
+        for witness in founder.dir.glob("nodes/v0/witness.*"):
+            witness.unlink()
+        founder.run("node", "start", "v0")
+        self.assertEqual(founder.text("ls", "/").split(), names.split())
+        founder.run("down")
+        shutil.rmtree(founder.data("v0") / "replica")
+        founder.run("node", "start", "v0", "--timeout", 1, status=None)
+
     def test_it_waits_for_the_others_if_its_data_is_from_before_they_joined(self) -> None:
         machines = self.go_back("nodes/v0/data")
         forget_memory(machines[0])
         machines[0].run("node", "start", "v0", "--timeout", 2, status=None)
-        eventually(lambda: "before they joined" in machines[0].nodes()["v0"]["waiting_for"])
+        eventually(lambda: "servers that joined later" in machines[0].nodes()["v0"]["waiting_for"])
         machines[0].error("ls", "/", "--timeout", 1)
         self.assert_recovers(machines)
 
-    def test_the_others_keep_their_data_if_its_whole_folder_goes_back(self) -> None:
+    def test_both_histories_are_kept_if_its_whole_folder_goes_back(self) -> None:
         machines = self.go_back(".")
         forget_memory(machines[0])
         for number in range(3):
             machines[0].run("node", "restart" if number else "start", "v0")
             machines[0].run("mkdir", f"/meanwhile{number}")
+        self.assert_stops_with_its_data(machines, "meanwhile0 meanwhile1 meanwhile2")
         self.assert_recovers(machines)
 
     def test_its_early_roster_gives_way_however_often_it_has_started_alone(self) -> None:
@@ -62,6 +81,7 @@ class Founder(ClusterTest):
         forget_memory(machines[0])
         for number in range(12):
             machines[0].run("node", "restart" if number else "start", "v0")
+        self.assert_stops_with_its_data(machines, "")
         self.assert_recovers(machines)
         for machine in machines:
             machine.run("status", "--wait")
@@ -70,7 +90,7 @@ class Founder(ClusterTest):
     def test_it_serves_nothing_old_if_its_whole_folder_goes_back(self) -> None:
         machines = self.go_back(".")
         machines[0].run("node", "start", "v0", "--timeout", 2, status=None)
-        eventually(lambda: "before they joined" in machines[0].nodes()["v0"]["waiting_for"])
+        eventually(lambda: "servers that joined later" in machines[0].nodes()["v0"]["waiting_for"])
         machines[0].error("ls", "/", "--timeout", 1)
         self.assert_recovers(machines)
 

@@ -1,10 +1,9 @@
-// Each file is overwritten in place. Its first line is a checksum, and then a rank for each group and pairs
-// of a server and its progress. The second line is the node's folder.
+// Each file is overwritten in place. Its first line is a checksum, the format's name, and pairs of a server
+// and its progress. The second line is the node's folder.
 #include "node/disk/witness_files.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -23,6 +22,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMemoryFolder = "/dev/shm";
 constexpr std::string_view kMemoryPrefix = "wick-witness-";
+// Release 0.2.0 had one number for each group in its place.
+constexpr std::string_view kFormat = "v2";
 
 // Every user can make files in /dev/shm.
 bool is_own(const Path& path) {
@@ -83,13 +84,14 @@ class WitnessFiles {
     if (!(file >> checksum) || !std::getline(file, line) || checksum != digest(line)) return;
     std::istringstream numbers(line);
     Witnessed witnessed;
-    for (uint32_t& rank : witnessed.ranks) numbers >> rank;
+    std::string word;
+    for (int skipped = 0; skipped < kMostGroups && word != kFormat; ++skipped) numbers >> word;
     for (ServerId server = 0; numbers >> server;) numbers >> witnessed.progress[server];
     found_.merge(witnessed);
   }
 
   bool write(const Descriptor& file, const Witnessed& witnessed) const {
-    std::string line = fmt::format(" {}", fmt::join(witnessed.ranks, " "));
+    std::string line = fmt::format(" {}", kFormat);
     for (const auto& [server, progress] : witnessed.progress) line += fmt::format(" {} {}", server, progress);
     const std::string text = fmt::format("{}{}\n{}\n", digest(line), line, node_.string());
     // A short write sets no errno, and means that the disk is full.
@@ -126,9 +128,6 @@ Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const
   WitnessRecord record{.found = files->found()};
   if (const Path word = node / "accept-old-data"; is_present(word)) {
     record.old_data_accepted = true;
-    record.found.ranks = {};
-    files->note(record.found);
-    for (int turn = 0; turn < 2; ++turn) WICK_TRY(files->save(record.found));
     if (::unlink(word.c_str()) != 0) return system_error("cannot remove " + word.string());
     WICK_TRY(sync_folder_of(word));
   }

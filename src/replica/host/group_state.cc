@@ -26,6 +26,22 @@ Applied read_applied(SharedStore& store, GroupId group, StoreReader* snapshot) {
   return applied;
 }
 
+Terms read_terms(SharedStore& store, GroupId group, const Applied& applied) {
+  constexpr size_t kNumberSize = sizeof(uint64_t);
+  const std::string prefix = state_prefix(group, applied.generation());
+  Terms terms;
+  bool whole = true;
+  Batch(store, prefix, applied)
+      .scan(kTermSpace, "", big_endian(applied.index() + 1),
+            [&](std::string_view index, std::string_view term) {
+              return whole = index.size() == kNumberSize && term.size() == kNumberSize &&
+                             terms.note({get_big_endian<uint64_t>(term.data()),
+                                         get_big_endian<uint64_t>(index.data())});
+            });
+  if (!whole) store.report_damage("a group's record of its terms is malformed");
+  return terms;
+}
+
 Applied first_state(std::span<const ServerId> founders) {
   Applied applied;
   applied.set_format(kStoreFormat);
@@ -68,6 +84,10 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
   for (const LogEntry& entry : entries) {
     WICK_CHECK(command.ParseFromString(entry.data()));
     applied.set_index(applied.index() + 1);
+    if (entry.term() != applied.term() && entry.term() >= kLeastTermStep) {
+      batch.set(kTermSpace, big_endian(applied.index()), big_endian(entry.term()));
+      applied.set_format(kStoreFormat);
+    }
     applied.set_term(entry.term());
     applied.set_time(std::max(applied.time(), command.time()));
     if (entry.has_members()) *applied.mutable_members() = entry.members();

@@ -16,7 +16,7 @@
 
 namespace wick::replica {
 
-inline constexpr uint32_t kStoreFormat = 1;
+inline constexpr uint32_t kStoreFormat = 2;
 
 // What came of one entry.
 struct Outcome {
@@ -28,6 +28,7 @@ struct Outcome {
 
 // Blank, with index 0, if the store has nothing of the group.
 Applied read_applied(SharedStore& store, GroupId group, StoreReader* snapshot = nullptr);
+Terms read_terms(SharedStore& store, GroupId group, const Applied& applied);
 // What every founder of a group starts from.
 Applied first_state(std::span<const ServerId> founders);
 

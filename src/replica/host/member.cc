@@ -1,7 +1,6 @@
 #include "replica/host/member.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 namespace wick::replica {
@@ -10,10 +9,7 @@ Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
     : host_(host),
       id_(id),
       raft_(id, host.self, std::move(persistent), host.loop.now(), host.loop.random_below(UINT64_MAX),
-            [&loop = host.loop, id](std::string_view event) {
-              if (event == "lineages_dropped")
-                spdlog::warn("this copy of {} is from before other servers joined, so it is fetched again",
-                             group_name(id));
+            [&loop = host.loop](std::string_view event) {
               ++loop.counter(fmt::format("replica_{}_total", event));
             }) {}
 
@@ -106,21 +102,18 @@ void Member::announce(Envelope& envelope) const {
   leadership.set_group(id_);
   leadership.set_term(raft_.term());
   leadership.set_applied(applied());
-  leadership.set_lineage(raft_.lineage().id);
-  leadership.set_lineage_committed(raft_.lineage().committed);
   if (raft_.log().members().index() <= applied()) *leadership.mutable_members() = raft_.log().members();
 }
 
 void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
   if (!is_running() || raft_.given_up(from)) return;
-  const bool was_blank = raft_.log().blank();
-  if (!raft_.reconcile({leadership.lineage(), leadership.lineage_committed()}, now)) return;
-  if (raft_.log().blank() != was_blank) advance();
+  if (!raft_.agrees_with(from, {leadership.term(), leadership.applied()}, leadership.term()))
+    return advance();
   if (news_.overtakes(leadership, now)) return;
   news_.on_announcement(from, leadership, now);
   server_.raise_stamp(leadership.applied());
   if (leadership.has_members() && !is_member(leadership.members(), host_.self)) {
-    raft_.leave({leadership.term(), leadership.applied()}, now);
+    raft_.leave(from, {leadership.term(), leadership.applied()}, now);
     advance();
   }
   tenure_.changed().notify_all();
@@ -192,6 +185,20 @@ Result<void> Member::read_stale(const std::function<Result<void>(View&)>& reader
   return result;
 }
 
+std::string Member::names(const std::set<ServerId>& servers) const {
+  std::string text;
+  for (const ServerId server : servers) text += (text.empty() ? "" : ", ") + host_.peers.name(server);
+  return text;
+}
+
+std::string Member::refusal() const {
+  if (!raft_.outnumbered()) return "";
+  return fmt::format(
+      "this server's history of {} differs from that of {}, and its data was left as it is; to give that up, "
+      "move its data/replica away",
+      group_name(id_), names(raft_.dissenters()));
+}
+
 GroupStatus Member::status() const {
   const Members& own = raft_.log().members();
   const Members& members = news_.members();
@@ -200,21 +207,23 @@ GroupStatus Member::status() const {
   const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
   status.member = expected || is_member(members, host_.self);
   status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self);
-  status.trusted = raft_.trusted() && !raft_.outgrown();
+  status.trusted = raft_.trusted();
   status.applied = applied();
   if (!status.member || status.voting) return status;
 
-  std::vector<std::string> silent;
-  for (const ServerId server : raft_.unanswered()) silent.push_back(host_.peers.name(server));
-  if (raft_.phase() == Raft::Phase::dormant) {
+  if (!raft_.dissenters().empty()) {
+    status.waiting_for =
+        fmt::format("a choice between two histories, since {} has changes that this server lacks",
+                    names(raft_.dissenters()));
+  } else if (raft_.phase() == Raft::Phase::dormant) {
     status.waiting_for = "any other member, since this server has no copy of the group";
-  } else if (raft_.outgrown()) {
-    status.waiting_for = "any other member, since this server's data is from before they joined";
   } else if (raft_.alone_with_bad_data()) {
-    status.waiting_for = "its newer data, or accept-old-data, since this server's is an old or damaged copy";
+    status.waiting_for =
+        "its newer data, servers that joined later, or accept-old-data, since this server's is an old or "
+        "damaged copy";
   } else if (raft_.phase() < Raft::Phase::catching_up) {
     status.waiting_for =
-        fmt::format("more members with their data; {} did not answer or lost it", fmt::join(silent, ", "));
+        fmt::format("more members with their data; {} did not answer or lost it", names(raft_.unanswered()));
     if (raft_.outdated()) status.waiting_for += ", and this server's is an old copy";
   } else {
     status.waiting_for = "the rest of the group's data";

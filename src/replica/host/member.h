@@ -56,12 +56,15 @@ class Member final : public Group {
   uint64_t applied() const { return state_.applied().index(); }
   bool awaits_laggard(Instant now) const { return retention_.awaits_laggard(now); }
   GroupStatus status() const;
+  // As `Replicas::refusal`.
+  std::string refusal() const;
 
  private:
   enum class Stage : uint8_t { unloaded, running, stopped };
 
   bool is_running() const { return stage_ == Stage::running; }
   void on_applied(uint64_t first, std::vector<Outcome> outcomes);
+  std::string names(const std::set<ServerId>& servers) const;
   void start_serving();
   void stop_serving();
 

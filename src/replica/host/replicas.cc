@@ -51,8 +51,12 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   Result<void> load(Disk& disk, const Consent& consent) {
     WICK_TRY(store_.open());
     std::array<Applied, kMostGroups> applied;
+    std::array<Terms, kMostGroups> terms;
     const auto read_all = [&] {
-      for (GroupId group = 0; group < kMostGroups; ++group) applied[group] = read_applied(store_, group);
+      for (GroupId group = 0; group < kMostGroups; ++group) {
+        applied[group] = read_applied(store_, group);
+        if (applied[group].format() <= kStoreFormat) terms[group] = read_terms(store_, group, applied[group]);
+      }
       bans_.load();
       eras_.load(witness_.old_data_accepted());
     };
@@ -77,8 +81,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (behind && std::ranges::any_of(persistent, was_trusted)) spdlog::warn(kOldDisk);
     for (GroupId group = 0; group < kMostGroups; ++group) {
       if (applied[group].index() > 0) note_group(group);
-      persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members());
-      persistent[group].witnessed_rank = witness_.ranks()[group];
+      persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members(),
+                                std::move(terms[group]));
       persistent[group].old_data_accepted = witness_.old_data_accepted();
       persistent[group].behind = behind;
       persistent[group].heirs = eras_.heirs();
@@ -187,7 +191,12 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   uint64_t progress() const override { return witness_.progress(); }
   bool is_outrun() const override { return outrun_; }
 
-  std::string refusal() const override { return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal(); }
+  std::string refusal() const override {
+    for (const auto& member : in_use()) {
+      if (std::string reason = member->refusal(); !reason.empty()) return reason;
+    }
+    return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal();
+  }
 
   bool is_admitted() const override { return has_heard_any_ && !outrun_ && refusal().empty(); }
 
@@ -245,7 +254,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
     Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
     if (running_ && cursor.era() == era()) unless_damaged([&] { part = snapshots_.read(cursor); });
-    if (part) part->set_term(members_[cursor.group()]->raft().term());
+    const Raft& raft = members_[cursor.group()]->raft();
+    if (!raft.log().has_had({cursor.committed_term(), cursor.committed_index()}))
+      return fail(Code::unavailable, "the source lacks an entry that the reader has committed");
+    if (part) part->set_term(raft.term());
     return part;
   }
 

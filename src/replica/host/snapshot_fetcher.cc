@@ -50,16 +50,18 @@ Result<void> SnapshotFetcher::install(ServerId source) {
   uint32_t generation = 0;
   while (generation == 0 || generation == state_.applied().generation())
     generation = context_.loop.random_below(UINT32_MAX);
-  const SnapshotPart last =
-      WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source, group_, generation));
+  const SnapshotPart last = WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source,
+                                                   group_, generation, raft_.committed()));
   const Applied& copied = last.applied();
+  Terms terms = read_terms(context_.store, group_, copied);
   const Semaphore::Held alone = state_.lock();
   if (raft_.role() == Raft::Role::leader || copied.index() <= raft_.commit())
     return fail(Code::exists, "the log got there first");
   state_.replace(copied);
   // The snapshot is flushed first, because the log is about to rely on it.
   context_.store.flush();
-  raft_.restore({copied.term(), copied.index()}, copied.members(), last.term(), context_.loop.now());
+  raft_.restore({copied.term(), copied.index()}, copied.members(), std::move(terms), last.term(),
+                context_.loop.now());
   ++context_.loop.counter("replica_snapshots_installed_total");
   restored_();
   return {};

@@ -92,18 +92,21 @@ void SnapshotSource::close_idle() {
 }
 
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
-                                   GroupId group, uint32_t generation) {
+                                   GroupId group, uint32_t generation, Position committed) {
   const std::string prefix = state_prefix(group, generation);
   SnapshotPart part;
   part.mutable_next()->set_group(group);
   part.mutable_next()->set_snapshot(loop.random_below(UINT64_MAX));
+  part.mutable_next()->set_committed_term(committed.term);
+  part.mutable_next()->set_committed_index(committed.index);
   while (!part.last()) {
     const Instant asked = loop.now();
     part = WICK_TRY(peers.read_snapshot(source, part.next()));
     const size_t size = std::max<size_t>(part.next().bytes(), kLeastPartBytes);
     part.mutable_next()->set_bytes(
         std::min(loop.now() < asked + kQuickPart ? 2 * size : size / 2, kMostPartBytes));
-    if (part.applied().format() != kStoreFormat || part.keys_size() != part.values_size()) {
+    if (part.applied().format() == 0 || part.applied().format() > kStoreFormat ||
+        part.keys_size() != part.values_size()) {
       return fail(Code::invalid, "the source has no state that this release can read");
     }
     std::vector<StoreChange> changes;

@@ -33,9 +33,9 @@ class SnapshotSource {
 };
 
 // Copies the group's state into `generation`, and returns the last part, with `applied` naming that
-// generation.
+// generation. It fails unless the source has the entry at `committed`.
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
-                                   GroupId group, uint32_t generation);
+                                   GroupId group, uint32_t generation, Position committed);
 
 // Erases the group's keys in every generation but this one.
 void sweep(Loop& loop, SharedStore& store, GroupId group, uint32_t generation);

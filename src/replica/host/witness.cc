@@ -8,8 +8,6 @@
 namespace wick {
 
 void Witnessed::merge(const Witnessed& other) {
-  for (size_t group = 0; group < ranks.size(); ++group)
-    ranks[group] = std::max(ranks[group], other.ranks[group]);
   for (const auto& [server, count] : other.progress) progress[server] = std::max(progress[server], count);
 }
 
@@ -29,7 +27,6 @@ Witness::Witness(Loop& loop, ServerId self, WitnessRecord record)
       record_(std::move(record)),
       known_(record_.found),
       saved_(known_),
-      saving_(loop, 1),
       learned_(loop) {}
 
 bool Witness::begin_at(uint64_t progress) {
@@ -69,12 +66,9 @@ uint64_t Witness::begin_frame(bool counts) {
   return ++progress_;
 }
 
-void Witness::end_frame(uint64_t progress, const Witnessed::Ranks& ranks) {
-  const bool ranks_rose = ranks != known_.ranks;
-  known_.merge({ranks, {{self_, progress}}});
+void Witness::end_frame(uint64_t progress) {
+  known_.merge({{{self_, progress}}});
   if (record_.note) record_.note(known_);
-  // The record should have a new lineage before its second voter counts.
-  if (ranks_rose) save();
   learned_.notify_one();
 }
 
@@ -88,7 +82,6 @@ void Witness::keep_saving() {
 
 // A failure stops nothing, since recovery bears one old disk without any evidence.
 void Witness::save() {
-  const Semaphore::Held turn = saving_.acquire();
   Witnessed saving = known_;
   const Result<void> saved = record_.save ? record_.save(saving) : Result<void>();
   if (saved) saved_ = std::move(saving);

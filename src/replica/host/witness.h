@@ -5,7 +5,6 @@
 // old.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 
@@ -16,10 +15,6 @@
 namespace wick {
 
 struct Witnessed {
-  using Ranks = std::array<uint32_t, kMostGroups>;
-
-  // Each group's `Raft::lineage_rank`, which tells its only voter that others have joined since.
-  Ranks ranks = {};
   std::map<ServerId, uint64_t> progress = {};  // The most that is known of each server, this one included.
 
   void merge(const Witnessed& other);
@@ -46,7 +41,6 @@ class Witness {
   void tell(Envelope& envelope, bool of_all_servers) const;
 
   bool old_data_accepted() const { return record_.old_data_accepted; }
-  const Witnessed::Ranks& ranks() const { return known_.ranks; }
   // How many of the servers that it knows of have higher ids.
   size_t servers_after(ServerId server) const {
     return std::distance(known_.progress.upper_bound(server), known_.progress.end());
@@ -59,8 +53,8 @@ class Witness {
   bool is_behind() const { return behind_; }
   // The progress to write in the next frame. It `counts` if the server may be promising anything.
   uint64_t begin_frame(bool counts);
-  // Call it once the frame is synced, and before anything in it is acknowledged. It blocks if a rank rose.
-  void end_frame(uint64_t progress, const Witnessed::Ranks& ranks);
+  // Call it once the frame is synced, and before anything in it is acknowledged.
+  void end_frame(uint64_t progress);
   [[noreturn]] void keep_saving();
 
  private:
@@ -77,7 +71,6 @@ class Witness {
   Instant settled_at_ = Instant::min();
   bool behind_ = false;
   bool failing_ = false;
-  Semaphore saving_;
   Signal learned_;
 };
 

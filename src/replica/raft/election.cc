@@ -33,7 +33,7 @@ void Raft::postpone_election(Instant earliest) {
 }
 
 Instant Raft::election_due() const {
-  const bool eligible = phase_ == Phase::recovered && role_ != Role::leader;
+  const bool eligible = phase_ == Phase::recovered && role_ != Role::leader && !outnumbered();
   return eligible ? election_due_ : kNever;
 }
 
@@ -45,7 +45,7 @@ void Raft::check_election(Instant now) {
 
 void Raft::campaign(Role role, Instant now, bool handed_over) {
   const bool trial = role == Role::trial_candidate;
-  follow(trial ? term_ : term_ + 1, now);
+  follow(trial ? term_ : term_ + kLeastTermStep + random_(), now);
   role_ = role;
   handed_over_ = handed_over;
   votes_ = {self_};

@@ -60,10 +60,10 @@ bool Raft::accept_from_leader(const Append& append) {
 // The last index at which the sender's log is now known to match, or nothing if the entries do not fit.
 std::optional<uint64_t> Raft::accept(const Append& append) {
   uint64_t index = append.previous_index();
-  if (index >= log_.base().index && !log_.holds({append.previous_term(), index})) return std::nullopt;
+  if (!log_.has_had({append.previous_term(), index})) return std::nullopt;
   for (const LogEntry& entry : append.entries()) {
     ++index;
-    if (index < log_.base().index || log_.holds({entry.term(), index})) continue;
+    if (log_.has_had({entry.term(), index})) continue;
     if (index <= commit_) return std::nullopt;
     if (index <= log_.last().index) {
       observe_("logs_truncated");

@@ -17,7 +17,7 @@ void Raft::check_invariants() {
              voted_for_ == self_);
   // A committed entry is never taken back or replaced.
   WICK_CHECK(commit_ >= checked_commit_.index);
-  WICK_CHECK(checked_commit_.index < log_.base().index || log_.holds(checked_commit_));
+  WICK_CHECK(log_.has_had(checked_commit_));
 
   WICK_CHECK(role_ == Role::follower || phase_ == Phase::recovered);
   WICK_CHECK((role_ == Role::leader) == (leader_ == self_));
@@ -31,7 +31,7 @@ void Raft::check_invariants() {
 
   checked_term_ = term_;
   checked_vote_ = voted_for_;
-  checked_commit_ = {log_.term_at(commit_), commit_};
+  checked_commit_ = committed();
 }
 
 }  // namespace wick::replica

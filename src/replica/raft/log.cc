@@ -20,6 +20,10 @@ bool Log::holds(Position position) const {
          term_at(position.index) == position.term;
 }
 
+bool Log::has_had(Position position) const {
+  return position.index < base_.index ? terms_.include(position) : holds(position);
+}
+
 const Members& Log::earlier_members() const {
   return memberships_[memberships_.size() < 2 ? 0 : memberships_.size() - 2];
 }
@@ -28,10 +32,12 @@ void Log::append(LogEntry entry) {
   if (entry.has_members()) memberships_.push_back(entry.members());
   const uint64_t bytes = bytes_through(last().index) + sizeof(Slot) + entry.data().size();
   slots_.push_back({std::move(entry), bytes});
+  terms_.note(last());
 }
 
 void Log::truncate_after(uint64_t index) {
   slots_.resize(index - base_.index);
+  terms_.truncate_after(index);
   while (memberships_.size() > 1 && members().index() > index) memberships_.pop_back();
 }
 
@@ -49,8 +55,11 @@ void Log::restart_at(Position base) {
   base_ = base;
 }
 
-void Log::rest_on(Position applied, const Members& members) {
+void Log::rest_on(Position applied, const Members& members, Terms terms) {
   if (!holds(applied)) restart_at(applied);
+  terms_ = std::move(terms);
+  for (uint64_t index = applied.index + 1; index <= last().index; ++index)
+    terms_.note({term_at(index), index});
   while (!memberships_.empty() && memberships_.front().index() <= applied.index) memberships_.pop_front();
   memberships_.push_front(members);
 }

@@ -2,22 +2,14 @@
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <cstdint>
 #include <deque>
 
 #include "protocol/cluster.h"
 #include "replica/raft/raft.pb.h"
+#include "replica/raft/terms.h"
 
 namespace wick::replica {
-
-// Of two logs, the one whose last position is greater is the more up to date.
-struct Position {
-  uint64_t term = 0;
-  uint64_t index = 0;
-
-  auto operator<=>(const Position&) const = default;
-};
 
 template <typename Servers>
 bool among(const Servers& servers, ServerId server) {
@@ -39,6 +31,8 @@ class Log {
   uint64_t bytes_after(uint64_t index) const { return bytes_through(last().index) - bytes_through(index); }
 
   bool holds(Position position) const;
+  // The same, but the entries before the base count too.
+  bool has_had(Position position) const;
   const LogEntry& at(uint64_t index) const { return slots_.at(index - base_.index - 1).entry; }
 
   // The latest members, committed or not, and those before them.
@@ -49,7 +43,7 @@ class Log {
   void truncate_after(uint64_t index);
   void discard_through(uint64_t index);
   // Makes the log agree with a state that has applied everything up to `applied`.
-  void rest_on(Position applied, const Members& members);
+  void rest_on(Position applied, const Members& members, Terms terms);
   // Repeats a save, while the disk is read.
   void replay(const LogRecord& record);
 
@@ -63,6 +57,7 @@ class Log {
   void restart_at(Position base);
 
   Position base_;
+  Terms terms_;
   uint64_t base_bytes_ = 0;
   std::deque<Slot> slots_;
   std::deque<Members> memberships_{1};  // The first is committed.

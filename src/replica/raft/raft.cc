@@ -50,14 +50,14 @@ void PersistentState::replay(const LogRecord& record) {
   state.set_left_index(record.left_index());
 }
 
-void PersistentState::rest_on(Position position, const Members& members) {
+void PersistentState::rest_on(Position position, const Members& members, Terms terms) {
   if (position.index == 0 || log.base().index > position.index) {
     state.set_trusted(false);
     state.set_outdated(false);
     log = {};
   }
   if (!log.holds(position) || log.blank()) state.set_commit(0);
-  log.rest_on(position, members);
+  log.rest_on(position, members, std::move(terms));
   applied = position.index;
 }
 
@@ -80,7 +80,6 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       voted_for_(self),
       promised_until_(now + kPromise),
       last_backed_(now),
-      witnessed_rank_(persistent.witnessed_rank),
       old_data_accepted_(persistent.old_data_accepted),
       heirs_(std::move(persistent.heirs)),
       started_(now),
@@ -95,7 +94,14 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
 }
 
 void Raft::step(ServerId from, const RaftMessage& message, Instant now) {
-  if (given_up(from) || !reconcile({message.lineage(), message.lineage_committed()}, now)) return;
+  if (given_up(from)) return;
+  if (message.has_verdict()) return on_verdict(from, message.verdict(), now);
+  const Position theirs{message.committed_term(), message.committed_index()};
+  if (!agrees_with(from, theirs, message.term())) return;
+  if (message.has_wants_verdict()) {
+    if (theirs.index <= commit_) send_verdict(from, theirs, true);
+    return;
+  }
   const uint32_t life = merge_lives(from, message, now);
   if (phase_ < Phase::catching_up && !message.has_answer()) meet(from, now);
 
@@ -185,7 +191,7 @@ void Raft::tick(Instant now) {
   if (role_ != Role::leader) return;
   count_acks();
   step_down_at_ = std::max(step_down_at_, std::min(now, lease_end_ - kLease) + 2 * kPromise);
-  if (now >= step_down_at_) {
+  if (now >= step_down_at_ || outnumbered()) {
     observe_("quorum_lost");
     return follow(term_, now);
   }
@@ -206,9 +212,8 @@ RaftMessage& Raft::address(std::vector<Outgoing>& queue, ServerId to) {
   message.set_group(group_);
   message.set_term(term_);
   write_lives(lives_, message);
-  const Lineage own = lineage();
-  message.set_lineage(own.id);
-  message.set_lineage_committed(own.committed);
+  message.set_committed_term(committed().term);
+  message.set_committed_index(commit_);
   return message;
 }
 
@@ -270,12 +275,12 @@ void Raft::trim(uint64_t applied, uint64_t most_bytes) {
   log_.discard_through(through);
 }
 
-void Raft::restore(Position applied, const Members& members, uint64_t source_term, Instant now) {
+void Raft::restore(Position applied, const Members& members, Terms terms, uint64_t source_term, Instant now) {
   // The member takes the source's term first. Otherwise it could tell a leader of an earlier term that this
   // state matches that leader's log.
   if (source_term > term_) follow(source_term, now);
   if (!log_.holds(applied)) written_ = durable_ = applied.index;
-  log_.rest_on(applied, members);
+  log_.rest_on(applied, members, std::move(terms));
   commit_ = std::max(commit_, applied.index);
   state_changed_ = true;
   snapshot_source_ = 0;
@@ -289,17 +294,10 @@ bool Raft::may_found() const {
 
 // From here on it is like a founder of the cluster at its first start.
 void Raft::found(const Members& members, Instant now) {
-  restore({0, 1}, members, 0, now);
+  restore({0, 1}, members, {}, 0, now);
   trusted_ = true;
   outdated_ = false;
   begin_round(Phase::numbering, now);
-}
-
-void Raft::leave(Position committed, Instant now) {
-  // News that is older than this member's log is ignored, since it may have joined again meanwhile.
-  if (committed < log_.last()) return;
-  if (!log_.blank()) left_at_ = std::max(left_at_, committed);
-  if (!log_.blank() || phase_ != Phase::dormant) forget(now);
 }
 
 void Raft::forget(Instant now) {
@@ -312,6 +310,7 @@ void Raft::forget(Instant now) {
   checked_commit_ = {};
   snapshot_source_ = 0;
   answers_.clear();
+  dissenters_.clear();
 }
 
 }  // namespace wick::replica

@@ -3,7 +3,7 @@
 // Its host gives it messages and the time, and takes from it messages to send, records to save and committed
 // entries to apply. Beyond the paper it has pre-votes, leader leases and a recovery after every start, since
 // a disk cannot tell that it is old. The rules are in election.cc, replication.cc, recovery.cc and
-// lineage.cc.
+// conflicts.cc.
 #pragma once
 
 #include <functional>
@@ -34,14 +34,13 @@ struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
   Log log;
   uint64_t applied = 0;
-  uint32_t witnessed_rank = 0;  // See `Witnessed`.
   bool old_data_accepted = false;
   bool behind = false;  // Its machine has witnessed later frames than the log has.
   Heirs heirs = std::vector<ServerId>();
 
   void replay(const LogRecord& record);
   // Joins the log to the applied state. A log that cannot be joined leaves the member untrusted.
-  void rest_on(Position position, const Members& members);
+  void rest_on(Position position, const Members& members, Terms terms);
 };
 
 // How a member's disk and links are doing. See `Ack`.
@@ -51,11 +50,6 @@ struct Health {
   bool slow = false;
   bool copying = false;  // It is copying a snapshot, and not just waiting for its turn to.
   uint32_t unheard = 0;
-};
-
-struct Lineage {
-  uint64_t id = 0;
-  bool committed = false;
 };
 
 struct Outgoing {
@@ -137,7 +131,7 @@ class Raft {
   void trim(uint64_t applied, uint64_t most_bytes);
   // The server to copy a snapshot from, or 0. The host calls `restore` once that is on disk.
   ServerId snapshot_source() const { return snapshot_source_; }
-  void restore(Position applied, const Members& members, uint64_t source_term, Instant now);
+  void restore(Position applied, const Members& members, Terms terms, uint64_t source_term, Instant now);
   // Whether, as far as it knows, this member has never taken part in the group.
   bool may_found() const;
   // Its state is now the first of a new group.
@@ -145,10 +139,10 @@ class Raft {
   void snapshot_failed() { snapshot_source_ = 0; }
   // Becomes blank, as on an empty disk.
   void forget(Instant now);
-  // A leader has committed this far in its own term, and this server is not one of its members.
-  void leave(Position committed, Instant now);
-  // Whether to listen to a member of that lineage. It may make this one blank.
-  bool reconcile(Lineage theirs, Instant now);
+  // That leader has committed this far in its own term, and this server is not one of its members.
+  void leave(ServerId leader, Position committed, Instant now);
+  // Whether to listen to a server that has committed this far, and is in this term.
+  bool agrees_with(ServerId server, Position theirs, uint64_t their_term);
 
   Role role() const { return role_; }
   Phase phase() const { return phase_; }
@@ -156,11 +150,11 @@ class Raft {
   ServerId leader() const { return leader_; }
   uint64_t commit() const { return commit_; }
   const Log& log() const { return log_; }
-  Lineage lineage() const;
-  // It rises each time that the group gains its second voter.
-  uint32_t lineage_rank() const;
-  // The log names this member as the only voter, but is known to be from before others joined.
-  bool outgrown() const { return is_outgrown(log_.members()); }
+  Position committed() const { return {log_.term_at(commit_), commit_}; }
+  // The servers that have committed other entries than this member has.
+  const std::set<ServerId>& dissenters() const { return dissenters_; }
+  // They are as many as a majority, so this member must stop.
+  bool outnumbered() const;
   bool alone_with_bad_data() const { return is_alone_with_bad_data(log_.members()); }
   bool given_up(ServerId server) const { return given_up_.contains(server); }
   const std::map<ServerId, Follower>& followers() const { return followers_; }
@@ -169,7 +163,7 @@ class Raft {
   // No majority has answered anything that an earlier leader sent after this time.
   Instant predecessor_ended() const { return predecessor_ended_; }
   // The members whose answers recovery still lacks.
-  std::vector<ServerId> unanswered() const;
+  std::set<ServerId> unanswered() const;
   // Aborts unless the state is one that Raft allows, and follows from that at the last check.
   void check_invariants();
 
@@ -232,9 +226,10 @@ class Raft {
   void on_copy(ServerId from, const Copy& copy, Instant now);
   void finish_if_caught_up(Instant now);
 
-  // lineage.cc
-  uint64_t lineage_for(const Members& next);
-  bool is_outgrown(const Members& members) const;
+  // conflicts.cc
+  bool contradicts(Position theirs, uint64_t their_term) const;
+  void send_verdict(ServerId to, Position theirs, bool held);
+  void on_verdict(ServerId from, const Verdict& verdict, Instant now);
 
   GroupId group_;
   ServerId self_;
@@ -244,6 +239,8 @@ class Raft {
   ServerId preferred_ = 0;
   std::set<ServerId> given_up_;
   Health health_;
+  std::set<ServerId> dissenters_;
+  Position leaving_at_;  // As given to `leave`.
 
   // The state that is saved on disk.
   uint64_t term_;
@@ -301,7 +298,6 @@ class Raft {
   };
   Phase phase_ = Phase::dormant;
   bool has_recovered_ = false;  // At any time since this start.
-  uint32_t witnessed_rank_;
   bool old_data_accepted_;
   Heirs heirs_;
   std::vector<ServerId> servers_;

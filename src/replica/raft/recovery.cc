@@ -165,10 +165,10 @@ bool Raft::none_has_a_later_log(const std::vector<ServerId>& servers, Position b
   });
 }
 
-std::vector<ServerId> Raft::unanswered() const {
-  std::vector<ServerId> servers;
+std::set<ServerId> Raft::unanswered() const {
+  std::set<ServerId> servers;
   for (const auto& [server, answered] : answers_) {
-    if (!counts(server) && !given_up(server)) servers.push_back(server);
+    if (!counts(server) && !given_up(server)) servers.insert(server);
   }
   return servers;
 }
@@ -185,7 +185,7 @@ void Raft::count_answers(Instant now) {
     best = answer;
     source_ = server;
   }
-  if (best.members().voters().empty() || is_outgrown(best.members())) return;
+  if (best.members().voters().empty()) return;
   if (is_alone_with_bad_data(best.members())) return;
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);

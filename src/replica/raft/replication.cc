@@ -37,7 +37,6 @@ void Raft::change_members(Members members) {
   WICK_CHECK(can_change_members() && among(members.voters(), self_));
   observe_("member_changes");
   members.set_index(log_.last().index + 1);
-  members.set_lineage(lineage_for(members));
   LogEntry entry;
   entry.set_term(term_);
   *entry.mutable_members() = std::move(members);

@@ -2,6 +2,7 @@
 //
 //   group (1 byte) | generation (4) | 'm' | key                    what the state machines keep
 //   group (1 byte) | generation (4) | 'r' | client | sequence (8)  stored replies
+//   group (1 byte) | generation (4) | 't' | index (8)              the term that begins there
 //   0xff | group (1 byte)                                          the group's `Applied`
 #pragma once
 
@@ -21,6 +22,7 @@ std::string group_prefix(GroupId group);
 std::string state_prefix(GroupId group, uint32_t generation);
 inline constexpr char kMachineSpace = 'm';
 inline constexpr char kReplySpace = 'r';
+inline constexpr char kTermSpace = 't';
 
 // Readers get one too, as a `View`.
 class Batch final : public Transaction {

@@ -65,18 +65,16 @@ void LogWriter::write_frame() {
   const bool turn = may_turn_ && log_.used() >= host_.limits.log_file_bytes;
   Frame frame;
   std::vector<Member*> saving;
-  Witnessed::Ranks ranks = witness_.ranks();
   for (const auto& member : in_use()) {
     if (!turn && !member->raft().needs_save()) continue;
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
-    ranks[member->id()] = std::max(ranks[member->id()], member->raft().lineage_rank());
   }
   const uint64_t progress = witness_.begin_frame(may_promise());
   frame.set_progress(progress);
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());
-  witness_.end_frame(progress, ranks);
+  witness_.end_frame(progress);
   ++syncs_;
   writing_ = false;
   writing_for_ = {};
