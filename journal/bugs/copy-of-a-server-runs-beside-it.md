@@ -19,12 +19,11 @@ counts only after 10 s, and the server that gives way leaves a mark that keeps i
 A copy whose `node.toml` and `servers.toml` were both given its address by hand still seemed never to have moved. The folder now records where it
 last ran, as a number that no such edit meets, and that address counts as a former one.
 
-**Still open.** A copy at the original's very address cannot call it, since the call never leaves the machine. Only the other servers could notice, from
-its progress going back and forth. But they can also hear late of a disk that really was old, and would then stop a sound server, so that was not tried.
+A copy at the original's very address is [told of it by the other servers](../one-server-one-place.md).
 
 **What it cannot tell.** Copies that are started while the originals are off are the cluster, as after
 any move, so what is saved on them is not on the originals.
 
 **Cost.** Up to 1 s at the first start after a move. One packet a second to each former address, or ten while the server is not serving.
 
-**Test.** `tests/system/test_twins.py`, where the case with one address is expected to fail.
+**Test.** `tests/system/test_twins.py`.

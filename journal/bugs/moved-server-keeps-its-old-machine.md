@@ -6,25 +6,10 @@
 
 **Cause.** A server's machine was its host name on the day that it joined. Only its address was announced at each start.
 
-**Fix.** A server that starts at a new IP address takes the present host name as its machine, and announces that with
-its address. Copies that then share a machine are moved apart, as before.
+**Fix.** A machine is its kernel's `boot_id`, which a server announces at each start. See [the design](../one-server-one-place.md).
 
-That missed a move that keeps the IP address, and a join after a renaming. So a running server also looks at the host name
-each second. It always takes a new one, since the other servers that run there see it too.
+**Test.** `tests/system/test_shared_machines.py`.
 
-**Still open.** Servers of one machine count apart until each has seen a renaming. That takes up to a second, or a restart in a container
-with a name of its own. The copies then part by themselves. The fix was kept, since the cases that it ends lasted for good on any machine.
-
-**Cost.** None.
-
-**Test.** `test_copies_part_when_a_server_is_moved_to_anothers_machine` in `test_host_names.py`, and the five after
-it.
-
-**Wrong guesses.** The first fix took the host name at every start. The check of that fix renamed a machine with two
-servers and restarted one, and they then counted as two machines.
-
-The next let servers that shared a name keep it. Its check showed that two machines which both booted as `localhost` then counted
-as one for good. The test of a renamed machine had renamed it for the restarted server only, as happens only in containers. It now
-renames it for both, and its old form is an expected failure.
-
-Two of these tests gave up after 10 and 20 s while they were expected to fail. They now wait 120 s for a copy to move, as the others do.
+**Wrong guesses.** Three fixes kept the host name. Taking it at every start made two machines of one that was renamed while one of its
+servers ran. Letting servers that shared a name keep it made one machine of two that both booted as `localhost`. Looking at the name each
+second left a gap of a second, or until a restart in a container with a name of its own.

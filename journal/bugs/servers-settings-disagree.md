@@ -7,13 +7,13 @@ others kept theirs. Nothing said why.
 
 **Cause.** Each leader goes by its own file. Only [`join`](rejoined-server-keeps-old-settings.md) compares the settings with the cluster's.
 
-**Fix.** Before a leader erases history that has outlasted its own `retention`, it asks every other server that runs for theirs, and goes by
-the longest. It logs the first longer one that it hears of. A leader hears a majority, so one server's file never erases early. If an asked
-server does not answer, only what was forgotten is erased in that round.
+**Fix.** Each server announces its settings with its address, and the roster stores them. The safest value among all listed servers counts,
+whether or not they run. A leader asks the roster's leader before it erases history or forgets a job.
 
-**Cost.** One call to each server in a round that finds something expired. A shorter `retention` counts only once all running servers have it.
+**Cost.** One call in a round that finds something expired. A riskier value counts only once every server has started with it.
 
-**Still open.** Each leader goes by its own `repair_after`, `job_memory` and `jobs_may_use_network`, as the guide says. The cure for those is
-to keep them in a group, with a command to change them. A longer `retention` also stops counting while its only server is down.
+**Test.** `tests/system/test_settings_that_differ.py`.
 
-**Test.** `tests/system/test_settings_that_differ.py`, where the case of `job_memory` is expected to fail.
+**Wrong guesses.** The first fix asked the running servers for their `retention`. A longer one then stopped counting while its server was
+down, and the other three settings were not covered. A command that changes settings in a group was weighed too. It would leave the
+released `wick.toml` keys meaning nothing, with no gain in safety.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `test_two_servers_on_a_renamed_machine_still_count_as_one` in `tests/system/test_host_names.py`.
+**Test.** `tests/system/test_shared_machines.py`.

@@ -177,6 +177,7 @@ Result<void> enrol_node(Session& session, const Folder& folder, const Ticket& ti
                     .role = ticket.role,
                     .address = address,
                     .secret = random_secret(session.loop()),
+                    .settings = WICK_TRY(read_settings(folder)).servers,
                     .cluster_secret = ticket.cluster_secret.value_or(Secret()),
                     .machine = machine,
                     .pool_pass = ticket.pool_pass.value_or(Capability())};

@@ -107,7 +107,7 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
       print_error(
           fmt::format("`{}` in {} has been changed to the cluster's value", key, folder.settings().string()));
   }
-  WICK_TRY(enrol_node(*session, folder, ticket, *address, host_name(), command.timeout()));
+  WICK_TRY(enrol_node(*session, folder, ticket, *address, WICK_TRY(this_machine()), command.timeout()));
   // If this fails, the server writes the login once it can.
   constexpr Duration kTimeForLogin = 5s;
   if (ticket.role == Role::server) {
@@ -134,7 +134,7 @@ Result<void> found_command(Command& command) {
 
   return command.on_loop([&]() -> Result<void> {
     NodeConfig founder{name, Role::server, address, random_secret(command.loop())};
-    founder.machine = host_name();
+    founder.machine = WICK_TRY(this_machine());
     const Settings settings{.seeds = {arrival.address.value_or(address.text())}, .node = name};
     WICK_TRY(found_cluster(command.loop(), folder, {&founder, 1}, settings));
     return start_and_report(command, arrival, name);

@@ -73,38 +73,6 @@ void stop_once_it_is_out(ServerNode& server, const Folder& folder, const std::st
   ::_exit(0);
 }
 
-// A server at a new address may be on another machine. A new host name alone is left to
-// `follow_host_name`.
-void note_machine(const Folder& folder, NodeConfig& config) {
-  if (config.role != Role::server) return;
-  const auto self = std::ranges::find(config.peers, config.id, &proto::ServerRecord::id);
-  if (self == config.peers.end()) {
-    config.peers.push_back(config.server_record());
-  } else {
-    if (Address::unpack(self->address()).ip == config.address.ip) return;
-    config.machine = host_name();
-    *self = config.server_record();
-  }
-  // A full disk must not stop the server.
-  std::ignore = write_identity(folder, config);
-}
-
-// All the servers that run on a machine see its renaming, and one that is stopped takes no copies meanwhile.
-void follow_host_name(ServerNode& server, const Folder& folder, NodeConfig config) {
-  constexpr Duration kLookInterval = 1s;
-  for (Loop& loop = server.session().loop();; loop.sleep_for(kLookInterval)) {
-    const std::string name = host_name();
-    const auto map = server.session().locator().known();
-    const proto::ServerRecord* self = find_server(*map, config.id);
-    if (map->version() == 0 || self == nullptr || name.empty() || self->machine() == name) continue;
-    spdlog::info("this server now counts as being on the machine {}", name);
-    config.machine = name;
-    // After a failure, the next start only has to notice the name again.
-    loop.offload([&] { std::ignore = write_identity(folder, config); });
-    claim_address(server.context(), name);
-  }
-}
-
 // The cluster must not depend on one machine for its administration.
 void see_to_login(ServerNode& server, const Folder& folder) {
   constexpr Duration kPatience = 10s;
@@ -127,6 +95,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     if (!is_made_by_up(folder)) WICK_TRY(require_no_twin(loop, folder, config));
     disk = WICK_TRY(open_data(loop, folder, config.name));
     WitnessRecord witness = WICK_TRY(open_witness_files(loop, folder, config));
+    witness.place = WICK_TRY(this_place());
     node =
         WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config, std::move(witness)));
   } else if (config.role == Role::processor) {
@@ -150,7 +119,6 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     background.spawn([&, server] { stop_once_it_is_out(*server, folder, config.name); });
     if (!is_made_by_up(folder)) {
       background.spawn([&, server] { see_to_login(*server, folder); });
-      background.spawn([&, server] { follow_host_name(*server, folder, config); });
       background.spawn([&, server] { stop_for(await_twin(*server, folder, config).message); });
     }
   }
@@ -182,7 +150,7 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
   config.lost_servers.assign(lost.begin(), lost.end());
   if (!is_made_by_up(folder)) {
     WICK_TRY(follow_machine(folder, config));
-    note_machine(folder, config);
+    config.machine = WICK_TRY(this_machine());
   }
 
   const auto loop = LinuxLoop::create();

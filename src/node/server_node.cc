@@ -181,6 +181,8 @@ proto::ServerRecord::State ServerNode::state() {
 std::string ServerNode::waiting_for() {
   if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
+  if (replicas_->awaits_rival())
+    return "a minute of silence from the machine that had its address, and later data";
   if (const auto names = unknown_lost(); !names.empty())
     return "a roster that lists " + names.front() + ", to give up on it";
   if (state() == proto::ServerRecord::GONE) return "its groups to let it go, since it has been expelled";

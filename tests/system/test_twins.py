@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 
-from cluster import Cluster, eventually, known_bug
+from cluster import Cluster, eventually
 from machines import MachinesTest
 
 SERVERS = ["s0", "s1", "s2"]
@@ -55,14 +55,43 @@ class Twins(MachinesTest):
         for _ in range(2):
             self.assertIn("is a copy of it", copy.error("node", "start", "s1", status=None))
 
-    @known_bug("a copy with its original's very address cannot call it")
-    def test_nor_does_one_that_has_the_same_address(self) -> None:
+    def copy_s1_with_its_address(self) -> Cluster:
+        """The original runs, and has later data."""
         copy = self.copy_servers()["s1"]
         self.ip(self.networks["copy-s1"], "address flush dev eth0", "address add 192.0.2.2/24 dev eth0")
-        original = self.machines["s1"]
-        original.run("node", "start", "s1", "--timeout", 1, status=None)
-        eventually(lambda: original.nodes()["s1"]["waiting_for"])
-        self.assertIn("is a copy of it", copy.error("node", "start", "s1", "--timeout", 3, status=None))
+        self.start_servers()
+        self.desk.run("put", "-", "/later", input=os.urandom(100_000))
+        return copy
+
+    def test_one_that_has_the_same_address_takes_no_files_and_stops(self) -> None:
+        copy = self.copy_s1_with_its_address()
+        stored = {file: file.stat().st_size for file in copy.dir.glob("nodes/s1/data/volumes/*")}
+        copy.run("node", "start", "s1", "--timeout", 1, status=None)
+        files = {}
+
+        def has_stopped() -> bool:
+            name, data = f"/during{len(files)}", os.urandom(100_000)
+            if self.desk.run("put", "-", name, input=data, status=None).returncode == 0:
+                files[name] = data
+            return "has later data" in (copy.dir / "nodes/s1/log").read_text()
+
+        eventually(has_stopped, 180)
+        self.assertNotIn("has later data", (self.machines["s1"].dir / "nodes/s1/log").read_text())
+        self.assertLess(sum(file.stat().st_size for file in copy.dir.glob("nodes/s1/data/volumes/*")),
+                        sum(stored.values()) + 100_000)
+        for name, data in files.items():
+            self.assertEqual(self.desk.run("cat", name).stdout, data)
+        self.assert_sound()
+
+    def test_it_waits_while_the_original_may_still_run(self) -> None:
+        copy = self.copy_s1_with_its_address()
+        self.machines["s1"].run("down")
+        self.ip(self.networks["s1"], "link set eth0 down")
+        copy.run("node", "start", "s1", "--timeout", 1, status=None)
+        eventually(lambda: "a minute of silence" in copy.nodes()["s1"]["waiting_for"])
+        self.machines["s1"] = copy
+        eventually(lambda: not copy.nodes()["s1"]["waiting_for"], 180)
+        self.assert_sound()
 
     def test_nor_beside_one_that_has_moved_since(self) -> None:
         copy = self.copy_servers()["s1"]

@@ -72,11 +72,8 @@ Result<proto::Roster> Admin::roster() {
 }
 
 Result<ServerSettings> Admin::server_settings() {
-  const auto shared = WICK_TRY(proto::LocateStub(session_.kernel()).get_settings(pass_, {}, {deadline()}));
-  return ServerSettings{.retention = Duration(shared.retention_ns()),
-                        .repair_after = Duration(shared.repair_after_ns()),
-                        .job_memory = Duration(shared.job_memory_ns()),
-                        .jobs_may_use_network = shared.jobs_may_use_network()};
+  return ServerSettings::of(
+      WICK_TRY(proto::LocateStub(session_.kernel()).get_settings(pass_, {}, {deadline()})));
 }
 
 Result<proto::ServerRecord> Admin::add_server(const proto::ServerRecord& server) {

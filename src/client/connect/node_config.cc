@@ -22,6 +22,7 @@ proto::ServerRecord NodeConfig::server_record() const {
   record.set_port(key().port.wire());
   record.set_address(address.packed());
   record.set_machine(machine);
+  settings.write_to(record);
   return record;
 }
 

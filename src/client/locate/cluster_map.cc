@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/server_settings.h"
+
 namespace wick {
 namespace {
 
@@ -18,6 +20,7 @@ bool take_newer_addresses(proto::ClusterMap& map, const proto::ClusterMap& other
     }
     server.set_address(rival->address());
     if (!rival->machine().empty()) server.set_machine(rival->machine());
+    ServerSettings::of(*rival).write_to(server);
     server.set_address_version(rival->address_version());
     changed = true;
   }

@@ -1,5 +1,5 @@
 // How copies of the cluster map converge. The roster comes whole from the newest version of the locate
-// table; each server's address comes from whoever has heard its latest announcement.
+// table; each server's address, machine and settings come from whoever has heard its latest announcement.
 #pragma once
 
 #include "protocol/cluster.h"

@@ -12,7 +12,7 @@
 
 namespace wick::kernel {
 
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
 using ChannelId = uint64_t;
 using Cookie = uint64_t;

@@ -70,6 +70,12 @@ std::string host_name() {
   return name.data();
 }
 
+Result<std::string> this_machine() {
+  // Every map has one of these for each server, and the first two groups of digits are random enough.
+  constexpr size_t kLength = 13;
+  return WICK_TRY(read_small_file("/proc/sys/kernel/random/boot_id")).substr(0, kLength);
+}
+
 Result<void> check_free(Address address) {
   if (socket_after(::bind, address)) return {};
   return system_error("cannot use the address " + address.text());

@@ -13,6 +13,8 @@
 namespace wick {
 
 std::string host_name();
+// The same for all processes that share a kernel, whatever their containers call it. It is new at each boot.
+Result<std::string> this_machine();
 
 // Whether a socket could be bound to it now. The error says why not.
 Result<void> check_free(Address address);

@@ -1,13 +1,16 @@
 #include "node/local/twins.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
 
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
+#include "node/local/deployed.h"
 #include "node/monitor.h"
+#include "platform/linux/descriptor.h"
 #include "replica/host/peers.wick.h"
 
 namespace wick {
@@ -132,6 +135,12 @@ Result<void> look_for_twin(Loop& loop, const Folder& folder, const NodeConfig& c
 }
 
 }  // namespace
+
+Result<uint64_t> this_place() {
+  struct stat network{};
+  if (::stat("/proc/self/ns/net", &network) != 0) return system_error("cannot look at /proc/self/ns/net");
+  return std::hash<std::string>()(WICK_TRY(this_machine())) ^ network.st_ino;
+}
 
 Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config) {
   if (const Path mark = twin_mark(folder, config); is_present(mark)) {

@@ -9,6 +9,10 @@
 
 namespace wick {
 
+// This process's kernel and network namespace, for a twin at the very same address. See
+// replica/host/rivals.h.
+Result<uint64_t> this_place();
+
 // Call it before the server opens its port or its data. It takes time only if the folder last ran at another
 // address, or the cluster is not yet known to have this one for it.
 Result<void> require_no_twin(Loop& loop, const Folder& folder, const NodeConfig& config);

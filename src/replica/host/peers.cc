@@ -96,11 +96,16 @@ void Peers::flush() {
   }
 }
 
+void Peers::sign(Envelope& envelope, const Peer& peer) const {
+  envelope.set_from(self_);
+  envelope.set_disk_failing(own_absence_ > Duration());
+  peer.sightings.tell(envelope, kernel_.loop().now());
+}
+
 Envelope Peers::take(Peer& peer) {
   Envelope envelope = std::exchange(peer.queued, {});
   peer.queued_bytes = 0;
-  envelope.set_from(self_);
-  envelope.set_disk_failing(own_absence_ > Duration());
+  sign(envelope, peer);
   // An announcement goes early if a call is being made anyway, so that two idle servers need only one call
   // between them.
   const bool announcing = peer.ticks_unannounced >= kTicksBetweenAnnouncements / 2;
@@ -150,6 +155,7 @@ Result<void> Peers::receive(const Envelope& envelope, Address from) {
 }
 
 void Peers::hear(Peer& peer, const Envelope& envelope) {
+  peer.sightings.note(envelope.presence(), kernel_.loop().now());
   if (!handlers_.recognise(envelope)) return;
   peer.silence = {};
   if (!envelope.disk_failing()) {
@@ -164,8 +170,7 @@ Envelope Peers::reply_to(ServerId server) {
   Peer& peer = peers_.at(server);
   if (peer.queued_bytes <= kMostBytesInReply) return take(peer);
   Envelope empty;
-  empty.set_from(self_);
-  empty.set_disk_failing(own_absence_ > Duration());
+  sign(empty, peer);
   handlers_.testify(empty, false);
   return empty;
 }

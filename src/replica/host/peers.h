@@ -11,6 +11,7 @@
 #include "protocol/cluster.h"
 #include "protocol/common.pb.h"
 #include "replica/host/peers.wick.h"
+#include "replica/host/rivals.h"
 #include "replica/raft/raft.h"
 
 namespace wick::replica {
@@ -66,6 +67,7 @@ class Peers {
     Duration silence{};
     Duration absence{};
     int ticks_unannounced = 0;
+    Sightings sightings;
     Envelope queued;
     size_t queued_bytes = 0;
     int calls = 0;
@@ -75,6 +77,7 @@ class Peers {
   static bool has_work(const Peer& peer);
   void hear(Peer& peer, const Envelope& envelope);
   void move(Peer& peer, Address address);
+  void sign(Envelope& envelope, const Peer& peer) const;
   Envelope take(Peer& peer);
   void send(Peer& peer);
 

@@ -189,7 +189,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   uint64_t era() const override { return eras_.number(); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
   uint64_t progress() const override { return witness_.progress(); }
-  bool is_outrun() const override { return outrun_; }
+  bool is_outrun() const override { return outrun_ || rivals_.must_stop(); }
+  bool awaits_rival() const override { return rivals_.must_wait(loop_.now()); }
 
   std::string refusal() const override {
     for (const auto& member : in_use()) {
@@ -198,7 +199,9 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal();
   }
 
-  bool is_admitted() const override { return has_heard_any_ && !outrun_ && refusal().empty(); }
+  bool is_admitted() const override {
+    return has_heard_any_ && !outrun_ && !awaits_rival() && refusal().empty();
+  }
 
   bool store_checked() const override { return store_.checked(); }
   std::string disk_trouble() const override { return reserve_.trouble(); }
@@ -296,14 +299,18 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (on_new_era_) on_new_era_();
   }
 
+  Presence presence() const { return witness_.presence(host_.kernel.address()); }
+
   void testify(Envelope& envelope, bool in_full) const {
+    *envelope.mutable_presence() = presence();
     witness_.tell(envelope, in_full);
     eras_.tell(envelope, in_full);
     bans_.tell(envelope);
   }
 
   bool recognise(const Envelope& envelope) {
-    return !outrun_ && eras_.hear(envelope) && bans_.hear(envelope);
+    rivals_.hear(envelope, presence(), loop_.now());
+    return !outrun_ && !awaits_rival() && eras_.hear(envelope) && bans_.hear(envelope);
   }
 
   // It is heard only once it has dropped the data that was given up.
@@ -413,6 +420,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   bool running_ = false;
   bool has_heard_any_ = false;
   bool outrun_ = false;  // By a twin.
+  Rivals rivals_{loop_.now()};
   uint64_t roster_version_ = 0;
   size_t roster_size_ = 0;
   Instant last_tick_;

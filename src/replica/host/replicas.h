@@ -91,6 +91,8 @@ class Replicas {
   virtual uint64_t progress() const = 0;
   // A copy of this server has got further, so this one must stop. See node/local/twins.h.
   virtual bool is_outrun() const = 0;
+  // Such a copy was heard lately, at this very address. See rivals.h.
+  virtual bool awaits_rival() const = 0;
 
   // Until this holds, the server may yet turn out to have a damaged store, and so to be as good as blank.
   virtual bool store_checked() const = 0;

@@ -54,6 +54,16 @@ void Witness::tell(Envelope& envelope, bool of_all_servers) const {
   }
 }
 
+// The latest frame may not be synced yet, and what is known may be a copy's, so the lower counts.
+Presence Witness::presence(Address address) const {
+  const auto known = known_.progress.find(self_);
+  Presence presence;
+  presence.set_place(record_.place);
+  presence.set_address(address.packed());
+  presence.set_progress(known == known_.progress.end() ? 0 : std::min(settled_progress(), known->second));
+  return presence;
+}
+
 // The jump is saved with the members' distrust, or after it. So the evidence is not lost, and a disk that has
 // since recovered is not taken for old again.
 uint64_t Witness::begin_frame(bool counts) {

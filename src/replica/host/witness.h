@@ -27,6 +27,7 @@ struct WitnessRecord {
   bool old_data_accepted = false;  // The operator's word to go on from this disk, whatever is known of it.
   std::function<void(const Witnessed&)> note = nullptr;          // It outlives the process, and never blocks.
   std::function<Result<void>(const Witnessed&)> save = nullptr;  // It outlives a power cut, and blocks.
+  uint64_t place = 0;                                            // See rivals.h.
 };
 
 namespace replica {
@@ -49,6 +50,7 @@ class Witness {
   uint64_t progress() const { return progress_; }
   // The same, but for a few seconds after a jump it is still what the old disk had.
   uint64_t settled_progress() const { return loop_.now() < settled_at_ ? before_jump_ : progress_; }
+  Presence presence(Address address) const;
   // The disk is old, and its progress will jump past what is known at the next frame that counts.
   bool is_behind() const { return behind_; }
   // The progress to write in the next frame. It `counts` if the server may be promising anything.

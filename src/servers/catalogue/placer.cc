@@ -7,6 +7,7 @@
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/catalogue/renewal.h"
+#include "servers/common/shared_settings.h"
 
 namespace wick::files {
 namespace {
@@ -40,7 +41,7 @@ bool Placer::must_leave(ServerId server) const {
   const proto::ServerRecord* record = find_server(*map_, server);
   if (record == nullptr) return false;
   return record->state() != proto::ServerRecord::ACTIVE ||
-         context_.replicas.absence(server) > context_.settings.repair_after;
+         context_.replicas.absence(server) > known_settings(context_).repair_after;
 }
 
 bool Placer::share_machine(ServerId one, ServerId other) const {

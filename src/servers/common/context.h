@@ -20,8 +20,8 @@ struct ServerContext {
   ServerId self;
   Server& own_port;
   Replicas& replicas;
-  ServerSettings settings;
-  std::string machine;  // As in `ServerRecord`.
+  ServerSettings settings;  // This server's own. See shared_settings.h.
+  std::string machine;      // As in `ServerRecord`.
 
   Loop& loop() const { return session.loop(); }
   Kernel& kernel() const { return session.kernel(); }

@@ -1,15 +1,15 @@
-// Each server reads its own wick.toml, so the settings that should be the same on all of them may differ.
+// The settings that count, when the servers' files differ. Each server announces its own, and the roster
+// keeps them.
 #pragma once
 
-#include "protocol/locate.pb.h"
 #include "servers/common/context.h"
 
 namespace wick {
 
-proto::SharedSettings own_settings(const ServerContext& context);
+// By this server's map, which may be a moment behind.
+ServerSettings known_settings(const ServerContext& context);
 
-// The longest `retention` among the servers that run, so that one server's file cannot erase history early.
-// It asks each of the others, and fails if one of them does not answer.
-Result<Duration> longest_retention(const ServerContext& context);
+// By the committed roster too. Whatever erases must go by these, so it asks once something is due by its own.
+Result<ServerSettings> committed_settings(const ServerContext& context);
 
 }  // namespace wick

@@ -142,7 +142,7 @@ bool has_expired(const stored::PastEntry& past, Duration retention, Duration tim
   return past.forgotten() || time - Duration(past.log_time()) >= retention;
 }
 
-// The other servers are asked for their retention only once something has outlasted this one's.
+// The roster is asked for the other servers' retention only once something has outlasted this one's.
 Result<void> sweep_history(NameGroup& names, bool& left_some) {
   Duration read_at{};
   const Chooser old = [&](std::string_view value, Duration time) -> std::optional<stored::PastEntry> {
@@ -155,9 +155,9 @@ Result<void> sweep_history(NameGroup& names, bool& left_some) {
   return each_page(names, key::kHistory, old, [&](Records records) {
     const auto is_forgotten = [](const auto& record) { return record.second.forgotten(); };
     if (!longest && !std::ranges::all_of(records, is_forgotten)) {
-      const Result<Duration> heard = longest_retention(names.context());
-      left_some |= !heard;
-      longest = heard.value_or(Duration::max());
+      const Result<ServerSettings> settings = committed_settings(names.context());
+      left_some |= !settings;
+      longest = settings ? settings->retention : Duration::max();
     }
     if (longest)
       std::erase_if(records,

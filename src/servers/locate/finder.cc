@@ -3,7 +3,6 @@
 #include "client/locate/locator.h"
 #include "client/locate/map_watch.h"
 #include "replica/raft/succession.h"
-#include "servers/common/shared_settings.h"
 #include "servers/locate/table.h"
 
 namespace wick::locate {
@@ -129,11 +128,6 @@ void Finder::try_rumour(const proto::ServerRecord& server) {
 Result<proto::Acquaintances> Finder::introduce(Call& call, const proto::Nothing& /*nothing*/) {
   WICK_TRY(context_.keys.require_server(call.capability));
   return acquaintances_.sample();
-}
-
-Result<proto::SharedSettings> Finder::show_settings(Call& call, const proto::Nothing& /*nothing*/) {
-  WICK_TRY(context_.keys.require_server(call.capability));
-  return own_settings(context_);
 }
 
 Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& query) {

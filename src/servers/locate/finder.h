@@ -49,7 +49,6 @@ class Finder final : public proto::FinderService {
   Result<proto::ClusterMap> announce(Call& call, const proto::ClusterMap& news) override;
   Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
   Result<proto::Acquaintances> introduce(Call& call, const proto::Nothing& nothing) override;
-  Result<proto::SharedSettings> show_settings(Call& call, const proto::Nothing& nothing) override;
 
   void note_rumours(const proto::MapQuery& query);
   Result<void> require_place_in_roster() const;

@@ -1,6 +1,8 @@
-// Keeps this server's map right and spreads it. A server is the authority on its own address: whenever its
-// map says anything else, it claims a higher version, and tells every peer directly.
+// Keeps this server's map right and spreads it. A server is the authority on its own address, machine and
+// settings: whenever its map says anything else, it claims a higher version, and tells every peer directly.
 #include "servers/locate/locate_server.h"
+
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -42,7 +44,7 @@ class LocateServer final : public Hosted {
     locator_.keep_to_era(context.replicas.era());
     context.replicas.on_new_era([this] { enter_era(); });
     learn_ports();
-    claim_address(context_, context_.machine);
+    announce_self();
     locator_.on_change([this](const proto::ClusterMap& map) { on_change(map); });
     on_change(*locator_.known());
     threads_.spawn([this] { keep_comparing(); });
@@ -76,10 +78,45 @@ class LocateServer final : public Hosted {
     locator_.learn(ports);
   }
 
+  bool is_true(const proto::ServerRecord& self) const {
+    return self.address() == context_.kernel().address().packed() && self.machine() == context_.machine &&
+           ServerSettings::of(self) == context_.settings;
+  }
+
+  // The new version is based on the wall clock. That only saves a second round, if this server has forgotten
+  // its last version.
+  void announce_self() {
+    const auto map = locator_.known();
+    const proto::ServerRecord* known = find_server(*map, context_.self);
+    if (known == nullptr) return;
+    proto::ClusterMap claim;
+    proto::ServerRecord& self = *claim.add_servers();
+    self.set_id(context_.self);
+    self.set_address(context_.kernel().address().packed());
+    self.set_machine(context_.machine);
+    context_.settings.write_to(self);
+    self.set_address_version(
+        std::max<int64_t>(known->address_version() + 1, context_.loop().wall_time() / 1'000'000));
+    locator_.learn(claim);
+  }
+
+  void warn_of_other_settings(const proto::ClusterMap& map) {
+    for (const proto::ServerRecord& server : map.servers()) {
+      // A server that has never announced itself is listed with the defaults.
+      if (server.state() == proto::ServerRecord::GONE || server.address_version() == 0) continue;
+      if (safest(context_.settings, ServerSettings::of(server)) == context_.settings) {
+        overruled_by_.erase(server.id());
+      } else if (overruled_by_.insert(server.id()).second) {
+        spdlog::warn("{} last started with safer settings than this server's wick.toml has, and those count",
+                     server.name());
+      }
+    }
+  }
+
   void on_change(const proto::ClusterMap& map) {
     const proto::ServerRecord* self = find_server(map, context_.self);
-    if (self != nullptr && self->address() != context_.kernel().address().packed())
-      return claim_address(context_, context_.machine);
+    if (self != nullptr && !is_true(*self)) return announce_self();
+    warn_of_other_settings(map);
     context_.replicas.set_roster(map);
     for (const proto::ServerRecord& peer : map.servers()) {
       if (peer.id() != context_.self && peers_.insert(peer.id()).second) {
@@ -158,6 +195,7 @@ class LocateServer final : public Hosted {
   Locator& locator_;
   Signal map_changed_;
   std::set<ServerId> peers_;
+  std::set<ServerId> overruled_by_;
   locate::Table table_;
   locate::TableService table_service_;
   locate::GroupFounder founder_;
@@ -171,22 +209,6 @@ class LocateServer final : public Hosted {
 
 std::unique_ptr<Hosted> host_locate(ServerContext& context) {
   return std::make_unique<LocateServer>(context);
-}
-
-// The new version is based on the wall clock. That only saves a second round, if this server has forgotten
-// its last version.
-void claim_address(const ServerContext& context, const std::string& machine) {
-  const auto map = context.session.locator().known();
-  const proto::ServerRecord* known = find_server(*map, context.self);
-  if (known == nullptr) return;
-  proto::ClusterMap claim;
-  proto::ServerRecord& self = *claim.add_servers();
-  self.set_id(context.self);
-  self.set_address(context.kernel().address().packed());
-  self.set_machine(machine);
-  self.set_address_version(
-      std::max<int64_t>(known->address_version() + 1, context.loop().wall_time() / 1'000'000));
-  context.session.locator().learn(claim);
 }
 
 bool has_left(const ServerContext& context) {

@@ -11,9 +11,6 @@ namespace wick {
 // `Locator::on_change`, and keeps the replicas' roster up to date.
 std::unique_ptr<Hosted> host_locate(ServerContext& context);
 
-// Tells the cluster that this server is at its present address, on that machine.
-void claim_address(const ServerContext& context, const std::string& machine);
-
 // Whether the roster says that this server has gone, and every group has let it go. Until then a group may
 // need its vote, or changes that only it has.
 bool has_left(const ServerContext& context);

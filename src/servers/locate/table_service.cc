@@ -236,8 +236,10 @@ Result<proto::Roster> TableService::get_roster(Call& call, const proto::Nothing&
 }
 
 Result<proto::SharedSettings> TableService::get_settings(Call& call, const proto::Nothing& /*request*/) {
-  WICK_TRY(require_admin(call));
-  return own_settings(context_);
+  if (!context_.keys.require_server(call.capability)) WICK_TRY(require_admin(call));
+  WICK_TRY(require_roster());
+  const proto::ClusterMap committed = WICK_TRY(read_roster());
+  return safest(known_settings(context_), committed).message();
 }
 
 Result<proto::PassGeneration> TableService::get_pass_generation(Call& call,

@@ -4,6 +4,7 @@
 #include "client/leases/permits.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
+#include "servers/common/shared_settings.h"
 #include "servers/run/job_service.h"
 #include "servers/run/logs.h"
 
@@ -26,7 +27,7 @@ class PoolService : public proto::PoolService {
   Result<proto::Orders> pulse(Call& call, const proto::Heartbeat& heartbeat) override {
     const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
     proto::Orders orders;
-    orders.set_network_allowed(context_.settings.jobs_may_use_network);
+    orders.set_network_allowed(known_settings(context_).jobs_may_use_network);
     farm->attempts.pass_epoch(heartbeat.highest_epoch());
     const Processor& processor =
         *WICK_TRY(heartbeat.leaving() ? farm->membership.leave(heartbeat.boot())

@@ -7,6 +7,7 @@
 
 #include "client/jobs/frame_tokens.h"
 #include "protocol/descriptor.h"
+#include "servers/common/shared_settings.h"
 
 namespace wick::run {
 namespace {
@@ -141,7 +142,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
   proto::Descriptor process = submission.process();
   process.clear_run_pass();
   WICK_TRY(check_limits(submission));
-  WICK_TRY(check_process(process, farm.context.settings));
+  WICK_TRY(check_process(process, known_settings(farm.context)));
   const bool has_frames = !submission.frames().empty();
   farm.journal.budget().wait();
   const size_t tasks = std::max<size_t>(

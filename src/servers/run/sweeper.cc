@@ -1,5 +1,6 @@
 #include "servers/run/sweeper.h"
 
+#include "servers/common/shared_settings.h"
 #include "servers/run/keys.h"
 #include "servers/run/logs.h"
 
@@ -69,12 +70,22 @@ Result<size_t> sweep_pieces(ServerContext& context, Journal& journal) {
   return due.size();
 }
 
-Result<size_t> sweep_jobs(ServerContext& context, Journal& journal, JobTable& jobs) {
-  const auto cutoff =
-      static_cast<uint64_t>(std::max(journal.time() - context.settings.job_memory, 1ns).count());
+uint64_t cutoff_for(const Journal& journal, const ServerSettings& settings) {
+  return static_cast<uint64_t>(std::max(journal.time() - settings.job_memory, 1ns).count());
+}
+
+Result<std::vector<std::string>> expiring_before(Journal& journal, uint64_t cutoff) {
   std::vector<std::string> due;
   WICK_TRY(journal.scan(key(Table::expiry), key(Table::expiry, cutoff), kJobsPerSweep,
                         [&](std::string_view key, std::string_view) { due.emplace_back(key); }));
+  return due;
+}
+
+Result<size_t> sweep_jobs(ServerContext& context, Journal& journal, JobTable& jobs) {
+  if (WICK_TRY(expiring_before(journal, cutoff_for(journal, known_settings(context)))).empty()) return 0;
+  const ServerSettings settings = WICK_TRY(committed_settings(context));
+  const uint64_t cutoff = cutoff_for(journal, settings);
+  const std::vector<std::string> due = WICK_TRY(expiring_before(journal, cutoff));
   WICK_TRY(parallel_for(context.loop(), due.size(), kWidth, [&](size_t index) -> Result<void> {
     const uint64_t id = last_number(due[index]);
     const std::shared_ptr<Job> job = WICK_TRY(jobs.find_remains(id));
