@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import Cluster, eventually
-from mounts import Mount
+from mounts import Mount, shell
 
 import wick
 
@@ -76,6 +76,18 @@ def fill(cluster: Cluster, w: wick.Connection, top: str) -> dict[str, Any]:
         "cancelled": cancelled.capability}.items()}
 
 
+def fill_through_mounts(cluster: Cluster, w: wick.Connection) -> None:
+    """Hard links, a log, and an output that a failed task has left outdated. 7bee117 had none of these."""
+    mount = Mount(cluster, "w0")
+    shell("""mkdir -p mounted/a mounted/b && cd mounted
+             echo linked > a/one && ln a/one a/two && ln a/one b/three
+             echo first >> log && echo second >> log && echo old > output""", mount.path)
+    mount.close()
+    failed = cluster.run("run", "--cwd", "/mounted", "--output", "output", "--", "sh", "-c",
+                         "echo new > output; touch stamp; exit 3", status=3)
+    assert w.read("/mounted/output") == b"old\n", failed
+
+
 def fill_the_tables(cluster: Cluster, w: wick.Connection) -> None:
     """After this, what came before is in the stores' tables."""
     w.mkdir("/churn")
@@ -99,6 +111,7 @@ def write_archive(commit: str, ending: str) -> None:
     cluster.configure(retention="20000d", job_memory="20000d")
     w = wick.connect(cluster.dir)
     made = {"/tables": fill(cluster, w, "/tables")}
+    fill_through_mounts(cluster, w)
     fill_the_tables(cluster, w)
     made["/log"] = fill(cluster, w, "/log")
 
@@ -126,5 +139,8 @@ def write_archive(commit: str, ending: str) -> None:
 
 
 if __name__ == "__main__":
+    # Jobs are stored with their submitter's environment, which must not end up in the archives.
+    os.environ.clear()
+    os.environ["PATH"] = "/usr/bin:/bin"
     for how in ("stopped", "killed"):
         write_archive(sys.argv[1], how)

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster import Cluster, ClusterTest
+from mounts import Mount, shell
 from released_data import RELEASED, SIZES, content, describe_tree
 
 import wick
@@ -68,6 +69,22 @@ class Released(ClusterTest):
         self.assertEqual(w.read(w.restore(f"{top}/0/removed").capability), b"removed")
         self.assertEqual(w.read(w.restore(f"{top}/0/replaced").capability), b"first")
 
+    def check_what_mounts_stored(self, cluster: Cluster) -> None:
+        mount = Mount(cluster, "w0")
+        try:
+            folder = mount.path / "mounted"
+            found = [(folder / name).stat() for name in ("a/one", "a/two", "b/three")]
+            self.assertEqual({(each.st_ino, each.st_nlink) for each in found}, {(found[0].st_ino, 3)})
+            said = shell("rm a/two b/three; stat -c %h a/one; echo more >> a/one; echo third >> log;"
+                         "cat a/one log", folder)
+            self.assertEqual(said.split(), ["1", "linked", "more", "first", "second", "third"])
+        finally:
+            mount.close()
+        task = ["run", "--cwd", "/mounted", "--output", "output", "--", "sh", "-c"]
+        self.assertNotEqual(cluster.run(*task, "true", status=None).returncode, 0)
+        cluster.run(*task, "echo new > output")
+        cluster.run(*task, "true")
+
     def check_opens_whole(self, name: str) -> None:
         cluster = self.unpack(name)
         expected = json.loads((cluster.dir / "expected.json").read_text())
@@ -78,6 +95,8 @@ class Released(ClusterTest):
         self.check_work_in_progress(w, expected)
         for top, made in expected["made"].items():
             self.check_jobs_and_history(w, top, made)
+        if "/mounted" in expected["tree"]:
+            self.check_what_mounts_stored(cluster)
 
         cluster.run("server", "groups", 14)
         # Files must stay for their other names, and a blank server must get all of it from the others.
@@ -100,3 +119,9 @@ class Released(ClusterTest):
 
     def test_7bee117_after_a_kill(self) -> None:
         self.check_opens_whole("7bee117-killed")
+
+    def test_632b966_after_a_clean_stop(self) -> None:
+        self.check_opens_whole("632b966-stopped")
+
+    def test_632b966_after_a_kill(self) -> None:
+        self.check_opens_whole("632b966-killed")
