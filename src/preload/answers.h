@@ -9,6 +9,7 @@
 #include <ctime>
 #include <optional>
 
+#include "preload/caller_memory.h"
 #include "preload/job_view.h"
 #include "preload/next_symbol.h"
 
@@ -30,7 +31,7 @@ class Question {
  public:
   Question(int directory, const char* path, LastLink last, Trail trail = {}) : directory_(directory) {
     const int saved = errno;
-    if (path != nullptr) ask(path, last, trail);
+    ask(readable_path(path), last, trail);
     errno = saved;
   }
 
@@ -91,7 +92,7 @@ class Question {
   }
 
   void ask(std::string_view path, LastLink last, Trail trail) {
-    if (path.empty() || path.size() >= PATH_MAX) return;
+    if (path.empty()) return;
     const Origin origin = path.front() == '/' ? job_view.mount_of(path) : climb(path);
     if (origin.inode == 0 || !job_view.prepare()) return;
     path.remove_prefix(origin.mount.size());
@@ -126,7 +127,7 @@ inline constexpr int kStatFlags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_EMP
 
 inline Answer<int> answer_stat(int directory, const char* path, void* out, int flags) {
   static_assert(sizeof(struct stat) == sizeof(struct stat64));
-  if ((flags & ~kStatFlags) != 0 || out == nullptr) return {};
+  if ((flags & ~kStatFlags) != 0) return {};
   Question question(directory, path, last_link_for(flags));
   if (question.is_absent()) return refuse(ENOENT);
   struct statx file;
@@ -143,22 +144,21 @@ inline Answer<int> answer_stat(int directory, const char* path, void* out, int f
   whole.st_blocks = static_cast<blkcnt_t>(file.stx_blocks);
   whole.st_atim = whole.st_mtim = {file.stx_mtime.tv_sec, file.stx_mtime.tv_nsec};
   whole.st_ctim = {file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec};
-  std::memcpy(out, &whole, sizeof whole);
+  if (!copy_to_caller(out, &whole, sizeof whole)) return {};
   return 0;
 }
 
 inline Answer<int> answer_statx(int directory, const char* path, int flags, unsigned mask,
                                 struct statx* out) {
-  if ((flags & ~(kStatFlags | AT_STATX_DONT_SYNC)) != 0 || (mask & STATX__RESERVED) != 0 || out == nullptr)
-    return {};
+  if ((flags & ~(kStatFlags | AT_STATX_DONT_SYNC)) != 0 || (mask & STATX__RESERVED) != 0) return {};
   Question question(directory, path, last_link_for(flags));
   if (question.is_absent()) return refuse(ENOENT);
   struct statx file;
   if (!question.seems_present() || question->found().inode == kRootInode ||
-      !question.describe_mount(mask, file) || !question.describe(file)) {
+      !question.describe_mount(mask, file) || !question.describe(file) ||
+      !copy_to_caller(out, &file, sizeof file)) {
     return {};
   }
-  *out = file;
   return 0;
 }
 
@@ -172,7 +172,7 @@ inline Answer<int> answer_access(int directory, const char* path, int mode, int 
 }
 
 inline Answer<ssize_t> answer_readlink(int directory, const char* path, char* out, size_t size) {
-  if (out == nullptr || size == 0 || size > INT_MAX) return {};
+  if (size == 0 || size > INT_MAX) return {};
   Question question(directory, path, LastLink::keep);
   if (question.is_absent()) return refuse(ENOENT);
   if (!question.seems_present()) return {};
@@ -182,14 +182,14 @@ inline Answer<ssize_t> answer_readlink(int directory, const char* path, char* ou
   const size_t length = is_link ? std::ranges::copy(question->link_text(), text.data()).out - text.data() : 0;
   if (!question.holds()) return {};
   if (!is_link) return refuse(EINVAL);
-  std::memcpy(out, text.data(), std::min(length, size));
+  if (!copy_to_caller(out, text.data(), std::min(length, size))) return {};
   return std::min(length, size);
 }
 
 // As in glibc, a relative path is taken to follow the working directory's, and after an absence the caller's
 // buffer has the path up to the missing name.
 inline Answer<char*> answer_realpath(const char* path, char* out) {
-  if (path == nullptr || path[0] == '\0') return {};
+  if (readable_path(path).empty()) return {};
   std::array<char, PATH_MAX> absolute;
   if (path[0] != '/') {
     const int saved = errno;
