@@ -67,7 +67,7 @@ Result<void> write_own_files(const std::string& host_name) {
       {"/etc/group",
        fmt::format("wick:x:{}:\nwick:x:{}:\nnogroup:x:65534:\n", kJobIdentity.gid, kJobAccount.gid)},
       {"/etc/hosts", fmt::format("127.0.0.1 localhost {}\n", host_name)},
-      {"/etc/hostname", host_name + "\n"},
+      {"/etc/hostname", ""},
       {"/etc/resolv.conf", ""},
       {"/etc/ld.so.preload", preload::kLibraryPath},
       {preload::kLibraryPath, std::string(preload::library_image())},

@@ -22,6 +22,7 @@
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
+#include "servers/process/sandbox/host_identity.h"
 #include "servers/process/sandbox/input_tracer.h"
 #include "servers/process/sandbox/memory_meter.h"
 #include "servers/process/sandbox/notes.h"
@@ -104,13 +105,6 @@ Result<void> choose_process_ids(uint32_t turn) {
   return write_file(AT_FDCWD, "/proc/sys/kernel/ns_last_pid", std::to_string(last));
 }
 
-Result<void> cover_with_text(const std::string& path, std::string_view text) {
-  const std::string staged = "/tmp/staged";
-  WICK_TRY(write_file(AT_FDCWD, staged, text));
-  WICK_TRY(bind(staged, path));
-  return must(unlink(staged.c_str()), "remove a file");
-}
-
 class Keeper {
  public:
   Keeper(const Template& shared, int socket) : shared_(shared), socket_(socket) {}
@@ -126,13 +120,13 @@ class Keeper {
         must(mount("devpts", "/dev/pts", "devpts", MS_RDONLY | MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
              "give the job pseudo-terminals of its own"));
     if (network) {
-      WICK_TRY(cover_with_text("/etc/hosts", hosts + "\n" + read_file(AT_FDCWD, "/etc/hosts")));
       WICK_TRY(cover_with_text("/etc/resolv.conf", resolver));
     } else {
       empty_network = WICK_TRY(enter_empty_network(std::move(empty_network)));
     }
     WICK_TRY(mount_proc());
     WICK_TRY(choose_process_ids(turn));
+    WICK_TRY(become_own_host(hosts));
     WICK_TRY(make_read_only("/proc"));
     all_segments_ = WICK_TRY(must_open(AT_FDCWD, "/segments", O_PATH));
     WICK_TRY(mount_memory("/segments", "mode=755"));

@@ -96,6 +96,15 @@ Result<void> enter_own_root() {
   return must(chroot("."), "change the root");
 }
 
+// The text is kept in the root's own memory, since what is in /tmp counts as the job's.
+Result<void> cover_with_text(const std::string& path, std::string_view text) {
+  const std::string kStaged = "/staged";
+  WICK_TRY(write_file(AT_FDCWD, kStaged, text));
+  WICK_TRY(bind(kStaged, path));
+  WICK_TRY(seal(path));
+  return must(unlink(kStaged.c_str()), "remove a file");
+}
+
 Result<void> finish_own_root(const proto::Plan& plan) {
   // Every place is resolved before the first is mounted, so that no path leads through the name space.
   std::vector<std::pair<fs::path, const proto::MountedFolder*>> places;
