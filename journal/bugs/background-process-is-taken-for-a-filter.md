@@ -1,19 +1,6 @@
-# A background process that had only inherited a spent pipe failed its job
+**First fix.** One with nothing left to read was no filter if it had a session of its own, ignored the keyboard's signals as after `&`, or was
+a lone `sleep`. That still failed a helper with no such mark, and cut off a filter that had inherited the mark, with status 0.
 
-**Found by** the independent check of [the fix for slow filters](slow-filter-is-cut-with-status-0.md).
+**Fix.** [A filter is the process that was given the pipe](../filters.md).
 
-**Symptom.** A watchdog in a `while read` loop, or a daemon that a recipe of `make -j` started, failed the task after 30 s. A busy one
-kept it going for ever.
-
-**Cause.** Every orphan with a spent input counted as a filter, even for a pipe that was not its standard input.
-
-**Partly fixed.** One with nothing left to read is no filter if it has a session of its own, or ignores the keyboard's signals as after
-`&`. Nor is a lone `sleep`. Only the standard input and named pipes count. A busy filter is given up after 10 minutes without input.
-
-Two cases hold exactly what their opposites do. A helper with no such mark, as from a program that was piped into Python, looks like a filter
-that has read everything, and fails the task. A filter that has read everything and has inherited the mark from its script looks like a
-background process, and is killed as one.
-
-**Cost.** That second case.
-
-**Test.** `tests/system/test_run_in_place.py`, with an expected failure for each of the two.
+**Test.** `tests/system/test_filters.py` and `test_run_in_place.py`.

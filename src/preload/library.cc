@@ -1,5 +1,6 @@
 // The library that /etc/ld.so.preload puts in every job. It answers path calls from the shared index where
-// that is certain to be what FUSE would say, and passes everything else on.
+// that is certain to be what FUSE would say, and passes everything else on. It also records who is given each
+// pipe.
 //
 // A program may bring a C library of its own, as old as glibc 2.17. So this one asks for no symbol version,
 // and calls nothing newer than that.
@@ -10,6 +11,7 @@
 #include <cstdio>
 
 #include "preload/answers.h"
+#include "preload/input_recorder.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
 
@@ -32,6 +34,17 @@ struct Next {
   const int saved = errno;
   job_view.read_mount_list();
   errno = saved;
+  input_recorder.has_input();
+}
+
+int after_duplicating(int descriptor) {
+  if (descriptor == STDIN_FILENO) input_recorder.has_input();
+  return descriptor;
+}
+
+int after_making_pipe(int result, const int* ends) {
+  if (result == 0) input_recorder.made_pipe(ends[0]);
+  return result;
 }
 
 // Before 2.33 glibc has only the `__xstat` family, and since then that family has no default version. A
@@ -209,6 +222,27 @@ int isatty(int descriptor) noexcept {
     return (*next)(descriptor);
   errno = ENOTTY;
   return 0;
+}
+
+int dup(int from) noexcept {
+  WICK_NEXT(dup);
+  return after_duplicating((*next)(from));
+}
+int dup2(int from, int to) noexcept {
+  WICK_NEXT(dup2);
+  return after_duplicating((*next)(from, to));
+}
+int dup3(int from, int to, int flags) noexcept {
+  WICK_NEXT(dup3);
+  return after_duplicating((*next)(from, to, flags));
+}
+int pipe(int ends[2]) noexcept {
+  WICK_NEXT(pipe);
+  return after_making_pipe((*next)(ends), ends);
+}
+int pipe2(int ends[2], int flags) noexcept {
+  WICK_NEXT(pipe2);
+  return after_making_pipe((*next)(ends, flags), ends);
 }
 
 // A program built with AddressSanitizer refuses to start unless that library comes first in this list. So in

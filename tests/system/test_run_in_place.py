@@ -5,7 +5,6 @@ import signal
 import subprocess
 import time
 
-from cluster import known_bug
 from mounts import MountTest
 
 import wick
@@ -75,7 +74,6 @@ class InPlace(MountTest):
         self.job("exec > >(exec &> /dev/null; sleep 1; cat > log); echo whole")
         self.assertEqual((self.b / "log").read_text(), "whole\n")
 
-    @known_bug("a filter that has read everything, in a script that was started with `&`, is cut off")
     def test_so_does_one_in_a_script_that_ran_in_the_background(self):
         script = "setsid -w bash -c 'exec > >(read line; sleep 5; echo $line); echo whole' & wait"
         self.assertEqual(self.job(script).stdout, b"whole\n")
@@ -116,12 +114,11 @@ class InPlace(MountTest):
     def test_nor_do_those_that_have_only_inherited_a_spent_input(self):
         for other in ("seq 2 | while read f; do (touch /tmp/$f; sleep 600; :) & sleep .5; kill $!; done",
                       ": | setsid -f tail -f /dev/null", "tail -f /dev/null <&- & :",
-                      "echo word | python3 -c 'import time; input(); time.sleep(600)' & :",
+                      "python3 - <<< 'import time; time.sleep(600)' & :",
                       "while read -u3 x; do tail -f /dev/null & break; done 3< <(seq 5)"):
             with self.subTest(other):
                 self.job(f"{other}; echo done", "--time-limit=25s")
 
-    @known_bug("a helper that has only inherited a spent pipe can be taken for a filter")
     def test_nor_does_a_helper_of_a_program_that_was_piped_in(self):
         self.job("""echo 'import subprocess; subprocess.Popen(["tail", "-f", "/dev/null"])' | python3""",
                  "--time-limit=5s")

@@ -8,7 +8,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -17,6 +16,8 @@
 
 #include "platform/linux/mount_table.h"
 #include "platform/linux/read_file.h"
+#include "preload/index_layout.h"
+#include "servers/process/sandbox/given_pipes.h"
 #include "servers/process/sandbox/proc_folders.h"
 #include "servers/process/sandbox/system.h"
 
@@ -27,12 +28,6 @@ namespace fs = std::filesystem;
 
 constexpr pid_t kKeeper = 1;
 
-struct FileId {
-  uint64_t mount = 0;
-  uint64_t inode = 0;
-  auto operator<=>(const FileId&) const = default;
-};
-
 struct OpenFile {
   FileId id;
   bool reads = false;
@@ -42,8 +37,7 @@ struct OpenFile {
 
 struct Leftover {
   pid_t parent = 0;
-  pid_t session = 0;
-  std::pair<uint64_t, pid_t> started;  // Process ids order those that started within one tick.
+  ProcessStart started;
   std::string name;
   std::map<int, OpenFile> files;
 };
@@ -62,7 +56,7 @@ std::optional<OpenFile> read_open_file(const fs::path& fdinfo) {
 }
 
 std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
-  constexpr int kFieldsBeforeStart = 15;  // After the session.
+  constexpr int kFieldsBeforeStart = 17;  // After the parent.
   const std::string text = read_file(AT_FDCWD, folder / "stat");
   const size_t name_at = text.find('(') + 1;
   const size_t name_end = text.rfind(')');
@@ -70,7 +64,7 @@ std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
   Leftover process{.started = {0, pid}, .name = text.substr(name_at, name_end - name_at)};
   std::istringstream fields(text.substr(name_end + 1));
   std::string skipped;
-  fields >> skipped >> process.parent >> skipped >> process.session;
+  fields >> skipped >> process.parent;
   for (int field = 0; field < kFieldsBeforeStart; ++field) fields >> skipped;
   fields >> process.started.first;
   // The first thread may have exited.
@@ -85,14 +79,9 @@ std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
   return process;
 }
 
-// A shell without job control does this for a command that it starts with `&`.
-bool ignores_keyboard(pid_t pid) {
-  constexpr uint64_t kBoth = 1U << (SIGINT - 1) | 1U << (SIGQUIT - 1);
-  const std::string status = read_file(AT_FDCWD, "/proc/" + std::to_string(pid) + "/status");
-  constexpr std::string_view kLabel = "\nSigIgn:";
-  const size_t at = status.find(kLabel);
-  return at != std::string::npos &&
-         (std::strtoull(&status[at + kLabel.size()], nullptr, 16) & kBoth) == kBoth;
+// Such a process records every pipe that it is given. It is false too if the process is undumpable.
+bool has_library(pid_t pid) {
+  return read_file(AT_FDCWD, "/proc/" + std::to_string(pid) + "/maps").contains(preload::kLibraryPath);
 }
 
 std::set<uint64_t> mounts_of_name_space() {
@@ -132,7 +121,7 @@ struct Probe {
 
 class Census {
  public:
-  Census(const JobStreams& streams, pid_t command) : streams_(streams), command_(command) {
+  explicit Census(const JobStreams& streams) : streams_(streams) {
     any_numbered_in("/proc", [&](const fs::path& folder) {
       const pid_t pid = std::atoi(folder.filename().c_str());
       if (auto process = pid == kKeeper ? std::nullopt : read_process(folder, pid))
@@ -174,15 +163,17 @@ class Census {
   struct Input {
     uint64_t unread = 0;
     std::vector<pid_t> kept_open_by;
-    bool is_named = false;  // A filter on a named pipe can only be started with `&`.
+    bool is_named = false;  // A named pipe can serve one filter after another, so its record means little.
   };
 
   bool is_background(pid_t pid, const Input& input) {
+    if (input.unread > 0 || !input.kept_open_by.empty() || input.is_named) return false;
+    if (!given_) given_.emplace();
+    if (given_->was_given_any(pid)) return false;
     const Leftover& process = processes_.at(pid);
-    // A watchdog that is called off leaves its `sleep` behind, which has no mark but will never write.
-    if (process.name == "sleep" && children_[pid].empty()) return true;
-    return input.unread == 0 && input.kept_open_by.empty() && !input.is_named &&
-           (process.session != command_ || ignores_keyboard(pid));
+    const auto held = process.files.find(STDIN_FILENO);
+    if (held == process.files.end()) return given_->are_complete() && has_library(pid);
+    return given_->has_inherited(process.started, held->second.id);
   }
 
   bool is_jobs_stream(const OpenFile& file) const {
@@ -245,7 +236,7 @@ class Census {
   }
 
   JobStreams streams_;
-  pid_t command_;  // It leads the job's session.
+  std::optional<GivenPipes> given_;  // Read after the processes, so that it has what they have recorded.
   uint64_t pipes_ = mount_of_pipes();
   std::set<uint64_t> name_space_ = mounts_of_name_space();
   std::map<pid_t, Leftover> processes_;
@@ -256,6 +247,6 @@ class Census {
 
 }  // namespace
 
-Filters find_filters(const JobStreams& streams, pid_t command) { return Census(streams, command).filters(); }
+Filters find_filters(const JobStreams& streams) { return Census(streams).filters(); }
 
 }  // namespace wick::process

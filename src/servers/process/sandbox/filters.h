@@ -5,8 +5,8 @@
 // kept open only by processes that were started after it. And it still has something to lose: unread input,
 // the job's output, or a file of the name space. Its children and its readers go with it.
 //
-// Background processes inherit such inputs too. So one with nothing left to read is no filter if it has been
-// started as a daemon is, or by a shell's `&`.
+// Background processes inherit such inputs too. So one with nothing left to read is no filter if the records
+// show that it was never given a pipe. Where they show nothing, it is one.
 #pragma once
 
 #include <sys/types.h>
@@ -31,6 +31,6 @@ struct Filters {
 };
 
 // For the keeper. A process that is just starting may be taken for a filter, until the next look.
-Filters find_filters(const JobStreams& streams, pid_t command);
+Filters find_filters(const JobStreams& streams);
 
 }  // namespace wick::process

@@ -22,6 +22,7 @@
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
+#include "servers/process/sandbox/given_pipes.h"
 #include "servers/process/sandbox/host_identity.h"
 #include "servers/process/sandbox/input_tracer.h"
 #include "servers/process/sandbox/memory_meter.h"
@@ -116,6 +117,7 @@ class Keeper {
     WICK_TRY(shared_.root.enter());
     WICK_TRY(enter_own_root());
     WICK_TRY(mount_temporary_folders());
+    WICK_TRY(GivenPipes::mount_folder());
     WICK_TRY(
         must(mount("devpts", "/dev/pts", "devpts", MS_RDONLY | MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
              "give the job pseudo-terminals of its own"));
@@ -290,7 +292,7 @@ class Keeper {
     if (terminating_) return false;
     if (!WIFEXITED(*status_)) return true;
     if (!stragglers_) {
-      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_, command_);
+      stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
     }
     return !paused_ && judge_stragglers();

@@ -95,7 +95,7 @@ bool Stragglers::may_be_killed() {
   const bool others_are_due = at_rest || worked_ > kPatience;
   if (!others_are_due && !awaits_filter_) return false;
 
-  const Filters filters = find_filters(streams_, command_);
+  const Filters filters = find_filters(streams_);
   const auto works = [&](pid_t pid) { return working.contains(pid); };
   // A filter that is exiting has closed its files, and so looks like any other process that is working.
   if (std::exchange(awaits_filter_, !filters.members.empty()) && !awaits_filter_ && !at_rest) {

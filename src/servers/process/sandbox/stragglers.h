@@ -15,8 +15,7 @@ namespace wick::process {
 class Stragglers {
  public:
   // `outputs` are the reading ends of the pipes that take the job's output and errors.
-  Stragglers(std::array<int, 2> outputs, const JobStreams& streams, pid_t command)
-      : outputs_(outputs), streams_(streams), command_(command) {}
+  Stragglers(std::array<int, 2> outputs, const JobStreams& streams) : outputs_(outputs), streams_(streams) {}
 
   // Whether all that are left may be killed. It kills the others itself if a filter is waiting for them.
   bool may_be_killed();
@@ -39,7 +38,6 @@ class Stragglers {
 
   std::array<int, 2> outputs_;
   JobStreams streams_;
-  pid_t command_;
   std::optional<uint64_t> switches_at_rest_;
   bool still_ = false;
   Clock::time_point began_ = Clock::now();

@@ -1,0 +1,69 @@
+"""A filter is the process that was given a pipe, whatever it is called and however it was started."""
+
+import subprocess
+import unittest
+
+from mounts import MountTest
+
+LATE = "read line; sleep 1; echo $line"
+HELPER = 'import subprocess; subprocess.Popen(["tail", "-f", "/dev/null"])'
+
+# With arguments it gives them a pipe. Without, it is a filter whose child is the first to record that pipe.
+STATIC = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char line[99];
+  int ends[2];
+  if (count == 1) return !fgets(line, sizeof line, stdin) || system("sleep 1") || fputs(line, stdout) < 0;
+  if (pipe(ends) == 0 && fork() == 0) dup2(ends[0], 0), close(ends[1]), execvp(words[1], words + 1);
+  return write(ends[1], "whole\n", 6) != 6;
+}
+"""
+
+
+class Filters(MountTest):
+    shape = {"processors": 1, "workstations": 2}
+
+    def expect(self, output, *scripts):
+        for script in scripts:
+            with self.subTest(script):
+                done = self.job(script, "--time-limit=25s")
+                self.assertEqual((done.stdout, done.stderr), (output, b""))
+
+    def test_signals_sessions_and_names_do_not_matter(self):
+        self.expect(b"whole\n", f"trap '' INT QUIT; exec > >({LATE}); echo whole",
+                    f"exec > >(exec setsid sh -c '{LATE}'); echo whole",
+                    f"cp /bin/sh /dev/shm/sleep; exec > >(exec /dev/shm/sleep -c '{LATE}'); echo whole",
+                    f"echo whole | ({LATE}) & :")
+
+    def test_nor_does_what_it_later_does_with_its_input(self):
+        self.expect(b"whole\n", "trap '' INT QUIT; exec > >(read line; exec <&-; sleep 1; echo $line); echo whole",
+                    "exec > >(all=$(cat); while read line; do sleep 1; echo $line; done <<< $all); echo whole")
+
+    def test_nor_does_the_way_in_which_it_got_the_pipe(self):
+        subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(), check=True)
+        (self.a / "spawn.py").write_text(f"""if True:
+            import os, socket, sys
+            ends = os.pipe() if sys.argv[1] == "pipe" else [each.detach() for each in socket.socketpair()]
+            os.posix_spawnp("sh", ["sh", "-c", "{LATE}"], os.environ, setsid=True,
+                            file_actions=[(os.POSIX_SPAWN_DUP2, ends[0], 0)])
+            os.write(ends[1], b"whole\\n")""")
+        self.expect(b"whole\n", "python3 spawn.py pipe", "python3 spawn.py socket",
+                    f"./static sh -c '{LATE}' & wait", "./static ./static & wait",
+                    "./static sh -c 'read line; exec <&-; sleep 1; echo $line' & wait")
+
+    def test_a_helper_that_has_inherited_a_spent_pipe_is_not_waited_for(self):
+        self.expect(b"", f"python3 - <<EOF\n{HELPER}\nEOF", f"echo '{HELPER}' | python3; :",
+                    f"sh -c 'python3 -; :' <<< '{HELPER}'",
+                    "cp /bin/sleep /dev/shm/nap; : | { /dev/shm/nap 600 <&0 & }", "sleep 600 <&- & :")
+
+    def test_a_filter_is_waited_for_when_there_is_no_room_to_record_it(self):
+        fill = "(cd /etc/wick-inputs; seq 40000 | xargs touch 2> /dev/null || :)"
+        self.expect(b"whole\n", f"{fill}; exec > >({LATE}); echo whole",
+                    f"{fill}; exec > >(read line; exec <&-; sleep 1; echo $line); echo whole")
+
+
+if __name__ == "__main__":
+    unittest.main()
