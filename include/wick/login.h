@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,7 @@
 namespace wick {
 
 class Loop;
+class OutputGate;
 
 // Something that says where servers are now, such as a host name. It may block, and may be cancelled.
 using SeedSource = std::function<Result<std::vector<Address>>(Loop&)>;
@@ -40,6 +42,8 @@ struct Login {
   // The id of the job that keeps this service running, or 0. A job whose port has been taken from it cannot
   // take it back.
   uint64_t service_job = 0;
+  // Set for all that a processor does on behalf of a sandbox.
+  std::shared_ptr<OutputGate> gate = nullptr;
 };
 
 }  // namespace wick

@@ -240,7 +240,47 @@ TEST_P(StoppedClock, NorDoesAFileOfASpawnedProcess) {
     NameSpace names(studio.cluster.client());
     saved = names.read(names.at("/made")).has_value();
   });
-  if (saved) GTEST_SKIP() << "expected failure: a spawned process saves what it made from a stale name";
+  EXPECT_FALSE(saved);
+}
+
+TEST_P(StoppedClock, NorDoesTheReplyOfAService) {
+  Studio::test(GetParam(), {.processors = 1}, [](Studio& studio) {
+    Client& client = studio.cluster.client();
+    NameSpace names(client);
+    must(names.write(names.at("/input"), "old"));
+    int lookups = 0;
+    bool changed = false;
+    uint64_t seen = 0;
+    const Body serve = [&](Execution& run) {
+      Client own = run.process.client();
+      own.login.run_pass = client.login.run_pass;
+      const auto use = own.session.leases().expect_use();
+      std::ignore = must(UserService::open(own, Secret{1}))->serve([&](auto&&...) {
+        for (; seen == 0; ++lookups, run.process.work_for(10us)) {
+          const bool late = changed;
+          const uint64_t version = must(Names(own).lookup(names.at("/input"))).version;
+          if (late) seen = version;
+        }
+        return Bytes("made from /input");
+      });
+      return 0;
+    };
+    must(Processes(client).spawn("p0", studio.command(serve), {}));
+    const Capability service = must(must(UserService::open(client, Secret{1}))->capability(1));
+    std::optional<Result<Bytes>> reply;
+    Threads caller(studio.cluster.loop());
+    caller.spawn([&] { reply = call_handler(client.session.kernel(), service, 1, {}, studio.now() + 1min); });
+    ASSERT_TRUE(studio.cluster.eventually([&] { return lookups > 100; }));
+    studio.cluster.machine("p0").pause_with_clock();
+    studio.cluster.partition({"p0"});
+    const uint64_t latest = must(names.write(names.at("/input"), "new")).version;
+    changed = true;
+    studio.cluster.world().heal();
+    studio.cluster.machine("p0").resume();
+    caller.join();
+    ASSERT_TRUE(seen != 0 && seen < latest);
+    EXPECT_CODE(*reply, Code::outcome_unknown);
+  });
 }
 
 TEST_P(StoppedClock, IsNotSeenInPausesDelaysOrAnotherMachinesStop) {

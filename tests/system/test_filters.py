@@ -39,11 +39,13 @@ class Filters(MountTest):
                     f"echo whole | ({LATE}) & :")
 
     def test_nor_does_what_it_later_does_with_its_input(self):
-        self.expect(b"whole\n", "trap '' INT QUIT; exec > >(read line; exec <&-; sleep 1; echo $line); echo whole",
-                    "exec > >(all=$(cat); while read line; do sleep 1; echo $line; done <<< $all); echo whole")
+        self.expect(b"whole\n",
+                    "trap '' INT QUIT; exec > >(read line; exec <&-; sleep 1; echo $line); echo whole",
+                    "exec > >(all=$(cat); while read x; do sleep 1; echo $x; done <<< $all); echo whole")
 
     def test_nor_does_the_way_in_which_it_got_the_pipe(self):
-        subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(), check=True)
+        subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(),
+                       check=True)
         (self.a / "spawn.py").write_text(f"""if True:
             import os, socket, sys
             ends = os.pipe() if sys.argv[1] == "pipe" else [each.detach() for each in socket.socketpair()]

@@ -33,18 +33,19 @@ def calls(path, out):
     for suffix in ("", "64"):
         yield from [(f"open{suffix}", path, 0), (f"openat{suffix}", HERE, path, 0),
                     (f"__open{suffix}_2", path, 0), (f"__openat{suffix}_2", HERE, path, 0),
-                    (f"fopen{suffix}", path, b"r"), (f"stat{suffix}", path, out), (f"lstat{suffix}", path, out),
-                    (f"fstatat{suffix}", HERE, path, out, 0)]
+                    (f"fopen{suffix}", path, b"r"), (f"stat{suffix}", path, out),
+                    (f"lstat{suffix}", path, out), (f"fstatat{suffix}", HERE, path, out, 0)]
     yield from [("statx", HERE, path, 0, 0x7ff, out), ("access", path, 0), ("eaccess", path, 0),
                 ("euidaccess", path, 0), ("faccessat", HERE, path, 0, 0), ("readlink", path, out, 99),
                 ("readlinkat", HERE, path, out, 99), ("__readlink_chk", path, out, 99, 99),
                 ("__readlinkat_chk", HERE, path, out, 99, 99)]
 good = ctypes.create_string_buffer(999)
 at = ctypes.c_void_p
-paths = [None, at(PAGE), at(-1), at(start + PAGE), at(start + PAGE - 4), at(start + 3 * PAGE - 5), b"n/" * 3000]
+paths = [None, at(PAGE), at(-1), at(start + PAGE), at(start + PAGE - 4), at(start + 3 * PAGE - 5),
+         b"n/" * 3000]
 outs = [None, at(PAGE), at(start + 2 * PAGE), at(start + PAGE - 2)]
 os.listdir(".")
-for path, out in [(path, good) for path in paths] + [(name, out) for name in (b"link", b"no") for out in outs]:
+for path, out in [(path, good) for path in paths] + [(it, out) for it in (b"link", b"no") for out in outs]:
     for name, *arguments in calls(path, out):
         os.stat("link")
         ctypes.set_errno(0)

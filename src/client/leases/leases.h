@@ -19,8 +19,6 @@
 
 namespace wick {
 
-class OutputGate;
-
 class LeasedCache {
  public:
   virtual ~LeasedCache() = default;
@@ -80,9 +78,6 @@ class Leases {
   void start_afresh();
   // The same, and tells the leaders, so that no change waits for this node after it has gone. Blocks briefly.
   void give_up();
-
-  // The output gates of the attempts that read under these leases, by the slot and epoch of their fences.
-  std::map<std::pair<uint32_t, uint64_t>, std::weak_ptr<OutputGate>> output_gates;
 
  private:
   struct Lease {

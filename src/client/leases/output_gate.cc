@@ -1,24 +1,6 @@
 #include "client/leases/output_gate.h"
 
-#include "client/leases/leases.h"
-
 namespace wick {
-
-std::shared_ptr<OutputGate> OutputGate::create(const Client& client) {
-  auto gate = std::make_shared<OutputGate>(client.session);
-  auto& gates = client.session.leases().output_gates;
-  std::erase_if(gates, [](const auto& each) { return each.second.expired(); });
-  if (const std::optional<Fence>& fence = client.login.fence) gates[{fence->slot, fence->epoch}] = gate;
-  return gate;
-}
-
-std::shared_ptr<OutputGate> OutputGate::of(const Client& client) {
-  const std::optional<Fence>& fence = client.login.fence;
-  if (!fence) return nullptr;
-  const auto& gates = client.session.leases().output_gates;
-  const auto found = gates.find({fence->slot, fence->epoch});
-  return found == gates.end() ? nullptr : found->second.lock();
-}
 
 OutputGate::OutputGate(Session& session)
     : session_(session), clock_stop_(session.loop(), [this](const ClockStop& stop) {

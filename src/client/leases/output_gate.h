@@ -11,10 +11,8 @@ namespace wick {
 
 class OutputGate {
  public:
-  // For as long as the result lives, `of` finds it for every client with the same session and fence.
-  static std::shared_ptr<OutputGate> create(const Client& client);
-  // Null unless the client is a job attempt's.
-  static std::shared_ptr<OutputGate> of(const Client& client);
+  // Null unless the client acts for a sandbox.
+  static std::shared_ptr<OutputGate> of(const Client& client) { return client.login.gate; }
 
   explicit OutputGate(Session& session);
 

@@ -21,6 +21,7 @@ namespace {
 constexpr size_t kHandlersAtOnce = 32;
 // How long a call waits here for the lease before its caller is told to look again.
 constexpr Duration kLeasePatience = 250ms;
+constexpr Duration kPatienceWithGate = 30s;
 constexpr Duration kVerdictUpkeepPeriod = 50ms;
 // A short reply is not acknowledged. This leaves its caller time to ask for it again several times.
 constexpr Duration kLingerAfterReply = 300ms;
@@ -104,6 +105,7 @@ class LeasedService final : public UserService {
  public:
   LeasedService(const Client& client, const PortKey& key, const Secret& mint_secret, proto::PortProof proof)
       : session_(client.session),
+        gate_(client.login.gate),
         key_(key),
         mint_(mint_secret),
         tenure_(client, std::move(proof)),
@@ -201,11 +203,17 @@ class LeasedService final : public UserService {
     if (!tenure_.held()) return fail(Code::not_here);
     if (!admitted) return fail(admitted.error());
     Result<Message> reply = run(call);
+    if (gate_ && (reply || reply.error().code == Code::handler_failed)) {
+      if (const Result<void> passed = gate_->pass(session_.loop().now() + kPatienceWithGate); !passed)
+        reply = fail(Code::outcome_unknown,
+                     "the handler ran, but its reply is held back: " + passed.error().message);
+    }
     last_reply_ = session_.loop().now();
     return reply;
   }
 
   Session& session_;
+  std::shared_ptr<OutputGate> gate_;  // Null unless the handlers run in a sandbox.
   PortKey key_;
   Mint mint_;
   PortTenure tenure_;

@@ -64,7 +64,7 @@ struct HistoryKeeper::Case {
     return Names(client).save(target, WICK_TRY(work.draft->upload()), options);
   }
 
-  void save(const Client& client, OutputGate* gate, const Work& work, bool patient) {
+  void save(const Client& client, const Work& work, bool patient) {
     const auto patiently = [&](const std::function<Result<Entry>()>& attempt) {
       return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
                    [&](const Error& error) { return patient && may_pass(error); });
@@ -76,7 +76,6 @@ struct HistoryKeeper::Case {
     const Entry& entry = work.entry;
     for (const Home& home : work.homes) {
       const Result<Entry> kept = patiently([&]() -> Result<Entry> {
-        if (gate != nullptr) WICK_TRY(gate->pass(client.deadline()));
         NameOptions options = {.mode = entry.mode, .modified = entry.modified, .unfinished = true};
         const Target target = {home.directory, {entry.name}};
         if (work.draft == nullptr) return Names(client).link(target, entry.capability, options);
@@ -98,7 +97,6 @@ struct HistoryKeeper::Case {
 HistoryKeeper::HistoryKeeper(LinuxLoop& loop, const Client& client, bool for_job)
     : loop_(loop),
       client_{client.session, client.login},
-      gate_(OutputGate::of(client)),
       for_job_(for_job),
       ended_(std::make_shared<Signal>(loop)) {
   // No name changes, so an attempt that has been fenced may still do this.
@@ -124,8 +122,8 @@ void HistoryKeeper::keep(const Inode& inode) {
                      may_pass(*writing.failure) && writing.origin != Origin::merged && inode.parent &&
                      inode.parent == writing.spoiled_at.parent && inode.entry.name == work.entry.name;
   client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
-                                      gate = gate_, for_job = for_job_, ended = ended_]() mutable {
-    one->save(client, gate.get(), work, ended.use_count() < kMostWaiting);
+                                      for_job = for_job_, ended = ended_]() mutable {
+    one->save(client, work, ended.use_count() < kMostWaiting);
     if (!for_job)
       run_detached(loop, Instant(), [said = one->text()] { syslog(LOG_WARNING, "%s", said.c_str()); });
     std::exchange(ended, nullptr)->notify_all();

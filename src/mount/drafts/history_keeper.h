@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "client/leases/output_gate.h"
 #include "mount/drafts/writing.h"
 
 namespace wick::mount {
@@ -30,7 +29,6 @@ class HistoryKeeper {
 
   LinuxLoop& loop_;
   Client client_;
-  std::shared_ptr<OutputGate> gate_;  // Null on a workstation.
   bool for_job_;
   std::vector<std::shared_ptr<Case>> reported_;  // The first few.
   size_t count_ = 0;

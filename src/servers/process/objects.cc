@@ -33,6 +33,7 @@ Result<std::shared_ptr<Process>> Objects::prepare(const proto::Descriptor& descr
                                                   std::optional<Fence> fence) {
   Order order = WICK_TRY(read_order(descriptor, node_));
   order.login.fence = fence;
+  order.login.gate = std::make_shared<OutputGate>(session_);
   WICK_TRY(add_segments(descriptor, order));
   WICK_TRY(add_gateway(descriptor, order));
   return std::make_shared<Process>(session_, sandboxes_, std::move(order));
@@ -178,7 +179,8 @@ Result<void> Objects::add_gateway(const proto::Descriptor& descriptor, Order& or
   std::vector<Port> callable;
   for (const std::string& service : descriptor.callable())
     callable.push_back(WICK_TRY(Capability::from_wire(service)).port);
-  Client client{session_, {.file_pass = order.login.file_pass, .fence = order.login.fence}};
+  Client client{session_,
+                {.file_pass = order.login.file_pass, .fence = order.login.fence, .gate = order.login.gate}};
   client.login.service_job = descriptor.service_job();
   if (!descriptor.run_pass().empty())
     client.login.run_pass = WICK_TRY(Capability::from_wire(descriptor.run_pass()));

@@ -22,7 +22,7 @@ struct Order {
   std::shared_ptr<Gateway> gateway = {};
 };
 
-// Leaves out the segments, the gateway, the fence and the plan's outputs.
+// Leaves out the segments, the gateway, the gate, the fence and the plan's outputs.
 Result<Order> read_order(const proto::Descriptor& descriptor, const std::string& node);
 
 }  // namespace wick::process

@@ -82,7 +82,7 @@ class Process {
   Loop& loop_;
   Order order_;
   Client client_;
-  std::shared_ptr<OutputGate> gate_ = OutputGate::create(client_);
+  std::shared_ptr<OutputGate> gate_ = order_.login.gate;
   std::function<Result<void>()> before_publishing_;
   Instant born_ = loop_.now();
   OutputLog out_{order_.whole_output};
