@@ -18,7 +18,10 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                              behind.queue().flush_through(directory.last_batch);
                            },
                        .uncover_closes =
-                           [this](const Capability& directory) { drafts.uncover_closes(directory, {}); },
+                           [this](const Capability& directory) {
+                             occupied.catch_up();
+                             drafts.uncover_closes(directory, {});
+                           },
                        .drop_from_linux =
                            [this](const Capability& directory) {
                              kernel_cache.drop(directory.port, directory.object, {});
@@ -27,6 +30,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                     [this](const ClaimedName& name) {
                       drafts.collect_closes();
                       behind.queue().flush_through(name.last_batch);
+                      occupied.catch_up();
                       drafts.uncover_closes(name.directory, name.name);
                     }),
       committer(client, claimed, claimed_names,

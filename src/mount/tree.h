@@ -6,6 +6,7 @@
 #include "mount/drafts/drafts.h"
 #include "mount/drafts/dropped_outputs.h"
 #include "mount/drafts/moved_inputs.h"
+#include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
 #include "mount/drafts/output_times.h"
 #include "mount/drafts/output_updates.h"
@@ -55,6 +56,7 @@ struct Tree {
   Waits waits;
   TreeWalks walks{processes};
   Locks locks{*this};
+  OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};

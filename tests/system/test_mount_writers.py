@@ -192,11 +192,11 @@ mapped("third")""")
         self.assertEqual((self.b / "frame").read_text(), "old")
 
     def test_a_close_that_fails_unnoticed_fails_the_job(self) -> None:
-        (self.a / "shot").mkdir()
+        shell("mkdir shot; echo old > shot/frame", self.a)
         careless = "exec 3> shot/frame; echo whole >&3; touch started; while [ -d shot ]; do sleep .05; done"
         job = self.cluster.text("submit", "--cwd", self.name, "--", "bash", "-c", careless)
         eventually((self.b / "started").exists)
-        (self.a / "shot").rmdir()
+        shell("rm -r shot", self.a)
         self.assertIn(b"could not be saved", self.cluster.run("wait", job, status=125).stderr)
         self.cluster.run("restore", f"{self.name}/frame")
         self.assertEqual((self.b / "frame").read_text(), "whole\n")

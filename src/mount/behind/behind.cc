@@ -82,7 +82,7 @@ InodeRef Behind::link(Inode& inode, const Place& place) {
 
 bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
   const ClaimedRef child = tree_.claimed.find_open(entry.capability);
-  if (!child || !entry.home || !child->entries.empty() || !child->reservations.empty() ||
+  if (!child || !entry.home || !child->entries.empty() || child->occupied || !child->reservations.empty() ||
       group_of(child->object()) != group_of(directory_of(place).object) || queue_.keeps_reserved({})) {
     return false;
   }

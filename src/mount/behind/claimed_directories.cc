@@ -175,6 +175,7 @@ void ClaimedDirectories::claim(const WantedClaim& wanted) {
   }
   for (Entry& entry : *entries) directory->entries.emplace(entry.name, std::move(entry));
   directory->modified = reply->modified();
+  directory->occupied = reply->occupied();
   directory->state = State::held;
   directory->claim->granted(asked, kClaimSilence);
   add(directory, reply->spares());

@@ -43,7 +43,8 @@ struct ClaimedDirectory {
   Capability capability;
   State state = State::held;
   std::map<std::string, Entry, std::less<>> entries;
-  bool trusted = true;  // The entries are known to be right.
+  bool trusted = true;    // The entries are known to be right.
+  bool occupied = false;  // Another machine may have a new file there, which the entries lack.
   int64_t modified = 0;
   std::shared_ptr<Spares> spares;
   std::weak_ptr<ClaimedDirectory> made_under;  // While it is unmade, the directory whose claim covers it.
@@ -67,7 +68,7 @@ class ClaimedDirectories {
     // Blocks until every close that has returned is in a batch, and every batch that changes the directory is
     // committed.
     std::function<void(const ClaimedDirectory&)> commit;
-    // Blocks until no close relies on the directory's claim to hide a name.
+    // Blocks until no open file relies on the directory's claim.
     std::function<void(const Capability&)> uncover_closes;
     // Blocks until Linux has none of the directory's names.
     std::function<void(const Capability&)> drop_from_linux;

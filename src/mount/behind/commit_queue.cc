@@ -129,6 +129,11 @@ void CommitQueue::wait_for_room() {
   changed_.wait_for([this] { return has_room(); });
 }
 
+void CommitQueue::flush() {
+  tree_.occupied.catch_up();
+  flush_through(last_number_);
+}
+
 void CommitQueue::flush_through(uint64_t number) {
   if (done_ >= number) return;
   // All uploads start now, or each batch would start on its files only when the one before it had been
@@ -165,6 +170,7 @@ void CommitQueue::send_batches() {
     if (sealed_.empty()) seal();
     Batch& batch = *sealed_.front();
     if (!failure_) {
+      tree_.occupied.catch_up();
       if (const Result<void> committed = commit(batch); !committed) failure_ = committed.error();
     }
     if (failure_) give_up(batch, *failure_);

@@ -54,7 +54,7 @@ class CommitQueue {
   bool touches(uint64_t directory) const;
 
   // These block until the batches have been committed, or have failed.
-  void flush() { flush_through(last_number_); }
+  void flush();
   void flush_through(uint64_t number);
   // Blocks while a batch is on its way that saves this name, or with no name any, in a directory that is not
   // claimed. Another machine's version may follow it, so its draft no longer answers for the name.

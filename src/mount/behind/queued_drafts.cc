@@ -193,6 +193,7 @@ bool QueuedDrafts::move_to_output(const Place& from, const Place& to) {
   source.queued->writing->hides_entry = true;
   ++to.parent->directory->changes;
   tree_.drafts.hold(*source.queued);
+  WICK_CHECK(tree_.occupied.enter(directory_of(to)).has_value());
   return true;
 }
 

@@ -8,6 +8,7 @@
 namespace wick::mount {
 
 SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
+  tree_.occupied.end();
   Result<void> saved = publish(command_succeeded, verdict);
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
   tree_.output_times.end();

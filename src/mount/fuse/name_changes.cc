@@ -433,7 +433,9 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     if (source.draft && !moves_alone && replaces && !is_moved_under_editor(tree, request, *source.draft))
       WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
     if (!moves_alone) WICK_TRY(remove_hidden_at(tree, to, replaced));
+    std::shared_ptr<void> entered;
     if (moves_alone) {
+      entered = WICK_TRY(tree.occupied.enter(directory_of(to)));
       const std::optional<Entry> input =
           moves_input ? WICK_TRY(tree.committer.current(from.target())) : std::nullopt;
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0));

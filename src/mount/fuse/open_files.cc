@@ -141,6 +141,8 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
     flags = (flags & ~O_EXCL) | O_TRUNC;
   std::unique_ptr<Reservation> reservation;
   if ((flags & O_EXCL) != 0 && !hides_entry) reservation = WICK_TRY(tree.behind.reserve(place));
+  std::shared_ptr<void> entered;
+  if (!reservation) entered = WICK_TRY(tree.occupied.enter(directory_of(place)));
 
   Entry entry = {.name = place.name, .kind = EntryKind::file, .mode = mode & ALLPERMS};
   entry.modified = entry.changed = tree.committer.wall_time();

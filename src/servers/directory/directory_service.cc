@@ -52,7 +52,7 @@ void add_spares(const ClusterKeys& keys, uint64_t first, uint32_t count, Rights 
 bool is_worth_granting(NameGroup& names, uint64_t directory, uint64_t entries,
                        const proto::ClaimDirectoryRequest& request) {
   const auto is_in_the_way = [&](const stored::Claim* claim) {
-    return !claim->lapsed() && (claim->claimant() != request.origin().claimant() || claim->name().empty());
+    return shares_directory(*claim, request.origin().claimant());
   };
   if (names.recalls().contended(directory) ||
       std::ranges::any_of(names.claims().in_directory(directory, {}), is_in_the_way))
@@ -329,6 +329,8 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
         !WICK_TRY(scan_entries(view, call.object(), directory, {}, add)))
       return fail(Code::exists, "others are using the directory");
     reply.set_listed(true);
+    reply.set_occupied(std::ranges::any_of(names_.claims().in_directory(call.object(), kOccupancyName),
+                                           [&](const auto* other) { return other->claimant() != claimant; }));
     reply.set_modified(directory.modified());
     add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, claim->first_spare()),
                claim->spares(), call.capability.rights, *reply.mutable_spares());

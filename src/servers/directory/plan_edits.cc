@@ -26,7 +26,8 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
   }
   std::set<std::string_view> seen;
   for (const NameEdit& edit : request.edits()) {
-    if (!edit.name().empty() || !edit.has_set_attributes()) WICK_TRY(check_name(edit.name()));
+    if (!edit.name().empty() || !(edit.has_set_attributes() || edit.has_occupy()))
+      WICK_TRY(check_name(edit.name()));
     if (edit.mode() > kModeBits) return fail(Code::invalid, "a mode has only permission bits, up to 07777");
     if (request.edits_size() > 1 && !seen.insert(edit.name()).second) {
       return fail(Code::invalid, "the batch changes " + quoted_name(edit.name()) + " twice");
@@ -37,7 +38,7 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
 
 // Whether the edit adds to the stored state. The other edits go on working when the disks are full.
 bool adds_state(const NameEdit& edit) {
-  return !edit.has_unlink() && !edit.has_publish() && !edit.has_set_attributes();
+  return !edit.has_unlink() && !edit.has_publish() && !edit.has_set_attributes() && !edit.has_occupy();
 }
 
 // A lookup must find every restriction that cannot be derived. Only the service can tell if they are genuine.
@@ -137,6 +138,10 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
     case NameEdit::kClaimName:
       add_step(edit).mutable_take();
       return take_claim(edit, stored::Claim::NAME);
+    case NameEdit::kOccupy:
+      add_step(edit).mutable_take();
+      plan_.steps.back().set_name(std::string(kOccupancyName));
+      return take_claim(edit, stored::Claim::OCCUPANCY);
     case NameEdit::ACTION_NOT_SET:
       break;
   }

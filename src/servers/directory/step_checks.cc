@@ -58,6 +58,10 @@ Result<void> Steps::check_claims(const Step& step) {
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
     if (claim->claimant() == step.claimant() || claim->lapsed()) continue;
     if (claims_name(step)) return fail(Code::exists, "others are using the name");
+    // It does not wait, since two jobs' batches could then wait for each other. If the directory's holder has
+    // removed it meanwhile, that batch is refused.
+    if (occupies(step) && claim->kind() == stored::Claim::DIRECTORY) names_.recalls().contest(claim->id());
+    if (occupies(step)) continue;
     if (claim->kind() == stored::Claim::DIRECTORY ||
         (claim->kind() == stored::Claim::NAME && changes_names)) {
       names_.recalls().contest(claim->id());
@@ -116,6 +120,7 @@ Result<void> Steps::check_put(const Step& step, const Subject& subject) {
 
 Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   if (subject.directory.sealed()) return fail(Code::denied, "the directory is sealed, so it never changes");
+  if (occupies(step)) return {};
   if (is_held(subject.directory, step.name())) return held_up();
   transaction_.observe({step.object(), step.name()});
   const uint64_t version = subject.entry ? subject.entry->version() : 0;
@@ -184,7 +189,7 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
 
   if (step.has_take()) {
     const auto is_anothers = [&](const stored::Claim* claim) {
-      return !claim->lapsed() && (claim->claimant() != step.claimant() || claim->name().empty());
+      return shares_directory(*claim, step.claimant());
     };
     const bool shared = std::ranges::any_of(names_.claims().in_directory(step.object(), {}), is_anothers);
     if (!shared && !directory.sealed() && directory.held().empty()) return {};

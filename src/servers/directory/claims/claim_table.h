@@ -70,11 +70,23 @@ inline bool claims_name(const stored::Step& step) {
   return step.has_take() && step.claim().kind() == stored::Claim::NAME;
 }
 
-// Whether it is a reservation that keeps the step from making its name, or removing its directory. A claimant
-// knows the names that it has reserved, and may ask for a reservation while its own change is on its way.
+// Occupancies are filed under a name that no entry can have, so that no lookup has to pass over them.
+inline constexpr std::string_view kOccupancyName = "/";
+
+inline bool is_occupancy(const stored::Claim& claim) { return claim.kind() == stored::Claim::OCCUPANCY; }
+inline bool occupies(const stored::Step& step) { return step.has_take() && is_occupancy(step.claim()); }
+
+// Whether it keeps this claimant from claiming the whole directory.
+inline bool shares_directory(const stored::Claim& claim, uint64_t claimant) {
+  return !claim.lapsed() && !is_occupancy(claim) && (claim.claimant() != claimant || claim.name().empty());
+}
+
+// Whether it stands for a new file, which keeps the step from making its name, or removing its directory. A
+// claimant knows the names that it has reserved, and may ask for a reservation while its own change is on its
+// way.
 inline bool reserves_against(const stored::Claim& claim, const stored::Step& step) {
-  return claim.kind() == stored::Claim::RESERVATION && claim.id() != step.put().uses_claim() &&
-         (step.has_take() || claim.claimant() != step.claimant());
+  return (claim.kind() == stored::Claim::RESERVATION || is_occupancy(claim)) &&
+         claim.id() != step.put().uses_claim() && (step.has_take() || claim.claimant() != step.claimant());
 }
 
 // The record for what a call asks for.

@@ -31,7 +31,7 @@ Recalls::Recalls(NameGroup& names)
     : names_(names), one_contested_(names.loop()), contended_(kContendedSlots), revoked_(kRevokedSlots) {}
 
 Result<void> Recalls::make_way(const stored::Step& step) {
-  if (step.has_create() || step.has_reparent() || step.put().unfinished()) return {};
+  if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step)) return {};
   // A claim on a whole directory or on a name is only an optimization, so it recalls nobody else's.
   if ((step.has_take() && step.name().empty()) || claims_name(step)) return {};
   const bool needs_absence = step.has_take() || step.has_retire() || step.has_destroy() ||
@@ -112,11 +112,12 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
     if (reply && reply->answer() == RecallReply::WORKING) continue;
     if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_lock(claim))) return *std::move(reply);
 
-    // Claims that hide names go together, or every look at one would wait for the same silent holder. A lock
-    // or a plain reservation goes only when it is wanted itself.
+    // Claims that hide names go together, or every look at one would wait for the same silent holder. So do
+    // occupancies, once one is wanted. A lock or a plain reservation goes only when it is wanted itself.
     std::vector<uint64_t> ids;
     for (const stored::Claim* each : names_.claims().of_claimant(claim.claimant())) {
-      if (each->id() == claim.id() || (!reply && each->ticket() <= began && hides_names(*each)))
+      const bool goes_along = hides_names(*each) || (is_occupancy(claim) && is_occupancy(*each));
+      if (each->id() == claim.id() || (!reply && each->ticket() <= began && goes_along))
         ids.push_back(each->id());
     }
     // Another thread may have revoked it, or the holder's own release may have arrived.
