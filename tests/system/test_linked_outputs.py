@@ -1,6 +1,8 @@
 """Declared outputs in a folder that has two names."""
 
 from cluster import ClusterTest
+from mounts import shell
+from test_output_races import RaceTest
 
 CHANGES = {
     "write": "printf new > $F",
@@ -55,3 +57,20 @@ class LinkedOutputs(ClusterTest):
     def test_a_namesake_in_another_folder_is_no_output(self):
         self.job("mkdir other; printf kept > other/frame; exit 1", "out/frame")
         self.assertEqual(self.text("other/frame"), "kept")
+
+
+class ReadByAnotherPath(RaceTest):
+    def test_a_read_binds_an_output_by_whatever_path(self):
+        for declared, script in (
+                ("out/list", "cat link/list > /tmp/t; cat /tmp/t > link/list"),
+                ("link/list", "cat out/list > /tmp/t; cat /tmp/t > link/list"),
+                ("new/list", "ln -s out new; cat new/list > /tmp/t; cat /tmp/t > new/list"),
+                ("new/list", "cat out/list > /tmp/t; ln -s out new; cat /tmp/t > new/list"),
+                ("out/list", "flock lock sh -c 'cat link/list > /tmp/t; cat /tmp/t > link/list'")):
+            with self.subTest(declared=declared, script=script):
+                shell("rm -f go new; mkdir -p out; printf old > out/list", self.a)
+                if not (self.a / "link").exists():
+                    self.cluster.run("ln", f"{self.name}/out", f"{self.name}/link")
+                task = self.start_task(script, declared)
+                shell("printf theirs > out/list; touch go", self.a)
+                self.assertEqual((task.wait(), (self.b / "out/list").read_text()), (125, "theirs"))

@@ -34,6 +34,8 @@ class DeclaredOutputs {
   Result<void> recognise_hidden();
   // Fails if the place's own path is declared, but another machine has moved a folder on the way. Blocks.
   Result<void> check_not_moved(const Place& place);
+  // Whether an output has this last name, so that a declared path may lead to it now or later.
+  bool may_cover(const std::string& name) const { return paths_by_name_.contains(name); }
   bool covers(const Place& place) const {
     return paths_by_name_.contains(place.name) &&
            (recognised_.contains(place.key()) || paths_.contains(place.path()));

@@ -40,7 +40,9 @@ bool has_random_name(const Entry& made) {
 bool OutputUpdates::watch(const Inode& file, bool for_writing) {
   if (!file.parent) return false;
   const Place place = {file.parent, file.entry.name};
-  if (!tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return false;
+  if (!tree_.outputs.may_cover(place.name)) return false;
+  if (!tree_.outputs.covers(place)) std::ignore = tree_.outputs.recognise(place);
+  if (tree_.outputs.hides(*place.parent, place.name)) return false;
   if (file.unpublished()) {
     if (!file.writing->builds_on_name()) return false;
     if (file.entry.size == 0) {
@@ -51,7 +53,8 @@ bool OutputUpdates::watch(const Inode& file, bool for_writing) {
     return true;
   }
   // Linux would not ask in these cases. A writer may map the file, so it cannot do without the page cache.
-  if (file.passthrough || (for_writing && file.entry.size == 0)) {
+  // A mere namesake, which a later symlink or rename may make the output, keeps its shared pages.
+  if (file.passthrough || (for_writing && file.entry.size == 0) || !tree_.outputs.covers(place)) {
     saw(place.key(), file.entry.capability.object);
     return false;
   }
