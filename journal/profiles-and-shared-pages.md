@@ -52,3 +52,29 @@ priority. Opens with no message, and descriptors opened ahead, were rejected unb
 - **Python asks each file whether it is a terminal,** which was one more crossing for each import.
 - **Deleting the special case for GCC has a cost.** Preprocessing 800 headers went from 42 to 88 ms, and the mix's `gcc` from 41 to
   47. [The patch](shared-index-gcc-copies.patch) is kept. The general mechanism lost by too little to justify knowing a program by name.
+
+## Why shared pages were deleted
+
+A job's private mapping of a sealed file turned into another user's new bytes. With passthrough a mapping keeps only the backing
+file, so Linux sends RELEASE at `close`, and the mount took the pages for unused and rewrote them for a lock's taker. The same
+early RELEASE ended the file's hold and an `flock` that only the mapping kept. A reader also missed its own job's append, and `tail -F`
+started again, because an open that is passed through cannot follow its file.
+
+| Option | Why not |
+| --- | --- |
+| Count every job that has opened the file as a reader until it ends | A lock's taker must see new bytes through its descriptor, and the others must keep the old, in the same pages. So locks would wait for whole jobs, or fail |
+| Pass only mappings through, with `FOPEN_DIRECT_IO` for reads | A shared mapping has the same conflict, and every read would cross FUSE |
+| Share only sealed files | Those never change. But nothing tells the job's mount when a mapping ends, so its `flock` would still end early or late |
+| **Delete it** (chosen) | 900 lines, and a reason to give nodes `CAP_SYS_ADMIN`, go with it. The packaged unit never had it |
+
+Only nodes that ran as root on Linux 6.9 or later lose anything. Warm jobs on one such processor, five of each in turns, on a busy
+machine with no loss, in milliseconds:
+
+| | Local | Shared | Private |
+| --- | --- | --- | --- |
+| Starting `clang-tidy`, 193 MB with its libraries, from the name space | 25 to 38 | 43 to 74 | 122 to 155 |
+| `cksum` of 200 MiB | 54 to 79 | 76 to 92 | 153 to 170 |
+
+Blender was not measured again: the first table has 3.9 s against 1.7. Tasks that map one file each have a copy again, which Linux
+can drop. [The patch](shared-pages.patch) brings the mechanism back. A better successor is one read-only connection from which sealed trees are
+bound into every job: it needs no privilege, and Linux itself then tracks the mappings.

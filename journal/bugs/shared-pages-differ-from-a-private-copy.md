@@ -8,7 +8,7 @@ such a file for writing through `/proc/self/fd` gave `ETXTBSY`. Both need a proc
 **Cause.** A lock must show the new version through the descriptor that the job has, and those pages are every reader's. Linux also refuses
 to mix opens that are passed through with others on one inode.
 
-**Open.** No fix has been tried. A reader must keep its version, and Linux cannot move an open file to other pages.
+**Fix.** [Shared pages were deleted](../profiles-and-shared-pages.md#why-shared-pages-were-deleted), once they had also shown a job's mapping
+another user's bytes.
 
-**Test.** `test_a_lock_on_a_large_file_does_not_wait_for_a_reader` and `test_a_large_file_can_be_opened_again_for_writing` in
-`tests/system/test_mount_known_issues.py`, which are expected to fail.
+**Test.** `tests/system/test_large_files_in_jobs.py`.

@@ -38,7 +38,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       publisher(client, committer, kernel_cache, options.for_job),
       drafts(client, processes, connection, inodes, publisher, kernel_cache, outputs, options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
-      inputs(client, connection, claimed, options.caches, Descriptor(options.lister_descriptor)) {
+      inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
   kernel_cache.claimant_mark = mark_of(claimant_of(client));
 }

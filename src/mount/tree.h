@@ -24,6 +24,7 @@
 #include "mount/mount.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
+#include "mount/waits.h"
 #include "protocol/outage.h"
 
 namespace wick::mount {

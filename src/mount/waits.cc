@@ -21,13 +21,6 @@ void Waits::add_request(Kind kind, std::string path, Instant began, Instant now)
   note_path(kind, std::move(path), now - began);
 }
 
-void Waits::add_path(Kind kind, std::string path, Duration time) {
-  if (time < kLeast) return;
-  totals_.at(kind).time += time;
-  ++totals_.at(kind).count;
-  note_path(kind, std::move(path), time);
-}
-
 void Waits::note_path(Kind kind, std::string path, Duration time) {
   if (path.size() > kLongestPathReported) path = "..." + path.substr(path.size() - kLongestPathReported);
   paths_[{kind, std::move(path)}] += time;

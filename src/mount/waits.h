@@ -18,7 +18,6 @@ class Waits {
 
   // For a request that has just been answered. Those that overlap count once in the totals.
   void add_request(Kind kind, std::string path, Instant began, Instant now);
-  void add_path(Kind kind, std::string path, Duration time);
 
   proto::Waits report() const;
 

@@ -19,11 +19,9 @@ mount::CommandLine command_line_of(const proto::Plan& plan) {
 }  // namespace
 
 process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass) {
-  const std::shared_ptr<mount::SharedPages> pages = mount::SharedPages::mount(loop).value_or(nullptr);
-  return [&loop, index_folder, pool_pass, pages, caches = std::shared_ptr<mount::JobCaches>()](
+  return [&loop, index_folder, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](
              const Client& client, const process::FuseConnection& fuse) mutable -> Result<process::JobMount> {
-    if (!caches)
-      caches = std::make_shared<mount::JobCaches>(client.session, index_folder, pool_pass, pages.get());
+    if (!caches) caches = std::make_shared<mount::JobCaches>(client.session, index_folder, pool_pass);
     std::shared_ptr<Mount> served =
         WICK_TRY(Mount::serve(loop, client,
                               {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "mount/pages/read_ahead.h"
 #include "support/expect.h"
 
 namespace wick::mount {
@@ -29,7 +28,7 @@ std::vector<std::string> likely_paths(const Profile& profile) {
 
 PathUse file(std::string path) { return {std::move(path), Need::contents}; }
 PathUse large(ChunkSet missed) {
-  return {"big", Need::contents, std::make_shared<Reading>(std::move(missed))};
+  return {"big", Need::contents, std::make_shared<ChunkSet>(std::move(missed))};
 }
 
 TEST(Profile, ExpectsWhatRecursAndForgetsWhatHasStopped) {
@@ -60,30 +59,12 @@ TEST(Profile, GathersAFilesChunksInOrderOfUseUnlessEachRunWantsOthers) {
   EXPECT_LE(profile.likely().front()->chunks.size(), 9);
 }
 
-TEST(Profile, ANewOneInheritsTheChunksThatAnotherBroughtButNoOperand) {
+TEST(Profile, ANewOneExpectsTheChunksThatWereReadButNoOperand) {
   Profile profile;
   const PathUse program = large({5});
-  program.reading->expected = {1, 2};
   learn(profile, {program, {.path = "frame1", .need = Need::contents, .operand = true}});
   EXPECT_THAT(likely_paths(profile), ElementsAre("big"));
-  EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(1, 2, 5));
-}
-
-TEST(ReadAhead, WidensForEachSequentialReaderAndNotForAScatteredOne) {
-  ReadAhead ahead;
-  for (const uint64_t chunk : {900, 40, 41, 700}) EXPECT_FALSE(ahead.on_miss(chunk).sequential);
-  std::vector<ReadAhead::Window> readers;
-  for (const uint64_t start : {0, 5000}) {
-    ahead.on_miss(start);
-    ahead.on_miss(start + 1);
-    readers.push_back(ahead.on_miss(start + 2));
-  }
-  for (ReadAhead::Window& window : readers) {
-    const ReadAhead::Window next = ahead.on_miss(window.first);
-    EXPECT_TRUE(next.sequential);
-    EXPECT_EQ(next.first, window.end);
-    EXPECT_GT(next.end - next.first, window.end - window.first);
-  }
+  EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(5));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ from load_drafts import new_folder
 from record import TIMEOUT, Event, Failed, Recorder, Steps
 from runs import AsJob, has_ended, insist, result_of
 
-SHARED_SIZE = 600_000  # Large enough for a processor's jobs to share its pages.
+SHARED_SIZE = 600_000  # Several chunks, which a processor's cache keeps for all its jobs.
 READER = "sha256sum < library && cat notes/* && ls -AR"
 BORROWER = """cat borrowed > /dev/null && echo '{"warm": true}' || exit
     until [ -e "$0" ]; do cat borrowed > /dev/null; sleep 0.01; done

@@ -4,7 +4,6 @@ import ctypes
 import fcntl
 import mmap
 import os
-import select
 import subprocess
 import unittest
 
@@ -13,7 +12,6 @@ from mounts import MountTest, shell
 from test_mount_locks import Holder
 from test_mount_one_draft import repeating
 from test_mount_writers import MAPPER
-from test_prefetch import SHARES
 
 
 class HolderInAJob(Holder):
@@ -74,23 +72,3 @@ class KnownIssuesTest(MountTest):
         os.rename(self.a / "f", self.a / "g")
         job.begin("print({os.stat('g').st_ino == os.fstat(f).st_ino for _ in range(1000)})")
         self.assertEqual(job.answer(), "{True}")
-
-    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
-    @known_bug("a file whose pages are shared cannot be opened for writing through /proc/self/fd")
-    def test_a_large_file_can_be_opened_again_for_writing(self):
-        (self.a / "large").write_bytes(os.urandom(1 << 20))
-        self.job("exec 3< large; echo more >> /proc/self/fd/3")
-
-    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
-    @known_bug("a lock on a file whose pages are shared waits for another job's reader")
-    def test_a_lock_on_a_large_file_does_not_wait_for_a_reader(self):
-        (self.a / "large").write_bytes(os.urandom(1 << 20))
-        reader, locker = HolderInAJob(self), HolderInAJob(self)
-        for job in (reader, locker):
-            self.assertEqual(job("f = open('large', 'rb'); f.read()"), "ok")
-        shell("flock large sh -c 'printf new 1<> large'", self.a)
-        locker.begin("fcntl.flock(f, fcntl.LOCK_SH)")
-        answered = select.select([locker.process.stdout], [], [], 5)[0]
-        reader.begin("f.close()")
-        self.assertEqual(locker.answer(), "ok")
-        self.assertTrue(answered, "the lock waited for the reader's close")

@@ -1,11 +1,8 @@
-"""What a processor fetches ahead and shares between jobs saves waits, and changes no answer."""
+"""What a processor fetches ahead saves waits, and changes no answer."""
 
 import hashlib
-import os
-import platform
 import random
 import subprocess
-import unittest
 
 from cluster import ClusterTest, eventually
 
@@ -13,7 +10,6 @@ import wick
 
 FILES = 120
 LARGE = 24 << 20
-SHARES = os.geteuid() == 0 and tuple(map(int, platform.release().split(".")[:2])) >= (6, 9)
 
 # The names are worked out, so that neither the command nor any text mentions them.
 READER = f"""
@@ -23,16 +19,6 @@ total = hashlib.sha256()
 for number in range({FILES}):
     total.update(open(sys.argv[1] + chr(47) + "d%d" % (number % 30) + chr(47) + "f%d" % number, "rb").read())
 print(total.hexdigest())
-"""
-
-MAPPER = """
-import mmap, os, sys
-pages = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
-print(sum(pages[::4096]), flush=True)
-sys.stdin.readline()
-lines = open("/proc/self/smaps").read().split(sys.argv[1])[1].splitlines()
-print(next(line.split()[1] for line in lines if line.startswith("Pss:")), flush=True)
-sys.stdin.readline()
 """
 
 # It opens the files that it is given, which the command therefore does not mention.
@@ -135,7 +121,6 @@ class Prefetch(ClusterTest):
             self.assertEqual(self.ask(job, b"/wick/plates/a.%d.exr\n" % frame), "1")
         fetched()
 
-    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
     def test_a_file_that_is_mapped_and_closed_is_still_read_ahead(self):
         self.w.save("/closed", data := self.random.randbytes(LARGE))
         fetched, job = self.wait_for_cache(LARGE * 3 // 4), self.talk_to(LOADER)
@@ -189,15 +174,7 @@ class Prefetch(ClusterTest):
         seen = self.cluster.text("run", "--root", "/other", "--", "sh", "look.sh")
         self.assertEqual(seen.split(), ["0", "look.sh"])
 
-    @unittest.skipUnless(SHARES, "passthrough needs root and Linux 6.9")
-    def test_jobs_that_map_one_file_share_its_pages(self):
-        data = self.random.randbytes(LARGE)
-        self.w.save("/texture", data)
-        jobs = [self.talk_to(MAPPER, "/wick/texture") for _ in range(3)]
-        self.assertEqual([int(job.stdout.readline()) for job in jobs], [sum(data[::4096])] * 3)
-        self.assertAlmostEqual(sum(int(self.ask(job)) for job in jobs), LARGE >> 10, delta=64)
-
-    def test_shared_pages_serve_no_revoked_capability(self):
+    def test_cached_bytes_serve_no_revoked_capability(self):
         data = self.random.randbytes(1 << 20)
         self.w.save("/secret", data)
         self.w.link("/kept", self.w.lookup("/secret").capability)
@@ -211,7 +188,7 @@ class Prefetch(ClusterTest):
         self.w.save("/grows", data)
         script = "exec 3< grows; echo more >> grows; sha256sum <&3; sha256sum < grows"
         sums = self.cluster.text("run", "--cwd", "/", "--", "sh", "-c", script).split()[::2]
-        self.assertEqual(sums, [digest(data), digest(data + b"more\n")])
+        self.assertEqual(sums, [digest(data + b"more\n")] * 2)
 
     def test_a_lock_brings_a_large_open_file_up_to_date(self):
         data = self.random.randbytes(1 << 20)

@@ -270,7 +270,7 @@ class SettingsTest(ClusterTest):
     def test_as_a_plain_user(self):
         self.expect_a_plain_user_to_succeed("", self.JOB)
 
-    def test_a_job_gets_none_of_the_privileges_that_shared_pages_need(self):
+    def test_a_job_gets_none_of_the_nodes_privileges(self):
         granted = "+sys_admin,+sys_chroot"
         self.expect_a_plain_user_to_succeed(
             f"--inh-caps {granted} --ambient-caps {granted}",

@@ -53,8 +53,8 @@ bool OutputUpdates::watch(const Inode& file, bool for_writing) {
     return true;
   }
   // Linux would not ask in these cases. A writer may map the file, so it cannot do without the page cache.
-  // A mere namesake, which a later symlink or rename may make the output, keeps its shared pages.
-  if (file.passthrough || (for_writing && file.entry.size == 0) || !tree_.outputs.covers(place)) {
+  // A mere namesake, which a later symlink or rename may make the output, keeps its cached pages.
+  if ((for_writing && file.entry.size == 0) || !tree_.outputs.covers(place)) {
     saw(place.key(), file.entry.capability.object);
     return false;
   }

@@ -1,12 +1,10 @@
 #include "mount/fuse/connection.h"
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
-#include <cstring>
 #include <optional>
 
 #include "platform/linux/descriptor.h"
@@ -17,16 +15,6 @@ namespace {
 constexpr size_t kMessageSize = kMaxWrite + 4096;
 // A drain reads at most this many requests, since those that are answered at once could keep coming for ever.
 constexpr int kMostDrained = 1 << 16;
-
-// Linux 6.9's interface for passthrough, which Debian 12's headers lack.
-constexpr uint32_t kInitPassthrough = 1 << (37 - 32);
-constexpr size_t kMaxStackDepthOffset = offsetof(fuse_init_out, flags2) + sizeof(uint32_t);
-struct BackingMap {
-  int32_t descriptor = -1;
-  std::array<uint32_t, 3> unused = {};
-};
-constexpr auto kOpenBacking = _IOW(FUSE_DEV_IOC_MAGIC, 1, BackingMap);
-constexpr auto kCloseBacking = _IOW(FUSE_DEV_IOC_MAGIC, 2, uint32_t);
 
 // Since Linux 6.6, a descriptor for direct reads can be mapped shared if the mount allows it.
 constexpr uint32_t kInitDirectMappings = 1 << (36 - 32);
@@ -41,19 +29,14 @@ Connection::Message message_buffer() {
 // Set while libfuse answers INIT, to the further flags that are wanted.
 thread_local std::optional<uint32_t> answering_init;
 
-// libfuse 3.14 knows nothing of passthrough, and leaves parallel lookups out of its reply to INIT. Without
-// those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
+// libfuse 3.14 knows nothing of direct mappings, and leaves parallel lookups out of its reply to INIT.
+// Without those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
   if (const std::optional<uint32_t> wanted = std::exchange(answering_init, {}); wanted && count == 2) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_PARALLEL_DIROPS;
     if (*wanted != 0) reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= *wanted;
-    if ((*wanted & kInitPassthrough) != 0) {
-      const uint32_t max_stack_depth = 1;
-      std::memcpy(reinterpret_cast<char*>(&reply) + kMaxStackDepthOffset, &max_stack_depth,
-                  sizeof max_stack_depth);
-    }
   }
   const ssize_t written = writev(descriptor, parts, count);
   // After `end` the descriptor cannot be written. That is no more worth a message than an interrupted request
@@ -107,8 +90,7 @@ bool Connection::receive() {
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
   if (header->opcode == FUSE_INIT) {
     const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
-    answering_init = offer.flags2 & (for_job_ ? kInitPassthrough | kInitDirectMappings : 0);
-    can_pass_through_ = (*answering_init & kInitPassthrough) != 0;
+    answering_init = offer.flags2 & (for_job_ ? kInitDirectMappings : 0);
   }
   on_request_(*header);
   const fuse_buf buffer = {.size = static_cast<size_t>(size), .mem = message.get()};
@@ -130,17 +112,6 @@ void Connection::end() {
   const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));
   dup3(nothing.get(), fuse_session_fd(session_.get()), O_CLOEXEC);
   on_end_();
-}
-
-Connection::Backing Connection::open_backing(int descriptor) {
-  const BackingMap map = {descriptor};
-  const int id = can_pass_through_ ? ioctl(fuse_session_fd(session_.get()), kOpenBacking, &map) : -1;
-  if (id <= 0) return nullptr;
-  return {new uint32_t(id), [alive = std::weak_ptr(session_)](const uint32_t* number) {
-            if (const auto session = alive.lock())
-              ioctl(fuse_session_fd(session.get()), kCloseBacking, number);
-            delete number;
-          }};
 }
 
 }  // namespace wick::mount

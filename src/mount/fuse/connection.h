@@ -13,14 +13,9 @@ namespace wick::mount {
 // The largest write that Linux is allowed to send.
 inline constexpr size_t kMaxWrite = 1 << 20;
 
-// An open file's reads, writes and mappings go straight to its backing file.
-inline constexpr uint32_t kOpenPassthrough = 1 << 7;
-
 class Connection {
  public:
   using Message = std::shared_ptr<char[]>;
-  // A file that Linux knows by this number for as long as it lives. It goes in `fuse_open_out::padding`.
-  using Backing = std::shared_ptr<const uint32_t>;
 
   // `descriptor` is an open /dev/fuse that has been mounted. It is closed on failure too.
   static Result<std::unique_ptr<Connection>> take_over(LinuxLoop& loop, int descriptor,
@@ -38,12 +33,8 @@ class Connection {
   // The request that is being dispatched, for an operation that needs its bytes after it has returned.
   const Message& message() const { return message_; }
 
-  // Call it before `listen`, to ask for passthrough and direct mappings. Passthrough needs Linux 6.9, and a
-  // node with CAP_SYS_ADMIN. Files of a connection that has it cannot themselves be backing files.
+  // Call it before `listen`, to ask for direct mappings.
   void serve_job() { for_job_ = true; }
-  bool can_pass_through() const { return can_pass_through_; }
-  // Null if Linux refuses.
-  Backing open_backing(int descriptor);
 
  private:
   bool receive();
@@ -54,7 +45,6 @@ class Connection {
   std::function<void()> on_end_;
   Message message_;
   bool for_job_ = false;
-  bool can_pass_through_ = false;
   BusyPoll busy_poll_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };

@@ -7,7 +7,7 @@ namespace wick::mount {
 namespace {
 
 bool may_follow(const Inode& older, const Entry& newer) {
-  return older.handles > 0 && !older.writing && !older.passthrough && older.entry.serial == newer.serial &&
+  return older.handles > 0 && !older.writing && older.entry.serial == newer.serial &&
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 

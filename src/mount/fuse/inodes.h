@@ -26,9 +26,8 @@
 
 namespace wick::mount {
 
+class ChunkSet;
 struct Inode;
-struct Passthrough;
-struct Reading;
 struct Writing;
 using InodeRef = std::shared_ptr<Inode>;
 
@@ -95,8 +94,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool emptied = false;       // Its draft equals no saved file, and has been let go with the last handle.
   InodeRef follows;  // The draft of a declared output, whose bytes a lock has given this inode's readers.
   std::shared_ptr<void> hold;
-  std::shared_ptr<Reading> reading;
-  std::shared_ptr<Passthrough> passthrough;  // Only while it has handles.
+  std::shared_ptr<ChunkSet> chunks_read;  // Of a large file, by a job.
   std::shared_ptr<Writing> writing;
   std::unique_ptr<Semaphore> turn;  // Changes to one inode happen one at a time.
 };

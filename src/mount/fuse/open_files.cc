@@ -56,7 +56,8 @@ Result<void> check_readable(Tree& tree, Inode& inode) {
   const bool expected = tree.inputs.opened(inode);
   if (!wants_pages(inode)) {
     // A large file's first bytes travel while its permission is checked.
-    if (!std::exchange(inode.pages_pushed, true) && !inode.reading) Files(tree.client).prefetch({&file, 1});
+    if (!std::exchange(inode.pages_pushed, true) && !inode.chunks_read)
+      Files(tree.client).prefetch({&file, 1});
     return tree.read(check);
   }
   // Its siblings are fetched on another thread, so that this file is asked for first, and the open waits for
@@ -87,7 +88,7 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
   if (inode.handles == 0 || inode.being_written()) return false;
   // A reader that holds a lock expects others to change the file, and has its own way to wait for them.
   const bool is_shared = (flags & O_TRUNC) == 0 && tree.locks.is_range_locked(inode);
-  inode.superseded = inode.passthrough || !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
+  inode.superseded = !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
   return inode.superseded;
 }
 
@@ -113,8 +114,6 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
     return !tree.retries.ask_for(request, &inode);
   inode.awaits_appender = false;
   if (inode.emptied || inode.follows) return !request.refuse(ESTALE);
-  // ESTALE would not help here, because an open through /proc/PID/fd comes back to the same inode.
-  if (inode.passthrough) return !request.refuse(ETXTBSY);
   if (!inode.writing) inode.superseded = false;
   add_handle(tree, inode);
   tree.drafts.open(inode, request.thread(), flags);
@@ -173,8 +172,7 @@ Result<void> undo_open(Tree& tree, const InodeRef& inode, Access access) {
 }  // namespace
 
 bool wants_pages(const Inode& inode) {
-  return !inode.pages_pushed && inode.handles == 0 && inode.entry.size > 0 &&
-         !SharedPages::takes(inode.entry.file());
+  return !inode.pages_pushed && inode.handles == 0 && inode.entry.size > 0 && !is_large(inode.entry.file());
 }
 
 Result<void> give_pages(Tree& tree, Inode& inode) {
@@ -213,9 +211,6 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
   if (is_watched && inode->entry.size == 0) handle.open_flags |= FOPEN_DIRECT_IO;
   if (access == Access::read) {
-    if (!is_watched && !tree.retries.awaits_writer(*inode)) tree.inputs.pass_through(*inode);
-    if (inode->passthrough)
-      handle = {handle.fh, kOpenPassthrough | FOPEN_NOFLUSH, *inode->passthrough->backing};
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};
@@ -321,7 +316,6 @@ Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
   Result<void> outcome = access != Access::read ? tree.drafts.release(*inode) : Result<void>();
   if (--inode->handles == 0) {
     inode->hold = nullptr;
-    inode->passthrough = nullptr;
     // Linux may keep the inode for good, and the servers would keep the draft's bytes as long.
     if (Writing* writing = inode->writing.get();
         writing != nullptr && inode->superseded &&

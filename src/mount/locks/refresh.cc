@@ -142,7 +142,6 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
       become_version(tree, inode, *std::move(entry));
   }
   follow_draft(tree, inode);
-  WICK_TRY(tree.inputs.locked(inode));
   if (inode.has_stale_pages) WICK_TRY(drop_pages(tree, inode));
   tree.kernel_cache.wait_for_page_drops(inode);
   return {};

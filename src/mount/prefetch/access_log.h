@@ -7,7 +7,7 @@
 #include <string_view>
 #include <unordered_map>
 
-#include "mount/pages/reading.h"
+#include "mount/prefetch/chunk_set.h"
 
 namespace wick::mount {
 
@@ -17,8 +17,8 @@ enum class Need : uint8_t { name, listing, contents };
 struct PathUse {
   std::string path;  // From the job's root, with no slash at either end.
   Need need = Need::name;
-  std::shared_ptr<Reading> reading;  // Of a file with more than one chunk.
-  bool operand = false;              // The command line names it, and it is no program.
+  std::shared_ptr<const ChunkSet> chunks_read;  // Of a large file.
+  bool operand = false;                         // The command line names it, and it is no program.
 };
 
 class AccessLog {

@@ -23,8 +23,7 @@ void Inputs::start(CommandLine command) {
     const Entry* entry = own->find(name);
     return entry != nullptr && entry->version < kFirstOwnVersion ? entry : nullptr;
   };
-  prefetcher_.emplace(client_, std::move(command), caches_->profiles,
-                      connection_.can_pass_through() ? caches_->pages : nullptr, prefill_, look_up_claimed);
+  prefetcher_.emplace(client_, std::move(command), caches_->profiles, prefill_, look_up_claimed);
 }
 
 void Inputs::finish() {
@@ -54,44 +53,15 @@ bool Inputs::listed(const Inode& directory) {
 bool Inputs::opened(Inode& inode) {
   const auto path = prefetcher_ && !inode.writing ? path_of(inode) : std::nullopt;
   if (!path) return false;
-  if (SharedPages::takes(inode.entry.file()) && !inode.reading) inode.reading = std::make_shared<Reading>();
-  return prefetcher_->opened(*path, inode.entry, inode.reading);
+  if (is_large(inode.entry.file()) && !inode.chunks_read) inode.chunks_read = std::make_shared<ChunkSet>();
+  return prefetcher_->opened(*path, inode.entry, inode.chunks_read);
 }
 
 void Inputs::read(const Inode& file, uint64_t offset, size_t size) {
-  if (!file.reading) return;
+  if (!file.chunks_read) return;
   const uint64_t end = std::min(offset + size, file.entry.size);
   for (uint64_t chunk = offset / files::kChunkSize; chunk * files::kChunkSize < end; ++chunk)
-    file.reading->missed.add(chunk);
-}
-
-bool Inputs::can_pass_through(const Inode& file) const {
-  return file.reading && caches_->pages != nullptr && connection_.can_pass_through() && !file.writing &&
-         file.handles == 0 && !caches_->pages->changes_under_locks(file.serial);
-}
-
-Result<void> Inputs::locked(const Inode& inode) {
-  const std::shared_ptr<Passthrough> passthrough = inode.passthrough;
-  if (!passthrough) return {};
-  inode.reading->locked_as = inode.serial;
-  return caches_->pages->refresh(*passthrough->file, Entry(inode.entry), inode.serial, client_.deadline());
-}
-
-void Inputs::add_waits(Waits& waits) const {
-  if (!prefetcher_) return;
-  for (const PathUse& use : prefetcher_->log().accesses()) {
-    if (use.reading) waits.add_path(proto::Waits::BYTES, "/" + use.path, use.reading->waited);
-  }
-}
-
-// If anything fails, the job reads a copy of its own instead.
-void Inputs::pass_through(Inode& inode) {
-  if (!can_pass_through(inode)) return;
-  const File file = inode.entry.file();
-  const auto shared = caches_->pages->open(client_, file, inode.reading);
-  if (!shared || !can_pass_through(inode) || inode.entry.capability != file.capability) return;
-  if (Connection::Backing backing = connection_.open_backing((*shared)->descriptor()))
-    inode.passthrough = std::make_shared<Passthrough>(*shared, std::move(backing));
+    file.chunks_read->add(chunk);
 }
 
 }  // namespace wick::mount

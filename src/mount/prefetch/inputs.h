@@ -1,31 +1,21 @@
-// A job's reading, as its mount sees it: what it uses is logged for prefetching, and large files are passed
-// through to the processor's shared pages. On a workstation's mount this does nothing.
+// A job's reading, as its mount sees it: what it uses is logged for prefetching. On a workstation's mount
+// this does nothing.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "mount/behind/claimed_directories.h"
-#include "mount/fuse/connection.h"
 #include "mount/fuse/inodes.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/prefetcher.h"
-#include "mount/waits.h"
 
 namespace wick::mount {
 
-// While an inode has this, Linux insists that every open of it is passed through.
-struct Passthrough {
-  std::shared_ptr<SharedFile> file;
-  Connection::Backing backing;
-};
-
 class Inputs {
  public:
-  Inputs(const Client& client, Connection& connection, const ClaimedDirectories& claimed, JobCaches* caches,
-         Descriptor lister)
+  Inputs(const Client& client, const ClaimedDirectories& claimed, JobCaches* caches, Descriptor lister)
       : client_(client),
-        connection_(connection),
         claimed_(claimed),
         caches_(caches),
         prefill_(client.session.loop(), std::move(lister)) {}
@@ -48,20 +38,8 @@ class Inputs {
   bool opened(Inode& file);
   static void read(const Inode& file, uint64_t offset, size_t size);
 
-  // Gives a file that is being opened only for reading a `passthrough`, if it can have one. May block.
-  void pass_through(Inode& file);
-
-  // For a file that the job has just locked, once its inode stands for the present version. Blocks.
-  Result<void> locked(const Inode& file);
-
-  // For as long as large files were on their way, by path.
-  void add_waits(Waits& waits) const;
-
  private:
-  bool can_pass_through(const Inode& file) const;
-
   Client client_;
-  Connection& connection_;
   const ClaimedDirectories& claimed_;
   JobCaches* caches_;
   PrefillQueue prefill_;

@@ -4,20 +4,18 @@
 #include <memory>
 
 #include "mount/drafts/servers_clock.h"
-#include "mount/pages/shared_pages.h"
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/shared_indexes.h"
 
 namespace wick::mount {
 
 struct JobCaches {
-  JobCaches(Session& session, int index_folder, const Capability& pool_pass, SharedPages* pages)
-      : indexes(session, index_folder), profiles(session, pool_pass), pages(pages) {}
+  JobCaches(Session& session, int index_folder, const Capability& pool_pass)
+      : indexes(session, index_folder), profiles(session, pool_pass) {}
 
   SharedIndexes indexes;
   ProfileStore profiles;
   std::shared_ptr<ServersClock> clock = std::make_shared<ServersClock>();
-  SharedPages* pages;  // Null where the node lacks the privilege.
 };
 
 }  // namespace wick::mount

@@ -12,10 +12,7 @@ namespace {
 constexpr size_t kFilesAtOnce = 16;
 constexpr size_t kMostEntriesOfATree = 4096;
 constexpr uint64_t kMostBytesOfATree = 32 << 20;
-constexpr size_t kMostChunksOfAShortFetch = 256;
 constexpr size_t kChunksOfAFileAtOnce = 8;
-// Linux drops shared pages when it needs the memory, so this only bounds what a wrong profile can waste.
-constexpr uint64_t kMostSharedBytes = uint64_t{4} << 30;
 
 }  // namespace
 
@@ -45,16 +42,14 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
   std::vector<File> small;
   std::vector<Capability> capabilities;
   std::vector<size_t> large;
-  size_t chunks = 0;
   for (size_t index = 0; index < uses.size(); ++index) {
     const std::optional<Entry>& entry = entries[index];
     if (uses[index]->need != Need::contents || !entry || entry->kind != EntryKind::file) continue;
-    if (!SharedPages::takes(entry->file())) {
+    if (!is_large(entry->file())) {
       small.push_back(entry->file());
     } else if (entry->capability.allows(kRead)) {
       large.push_back(index);
       capabilities.push_back(entry->capability);
-      chunks += uses[index]->chunks.size();
     }
   }
   client_.session.permits().prefetch(capabilities);
@@ -64,10 +59,8 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
     if (const auto file = files::OpenFile::from(entries[index]->file()))
       client_.session.file_cache().fetcher.get_soon(*file, file->shape().root(), client_.timeout);
   }
-  Semaphore window(client_.session.loop(), chunks <= kMostChunksOfAShortFetch ? SharedFile::kNarrowWindow
-                                                                              : SharedFile::kWidestWindow);
   std::ignore = parallel_for(client_.session.loop(), large.size(), kFilesAtOnce, [&](size_t each) {
-    fetch_chunks(entries[large[each]]->file(), *uses[large[each]], window);
+    fetch_chunks(entries[large[each]]->file(), *uses[large[each]]);
     return Result<void>();
   });
 }
@@ -103,10 +96,9 @@ void PathFetcher::fetch_tree(const std::string& top) const {
   }
 }
 
-void PathFetcher::fetch_chunks(const File& file, const Profile::Use& use, Semaphore& window) {
-  const bool shares = pages_ != nullptr && !use.private_pages;
+void PathFetcher::fetch_chunks(const File& file, const Profile::Use& use) {
   FileCache& cache = client_.session.file_cache();
-  const uint64_t budget = shares ? kMostSharedBytes : cache.chunks.capacity() / 2;
+  const uint64_t budget = cache.chunks.capacity() / 2;
   std::vector<uint64_t> chunks;
   for (const uint64_t chunk : use.chunks) {
     if (chunk >= files::TreeShape(file.size).count(0) || bytes_guessed_ >= budget) continue;
@@ -114,10 +106,7 @@ void PathFetcher::fetch_chunks(const File& file, const Profile::Use& use, Semaph
     chunks.push_back(chunk);
   }
   if (chunks.empty()) return;
-  if (shares) {
-    if (const auto shared = pages_->open(client_, file, std::make_shared<Reading>()))
-      (*shared)->load(chunks, window);
-  } else if (const auto open = files::OpenFile::from(file)) {
+  if (const auto open = files::OpenFile::from(file)) {
     std::ignore = parallel_for(client_.session.loop(), chunks.size(), kChunksOfAFileAtOnce,
                                [&](size_t each) -> Result<void> {
                                  WICK_TRY(cache.fetcher.get(*open, {0, chunks[each]}, client_.timeout));

@@ -6,20 +6,17 @@
 #include <vector>
 
 #include "client/names/name_cache.h"
-#include "mount/pages/shared_pages.h"
 #include "mount/prefetch/profile.h"
 
 namespace wick::mount {
 
 class PathFetcher {
  public:
-  // `pages` is null where jobs cannot share them.
-  PathFetcher(const Client& client, std::vector<std::string> mounted_at, SharedPages* pages,
-              ClaimedLookup claimed)
-      : client_(client), mounted_at_(std::move(mounted_at)), pages_(pages), claimed_(std::move(claimed)) {}
+  PathFetcher(const Client& client, std::vector<std::string> mounted_at, ClaimedLookup claimed)
+      : client_(client), mounted_at_(std::move(mounted_at)), claimed_(std::move(claimed)) {}
 
   // A copy that may outlive the job's mount.
-  PathFetcher detached() const { return {client_, mounted_at_, pages_, nullptr}; }
+  PathFetcher detached() const { return {client_, mounted_at_, nullptr}; }
 
   const Client& client() const { return client_; }
 
@@ -37,11 +34,10 @@ class PathFetcher {
   void fetch_tree(const std::string& top) const;
 
  private:
-  void fetch_chunks(const File& file, const Profile::Use& use, Semaphore& window);
+  void fetch_chunks(const File& file, const Profile::Use& use);
 
   Client client_;
   std::vector<std::string> mounted_at_;
-  SharedPages* pages_;
   ClaimedLookup claimed_;
   uint64_t bytes_guessed_ = 0;
 };

@@ -23,12 +23,12 @@ std::string join(std::string_view folder, std::string_view name) {
 
 }  // namespace
 
-Prefetcher::Prefetcher(const Client& client, CommandLine command, ProfileStore& profiles, SharedPages* pages,
+Prefetcher::Prefetcher(const Client& client, CommandLine command, ProfileStore& profiles,
                        PrefillQueue& prefill, ClaimedLookup claimed)
     : command_(std::move(command)),
       profiles_(profiles),
       prefill_(prefill),
-      fetcher_({client.session, client.login, client.timeout}, command_.roots(), pages, std::move(claimed)),
+      fetcher_({client.session, client.login, client.timeout}, command_.roots(), std::move(claimed)),
       references_(command_, fetcher_, prefill, std::bind_front(&Prefetcher::is_expected, this)),
       libraries_(command_, fetcher_, std::bind_front(&Prefetcher::is_expected, this)),
       got_expectations_(client.session.loop()),
@@ -122,11 +122,12 @@ bool Prefetcher::listed(std::string folder) {
   return expected;
 }
 
-bool Prefetcher::opened(const std::string& path, const Entry& entry, std::shared_ptr<Reading> reading) {
+bool Prefetcher::opened(const std::string& path, const Entry& entry,
+                        std::shared_ptr<const ChunkSet> chunks_read) {
   const File file = entry.file();
   PathUse* access = log_.add(path, Need::contents);
   if (access == nullptr) return true;
-  access->reading = std::move(reading);
+  access->chunks_read = std::move(chunks_read);
   access->operand = references_.is_in_command(path) && (entry.mode & S_IXUSR) == 0;
   prefill_.reached(path);
   follow_file_profile(path);
@@ -148,10 +149,6 @@ bool Prefetcher::opened(const std::string& path, const Entry& entry, std::shared
 
 void Prefetcher::learn() && {
   threads_.cancel();
-  for (const auto& [path, use] : expected_) {
-    if (const PathUse* access = log_.find(path); access != nullptr && access->reading)
-      access->reading->expected = use->chunks;
-  }
   using enum Profile::UnseenNames;
   const auto unseen = fetcher_.client().session.loop().random_below(kRunsForEachAgeing) == 0 ? age : keep;
   fetcher_.client().session.background().spawn([&profiles = profiles_, fetcher = fetcher_.detached(), unseen,

@@ -22,16 +22,16 @@ namespace wick::mount {
 
 class Prefetcher {
  public:
-  // Starts at once. `profiles` and `pages`, which may be null, must outlive the session's background threads.
-  Prefetcher(const Client& client, CommandLine command, ProfileStore& profiles, SharedPages* pages,
-             PrefillQueue& prefill, ClaimedLookup claimed);
+  // Starts at once. `profiles` must outlive the session's background threads.
+  Prefetcher(const Client& client, CommandLine command, ProfileStore& profiles, PrefillQueue& prefill,
+             ClaimedLookup claimed);
 
   // What the job does. None of these blocks.
   void looked_up(std::string_view folder, std::string_view name, bool exists);
   void saw_entries(std::string_view folder, std::span<const Entry> entries);
   // These two return false if no profile had expected it.
   bool listed(std::string folder);
-  bool opened(const std::string& path, const Entry& file, std::shared_ptr<Reading> reading);
+  bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
 
   const AccessLog& log() const { return log_; }
   // Stops fetching, and adds this run to its profiles in the background.

@@ -13,19 +13,12 @@ constexpr uint32_t kRunsRemembered = 8;
 constexpr size_t kMostChunks = 1 << 15;
 constexpr size_t kLongestPath = 4096;
 
-// Linux does not tell which of the chunks that it had were read, so none is ever known to be useless. A file
-// of which each run wants other parts therefore starts afresh once its set has outgrown any one run's.
-bool learn_chunks(Profile::Use& use, const Reading& reading) {
-  ChunkSet wanted;
-  if (use.chunks.empty()) {
-    if (reading.used_here) wanted.add_all(*reading.used_here);
-    wanted.add_all(reading.expected);
-  }
-  wanted.add_all(reading.missed);
-  if (use.chunks.contains_all(wanted)) return false;
-  use.most_chunks = std::max<uint64_t>(use.most_chunks, wanted.size());
-  use.chunks.add_all(wanted);
-  if (use.chunks.size() > 3 * use.most_chunks) use.chunks = wanted;
+// A file of which each run wants other parts starts afresh once its set has outgrown any one run's.
+bool learn_chunks(Profile::Use& use, const ChunkSet& read) {
+  if (use.chunks.contains_all(read)) return false;
+  use.most_chunks = std::max<uint64_t>(use.most_chunks, read.size());
+  use.chunks.add_all(read);
+  if (use.chunks.size() > 3 * use.most_chunks) use.chunks = read;
   return true;
 }
 
@@ -48,7 +41,6 @@ Result<Profile> Profile::parse(const Bytes& wire) {
     path.replace(each.shared(), std::string::npos, each.rest());
     Use& use = profile.uses_.emplace_back(path, static_cast<Need>(each.kind()), each.history());
     use.most_chunks = each.most_chunks();
-    use.private_pages = each.private_pages();
     use.operand = each.operand();
     for (uint64_t chunk = 0; const int64_t step : each.chunk_steps()) use.chunks.add(chunk += step);
   }
@@ -67,7 +59,6 @@ Bytes Profile::wire() const {
     each.set_kind(std::to_underlying(use.need));
     each.set_history(use.history);
     each.set_most_chunks(use.most_chunks);
-    each.set_private_pages(use.private_pages);
     each.set_operand(use.operand);
     for (uint64_t last = 0; const uint64_t chunk : use.chunks | std::views::take(kMostChunks))
       each.add_chunk_steps(static_cast<int64_t>(chunk - std::exchange(last, chunk)));
@@ -105,10 +96,7 @@ bool Profile::learn(std::span<const PathUse* const> run, UnseenNames unseen) {
     changed |= std::exchange(use.history, history) != history;
     changed |= std::exchange(use.need, access->need) != access->need;
     use.operand = access->operand;
-    if (!access->reading) continue;
-    changed |= learn_chunks(use, *access->reading);
-    const bool private_pages = access->reading->used_here == nullptr;
-    changed |= std::exchange(use.private_pages, private_pages) != private_pages;
+    if (access->chunks_read) changed |= learn_chunks(use, *access->chunks_read);
   }
   for (Use& use : uses_) {
     if (use.history == 0) continue;

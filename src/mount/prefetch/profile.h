@@ -19,7 +19,6 @@ class Profile {
     uint8_t history = 0;  // A bit for each of the last runs, the latest lowest, set if it was used.
     ChunkSet chunks;
     uint64_t most_chunks = 0;
-    bool private_pages = false;  // As a file that is open for writing too has.
     bool operand = false;
   };
   // The mount does not see the use of a name that it gave to Linux in advance. So only some runs count such a

@@ -36,7 +36,7 @@ void ReferenceFollower::follow_command() {
 
 void ReferenceFollower::follow_file(std::string path, File file) {
   if (tried_.size() > kTriesAtFirst + kTriesForEachFind * finds_) return;
-  if (!SharedPages::takes(file) && followed_.insert(file.capability.object).second)
+  if (!is_large(file) && followed_.insert(file.capability.object).second)
     follow({{std::move(path), std::move(file)}});
 }
 
@@ -52,8 +52,7 @@ std::vector<ReferenceFollower::Found> ReferenceFollower::namesakes_in(std::strin
   for (const size_t name = path.size(); const Entry& entry : entries) {
     if (entry.kind != EntryKind::file || tried_.size() >= kMostTried) continue;
     path.replace(name, std::string::npos, entry.name);
-    if (stems_.contains(hash_of_stem(path)) && !SharedPages::takes(entry.file()) &&
-        tried_.insert(path).second)
+    if (stems_.contains(hash_of_stem(path)) && !is_large(entry.file()) && tried_.insert(path).second)
       found.push_back({path, entry.file()});
   }
   return found;
@@ -87,7 +86,7 @@ std::vector<ReferenceFollower::Found> ReferenceFollower::fetch_bytes(std::vector
     if (is_expected_(each.path) || !followed_.insert(each.file.capability.object).second) continue;
     bytes_ += std::min(each.file.size, kBytesOfALargeFile);
     files.push_back(each.file);
-    if (!SharedPages::takes(each.file)) found.push_back(std::move(each));
+    if (!is_large(each.file)) found.push_back(std::move(each));
   }
   Files(fetcher_.client()).prefetch(files);
   prefill_.start();

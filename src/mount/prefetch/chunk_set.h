@@ -7,7 +7,13 @@
 #include <unordered_set>
 #include <vector>
 
+#include "client/files/hash_tree.h"
+#include "wick/files.h"
+
 namespace wick::mount {
+
+// A small file is fetched whole, and a large one by the chunks that are needed.
+inline bool is_large(const File& file) { return file.size > files::kChunkSize; }
 
 class ChunkSet {
  public:
