@@ -69,9 +69,9 @@ class FuseMount final : public Mount {
     ++*requests_;
     asked_ = true;
     written_ |= header.opcode == FUSE_CREATE || header.opcode == FUSE_WRITE;
-    // Reads and writes may have been queued long ago, in the background.
-    if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE) {
-      dispatcher_->tree.kernel_cache.heard_from(static_cast<pid_t>(header.pid));
+    // Reads and writes may have been queued long ago, in the background. A listing can send a FORGET midway.
+    if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE && header.opcode != FUSE_FORGET) {
+      dispatcher_->tree.kernel_cache.late_replies().heard_from(static_cast<pid_t>(header.pid));
       dispatcher_->tree.drafts.heard_from(static_cast<pid_t>(header.pid));
     }
   }

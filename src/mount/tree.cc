@@ -10,7 +10,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       processes(loop, options.proc_descriptor, options.for_job),
       lock_holders(processes, options.place),
       inodes(user.login.root, options.uid, options.gid),
-      kernel_cache(loop, inodes, processes, connection.session(), options.uid != 0 || options.for_job),
+      kernel_cache(user.session.leases(), inodes, processes, connection.session(),
+                   options.uid != 0 || options.for_job),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {

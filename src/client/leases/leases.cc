@@ -50,7 +50,8 @@ Leases::Ticket Leases::ask(GroupId group, proto::LeaseRequest& request) {
   request.set_life(lease.life);
   request.set_applied(lease.applied);
   request.set_dropped(lease.dropped);
-  return {group, loop_.now(), holder_, lease.life_changes};
+  request.set_holding(lease.holding);
+  return {group, loop_.now(), holder_, lease.life_changes, lease.holding};
 }
 
 bool Leases::accept(const Ticket& ticket, const proto::Grant& grant) {
@@ -73,6 +74,10 @@ void Leases::extend(const Ticket& ticket, Duration duration) {
   Lease& lease = leases_[ticket.group];
   lease.ends = std::max(lease.ends, ticket.sent + duration);
   lease.last_asked = std::max(lease.last_asked, ticket.sent);
+  for (const std::weak_ptr<Instant>& each : lease.holds) {
+    const std::shared_ptr<Instant> hold = each.lock();
+    if (hold && ticket.holding && *hold > loop_.now()) *hold = std::max(*hold, ticket.sent + duration);
+  }
   // The map is known, so this does not block.
   if (const auto port = session_.locator().group_port(ticket.group, loop_.now())) {
     session_.kernel().rely_on_clock(*port, ticket.sent, ticket.sent + duration);
@@ -97,6 +102,7 @@ void Leases::begin_life(GroupId group, uint64_t life) {
   // Copies above the cache, such as Linux's, need no recall. They expire within the old lease, which any
   // change waits out.
   lease.unrecalled.clear();
+  lease.holds.clear();
   for (LeasedCache* cache : caches_) cache->forget_group(group);
 }
 
@@ -213,6 +219,26 @@ void Leases::linger(GroupId group) {
     start_renewal(group);
   }
   lease.lingering = false;
+}
+
+Leases::Hold Leases::hold(GroupId group, Instant until) {
+  Lease& lease = leases_[group];
+  auto hold = std::make_shared<Instant>(until);
+  lease.holds.push_back(hold);
+  if (!std::exchange(lease.holding, true)) threads_.spawn([this, group] { keep_holding(group); });
+  return hold;
+}
+
+void Leases::keep_holding(GroupId group) {
+  Lease& lease = leases_[group];
+  while (!lease.holds.empty()) {
+    // A renewal that is on its way may not have asked for the hold.
+    lease.renewed.wait_for([&] { return !lease.renewing; });
+    start_renewal(group);
+    loop_.sleep_for(kHeartbeat);
+    std::erase_if(lease.holds, [](const std::weak_ptr<Instant>& each) { return each.expired(); });
+  }
+  lease.holding = false;
 }
 
 void Leases::start_afresh() {

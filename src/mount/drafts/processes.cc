@@ -31,6 +31,7 @@ class StatColumns {
   int death_signal() const { return static_cast<int>(at(52) & 0x7f); }
   // PF_SIGNALED, which a plain `exit` also sets on all the other threads.
   bool was_signalled() const { return (at(9) & 0x400) != 0; }
+  Duration run_time() const { return Duration(1s) / sysconf(_SC_CLK_TCK) * (at(14) + at(15)); }
   uint64_t page_faults() const { return at(10); }
 
  private:
@@ -179,6 +180,13 @@ bool Processes::at_rest(pid_t thread) const {
   const std::string status = folder_->read(thread, "status");
   if (status.empty()) return errno == ENOENT || errno == ESRCH;
   return !status.contains("\nState:\tR") && !status.contains("\nState:\tD");
+}
+
+std::optional<Duration> Processes::run_time(pid_t thread) const {
+  const auto stat = std::make_shared<std::string>();
+  const auto look = [=, proc = folder_] { *stat = proc->read(thread, fmt::format("task/{}/stat", thread)); };
+  if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || stat->empty()) return std::nullopt;
+  return StatColumns(*stat).run_time();
 }
 
 bool Processes::waits_for_fuse(pid_t thread) const {

@@ -71,6 +71,8 @@ class Processes {
   bool told_to_end(pid_t thread) const;
   // Asleep, stopped or gone, so not in the middle of acting on an answer.
   bool at_rest(pid_t thread) const;
+  // The time for which the thread has had a core, unless that cannot be read now. Blocks.
+  std::optional<Duration> run_time(pid_t thread) const;
   // Whether it waits for the answer of any FUSE mount.
   bool waits_for_fuse(pid_t thread) const;
 

@@ -37,33 +37,50 @@ void prune(fuse_session* session, std::vector<uint64_t>& ids) {
 
 }  // namespace
 
-KernelCache::KernelCache(LinuxLoop& loop, Inodes& inodes, const Processes& processes,
+KernelCache::KernelCache(Leases& leases, Inodes& inodes, const Processes& processes,
                          std::shared_ptr<fuse_session> session, bool checks_search)
-    : loop_(loop),
+    : loop_(processes.loop()),
       inodes_(inodes),
       session_(std::move(session)),
       checks_search_(checks_search),
       time_suspended_(time_suspended()),
-      sleepers_(loop, processes),
-      unlocked_(loop),
-      sweeper_(loop, [this] { sweep(); }),
-      clock_jumps_(loop, [this] { sweep(); }),
-      threads_(loop) {}
+      unlocked_(loop_),
+      sweeper_(loop_, [this] { sweep(); }),
+      clock_jumps_(loop_, [this] { sweep(); }),
+      late_replies_(leases, processes,
+                    {.prolong = std::bind_front(&KernelCache::prolong, this),
+                     .take_back = [this](const InodeRef& directory) { drop_from(directory, {}); }}),
+      threads_(loop_) {}
 
 void KernelCache::record(pid_t thread, const InodeRef& parent, const std::string& name, Instant fresh_until,
-                         const Inode* inode) {
+                         const InodeRef& inode) {
   if (!ReplyGuard::worth_caching(fresh_until, loop_.now())) return;
-  note(thread, parent, name, {fresh_until, inode != nullptr && inode->directory, inode == nullptr});
+  late_replies_.add(thread, {parent, name}, inode, fresh_until);
+  note(parent, name, {fresh_until, inode && inode->directory, !inode});
 }
 
-void KernelCache::moved(pid_t thread, const Place& from, const Place& to) {
+void KernelCache::record_attributes(pid_t thread, const InodeRef& directory, Instant fresh_until) {
+  if (ReplyGuard::worth_caching(fresh_until, loop_.now()))
+    late_replies_.add(thread, {directory, {}}, directory, fresh_until);
+}
+
+void KernelCache::moved(const Place& from, const Place& to) {
   CachedName held = from.parent->directory->cached_names.at(from.name);
   held.absent = false;
-  note(thread, to.parent, to.name, held);
+  note(to.parent, to.name, held);
 }
 
-void KernelCache::note(pid_t thread, const InodeRef& parent, const std::string& name, CachedName given) {
-  sleepers_.add(thread, parent->id, given.until);
+void KernelCache::prolong(const Place& place, const Inode* inode, Instant until) {
+  const bool is_directory = inode != nullptr && inode->directory;
+  if (is_directory) drop_attributes(*inode);
+  if (place.name.empty()) return;
+  const auto& names = place.parent->directory->cached_names;
+  const auto later = names.find(place.name);
+  note(place.parent, place.name,
+       {until, is_directory || (later != names.end() && later->second.directory), inode == nullptr});
+}
+
+void KernelCache::note(const InodeRef& parent, const std::string& name, CachedName given) {
   auto& names = parent->directory->cached_names;
   if (!std::exchange(parent->directory->swept, true)) recorded_.push_back(parent);
   ++parent->directory->records;
@@ -115,6 +132,7 @@ void KernelCache::drop(const Port& port, uint64_t object, std::string_view name)
 }
 
 void KernelCache::drop_from_all(const std::vector<InodeRef>& parents, std::string_view name) {
+  late_replies_.catch_up();
   // Subdirectories are included, because Linux may cache names in one only while its entry shows that it can
   // be searched.
   std::vector<InodeRef> subdirectories;
@@ -137,11 +155,13 @@ void KernelCache::drop_from_all(const std::vector<InodeRef>& parents, std::strin
 }
 
 void KernelCache::drop(const Inode& parent, std::string_view name) {
+  late_replies_.changed(parent, name);
   drop_from_all(inodes_.directories(parent.entry.capability.port, parent.entry.capability.object), name);
 }
 
 void KernelCache::changed(const InodeRef& parent, const std::string& name) {
   ++parent->directory->changes;
+  late_replies_.changed(*parent, name);
   auto aliases = inodes_.directories(parent->entry.capability.port, parent->entry.capability.object);
   std::erase(aliases, parent);
   drop_from_all(aliases, name);
@@ -162,6 +182,7 @@ void KernelCache::drop_from(const InodeRef& parent, std::string_view name) {
   // it. So such names are only expired, which is slower.
   Batch to_invalidate;
   Batch to_expire = {.expire_only = true};
+  const uint64_t replies = late_replies_.catch_up();
   const Instant now = loop_.now();
   const auto sort = [&](const std::string& each, const CachedName& cached) {
     if (cached.until <= now) return;
@@ -177,17 +198,25 @@ void KernelCache::drop_from(const InodeRef& parent, std::string_view name) {
     to_invalidate.of_absence = found->second.absent;
   }
   for (const Batch* batch : {&to_invalidate, &to_expire}) {
-    if (batch->names.empty() || send(parent, *batch)) continue;
+    if (batch->names.empty()) continue;
+    const auto in_batch = std::bind_front(&Batch::has, batch);
+    // Linux renews a name holding no lock, which would undo its expiry. It cannot undo an invalidation.
+    const bool may_send =
+        !batch->expire_only ||
+        (can_expire_ && late_replies_.wait_until_applied(replies, *parent, in_batch, batch->until));
+    if (may_send && send(parent, *batch)) continue;
     ++loop_.counter("mount_timeouts_waited_out_total");
     loop_.sleep_until(batch->until);
+    late_replies_.outwait(replies, *parent, in_batch);
   }
+  late_replies_.forget(replies, *parent,
+                       [name](const std::string& each) { return name.empty() || each == name; });
 }
 
 // A thread that waits for the directory's lock cannot be killed, and keeps the connection open. If a request
 // in progress held that lock and the node were killed, neither side could ever end. So this waits for those
 // requests before it notifies Linux.
 bool KernelCache::send(const InodeRef& parent, const Batch& batch) {
-  if (batch.expire_only && !(can_expire_ && sleepers_.wait_for(parent->id, batch.until))) return false;
   const auto given_up = [&] {
     return batch.of_absence && !parent->directory->cached_names.contains(batch.names.front());
   };
@@ -265,7 +294,6 @@ void KernelCache::sweep(bool clock_stopped) {
   const Duration suspended = time_suspended();
   const bool resumed = suspended > std::exchange(time_suspended_, suspended) + 10ms || clock_stopped;
   const Instant now = loop_.now();
-  sleepers_.forget_ended();
   std::erase_if(recorded_, [&](const std::weak_ptr<Inode>& recorded) {
     const InodeRef parent = recorded.lock();
     if (!parent) return true;

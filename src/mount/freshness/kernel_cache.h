@@ -1,7 +1,8 @@
 // Linux's cache of this mount's names, kept no staler than the node's own.
 //
 // Every name that Linux may still believe is recorded with the end of its lease. A change to it waits until
-// Linux has been made to drop the name, or until that lease has ended.
+// Linux has been made to drop the name, or until that lease has ended. `LateReplies` puts that end off for as
+// long as Linux may yet apply a reply that gave it the name.
 #pragma once
 
 #include <memory>
@@ -11,7 +12,7 @@
 
 #include "client/names/name_cache.h"
 #include "mount/freshness/clock_jumps.h"
-#include "mount/freshness/sleepers.h"
+#include "mount/freshness/late_replies.h"
 #include "mount/fuse/inodes.h"
 #include "platform/clock_stops.h"
 #include "wick/linux_loop.h"
@@ -22,7 +23,7 @@ inline constexpr Duration kChangingFor = 1s;
 
 class KernelCache final : public NameWatcher {
  public:
-  KernelCache(LinuxLoop& loop, Inodes& inodes, const Processes& processes,
+  KernelCache(Leases& leases, Inodes& inodes, const Processes& processes,
               std::shared_ptr<fuse_session> session, bool checks_search);
 
   // Whether a directory's search bit binds the mount's user.
@@ -30,9 +31,10 @@ class KernelCache final : public NameWatcher {
 
   // Call it before the reply that gives Linux the name, or its absence.
   void record(pid_t thread, const InodeRef& parent, const std::string& name, Instant fresh_until,
-              const Inode* inode);
+              const InodeRef& inode);
+  void record_attributes(pid_t thread, const InodeRef& directory, Instant fresh_until);
   // For a rename, with which Linux moves the timeout that it holds.
-  void moved(pid_t thread, const Place& from, const Place& to);
+  void moved(const Place& from, const Place& to);
   bool holds(const Inode& parent, const std::string& name) const;
   // Linux cannot drop a name while a request in its directory is in progress, and that request may be waiting
   // at the servers for the very change that needs the drop. Both would then wait for the name's timeout. So
@@ -44,7 +46,7 @@ class KernelCache final : public NameWatcher {
   void asked_for(const Inode& parent, const std::string& name);
   static Instant holds_any_until(const Inode& parent);
 
-  void heard_from(pid_t thread) { sleepers_.heard_from(thread); }
+  LateReplies& late_replies() { return late_replies_; }
   // Linux before 6.2 cannot, so a change to a directory's name waits for its timeout there.
   void set_can_expire(bool can) { can_expire_ = can; }
 
@@ -88,9 +90,12 @@ class KernelCache final : public NameWatcher {
     std::vector<std::string> names;
     Instant until = {};
     bool of_absence = false;  // It has one name, which Linux may give up by itself.
+
+    bool has(const std::string& name) const { return std::ranges::count(names, name) > 0; }
   };
 
-  void note(pid_t thread, const InodeRef& parent, const std::string& name, CachedName given);
+  void note(const InodeRef& parent, const std::string& name, CachedName given);
+  void prolong(const Place& place, const Inode* inode, Instant until);
   void drop_from(const InodeRef& parent, std::string_view name);
   void drop_from_all(const std::vector<InodeRef>& parents, std::string_view name);
   bool send(const InodeRef& parent, const Batch& batch);
@@ -103,7 +108,6 @@ class KernelCache final : public NameWatcher {
   bool checks_search_;
   std::vector<std::weak_ptr<Inode>> recorded_;  // The directories that have cached names.
   Duration time_suspended_;
-  Sleepers sleepers_;
   bool can_expire_ = false;
   Instant next_eviction_ = {};
   Signal unlocked_;
@@ -113,6 +117,7 @@ class KernelCache final : public NameWatcher {
   Timer sweeper_;
   ClockJumps clock_jumps_;
   ClockStopWatch clock_stop_{loop_, [this](const ClockStop&) { sweep(true); }};
+  LateReplies late_replies_;
   Threads threads_;
 };
 

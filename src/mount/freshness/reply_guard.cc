@@ -68,11 +68,15 @@ bool ReplyGuard::worth_caching(Instant fresh_until, Instant now) {
   return fresh_until >= now + kLeastLeaseForLinux;
 }
 
+Duration ReplyGuard::timeout_for(Instant fresh_until, Instant now) {
+  return (std::min(fresh_until, now + 2 * kLongestTimeout) - now) / 2;
+}
+
 ReplyGuard::ReplyGuard(std::span<const TimeoutField> fields, Instant now) : fields_(fields) {
   bool leased = false;
   for (const TimeoutField& field : fields_) {
     if (!worth_caching(field.fresh_until, now)) continue;
-    const Duration timeout = (std::min(field.fresh_until, now + 2 * kLongestTimeout) - now) / 2;
+    const Duration timeout = timeout_for(field.fresh_until, now);
     *field.seconds = timeout / 1s;
     *field.nanoseconds = (timeout % 1s).count();
     leased = leased || field.fresh_until != kNever;

@@ -30,6 +30,7 @@ class ReplyGuard {
 
   // Whether so much is left of a lease that Linux will be given some of it.
   static bool worth_caching(Instant fresh_until, Instant now);
+  static Duration timeout_for(Instant fresh_until, Instant now);
 
  private:
   static void on_timer(int signal);

@@ -21,16 +21,32 @@ EntryReplies::EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel
       drafts_(drafts),
       most_inodes_(std::max(session.options().file_cache_bytes / kCacheBytesForEachInode, kFewestInodes)) {}
 
+Instant EntryReplies::name_for_linux(const Request& request, const Inode& parent, const std::string& name,
+                                     const Found& found) {
+  if (const InodeRef& inode = found.inode) {
+    const bool is_open = inode->writing && !inode->writing->is(DraftState::queued);
+    if (is_open || (!found.claimed && (inode->uncached_until > loop_.now() || inode->writing))) return {};
+    // A directory that has only just been made may be a lock, which will soon be removed again.
+    if (inode->directory && !found.claimed &&
+        std::abs(committer_.wall_time() - inode->entry.changed) < kNewDirectory.count() &&
+        !committer_.has_claimed(inode->entry.capability)) {
+      return {};
+    }
+  }
+  // A writer may have an older version open, and its next write must show.
+  const auto is_open = [](const InodeRef& inode) { return inode->writing && inode->writing->handles > 0; };
+  if (drafts_.any_open() && std::ranges::any_of(inodes_.at_name(parent, name), is_open)) return {};
+  if (kernel_cache_.expects_change(parent, name, !found.inode)) return {};
+  const Instant fresh_until = for_linux(request, found.fresh_until);
+  if (!kernel_cache_.checks_search()) return fresh_until;
+  // Linux does not check the directory's search bit for a name that it has cached.
+  const bool searchable = (parent.entry.mode & S_IXUSR) != 0;
+  return std::min(fresh_until, searchable ? parent.directory->mode_fresh_until : Instant());
+}
+
 std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const InodeRef& parent,
                                                    const std::string& name, const Found& found,
                                                    fuse_entry_out& out) {
-  Instant name_fresh_until = for_linux(found.fresh_until);
-  // Linux does not check the directory's search bit for a name that it has cached.
-  if (kernel_cache_.checks_search()) {
-    const bool searchable = (parent->entry.mode & S_IXUSR) != 0;
-    name_fresh_until =
-        std::min(name_fresh_until, searchable ? parent->directory->mode_fresh_until : Instant());
-  }
   Instant attributes_fresh_until = {};
   if (const InodeRef& inode = found.inode) {
     if (!inode->directory) {
@@ -38,34 +54,22 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
     } else if (const auto time = committer_.known_directory_time(inode->entry.capability)) {
       inode->entry.modified = time->value;
       if (!drafts_.may_change(*inode))
-        attributes_fresh_until = for_linux(std::min(found.fresh_until, time->fresh_until));
-    }
-    const bool is_open = inode->writing && !inode->writing->is(DraftState::queued);
-    if (is_open || (!found.claimed && (inode->uncached_until > loop_.now() || inode->writing)))
-      name_fresh_until = {};
-    // A directory that has only just been made may be a lock, which will soon be removed again.
-    if (inode->directory && !found.claimed &&
-        std::abs(committer_.wall_time() - inode->entry.changed) < kNewDirectory.count() &&
-        !committer_.has_claimed(inode->entry.capability)) {
-      name_fresh_until = {};
+        attributes_fresh_until = for_linux(request, std::min(found.fresh_until, time->fresh_until));
+      kernel_cache_.record_attributes(request.thread(), inode, attributes_fresh_until);
     }
     inodes_.remember(inode);
     kernel_cache_.limit_inodes(most_inodes_);
     out.nodeid = inode->id;
     out.attr = inodes_.attributes(*inode);
   }
-  // A writer may have an older version open, and its next write must show.
-  const auto is_open = [](const InodeRef& inode) { return inode->writing && inode->writing->handles > 0; };
-  if (drafts_.any_open() && std::ranges::any_of(inodes_.at_name(*parent, name), is_open))
-    name_fresh_until = {};
-  if (kernel_cache_.expects_change(*parent, name, !found.inode)) name_fresh_until = {};
-  kernel_cache_.record(request.thread(), parent, name, name_fresh_until, found.inode.get());
+  const Instant name_fresh_until = name_for_linux(request, *parent, name, found);
+  kernel_cache_.record(request.thread(), parent, name, name_fresh_until, found.inode);
   return {{{&out.entry_valid, &out.entry_valid_nsec, name_fresh_until},
            {&out.attr_valid, &out.attr_valid_nsec, attributes_fresh_until}}};
 }
 
-Instant EntryReplies::for_linux(Instant fresh_until) {
-  return suspend_notice_.given(loop_.now()) ? Instant() : fresh_until;
+Instant EntryReplies::for_linux(const Request& request, Instant fresh_until) {
+  return request.thread() == 0 || suspend_notice_.given(loop_.now()) ? Instant() : fresh_until;
 }
 
 bool EntryReplies::answer(Request& request, const InodeRef& parent, const std::string& name,

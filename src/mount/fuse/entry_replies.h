@@ -30,8 +30,12 @@ class EntryReplies {
   // Does all of that, and says whether Linux took it.
   bool answer(Request& request, const InodeRef& parent, const std::string& name, const Found& found);
 
-  // What Linux may be given of a lease: nothing, if a suspend is about to stop its timeouts.
-  Instant for_linux(Instant fresh_until);
+  // What Linux may be given of a lease. That is nothing if a suspend is about to stop its timeouts, or if the
+  // asking thread is outside the mount's pid namespace, where nothing tells when it has had the reply.
+  Instant for_linux(const Request& request, Instant fresh_until);
+  // How long Linux may keep the name.
+  Instant name_for_linux(const Request& request, const Inode& parent, const std::string& name,
+                         const Found& found);
 
   Twins& twins() { return twins_; }
 

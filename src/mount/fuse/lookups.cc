@@ -73,10 +73,11 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
                                                                                : Instant();
 }
 
-void answer_attributes(Tree& tree, Request& request, const Inode& inode, Instant fresh_until) {
-  fuse_attr_out out = {.attr = tree.inodes.attributes(inode)};
+void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
+  fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
-                                inode.directory ? tree.replies.for_linux(fresh_until) : kNever};
+                                inode->directory ? tree.replies.for_linux(request, fresh_until) : kNever};
+  tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);
   request.answer_with(out, {&timeout, 1});
 }
 
@@ -204,6 +205,8 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
       [&, began = tree.loop.now()] { tree.retries.waited(request, tree.loop.now() - began); });
   const auto lock = tree.kernel_cache.lock_held(parent);
   const auto yielding = tree.lock_holders.add(request);
+  const auto in_hand = tree.kernel_cache.late_replies().add_lookup(
+      {parent, name}, [&](const InodeRef& listed) { tree.replies.answer(request, parent, name, {listed}); });
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = WICK_TRY(find(tree, parent, name));
@@ -219,7 +222,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   }
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
-  tree.replies.answer(request, parent, name, found);
+  if (!request.is_answered()) tree.replies.answer(request, parent, name, found);
   return {};
 }
 
@@ -252,7 +255,7 @@ Result<void> get_attributes(Tree& tree, Request& request, const InodeRef& inode)
     if (parent && parent->directory->changes != changes) fresh_until = {};
     tree.index.described(*inode);
   }
-  answer_attributes(tree, request, *inode, fresh_until);
+  answer_attributes(tree, request, inode, fresh_until);
   return {};
 }
 
@@ -283,7 +286,7 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
       tree.loop.sleep_until(KernelCache::holds_any_until(*inode));
   }
-  answer_attributes(tree, request, *inode, {});
+  answer_attributes(tree, request, inode, {});
   return {};
 }
 

@@ -263,14 +263,16 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal,
 
 // Linux moves a name's timeout along with it, to where no lease covers it. ESTALE makes it look the name up
 // again first, which is the chance to take that timeout away.
-bool must_look_up_again(Tree& tree, const Request& request, const Place& from, const Place& to) {
+bool must_look_up_again(Tree& tree, const Place& from, const Place& to) {
   if (!tree.kernel_cache.holds(*from.parent, from.name)) return false;
   // A claim covers the new name as well as a lease would.
   const ClaimedRef own = tree.claimed.find_open(to.parent->entry.capability);
   if (own && tree.claimed.fresh_until(*own) >= from.parent->directory->cached_names.at(from.name).until) {
-    tree.kernel_cache.moved(request.thread(), from, to);
+    tree.kernel_cache.moved(from, to);
+    tree.kernel_cache.late_replies().will_move(from, to, tree.claimed.fresh_until(*own));
     return false;
   }
+  tree.kernel_cache.late_replies().will_move(from, to, tree.loop.now());
   tree.kernel_cache.expect_change(*from.parent, from.name);
   for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name)) {
     inode->uncached_until = tree.loop.now() + kUncachedAfterChange;
@@ -390,7 +392,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
   tree.output_updates.overwrites(to, request.thread());
   const bool is_repeat = tree.retries.is_retry(request, from);
-  if (!is_repeat && must_look_up_again(tree, request, from, to)) return tree.retries.ask_for(request, from);
+  if (!is_repeat && must_look_up_again(tree, from, to)) return tree.retries.ask_for(request, from);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
     if (is_repeat) outwait_new_timeout(tree, from);

@@ -15,7 +15,11 @@ size_t ListingReply::record_size(std::string_view name, bool plus) {
 
 void ListingReply::add(const Entry& entry, uint64_t number, const Found& found, uint64_t next) {
   char* record = bytes_.data() + std::exchange(used_, used_ + record_size(entry.name, plus_));
-  if (found.inode) {
+  // Linux would look a name with no timeout up anyway, and the listing could meanwhile wait behind that
+  // lookup.
+  if (found.inode &&
+      ReplyGuard::worth_caching(tree_.replies.name_for_linux(request_, *directory_, entry.name, found),
+                                tree_.loop.now())) {
     const auto fields =
         tree_.replies.describe(request_, directory_, entry.name, found, *new (record) fuse_entry_out{});
     timeouts_.insert(timeouts_.end(), fields.begin(), fields.end());

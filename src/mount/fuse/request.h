@@ -29,6 +29,7 @@ class Request {
 
   pid_t thread() const { return thread_; }
   uid_t user() const { return user_; }
+  bool is_answered() const { return unanswered_ == nullptr; }
 
   bool answer(std::string_view bytes = {}, std::span<const TimeoutField> timeouts = {});
   void answer_in_parts(std::span<const Bytes> parts);  // May block.
