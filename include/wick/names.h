@@ -156,6 +156,7 @@ class Names {
   Result<void> forget(const Target& target, bool below = false);
 
   // Names a copy of the tree that can never change. The copy shares the files, and holds only `r`.
+  // `version_conflict` if the tree changes meanwhile.
   Result<Entry> seal(const Target& tree, const Target& copy);
 
   // `exists` if the name exists or is reserved.

@@ -11,6 +11,7 @@
 #include "client/files/hash_tree.h"
 #include "client/names/branch.h"
 #include "client/names/tree_progress.h"
+#include "client/names/tree_stamps.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -37,6 +38,7 @@ class Exporter {
         levels_.pop_back();
       }
     }
+    WICK_TRY(stamps_.check(walk_));
     return offloaded(loop_, [&] { return tar_.finish(); });
   }
 
@@ -78,7 +80,7 @@ class Exporter {
   Result<Level> open(Entry directory, Result<Branch> branch) {
     if (!branch) return fail(branch.error());
     WICK_TRY(require_rights(directory.capability, kRead));
-    directory.modified = WICK_TRY(names_.directory_time(directory.capability));
+    directory.modified = WICK_TRY(stamps_.stamp(directory.capability, branch->path()));
     return Level{std::move(directory), *std::move(branch)};
   }
 
@@ -133,6 +135,7 @@ class Exporter {
   TarWriter& tar_;
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
+  TreeStamps stamps_{client_};
   std::deque<Level> levels_;
   TreeProgress walk_{print_error};
   Progress progress_{loop_};

@@ -14,6 +14,7 @@
 #include "cli/temporary_files.h"
 #include "client/names/branch.h"
 #include "client/names/tree_progress.h"
+#include "client/names/tree_stamps.h"
 #include "platform/linux/offloaded.h"
 
 namespace wick::cli {
@@ -229,6 +230,7 @@ class TreeFetcher {
       }));
       levels.push_back(std::move(below));
     }
+    WICK_TRY(stamps_.check(walk_));
     // Modes are set from the bottom up, since a folder's mode may make it unreadable.
     for (; !levels.empty(); levels.pop_back()) {
       for (const auto& folder : levels.back()) {
@@ -243,7 +245,7 @@ class TreeFetcher {
   Result<void> fetch_folder(Folder& folder, Level& below) {
     const Capability& directory = folder.entry.capability;
     WICK_TRY(require_rights(directory, kRead));
-    folder.entry.modified = WICK_TRY(names_.directory_time(directory));
+    folder.entry.modified = WICK_TRY(stamps_.stamp(directory, folder.path.string()));
     WICK_TRY(walk_.note(
         offloaded(loop_, [&] { return make_writable_folder(folder.path, folder.branch.depth() == 0); })));
     std::vector<Entry> group;
@@ -283,6 +285,7 @@ class TreeFetcher {
   Progress& progress_;
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
+  TreeStamps stamps_{client_};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
   TreeProgress walk_{print_error};
 };

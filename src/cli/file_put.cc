@@ -8,6 +8,7 @@
 #include "cli/file_transfer.h"
 #include "cli/local_file.h"
 #include "cli/output.h"
+#include "cli/reread.h"
 #include "client/files/hash_tree.h"
 #include "client/names/tree_progress.h"
 #include "platform/linux/offloaded.h"
@@ -39,6 +40,7 @@ Result<std::unique_ptr<Draft>> read_into_draft(const Client& client, Local& loca
   Descriptor input;
   std::vector<char> buffer;
   off_t offset = 0;
+  Reread reread;
   const auto read_more = [&]() -> Result<size_t> {
     if (!input) {
       input =
@@ -53,7 +55,11 @@ Result<std::unique_ptr<Draft>> read_into_draft(const Client& client, Local& loca
     const bool sparse = local.path != "-" && S_ISREG(local.status.st_mode) &&
                         local.status.st_blocks * S_BLKSIZE + std::ssize(buffer) < local.status.st_size;
     if (sparse) offset = skip_hole(input.get(), offset, local.status.st_size);
-    return read_up_to(input.get(), buffer, local.path);
+    const size_t got = WICK_TRY(read_up_to(input.get(), buffer, local.path));
+    if (!S_ISREG(local.status.st_mode)) return got;
+    reread.note(input.get(), {buffer.data(), got});
+    if (got < buffer.size()) WICK_TRY(reread.check(input.get(), local.status, local.path));
+    return got;
   };
   std::unique_ptr<Draft> draft = Files(client).draft();
   while (true) {
@@ -98,6 +104,13 @@ class TreeSaver {
         return levels.size() == 1 ? saved : walk_.pass_over(one.local.path.string(), saved);
       }));
       levels.push_back(std::move(below));
+    }
+    for (const std::vector<Folder>& level : levels) {
+      WICK_TRY(for_each(level, kFileWidth, [&](const Folder& one) -> Result<void> {
+        if (!one.whole) return {};
+        return walk_.pass_over(one.local.path.string(),
+                               offloaded(loop_, [&] { return require_same_names(one.local); }));
+      }));
     }
     // Directories' times are set last and from the bottom up, since changing a name changes its directory's
     // time.

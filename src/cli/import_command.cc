@@ -145,6 +145,7 @@ class Importer {
       }
     }
     check_expected();
+    if (const std::string lost = losses_.text(); !lost.empty()) print_error(lost);
     return walk_.conclude_with(outcome_, "a part of the archive may have been imported");
   }
 
@@ -182,6 +183,7 @@ class Importer {
       const Place place = place_of((*entry)->path);
       if (std::ranges::count(place, "..") != 0)
         return stop((*entry)->path, {Code::invalid, "it would lie outside the target"});
+      losses_.add(**entry);
       const Result<void> taken = take(**entry, place);
       if (!taken) passed_over_.insert(place);
       settle((*entry)->path, taken);
@@ -519,6 +521,7 @@ class Importer {
   std::map<Place, Directory> directories_;
   std::map<Place, Expected> expected_;
   Spool spool_;
+  Losses losses_;
   std::set<Place> saving_;
   std::set<Place> passed_over_;
   Signal saved_{loop_};

@@ -72,6 +72,15 @@ Result<std::vector<Local>> list_folder(const Path& folder) {
   return found;
 }
 
+Result<void> require_same_names(const Local& folder) {
+  const struct stat now = WICK_TRY(describe_folder(folder.path)).status;
+  const auto marks = [](const struct stat& status) {
+    return std::tuple(status.st_ino, since_epoch(status.st_mtim), since_epoch(status.st_ctim));
+  };
+  if (marks(now) == marks(folder.status)) return {};
+  return fail(Code::version_conflict, "it changed while the tree was being read");
+}
+
 ssize_t read_some(int descriptor, std::span<char> buffer) {
   for (;;) {
     const ssize_t got = read(descriptor, buffer.data(), buffer.size());
@@ -103,13 +112,20 @@ bool is_unchanged(const Client& client, const Local& local, const Entry& entry) 
   return compare_bytes(client, local.path, entry.file()).has_value();
 }
 
+void Losses::Kind::count(const Path& path) {
+  if (names++ == 0) example = path;
+}
+
 void Losses::add(const Local& local) {
-  const auto count = [&](Kind& kind) {
-    if (kind.names++ == 0) kind.example = local.path;
-  };
-  if (local.status.st_uid != geteuid() || local.status.st_gid != getegid()) count(owners_);
-  if (local.has_extended_attributes) count(extended_attributes_);
-  if (S_ISREG(local.status.st_mode) && local.status.st_nlink > 1) count(hard_links_);
+  if (local.status.st_uid != geteuid() || local.status.st_gid != getegid()) owners_.count(local.path);
+  if (local.has_extended_attributes) extended_attributes_.count(local.path);
+  if (S_ISREG(local.status.st_mode) && local.status.st_nlink > 1) hard_links_.count(local.path);
+}
+
+void Losses::add(const TarEntry& entry) {
+  if (entry.has_other_owner) owners_.count(entry.path);
+  if (entry.has_extended_attributes) extended_attributes_.count(entry.path);
+  if (entry.type == TarEntry::Type::hard_link) hard_links_.count(entry.path);
 }
 
 std::string Losses::text() const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "cli/tar.h"
 #include "wick/names.h"
 
 namespace wick::cli {
@@ -28,6 +29,8 @@ Duration since_epoch(const timespec& time);
 
 Result<Local> describe_folder(const Path& folder);
 Result<std::vector<Local>> list_folder(const Path& folder);
+// Fails if a name has come or gone since the folder was described, since a walk may then have missed one.
+Result<void> require_same_names(const Local& folder);
 
 // As `read`, but it waits even on a descriptor that is not blocking.
 ssize_t read_some(int descriptor, std::span<char> buffer);
@@ -41,11 +44,14 @@ bool is_unchanged(const Client& client, const Local& local, const Entry& entry);
 class Losses {
  public:
   void add(const Local& local);
+  void add(const TarEntry& entry);
   // Empty if there are none.
   std::string text() const;
 
  private:
   struct Kind {
+    void count(const Path& path);
+
     uint64_t names = 0;
     Path example;
   };

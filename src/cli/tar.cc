@@ -4,6 +4,7 @@
 #include <archive.h>
 #include <archive_entry.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -54,6 +55,14 @@ bool is_sealed(archive_entry* entry) {
     if (std::string_view(name) == kSealedAttribute) return true;
   }
   return false;
+}
+
+// An export gives every entry the ids 0 and no names.
+bool has_other_owner(archive_entry* entry) {
+  const char* name = archive_entry_uname(entry);
+  const bool has_owner =
+      archive_entry_uid(entry) != 0 || archive_entry_gid(entry) != 0 || (name != nullptr && *name != '\0');
+  return has_owner && (archive_entry_uid(entry) != geteuid() || archive_entry_gid(entry) != getegid());
 }
 
 la_ssize_t write_block(archive* writer, void* descriptor, const void* bytes, size_t size) {
@@ -163,7 +172,10 @@ Result<std::optional<TarEntry>> TarReader::next() {
       archive_entry_perm(header),
       since_epoch({archive_entry_mtime(header), archive_entry_mtime_nsec(header)}).count(),
       text_or_empty(type == Type::hard_link ? archive_entry_hardlink(header) : archive_entry_symlink(header)),
-      is_sealed(header)};
+      is_sealed(header),
+      has_other_owner(header),
+      archive_entry_xattr_count(header) > (is_sealed(header) ? 1 : 0) ||
+          archive_entry_acl_types(header) != 0};
 }
 
 Result<std::optional<TarReader::Block>> TarReader::read() {

@@ -25,6 +25,9 @@ struct TarEntry {
   int64_t modified = 0;   // Nanoseconds since 1970.
   std::string link = {};  // What either kind of link points to.
   bool sealed = false;    // Travels as the extended attribute user.wick.sealed.
+  // These two are only read.
+  bool has_other_owner = false;          // Another than this user and group, if the archive names any.
+  bool has_extended_attributes = false;  // Or an ACL.
 };
 
 using Archive = std::unique_ptr<archive, int (*)(archive*)>;

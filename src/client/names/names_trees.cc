@@ -6,6 +6,7 @@
 
 #include "client/names/name_calls.h"
 #include "client/names/scaffold.h"
+#include "client/names/tree_stamps.h"
 #include "client/names/tree_walk.h"
 #include "client/names/trees.h"
 
@@ -109,13 +110,16 @@ NameChange copy_of(const Entry& entry) {
 // Copies a tree from the bottom up, sealing each directory once it is full. It passes over nothing.
 class Sealer {
  public:
-  Sealer(const Client& client, const Capability& copy) : names_(client), walk_(client), copy_(copy) {}
+  Sealer(const Client& client, const Capability& copy)
+      : names_(client), walk_(client), stamps_(client), copy_(copy) {}
 
   Result<void> fill_and_seal(const Branch& source, const Capability& parent, const Entry& copy) {
+    const int64_t time = WICK_TRY(stamps_.stamp(source.directory(), source.path()));
     WICK_TRY(walk_.each_page(source.directory(), [&](std::span<const Entry> page) {
       return copy_page(source, page, copy.capability);
     }));
-    const int64_t time = WICK_TRY(names_.directory_time(source.directory()));
+    // Sealing the top changes the copy's parent, which may be in the tree.
+    if (source.depth() == 0) WICK_TRY(require_unchanged());
     const NameChange keep_time{{}, NameChange::SetAttributes{}, {.modified = time}};
     WICK_TRY(names_.change(copy.capability, {&keep_time, 1}));
     const NameChange seal{copy.name, NameChange::Seal{}, {.if_version = copy.version}};
@@ -124,6 +128,13 @@ class Sealer {
   }
 
  private:
+  Result<void> require_unchanged() const {
+    std::string first;
+    TreeProgress faults([&](std::string_view line) { first = first.empty() ? line : first; });
+    WICK_TRY(stamps_.check(faults));
+    return first.empty() ? Result<void>() : fail(Code::version_conflict, first);
+  }
+
   Result<void> copy_page(const Branch& source, std::span<const Entry> page, const Capability& into) {
     // The copy may be within the tree.
     const auto wanted = [&](const Entry& entry) { return !entry.capability.same_object(copy_); };
@@ -148,6 +159,7 @@ class Sealer {
 
   Names names_;
   TreeWalk walk_;
+  TreeStamps stamps_;
   Capability copy_;
 };
 
@@ -204,7 +216,7 @@ Result<Entry> trees::seal(const Client& client, const Target& tree, const Target
   const auto build = [&]() -> Result<Entry> {
     const Entry top = WICK_TRY(scaffold.make(source.mode));
     const auto fill = [&] {
-      return Sealer(client, top.capability).fill_and_seal(Branch(source.capability), parent, top);
+      return Sealer(client, top.capability).fill_and_seal(Branch(source.capability, "."), parent, top);
     };
     WICK_TRY(wait_for_stop ? watcher.unless_stopped(fill) : fill());
     return scaffold.finish();

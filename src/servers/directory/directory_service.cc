@@ -235,6 +235,7 @@ Result<proto::DirectoryInfo> DirectoryService::describe(Call& call, const proto:
     info.set_entries(directory.entries());
     info.set_modified(directory.modified());
     info.set_sealed(directory.sealed());
+    info.set_version(directory.version());
     info.set_server_time(names_.loop().wall_time());
     return info;
   });
