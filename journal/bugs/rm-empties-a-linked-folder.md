@@ -7,15 +7,12 @@ in the history.
 
 **Cause.** Linux shows a link as a plain directory.
 
-**Partly fixed.** A thread that opens a link while it has the parent open may remove nothing below it, and neither may
-`rm` in a link that it is given. Other programs that are given the link still empty it, and no mount can prevent that.
-Under `strace`, `find LINK -delete` makes the same calls up to its last as `find LINK -name X -delete`, which must work
-in a shared directory. `rsync --delete` removes by whole paths, as anybody does who works there. Showing links as
-symlinks would hide shared directories from `cp -r`, `tar` and `find`.
+**Fix.** A thread that opens a link while it has the parent open may remove nothing below it. A program that is given the link itself, or
+removes by whole paths, [has its removals undone](../removing-links.md). For a time a program called `rm` was refused there instead,
+which helped neither `shutil.rmtree`, `find` nor `rsync`.
 
-**Cost.** `rm -r` of a link, or of a tree with one, fails until the link is removed with `rmdir`. Opening a link as a
-directory reads one file in /proc.
+**Cost.** `rm -r` of a link, or of a tree with one, fails until the link is removed with `rmdir`.
 
-**Test.** `tests/system/test_mount_paths.py`, with an expected failure for the rest.
+**Test.** `tests/system/test_mount_paths.py` and `test_mount_links.py`.
 
 **Wrong guesses.** `O_NOFOLLOW` looked like a way to tell `rm` from other programs, but `find` passes it too.

@@ -15,6 +15,7 @@
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
+#include "mount/fuse/link_removals.h"
 #include "mount/fuse/lock_holders.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
@@ -55,7 +56,8 @@ struct Tree {
   IndexFeeder index;
   Inputs inputs;
   Waits waits;
-  TreeWalks walks{processes};
+  TreeWalks walks;
+  LinkRemovals link_removals{*this};
   Locks locks{*this};
   OccupiedDirectories occupied{*this, loop};
   Behind behind{*this};

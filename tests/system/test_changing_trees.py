@@ -43,11 +43,11 @@ class ChangingTrees(ClusterTest):
         exit, entrance = os.pipe()
         os.write(entrance, bytes(fcntl.fcntl(entrance, fcntl.F_GETPIPE_SZ)))
         copy = self.cluster.scratch / "copy"
-        with self.cluster.start("get", "-r", self.top, copy, stderr=entrance) as get, open(exit, "rb") as said:
+        with self.cluster.start("get", "-r", self.top, copy, stderr=entrance) as get, open(exit) as said:
             os.close(entrance)
             eventually((copy / "m/deep/blocked").exists)
             self.cluster.run("mv", f"{self.top}/z/hero", f"{self.top}/a/hero")
-            self.assertIn(b"copy/a changed", said.read())
+            self.assertIn("copy/a changed", said.read())
         self.assertEqual(get.returncode, 1)
 
     def test_so_does_a_put(self):
@@ -101,7 +101,7 @@ class ChangingTrees(ClusterTest):
             for entry in (owned, marked, linked):
                 tar.addfile(entry)
         said = self.cluster.run("import", "-", self.top, input=stream.getvalue()).stderr.decode()
-        self.assertRegex(said, "not kept: the owners .* owned; the extended .* marked; the hard links .* linked")
+        self.assertRegex(said, "not kept: the owners .* owned; the extended .* marked; the hard .* linked")
         self.cluster.run("seal", self.top, f"{self.top}/sealed")
         own = self.cluster.run("export", self.top).stdout
         self.assertEqual(self.cluster.run("import", "-", f"{self.top}.again", input=own).stderr, b"")

@@ -56,7 +56,6 @@ class PathsTest(MountTest):
         shell("rm -r shot/assets/*", self.a)
         self.assertEqual(os.listdir(self.b / "assets"), [])
 
-    @known_bug("a program other than rm that removes a link as a tree empties the directory behind it")
     def test_so_do_other_programs(self):
         before = self.link_assets()
         shutil.rmtree(self.a / "shot/assets", ignore_errors=True)

@@ -220,6 +220,7 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     const uint64_t handle = owner.next_listing++;
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
     tree.walks.opened(handle, request.thread(), inode);
+    tree.link_removals.opened(request.thread(), *inode);
     if (tree.inputs.is_lister(request.thread())) {
       owner.listings[handle] = std::make_shared<Prefill>(inode);
     } else {

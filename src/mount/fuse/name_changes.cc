@@ -368,15 +368,18 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
 }
 
 Result<void> remove_name(Tree& tree, Request& request, const Place& place, Removal removal) {
-  if (tree.walks.is_past_link(request.thread(), *place.parent)) return request.refuse(EPERM);
   if (removal == Removal::only_directory && must_clear_first(tree, request, place))
     return tree.retries.ask_for(request, place);
+  if (const int refusal = WICK_TRY(tree.link_removals.refusal(request, place)))
+    return request.refuse(refusal);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
     if (tree.behind.remove(place, removal)) {
       unlink_inodes(tree, place);
-    } else {
-      WICK_TRY(remove_at_servers(tree, place, removal, links));
+    } else if (const Result<void> removed = remove_at_servers(tree, place, removal, links); !removed) {
+      if (removed.error().code == Code::not_empty)
+        WICK_TRY(tree.link_removals.failed(request.thread(), place));
+      return fail(removed.error());
     }
     tree.output_updates.removed(place);
     tree.kernel_cache.changed(place.parent, place.name);

@@ -2,21 +2,17 @@
 //
 // A thread that opens a directory while it has the parent open, and has listed it, is walking the tree. Once
 // it has walked into a link, it may remove nothing there. A program that goes there by a path is not
-// hindered, since `find LINK -name X -delete` must work. The exception is `rm`, which opens a directory only
-// in order to empty it. Until their last call, nothing but the program's name tells those two apart.
+// hindered, since `find LINK -name X -delete` must work. link_removals.h looks after that.
 #pragma once
 
 #include <map>
 
-#include "mount/drafts/processes.h"
 #include "mount/fuse/inodes.h"
 
 namespace wick::mount {
 
 class TreeWalks {
  public:
-  explicit TreeWalks(const Processes& processes) : processes_(processes) {}
-
   void opened(uint64_t handle, pid_t thread, const InodeRef& directory) {
     if (thread == 0) return;
     Open open = {.thread = thread, .directory = directory};
@@ -28,9 +24,6 @@ class TreeWalks {
       // A walker closes the directories far above it, and comes back up by "..".
       open.links = below->links - std::min(below->links, links_to(*below->directory));
       open.listed = open.entered = true;
-    } else if (links_to(*directory) > 0 && processes_.is_named(thread, "rm")) {
-      open.links = 1;
-      open.entered = true;
     }
     open.parent = parent;
     const Open& kept = opens_[handle] = std::move(open);
@@ -53,6 +46,10 @@ class TreeWalks {
   bool is_past_link(pid_t thread, const Inode& directory) const {
     const Open* open = find(by_inode_, thread, directory.id, &Open::entered);
     return open != nullptr && open->links > 0;
+  }
+
+  bool is_listing(pid_t thread, const Inode& directory) const {
+    return find(by_inode_, thread, directory.id, &Open::listed) != nullptr;
   }
 
  private:
@@ -80,7 +77,6 @@ class TreeWalks {
     return nullptr;
   }
 
-  const Processes& processes_;
   std::map<uint64_t, Open> opens_;
   Index by_inode_;
   Index by_parent_;
