@@ -7,6 +7,9 @@ client asks a holder first, and is refused there.
 
 **Cause.** A peer is asked by a hash of the file's read check, and checks only that its own capability is still good.
 
-**Open.** No fix has been tried. A peer would have to get a verdict on each caller's pass. Revoking the file ends it.
+**Fix.** A peer gets a verdict on the caller's visitor pass. Processors now show one too, which only peers accept.
 
-**Test.** None. It takes a client that is written to misuse the protocol.
+**Cost.** One verdict for each pair of peers, which stays cached under the locate group's lease. While that group has no leader, peers
+refuse, and readers go to the holders.
+
+**Test.** `Removal.EndsFetchingFromPeers`.

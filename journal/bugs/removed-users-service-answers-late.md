@@ -7,7 +7,12 @@
 **Cause.** A service holds its port under a lease of 1.5 s, which it renews every 0.4 s with its owner's pass. Only the refused renewal
 tells it of the removal.
 
-**Still open.** The locate group does not know whose each port is, so every removal would have to wait out the lease. That was not done:
-the wait would also hide a late effect from every test that checks a removal as soon as it returns.
+**Fix.** A service already checks each caller's pass under the locate group's cache lease, for which a removal waits. It now checks its
+owner's pass too.
 
-**Test.** `Removal.EndsTheUsersOwnServiceAtOnce`, which is expected to fail. It also checks that the service has stopped after 1.5 s.
+**Not chosen.** The account could record its ports, and a removal wait out their leases. That stores more, takes 1.5 s, and trusts the
+service just as much.
+
+**Cost.** One more cached verdict, which comes with the first caller's.
+
+**Test.** `Removal.EndsTheUsersOwnServiceAtOnce`.

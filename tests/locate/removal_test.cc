@@ -1,6 +1,7 @@
 // A user who has been removed can do nothing, whatever they had noted or cached.
 #include "cache/mount_model.h"
 #include "client/connect/admin.h"
+#include "client/files/peers.h"
 #include "client/service/calls_for_jobs.h"
 #include "directory/name_space.h"
 #include "protocol/locate.wick.h"
@@ -115,7 +116,6 @@ TEST(Removal, EndsCallsToUsersServicesAlsoFromJobs) {
 }
 
 TEST(Removal, EndsTheUsersOwnServiceAtOnce) {
-  bool answered = false;
   SimCluster cluster(1);
   cluster.run([&] {
     User user(cluster, cluster.login().root);
@@ -130,12 +130,36 @@ TEST(Removal, EndsTheUsersOwnServiceAtOnce) {
     // This puts the removal just after a renewal of the port's lease.
     cluster.loop().sleep_for(kPortRenewalPeriod);
     remove_user(cluster);
-    const Instant removed = cluster.loop().now();
-    answered = call().has_value();
-    cluster.loop().sleep_until(removed + kPortLease);
     EXPECT_FALSE(call());
   });
-  if (answered) GTEST_SKIP() << "expected failure: a service answers until it next renews its port's lease";
+}
+
+TEST(Removal, EndsFetchingFromPeers) {
+  SimCluster cluster(1, {.processors = 1});
+  cluster.run([&] {
+    NameSpace names(cluster.client());
+    const Entry saved = must(names.write(names.at("/large"), std::string(files::kLeastSharedSize, 'x')));
+    const files::OpenFile file = must(files::OpenFile::from(saved.file()));
+    Loop& loop = cluster.loop();
+    files::ChunkCache chunks(loop, files::kLeastSharedSize);
+    files::Peers peer(cluster.client().session, chunks);
+    chunks.put(file.key({0, 0}), Bytes(std::string(files::kChunkSize, 'x')));
+    proto::PeerRequest request;
+    request.set_name(*peer.share(file));
+    const auto fetch = [&](Session& session) {
+      session.kernel().hint(peer.port(), cluster.client().session.kernel().address());
+      return proto::PeerCacheStub(session.kernel()).fetch({peer.port()}, request, {});
+    };
+    User user(cluster, cluster.login().root);
+    EXPECT_OK(fetch(*user.session));
+    remove_user(cluster);
+    EXPECT_CODE(fetch(*user.session), Code::io);
+    EXPECT_CODE(fetch(*must(Session::open(loop, cluster.address(), {}))), Code::io);
+
+    cluster.on("p0", [&](Client& processor) { EXPECT_OK(fetch(processor.session)); });
+    must(object::revoke(cluster.client().session.kernel(), cluster.config("p0").pool_pass, kNever));
+    cluster.on("p0", [&](Client& processor) { EXPECT_CODE(fetch(processor.session), Code::io); });
+  });
 }
 
 TEST(Removal, APassThatAServiceWasShownIsGoodNowhereElse) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMaxSharedFiles = 1024;
 constexpr Duration kServeTime = 10s;
+// A caller that is refused asks another peer or a holder, so it is not kept waiting through an election.
+constexpr Duration kVerdictPatience = 500ms;
 
 }  // namespace
 
@@ -32,15 +34,24 @@ std::optional<std::string> Peers::share(const OpenFile& file) {
   return name;
 }
 
+bool Peers::may_serve(const Call& call, const OpenFile& file) {
+  Permits& permits = session_.permits();
+  const Instant deadline = session_.loop().now() + kVerdictPatience;
+  return call.pass &&
+         permits.check_visitor(*call.pass, port(), deadline, Permits::Visitors::users_and_processors) &&
+         permits.check(file.capability, ObjectKind::file, kRead, deadline);
+}
+
 Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& request) {
   const auto lacking = [] { return fail(Code::io, "this peer does not have the chunk"); };
   const auto found = shared_.find(request.name());
   if (found == shared_.end()) return lacking();
   const OpenFile file = found->second;
-  const Instant deadline = session_.loop().now() + kServeTime;
-  if (!session_.permits().check(file.capability, ObjectKind::file, kRead, deadline)) return lacking();
-  std::optional<Bytes> bytes = chunks_.await(file.key({0, request.index()}), deadline);
-  if (!bytes) return lacking();
+  // The verdicts come while the chunk does, and are checked again since the wait may have been long.
+  if (!may_serve(call, file)) return lacking();
+  std::optional<Bytes> bytes =
+      chunks_.await(file.key({0, request.index()}), session_.loop().now() + kServeTime);
+  if (!bytes || !may_serve(call, file)) return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
   return proto::Nothing();

@@ -2,7 +2,7 @@
 // then names earlier readers of the chunk; the reader verifies whatever they send.
 //
 // Peers never see a capability. They name a file by a hash of its read check, which only those who may read
-// it can work out, and a peer serves only while its own capability for the file is still good.
+// it can work out. A peer serves only while its own capability for the file, and the caller's pass, are good.
 #pragma once
 
 #include <memory>
@@ -30,6 +30,8 @@ class Peers : private proto::PeerCacheService {
   Result<void> verify(Call& /*call*/) override { return {}; }
   Result<proto::Nothing> fetch(Call& call, const proto::PeerRequest& request) override;
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
+
+  bool may_serve(const Call& call, const OpenFile& file);
 
   Session& session_;
   ChunkCache& chunks_;

@@ -41,8 +41,10 @@ class LeasedPermits final : public Permits, public LeasedCache {
     return require_rights(capability, needed);
   }
 
-  Result<void> check_visitor(const Capability& pass, const Port& port, Instant deadline) override {
-    if (pass.port != port || group_of(pass.object) != kLocateGroup)
+  Result<void> check_visitor(const Capability& pass, const Port& port, Instant deadline,
+                             Visitors welcome) override {
+    if (pass.port != port || group_of(pass.object) != kLocateGroup ||
+        (welcome == Visitors::users && kind_of(pass.object) != ObjectKind::file_pass))
       return fail(Code::bad_capability, "the call shows no login that is meant for this port");
     WICK_TRY(session_.locator().group_port(kLocateGroup, deadline));
     return judge(pass, deadline);

@@ -22,7 +22,9 @@ class Permits {
   virtual Result<void> check(const Capability& capability, ObjectKind kind, Rights needed,
                              Instant deadline) = 0;
   // The same for a visitor pass that was shown at `port`.
-  virtual Result<void> check_visitor(const Capability& pass, const Port& port, Instant deadline) = 0;
+  enum class Visitors : uint8_t { users, users_and_processors };
+  virtual Result<void> check_visitor(const Capability& pass, const Port& port, Instant deadline,
+                                     Visitors welcome = Visitors::users) = 0;
   // Starts fetching verdicts that `check` will soon need. Never blocks.
   virtual void prefetch(std::span<const Capability> capabilities) = 0;
 

@@ -16,7 +16,7 @@ class PresentedPass {
   PresentedPass() = default;
   explicit PresentedPass(const Capability& pass) : full_(pass) {}
 
-  // Anyone may be serving a port that is not in the map. It is shown a user's visitor pass, and a node's pass
+  // Anyone may be serving a port that is not in the map. It is shown a visitor pass, and a server's pass
   // not at all. The result is valid until the next call.
   const Capability* for_port(const Port& port, const proto::ClusterMap& map) const {
     if (!full_) return nullptr;

@@ -2,7 +2,7 @@
 
 #include "client/leases/leases.h"
 #include "client/leases/output_gate.h"
-#include "client/leases/permits.h"
+#include "client/leases/passes.h"
 #include "client/locate/locator.h"
 #include "client/service/calls_for_jobs.h"
 #include "client/service/gateway_stream.h"
@@ -32,10 +32,10 @@ struct Caller {
   uint64_t epoch = 0;  // Of a job's attempt.
 };
 
-// A processor shows its own pass to no user's service. It puts its job's in the body, which a call to a
+// A processor's own pass admits it to no user's service. It puts its job's in the body, which a call to a
 // handler does not otherwise use. An attempt's epoch follows it.
 Result<Caller> caller_of(const Call& call) {
-  if (call.pass) return Caller{*call.pass};
+  if (call.pass && kind_of(call.pass->object) == ObjectKind::file_pass) return Caller{*call.pass};
   std::string_view body = call.message.body;
   if (call.operation > UINT16_MAX || body.size() < Capability::kWireSize)
     return fail(Code::bad_capability, "the call shows no login of this cluster");
@@ -106,6 +106,7 @@ class LeasedService final : public UserService {
   LeasedService(const Client& client, const PortKey& key, const Secret& mint_secret, proto::PortProof proof)
       : session_(client.session),
         gate_(client.login.gate),
+        owner_(client.login.run_pass),
         key_(key),
         mint_(mint_secret),
         tenure_(client, std::move(proof)),
@@ -166,9 +167,14 @@ class LeasedService final : public UserService {
 
   Result<Instant> start_by(const Call& call) override {
     const Caller caller = WICK_TRY(caller_of(call));
-    const Result<void> valid =
-        session_.permits().check_visitor(caller.pass, key_.port, session_.loop().now() + kLeasePatience);
-    if (!valid) return busy_if_silence(valid.error());
+    Permits& permits = session_.permits();
+    const Instant deadline = session_.loop().now() + kLeasePatience;
+    // Removing the owner waits for both verdicts' lease, whereas the port's lease may run on for a while.
+    permits.prefetch({&owner_, 1});
+    if (const auto valid = permits.check_visitor(caller.pass, key_.port, deadline); !valid)
+      return busy_if_silence(valid.error());
+    if (const auto valid = permits.check(owner_, kind_of(owner_.object), 0, deadline); !valid)
+      return is_revoked(valid) ? fail(Code::not_here) : busy_if_silence(valid.error());
     if (caller.epoch == 0) return kNever;
     const Result<Instant> lease = attempts_.lease(caller.epoch, session_.loop().now() + kAttemptLease);
     return lease ? lease : busy_if_silence(lease.error());
@@ -214,6 +220,7 @@ class LeasedService final : public UserService {
 
   Session& session_;
   std::shared_ptr<OutputGate> gate_;  // Null unless the handlers run in a sandbox.
+  Capability owner_;
   PortKey key_;
   Mint mint_;
   PortTenure tenure_;
