@@ -7,9 +7,9 @@ directory has been put at `/users/ann`, that one is revoked instead. She herself
 
 **Cause.** The root is found by its path, since an account does not record it.
 
-**Open.** A fix must store the root in the account, which changes a stored format and would not help the accounts that
-exist. So that was not tried. The command now says so if the name is missing.
+**Fix.** The account records its root, and the servers revoke that by its number once the account has gone. An older account adopts what
+`/users/NAME` is at the upgrade. So a user can no longer hide their root by revoking it themselves, either.
 
-**Cost.** None.
+**Cost.** A key for each user, and version 2 of the locate group's format.
 
-**Test.** `test_a_root_that_was_moved_is_revoked_too` in `tests/system/test_users.py`, which is expected to fail.
+**Test.** `test_a_root_that_was_moved_is_revoked_too` in `tests/system/test_users.py`, and the test of an old account in `removal_test.cc`.

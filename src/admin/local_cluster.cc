@@ -100,6 +100,7 @@ Result<void> enrol_locally(const Client& admin, const Folder& folder, const List
     if (!issued && issued.error().code == Code::exists && expel_node(admin, folder, node.name, node.role))
       issued = issue();
     ticket = WICK_TRY(issued);
+    WICK_TRY(redeem_ticket(admin.session, ticket, admin.deadline()));
   }
   return enrol_node(admin.session, folder, ticket, node.address, node.name, admin.timeout);
 }

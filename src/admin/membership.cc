@@ -120,7 +120,7 @@ Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role
     if (own != WICK_TRY(calls.server_settings())) ticket.settings = toml_text(own);
   }
   if (role == Role::processor) {
-    const auto passes = calls.add_account(processor_account(name), {ObjectKind::pool_pass});
+    const auto passes = calls.add_account(processor_account(name), {ObjectKind::ticket});
     if (!passes && passes.error().code == Code::exists) return name_taken(name);
     ticket.pool_pass = WICK_TRY(passes).at(0);
   }

@@ -1,5 +1,6 @@
 // How nodes enter a cluster. A ticket admits one named node, and carries only its role's authority:
-// for a workstation none, for a processor a pool pass of its own, and for a server the cluster's secret.
+// for a workstation none, for a processor one exchange for a pool pass, and for a server the cluster's
+// secret.
 #pragma once
 
 #include <optional>
@@ -17,7 +18,7 @@ struct Ticket {
   std::string name;
   Port cluster;
   std::vector<std::string> seeds;
-  std::optional<Capability> pool_pass;
+  std::optional<Capability> pool_pass;  // Only what is exchanged for it, until `redeem_ticket`.
   std::optional<Secret> cluster_secret;
   // A server takes the running cluster's settings, unless its issuer's had been changed and not yet put to
   // use.
@@ -41,7 +42,7 @@ Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role
 // otherwise. Those may date from an earlier join, so they stay only if another server runs from the folder.
 Result<std::vector<std::string>> adopt_settings(Session& session, const Folder& folder, const Ticket& ticket,
                                                 Duration timeout);
-// Exchanges the pool pass in a processor's ticket for one that only this machine has.
+// Exchanges a processor's ticket for a pool pass that only this machine has.
 Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline);
 
 // Makes the node's folder, and enters a server in the roster. After a failure it can be tried again.

@@ -1,5 +1,5 @@
-// wick user add, remove and list. A user is an account with a file pass and a run pass, and a root directory
-// of their own, which the administrator sees as /users/NAME.
+// wick user add, renew, remove and list. A user is an account with a file pass and a run pass, and a root
+// directory of their own, which the administrator sees as /users/NAME.
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -12,6 +12,7 @@
 #include "client/connect/seeds.h"
 #include "client/connect/settings.h"
 #include "client/locate/locator.h"
+#include "client/names/custody.h"
 #include "node/local/node_folders.h"
 #include "protocol/outage.h"
 #include "wick/names.h"
@@ -19,96 +20,147 @@
 namespace wick::cli {
 namespace {
 
-Target home_of(const Client& client, const std::string& name) { return {client.login.root, {"users", name}}; }
-
 Result<void> check_user_name(const std::string& name) {
   if (check_node_name(name)) return {};
   return fail(Code::invalid,
               "a user's name is 1 to 63 letters, digits, '-', '_' and '.', starting with a letter or digit");
 }
 
-// The passes do not tell, since their holder can destroy them. A processor's account has a name that no user
-// can.
-bool is_user(const proto::Account& account) { return check_user_name(account.name()).has_value(); }
-
-bool is_administrator(const proto::Account& account) {
-  return std::ranges::count(account.kinds(), std::to_underlying(ObjectKind::admin_pass)) != 0;
-}
-
-// A root that is a link to a shared tree, or that is another user's root too, is not this user's to lose.
-Result<void> revoke_own_root(const Client& client, const std::string& name,
-                             const std::vector<proto::Account>& accounts) {
-  Names names(client);
-  const Entry root = WICK_TRY(names.lookup(home_of(client, name)));
-  bool shared = !root.home;
-  WICK_TRY(names.list({client.login.root, {"users"}}, [&](const Entry& other) {
-    shared |= other.name != name && other.capability.same_object(root.capability) &&
-              std::ranges::count(accounts, other.name, &proto::Account::name) > 0;
-    return Result<void>();
-  }));
-  if (!shared) WICK_TRY(names.revoke(home_of(client, name)));
-  return {};
-}
-
-// Only an empty file, or an earlier login of the same user, may be replaced.
-Result<void> require_nothing_to_lose(const Client& client, const std::string& name, const Path& path) {
+// Only an empty file, or an earlier login with the same root, may be replaced.
+Result<void> require_nothing_to_lose(const Path& path, const std::function<Result<uint64_t>()>& own_root) {
   std::error_code ignored;
   if (!is_present(path) || std::filesystem::file_size(path, ignored) == 0) return {};
-  if (const auto earlier = read_toml<LoginFile>(path)) {
-    const Result<Entry> root = Names(client).lookup(home_of(client, name));
-    if (!root && is_outage(root.error())) return fail(root.error());
-    if (root && root->home && root->capability.same_object(earlier->login.root)) return {};
-  }
+  if (const auto earlier = read_toml<LoginFile>(path);
+      earlier && earlier->login.root.object == WICK_TRY(own_root()))
+    return {};
   return fail(Code::exists, path.string() + " exists already; remove it, or name another file with --login");
+}
+
+// The words of the two commands that write a login.
+class NewLogin {
+ public:
+  explicit NewLogin(Command& command) : command_(command) {
+    command.argument("NAME", name, "the user's name");
+    command.option("--login", file,
+                   "where to write the login; by default logins/NAME.toml in the cluster's folder");
+    command.parse();
+    if (file && file->empty()) command.wrong_usage("--login needs a file's name");
+  }
+
+  Path path() const {
+    return file ? std::filesystem::absolute(*file) : command_.folder().path / "logins" / (name + ".toml");
+  }
+
+  Result<void> prepare() {
+    WICK_TRY(check_user_name(name));
+    const Path to = path();
+    // Reading a pipe would hang, and the new file would take the place of a device or of a link such as
+    // /dev/stdout.
+    if (struct stat status{}; ::lstat(to.c_str(), &status) == 0 && !S_ISREG(status.st_mode))
+      return fail(Code::exists, to.string() + " is not a plain file; name another with --login");
+    // A user's login can be made again, but not the founder's.
+    if (const auto earlier = read_toml<LoginFile>(to); earlier && earlier->login.admin_pass)
+      return fail(Code::exists, to.string() + " is an administrator's login; name another file with --login");
+    settings_ = WICK_TRY(read_client_settings(command_.folder()));
+    if (!file) WICK_TRY(require_owner(command_.folder()));
+    return make_folders(to.parent_path());
+  }
+
+  Result<void> write(const Client& client, const Login& login) const {
+    const LoginFile text{settings_.cluster.port,
+                         lasting_seeds(settings_.seed_names, *client.session.locator().known()), login};
+    return replace_file(path(), "# A Wick login. Keep it private.\n" + toml_text(text), Access::owner);
+  }
+
+  Result<void> report() const {
+    if (command_.json()) return print_json({{"name", name}, {"login", path().string()}});
+    return print_line(printable(path().string()));
+  }
+
+  std::string name;
+  std::optional<std::string> file;
+
+ private:
+  Command& command_;
+  ClientSettings settings_;
+};
+
+Result<proto::Account> find_user(Admin& admin, const std::string& name) {
+  const std::vector<proto::Account> accounts = WICK_TRY(admin.accounts());
+  const auto account = std::ranges::find(accounts, name, &proto::Account::name);
+  if (account == accounts.end() || !is_user(*account))
+    return fail(Code::not_found, "there is no user " + name);
+  return *account;
+}
+
+Result<Entry> working_root(const Client& client, const std::string& name) {
+  Names names(client);
+  Entry root = WICK_TRY(names.mkdir_with_parents(usual_root(client, name)));
+  if (const auto alive = names.directory_time(root.capability); !alive) {
+    if (is_outage(alive.error())) return fail(alive.error());
+    return fail(Code::exists, "/users/" + name +
+                                  " has been revoked or destroyed; `wick cap recover` or `wick mv` it first");
+  }
+  return root;
+}
+
+// A link's rights, and whether it still works, are not the administrator's to decide here.
+Result<Capability> present_root(const Client& client, const proto::Account& user) {
+  if (user.root().own()) {
+    Result<Capability> own = present_capability(client.session, WICK_TRY(admin_pass_of(client)),
+                                                user.root().directory(), client.deadline());
+    if (own || own.error().code != Code::not_found) return own;
+  }
+  return WICK_TRY(working_root(client, user.name())).capability;
 }
 
 }  // namespace
 
 Result<void> user_add_command(Command& command) {
-  std::string name;
-  std::optional<std::string> login_file;
-  command.argument("NAME", name, "the user's name");
-  command.option("--login", login_file,
-                 "where to write the login; by default logins/NAME.toml in the cluster's folder");
-  command.parse();
-  WICK_TRY(check_user_name(name));
-  if (login_file && login_file->empty()) command.wrong_usage("--login needs a file's name");
-  const Path path = login_file ? std::filesystem::absolute(*login_file)
-                               : command.folder().path / "logins" / (name + ".toml");
-  // Reading a pipe would hang, and the new file would take the place of a device or of a link such as
-  // /dev/stdout.
-  if (struct stat status{}; ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode))
-    return fail(Code::exists, path.string() + " is not a plain file; name another with --login");
-  // A user's login can be made again, but not the founder's.
-  if (const auto earlier = read_toml<LoginFile>(path); earlier && earlier->login.admin_pass)
-    return fail(Code::exists, path.string() + " is an administrator's login; name another file with --login");
-  const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
-  if (!login_file) WICK_TRY(require_owner(command.folder()));
-  WICK_TRY(make_folders(path.parent_path()));
-
+  NewLogin wanted(command);
+  WICK_TRY(wanted.prepare());
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
-    if (login_file) WICK_TRY(require_nothing_to_lose(client, name, path));
-    const Capability root = WICK_TRY(Names(client).mkdir_with_parents(home_of(client, name))).capability;
-    if (auto alive = Names(client).directory_time(root); !alive) {
-      if (is_outage(alive.error())) return fail(alive.error());
-      return fail(
-          Code::exists,
-          "/users/" + name + " has been revoked or destroyed; `wick cap recover` or `wick mv` it first");
-    }
-    const auto passes = WICK_TRY(admin.add_account(name, {ObjectKind::file_pass, ObjectKind::run_pass}));
-    const LoginFile login{settings.cluster.port,
-                          lasting_seeds(settings.seed_names, *client.session.locator().known()),
-                          {root, passes.at(0), passes.at(1)}};
-    if (const auto written =
-            replace_file(path, "# A Wick login. Keep it private.\n" + toml_text(login), Access::owner);
-        !written) {
-      // The login could not be written, so nobody has the account's passes, and it is removed again.
-      std::ignore = admin.remove_account(name);
+    const auto own_root = [&]() -> Result<uint64_t> {
+      const Result<Entry> root = Names(client).lookup(usual_root(client, wanted.name));
+      if (!root && is_outage(root.error())) return fail(root.error());
+      return root && root->home ? root->capability.object : 0;
+    };
+    if (wanted.file) WICK_TRY(require_nothing_to_lose(wanted.path(), own_root));
+    const Entry root = WICK_TRY(working_root(client, wanted.name));
+    const auto passes = WICK_TRY(
+        admin.add_account(wanted.name, {ObjectKind::file_pass, ObjectKind::run_pass}, root_at(root)));
+    const auto hand_out = [&]() -> Result<void> {
+      // Adding the account has waited for the root's revocation, if its last user has only just been removed.
+      const Capability now = WICK_TRY(working_root(client, wanted.name)).capability;
+      if (!now.same_object(root.capability))
+        return fail(Code::version_conflict, "/users/" + wanted.name + " has just been replaced: try again");
+      return wanted.write(client, {now, passes.at(0), passes.at(1)});
+    };
+    if (Result<void> written = hand_out(); !written) {
+      // Nobody has the account's passes, so it is removed again.
+      std::ignore = admin.remove_account(wanted.name, true);
       return written;
     }
-    if (command.json()) return print_json({{"name", name}, {"login", path.string()}});
-    return print_line(printable(path.string()));
+    return wanted.report();
+  });
+}
+
+Result<void> user_renew_command(Command& command) {
+  NewLogin wanted(command);
+  WICK_TRY(wanted.prepare());
+  return command.with_client([&](Client& client) -> Result<void> {
+    Admin admin = WICK_TRY(Admin::of(client));
+    const proto::Account user = WICK_TRY(find_user(admin, wanted.name));
+    if (is_administrator(user))
+      return fail(Code::denied, "an administrator's passes are replaced with `wick cap revoke`");
+    const Capability root = WICK_TRY(present_root(client, user));
+    if (wanted.file)
+      WICK_TRY(require_nothing_to_lose(wanted.path(), [&] { return Result<uint64_t>(root.object); }));
+    const proto::Account renewed = WICK_TRY(admin.renew_account(wanted.name));
+    WICK_TRY(wanted.write(client, {root, WICK_TRY(Capability::from_wire(renewed.passes(0))),
+                                   WICK_TRY(Capability::from_wire(renewed.passes(1)))}));
+    return wanted.report();
   });
 }
 
@@ -119,26 +171,14 @@ Result<void> user_remove_command(Command& command) {
   WICK_TRY(check_user_name(name));
   return command.with_client([&](Client& client) -> Result<void> {
     Admin admin = WICK_TRY(Admin::of(client));
-    const std::vector<proto::Account> accounts = WICK_TRY(admin.accounts());
-    const auto account = std::ranges::find(accounts, name, &proto::Account::name);
-    if (account == accounts.end() || !is_user(*account)) {
-      WICK_TRY(admin.finish_removals());
-      return fail(Code::not_found, "there is no user " + name);
-    }
-    // An administrator's root is the top, so whatever /users has at that name is not theirs to lose.
-    if (is_administrator(*account)) return admin.remove_account(name);
-    // Revoking the user's root ends others' links to it. That comes before the removal, so that a failure can
-    // be retried.
-    const Result<void> revoked = revoke_own_root(client, name, accounts);
-    if (!revoked && is_outage(revoked.error())) return fail(revoked.error());
+    const Result<proto::Account> user = find_user(admin, name);
+    if (!user && user.error().code == Code::not_found) WICK_TRY(admin.finish_removals());
+    WICK_TRY(Result<proto::Account>(user));
     WICK_TRY(admin.remove_account(name));
-    if (!revoked && revoked.error().code == Code::not_found) {
-      print_error("/users/" + name +
-                  " is not there, so it has not been revoked; if it was moved, use `wick cap revoke` on it");
-    }
-    if (revoked || revoked.error().code != Code::bad_capability) return {};
-    return fail(Code::incomplete, "the user has been removed, but had revoked /users/" + name +
-                                      " themselves, so that name no longer leads to their files");
+    if (user->has_root() && user->root().directory() == 0)
+      print_error(
+          "this user's root is not on record, so it has not been revoked; use `wick cap revoke` on it");
+    return {};
   });
 }
 

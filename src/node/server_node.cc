@@ -99,7 +99,7 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
                                  config.machine});
   locate_ = host_locate(*context_);
   files_ = WICK_TRY(host_files(*context_));
-  leases_ = host_leases(*context_, locate::pass_generation);
+  leases_ = host_leases(*context_, locate::valid_passes);
   removals_ = host_removals(*context_);
   growth_ = host_growth(*context_, common_keys());
   profiles_ = host_profiles(*context_);

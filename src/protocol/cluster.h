@@ -40,6 +40,8 @@ enum class ObjectKind : uint8_t {
   admin_pass = 7,  // Manage accounts and servers.
   // The one object that only servers hold: consensus, copies, repair, fences and references.
   server_pass = 8,
+  // No pass. It can only be exchanged, once, for its account's pool pass.
+  ticket = 9,
   // Only in notices to caches: the account with this sequence has been removed.
   removed_account = 32,
 };

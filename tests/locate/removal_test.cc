@@ -4,6 +4,7 @@
 #include "client/files/peers.h"
 #include "client/service/calls_for_jobs.h"
 #include "directory/name_space.h"
+#include "protocol/job_pass.h"
 #include "protocol/locate.wick.h"
 #include "protocol/safety_times.h"
 #include "protocol/visitor_pass.h"
@@ -209,6 +210,61 @@ TEST(Removal, ACallWithNoPassOrAWeakOrAlteredOneIsRefused) {
       const auto session = must(Session::open(cluster.loop(), cluster.address(), {.pass = pass}));
       EXPECT_CODE(object::info(session->kernel(), cluster.login().root, kNever), Code::bad_capability);
     }
+  });
+}
+
+// The call gives no root, as earlier releases' did not.
+TEST(Removal, AnOldAccountAdoptsItsRootAndTheServersRevokeItWhereverItGoes) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    names.make("/users");
+    const Capability root = names.make("/users/artist");
+    const proto::LocateStub locate(cluster.client().session.kernel());
+    proto::AccountRequest request;
+    request.set_name("artist");
+    must(locate.add_account(*cluster.login().admin_pass, request, {}));
+    for (const std::string& server : cluster.names(Role::server)) cluster.restart(server);
+    cluster.wait_until_serving();
+    cluster.loop().sleep_for(3s);
+    must(names.rename(names.at("/users/artist"), names.at("/moved")));
+
+    must(locate.remove_account(*cluster.login().admin_pass, request, {}));
+    cluster.restart(cluster.leader(kLocateGroup));
+    cluster.wait_until_serving();
+    cluster.loop().sleep_for(3s);
+    EXPECT_CODE(object::info(cluster.client().session.kernel(), root, kNever), Code::bad_capability);
+    EXPECT_OK(names.put("/moved/x", "1"));
+  });
+}
+
+TEST(Removal, ASpentTicketOfAnEarlierReleaseAdmitsNoCall) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    const Capability ticket =
+        must(must(Admin::of(cluster.client())).add_account("processor:old", {ObjectKind::pool_pass})).at(0);
+    const proto::Granted granted =
+        must(proto::LocateStub(cluster.client().session.kernel()).redeem(ticket, {}, {}));
+    const auto call_with = [&](const Capability& pass) {
+      const auto session = must(Session::open(cluster.loop(), cluster.address(), {.pass = pass}));
+      return object::info(session->kernel(), cluster.login().root, kNever);
+    };
+    EXPECT_CODE(call_with(ticket), Code::bad_capability);
+    EXPECT_OK(call_with(must(Capability::from_wire(granted.capability()))));
+  });
+}
+
+TEST(Removal, AJobsPassOutlivesItsLoginButCannotBecomeOne) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    User user(cluster, cluster.login().root);
+    Kernel& kernel = cluster.client().session.kernel();
+    const Capability pass = job_pass(cluster.keys(), user.client.login.run_pass);
+    must(must(Admin::of(cluster.client())).renew_account("artist"));
+    EXPECT_CODE(object::info(kernel, user.client.login.run_pass, kNever), Code::bad_capability);
+    EXPECT_OK(object::info(kernel, pass, kNever));
+    EXPECT_CODE(object::restrict(kernel, pass, kAllRights, kNever), Code::bad_capability);
+    EXPECT_CODE(object::revoke(kernel, pass, kNever), Code::denied);
+    remove_user(cluster);
+    EXPECT_CODE(object::info(kernel, pass, kNever), Code::bad_capability);
   });
 }
 

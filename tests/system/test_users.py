@@ -5,7 +5,7 @@ import stat
 import tomllib
 from pathlib import Path
 
-from cluster import ClusterTest, known_bug
+from cluster import ClusterTest
 
 import wick
 
@@ -65,18 +65,33 @@ class Users(ClusterTest):
             self.assertIn("has been removed", cluster.error(*command, env=mover))
         self.assertEqual(cluster.text("cat", f"{noted}/plan"), "kept")
 
-    def remove_after_moving_root(self, name):
-        """Returns what the removal said, and the capability that the root had."""
-        root = self.cluster.text("cap", "show", "/", env=self.add(name))
-        self.cluster.run("mv", f"/users/{name}", f"/former-{name}")
-        return self.cluster.error("user", "remove", name, status=0), root
-
-    def test_a_removal_says_that_it_has_not_found_the_root(self):
-        self.assertIn("has not been revoked", self.remove_after_moving_root("early")[0])
-
-    @known_bug("a root that was moved out of /users is not revoked")
     def test_a_root_that_was_moved_is_revoked_too(self):
-        self.cluster.error("ls", self.remove_after_moving_root("earlier")[1])
+        cluster = self.cluster
+        root = cluster.text("cap", "show", "/", env=self.add("earlier"))
+        cluster.run("mkdir", "/former")
+        cluster.run("mv", "/users/earlier", "/former/one")
+        cluster.run("mkdir", "/users/earlier")
+        bystander = cluster.text("cap", "show", "/users/earlier")
+        self.assertEqual(cluster.run("user", "remove", "earlier").stderr, b"")
+        cluster.error("ls", root)
+        cluster.run("ls", "/former/one")
+        cluster.run("ls", bystander)
+
+    def test_so_is_one_that_its_user_has_revoked_and_it_comes_back(self):
+        cluster = self.cluster
+        sly = self.add("sly")
+        cluster.run("put", "-", "/work", input=b"kept", env=sly)
+        hidden = cluster.text("cap", "revoke", cluster.text("cap", "show", "/", env=sly), env=sly)
+        cluster.run("user", "remove", "sly")
+        cluster.error("ls", hidden)
+        self.assertEqual(cluster.text("cat", "/work", env=self.add("sly")), "kept")
+
+    def test_a_login_that_cannot_be_written_revokes_nothing(self):
+        self.cluster.run("mkdir", "-p", "/users/unlucky")
+        given = self.cluster.text("cap", "show", "/users/unlucky")
+        self.cluster.error("user", "add", "unlucky", "--login", "/proc/unlucky.toml")
+        self.assertNotIn("unlucky", self.cluster.text("user", "list"))
+        self.cluster.run("ls", given)
 
     def test_a_user_who_destroyed_their_passes_is_still_listed_and_removed(self):
         for name, kinds in (("hider", ["run_pass"]), ("vanisher", ["run_pass", "file_pass"])):
@@ -152,17 +167,19 @@ class Users(ClusterTest):
         cluster.run("up", "--servers", 4, "--processors", 1)
         cluster.run("run", "--", "true")
 
-    @known_bug("the revoked pass of a processor's ticket still admits calls")
     def test_nor_does_a_used_ticket(self):
         cluster = self.cluster
         cluster.run("ticket", "processor", "blade", "blade.ticket")
         spent = tomllib.loads((cluster.scratch / "blade.ticket").read_text())["pool_pass"]
         host, port = cluster.nodes()["s0"]["address"].split(":")
         address = f"{host.rpartition('.')[0]}.200:{port}"
-        self.new_cluster().run("join", cluster.scratch / "blade.ticket", "--address", address)
         sam = self.add("sam")
         login = Path(sam["WICK_LOGIN"])
         login.write_text(login.read_text().replace(tomllib.loads(login.read_text())["file_pass"], spent))
+        cluster.error("ls", env=sam)
+        for words in (["show", spent], ["restrict", spent, "r"], ["revoke", spent]):
+            self.assertIn("ticket", cluster.error("cap", *words))
+        self.new_cluster().run("join", cluster.scratch / "blade.ticket", "--address", address)
         cluster.error("ls", env=sam)
 
     def test_bad_names_are_refused(self):

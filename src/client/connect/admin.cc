@@ -1,5 +1,6 @@
 #include "client/connect/admin.h"
 
+#include "client/connect/settings.h"
 #include "client/locate/locator.h"
 #include "protocol/locate.wick.h"
 #include "protocol/run.wick.h"
@@ -22,14 +23,30 @@ Result<Capability> admin_pass_of(const Client& client) {
   return *client.login.admin_pass;
 }
 
+bool is_user(const proto::Account& account) { return check_node_name(account.name()).has_value(); }
+
+bool is_administrator(const proto::Account& account) {
+  return std::ranges::count(account.kinds(), std::to_underlying(ObjectKind::admin_pass)) != 0;
+}
+
+proto::Root root_at(const Entry& entry) {
+  proto::Root root;
+  if (entry.kind != EntryKind::directory) return root;
+  root.set_directory(entry.capability.object);
+  root.set_own(entry.home);
+  return root;
+}
+
 Result<Admin> Admin::of(const Client& client) {
   return Admin(client.session, WICK_TRY(admin_pass_of(client)),
                client.deadline() - client.session.loop().now());
 }
 
 Result<std::vector<Capability>> Admin::add_account(std::string_view name,
-                                                   const std::vector<ObjectKind>& kinds) {
+                                                   const std::vector<ObjectKind>& kinds,
+                                                   const proto::Root& root) {
   proto::AccountRequest request = account_named(name);
+  *request.mutable_root() = root;
   for (const ObjectKind kind : kinds) request.add_kinds(static_cast<uint32_t>(kind));
   const auto account =
       WICK_TRY(proto::LocateStub(session_.kernel()).add_account(pass_, request, {deadline()}));
@@ -38,8 +55,21 @@ Result<std::vector<Capability>> Admin::add_account(std::string_view name,
   return passes;
 }
 
-Result<void> Admin::remove_account(std::string_view name) {
-  WICK_TRY(proto::LocateStub(session_.kernel()).remove_account(pass_, account_named(name), {deadline()}));
+Result<proto::Account> Admin::renew_account(std::string_view name) {
+  const proto::LocateStub locate(session_.kernel());
+  proto::Account account = WICK_TRY(locate.renew_account(pass_, account_named(name), {deadline()}));
+  if (account.passes_size() != 2) return fail(Code::corrupt, "the reply is malformed");
+  if (const auto finished = locate.finish_removals(pass_, {}, {deadline()}); !finished) {
+    return fail(Code::outcome_unknown, "not every server has shut the old login out yet (" +
+                                           finished.error().message + "); give the command again");
+  }
+  return account;
+}
+
+Result<void> Admin::remove_account(std::string_view name, bool spares_root) {
+  proto::AccountRequest request = account_named(name);
+  request.set_spares_root(spares_root);
+  WICK_TRY(proto::LocateStub(session_.kernel()).remove_account(pass_, request, {deadline()}));
   const Result<void> finished = finish_removals();
   if (finished) return {};
   return fail(Code::outcome_unknown, "the account is gone, but not every server has shut it out yet (" +

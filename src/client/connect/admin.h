@@ -8,12 +8,23 @@
 #include "protocol/cluster.h"
 #include "protocol/locate.pb.h"
 #include "protocol/server_settings.h"
-#include "wick/session.h"
+#include "wick/names.h"
 
 namespace wick {
 
 // `denied` if the login has none.
 Result<Capability> admin_pass_of(const Client& client);
+
+// The passes do not tell, since their holder can destroy them. A processor's account has a name that no user
+// can.
+bool is_user(const proto::Account& account);
+bool is_administrator(const proto::Account& account);
+
+// Where a new user's root is made, for a client whose own is the top.
+inline Target usual_root(const Client& client, const std::string& user) {
+  return {client.login.root, {"users", user}};
+}
+proto::Root root_at(const Entry& entry);
 
 class Admin {
  public:
@@ -24,9 +35,14 @@ class Admin {
       : session_(session), pass_(pass), timeout_(timeout) {}
 
   // One pass for each kind, in that order. `exists` if the name is taken.
-  Result<std::vector<Capability>> add_account(std::string_view name, const std::vector<ObjectKind>& kinds);
-  // Once it returns, the account can use no capability or cache, and its jobs have ended.
-  Result<void> remove_account(std::string_view name);
+  Result<std::vector<Capability>> add_account(std::string_view name, const std::vector<ObjectKind>& kinds,
+                                              const proto::Root& root = {});
+  // Gives a user a new file pass and run pass. Once it returns, the old ones admit no call, but their jobs go
+  // on.
+  Result<proto::Account> renew_account(std::string_view name);
+  // Once it returns, the account can use no capability or cache, its jobs have ended, and its own root has
+  // been revoked.
+  Result<void> remove_account(std::string_view name, bool spares_root = false);
   // Waits until that is true of every removal, also of one that was cut short. The servers finish those
   // anyway.
   Result<void> finish_removals();

@@ -15,11 +15,8 @@ constexpr Duration kServersKeepLeases = 30s;
 
 class GroupLeases final : public proto::LeaseService {
  public:
-  GroupLeases(const ServerContext& context, Group& group, PassGeneration pass_generation)
-      : LeaseService(context.keys.mint()),
-        context_(context),
-        group_(group),
-        pass_generation_(pass_generation) {
+  GroupLeases(const ServerContext& context, Group& group, ValidPasses valid_passes)
+      : LeaseService(context.keys.mint()), context_(context), group_(group), valid_passes_(valid_passes) {
     group.add_service(*this);
   }
 
@@ -41,10 +38,12 @@ class GroupLeases final : public proto::LeaseService {
     const bool is_visitor_pass = group_.id() == kLocateGroup && group_of(capability.object) == kLocateGroup &&
                                  capability.port != group_.port();
     if (!is_visitor_pass) return call.server->verify(capability);
-    const uint64_t generation =
-        WICK_TRY(group_.query([&](View& view) { return pass_generation_(view, capability.object); }));
-    if (visitor_pass(context_.keys.make(capability.object, generation), capability.port) == capability)
-      return {};
+    const auto passes = WICK_TRY(
+        group_.query([&](View& view) { return valid_passes_(view, context_.keys, capability.object); }));
+    const auto is_shown = [&](const Capability& pass) {
+      return visitor_pass(pass, capability.port) == capability;
+    };
+    if (std::ranges::any_of(passes, is_shown)) return {};
     return fail(Code::bad_capability);
   }
 
@@ -98,7 +97,7 @@ class GroupLeases final : public proto::LeaseService {
 
   const ServerContext& context_;
   Group& group_;
-  PassGeneration pass_generation_;
+  ValidPasses valid_passes_;
 };
 
 struct LeaseServer final : Hosted {
@@ -107,12 +106,12 @@ struct LeaseServer final : Hosted {
 
 }  // namespace
 
-std::unique_ptr<Hosted> host_leases(ServerContext& context, PassGeneration pass_generation) {
+std::unique_ptr<Hosted> host_leases(ServerContext& context, ValidPasses valid_passes) {
   context.session.leases().keep_for(kServersKeepLeases);
   auto server = std::make_unique<LeaseServer>();
   for (GroupId group = 0; group < kMostGroups; ++group) {
     server->groups.push_back(
-        std::make_unique<GroupLeases>(context, context.replicas.group(group), pass_generation));
+        std::make_unique<GroupLeases>(context, context.replicas.group(group), valid_passes));
   }
   return server;
 }

@@ -7,9 +7,9 @@
 
 namespace wick {
 
-// Reads a pass's generation from the locate group's state.
-using PassGeneration = Result<uint64_t> (*)(View& view, uint64_t pass);
+// Reads from the locate group's state what is now valid for a pass's object.
+using ValidPasses = Result<std::vector<Capability>> (*)(View& view, const ClusterKeys& keys, uint64_t pass);
 
-std::unique_ptr<Hosted> host_leases(ServerContext& context, PassGeneration pass_generation);
+std::unique_ptr<Hosted> host_leases(ServerContext& context, ValidPasses valid_passes);
 
 }  // namespace wick

@@ -78,7 +78,7 @@ Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::H
     return fail(Code::invalid, "that is not a directory with a home");
   return names_.persist([&]() -> Result<proto::Nothing> {
     const proto::Inspection found = WICK_TRY(inspect_own(directory.object));
-    if (!names_.keys().mint().verify(directory, found.generation())) return proto::Nothing();
+    WICK_TRY(names_.keys().mint().verify(directory, found.generation()));
     proto::InspectRequest search;
     search.set_object(found.directory().parent());
     search.set_home_of(directory.object);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "platform/encoding.h"
+#include "protocol/job_pass.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
 #include "servers/locate/table.h"
@@ -16,7 +17,9 @@ constexpr size_t kAccountsPerPage = 500;
 // After a skip, this many of the next numbers may be those of accounts that the group has lost.
 constexpr uint64_t kMostLostAccounts = 1000;
 constexpr std::array kPassKinds = {ObjectKind::file_pass, ObjectKind::run_pass, ObjectKind::pool_pass,
-                                   ObjectKind::admin_pass};
+                                   ObjectKind::admin_pass, ObjectKind::ticket};
+// A job ends once its user's login has been replaced half this many times.
+constexpr int kMostReplacedPasses = 64;
 
 std::string account_key(uint64_t account) { return "a" + big_endian(account); }
 std::string name_key(std::string_view name) { return "n" + std::string(name); }
@@ -37,27 +40,32 @@ std::optional<int> slot_of(uint32_t kind) {
   return static_cast<int>(found - kPassKinds.begin());
 }
 
+int slot_of(ObjectKind kind) { return *slot_of(std::to_underlying(kind)); }
+
 std::optional<AccountRecord> load_account(View& view, uint64_t account) {
   auto record = get_record<AccountRecord>(view, account_key(account));
-  if (record || account != kFounderAccount) return record;
-  record.emplace().set_name(std::string(kFounderName));
-  record->mutable_passes()->Resize(kPassKinds.size(), 1);
+  if (!record && account == kFounderAccount) {
+    record.emplace().set_name(std::string(kFounderName));
+    record->mutable_passes()->Resize(slot_of(ObjectKind::ticket), 1);
+  }
+  if (record) record->mutable_passes()->Resize(kPassKinds.size(), 0);
   return record;
 }
 
-// A processor's account does not count, though its one pass is revoked when it joins.
+// A pass that has been destroyed looks like one that the account never had.
 bool has_had_a_pass_revoked(const AccountRecord& record) {
-  const auto stored = [&](ObjectKind kind) { return record.passes(*slot_of(std::to_underlying(kind))); };
-  const uint64_t file = stored(ObjectKind::file_pass);
-  const uint64_t run = stored(ObjectKind::run_pass);
-  if (file == 0 && run == 0 && stored(ObjectKind::pool_pass) != 0) return false;
-  return file != 1 || run != 1 || stored(ObjectKind::admin_pass) > 1;
+  using enum ObjectKind;
+  const auto stored = [&](ObjectKind kind) { return record.passes(slot_of(kind)); };
+  if (stored(pool_pass) > 1 || stored(admin_pass) > 1) return true;
+  if (stored(file_pass) == 0 && stored(run_pass) == 0) return stored(pool_pass) == 0 && stored(ticket) == 0;
+  return stored(file_pass) != 1 || stored(run_pass) != 1;
 }
 
 proto::Account describe(uint64_t number, const AccountRecord& record) {
   proto::Account account;
   account.set_number(number);
   account.set_name(record.name());
+  if (record.has_root()) *account.mutable_root() = record.root();
   for (int slot = 0; slot < record.passes_size(); ++slot) {
     if (record.passes(slot) != 0) account.add_kinds(std::to_underlying(kPassKinds[slot]));
   }
@@ -66,6 +74,12 @@ proto::Account describe(uint64_t number, const AccountRecord& record) {
 
 }  // namespace
 
+Result<uint64_t> account_number(View& view, std::string_view name) {
+  if (name == kFounderName) return fail(Code::denied, "the founder's account cannot be removed or renewed");
+  if (const uint64_t number = number_at(view, name_key(name))) return number;
+  return fail(Code::not_found, "there is no account of that name");
+}
+
 Result<uint64_t> pass_generation(View& view, uint64_t pass) {
   view.observe({pass});
   const auto record = load_account(view, sequence_of(pass));
@@ -73,6 +87,21 @@ Result<uint64_t> pass_generation(View& view, uint64_t pass) {
   if (record && slot && record->passes(*slot) != 0) return record->passes(*slot) - 1;
   return fail(Code::bad_capability,
               "the login is not valid: it was altered, or its account has been removed");
+}
+
+Result<std::vector<Capability>> job_passes(View& view, const ClusterKeys& keys, uint64_t pass) {
+  std::vector passes{job_pass(keys, keys.make(pass, WICK_TRY(pass_generation(view, pass))))};
+  const AccountRecord record = load_account(view, sequence_of(pass)).value_or(AccountRecord());
+  for (const proto::PassGeneration& replaced : record.replaced()) {
+    if (replaced.pass() == pass) passes.push_back(job_pass(keys, keys.make(pass, replaced.generation())));
+  }
+  return passes;
+}
+
+Result<std::vector<Capability>> valid_passes(View& view, const ClusterKeys& keys, uint64_t pass) {
+  std::vector<Capability> passes = WICK_TRY(job_passes(view, keys, pass));
+  passes.push_back(keys.make(pass, WICK_TRY(pass_generation(view, pass))));
+  return passes;
 }
 
 proto::AccountList accounts_after(View& view, std::string_view name) {
@@ -121,6 +150,7 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   AccountRecord record;
   record.set_name(request.name());
   record.mutable_passes()->Resize(kPassKinds.size(), 0);
+  if (request.has_root()) *record.mutable_root() = request.root();
   proto::Account account = describe(number, record);
   for (const uint32_t kind : request.kinds()) {
     const auto slot = slot_of(kind);
@@ -130,6 +160,7 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
     account.add_passes(
         keys.make(object_number(kLocateGroup, static_cast<ObjectKind>(kind), number), 0).wire());
   }
+  WICK_TRY(take_root(transaction, number, record.root()));
   if (number > last + 1) transaction.put(gap_key(last), big_endian(number - 1));
   transaction.put("c", big_endian(number));
   transaction.put(name_key(request.name()), big_endian(number));
@@ -137,12 +168,10 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   return account;
 }
 
-Result<proto::Account> remove_account(Transaction& transaction, std::string_view name) {
-  if (name == kFounderName) return fail(Code::denied, "the founder's account cannot be removed");
-  const std::optional<std::string> stored = transaction.get(name_key(name));
-  if (!stored) return fail(Code::not_found, "there is no account of that name");
-  const auto number = get_big_endian<uint64_t>(stored->data());
+Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root) {
+  const uint64_t number = WICK_TRY(account_number(transaction, name));
   proto::Account account = describe(number, load_account(transaction, number).value_or(AccountRecord()));
+  leave_root(transaction, number, account.root(), spares_root);
   transaction.erase(name_key(name));
   transaction.erase(account_key(number));
   for (const ObjectKind kind : kPassKinds)
@@ -150,9 +179,43 @@ Result<proto::Account> remove_account(Transaction& transaction, std::string_view
   return account;
 }
 
+Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys& keys,
+                                     const Command::Renew& command) {
+  const uint64_t number = WICK_TRY(account_number(transaction, command.name()));
+  AccountRecord record = load_account(transaction, number).value_or(AccountRecord());
+  proto::Account account = describe(number, record);
+  account.clear_kinds();
+  for (const ObjectKind kind : {ObjectKind::file_pass, ObjectKind::run_pass}) {
+    const uint64_t pass = object_number(kLocateGroup, kind, number);
+    if (const uint64_t stored = record.passes(slot_of(kind)); stored != 0) {
+      if (record.replaced_size() == kMostReplacedPasses) record.mutable_replaced()->DeleteSubrange(0, 1);
+      proto::PassGeneration& replaced = *record.add_replaced();
+      replaced.set_pass(pass);
+      replaced.set_generation(stored - 1);
+    }
+    record.set_passes(slot_of(kind), command.generation() + 1);
+    transaction.invalidate({pass});
+    account.add_kinds(std::to_underlying(kind));
+    account.add_passes(keys.make(pass, command.generation()).wire());
+  }
+  transaction.put(account_key(number), record.SerializeAsString());
+  return account;
+}
+
+Result<void> adopt_root(Transaction& transaction, const proto::Account& account) {
+  std::optional<AccountRecord> record = load_account(transaction, account.number());
+  if (!record || record->has_root()) return {};
+  WICK_TRY(take_root(transaction, account.number(), account.root()));
+  *record->mutable_root() = account.root();
+  transaction.put(account_key(account.number()), record->SerializeAsString());
+  return {};
+}
+
 void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<uint64_t> generation) {
   AccountRecord record = load_account(transaction, sequence_of(pass)).value_or(AccountRecord());
-  record.set_passes(*slot_of(std::to_underlying(kind_of(pass))), generation ? *generation + 1 : 0);
+  record.set_passes(slot_of(kind_of(pass)), generation ? *generation + 1 : 0);
+  auto& replaced = *record.mutable_replaced();
+  replaced.erase(std::ranges::remove(replaced, pass, &proto::PassGeneration::pass).begin(), replaced.end());
   transaction.put(account_key(sequence_of(pass)), record.SerializeAsString());
   transaction.invalidate({pass});
 }

@@ -3,6 +3,15 @@
 #include "replica/skipped_numbers.h"
 
 namespace wick::locate {
+namespace {
+
+std::string granted(const Capability& capability) {
+  proto::Granted reply;
+  reply.set_capability(capability.wire());
+  return reply.SerializeAsString();
+}
+
+}  // namespace
 
 Result<std::string> Table::apply(Transaction& transaction, std::string_view bytes) {
   const auto command = parse_record<Command>(bytes);
@@ -27,13 +36,27 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
     case Command::kAddAccount:
       return WICK_TRY(add_account(transaction, keys_, command.add_account())).SerializeAsString();
     case Command::kRemoveAccount:
-      return WICK_TRY(remove_account(transaction, command.remove_account())).SerializeAsString();
+      return WICK_TRY(remove_account(transaction, command.remove_account(), command.spares_root()))
+          .SerializeAsString();
+    case Command::kRenewAccount:
+      return WICK_TRY(renew_account(transaction, keys_, command.renew_account())).SerializeAsString();
+    case Command::kAdoptRoot:
+      WICK_TRY(adopt_root(transaction, command.adopt_root()));
+      return "";
+    case Command::kRootRevoked:
+      note_root_revoked(transaction, command.root_revoked());
+      return "";
+    case Command::kRedeem: {
+      // A lost exchange may have given the first generation to another machine.
+      const uint64_t pool_pass = object_number(kLocateGroup, ObjectKind::pool_pass, sequence_of(pass));
+      set_pass_generation(transaction, pass, std::nullopt);
+      set_pass_generation(transaction, pool_pass, command.skipped());
+      return granted(keys_.make(pool_pass, command.skipped()));
+    }
     case Command::kRevokePass: {
       const uint64_t generation = next_generation(command.pass_generation(), command.skipped());
       set_pass_generation(transaction, pass, generation);
-      proto::Granted granted;
-      granted.set_capability(keys_.make(pass, generation, command.revoke_pass()).wire());
-      return granted.SerializeAsString();
+      return granted(keys_.make(pass, generation, command.revoke_pass()));
     }
     case Command::kDestroyPass:
       set_pass_generation(transaction, pass, std::nullopt);

@@ -6,6 +6,8 @@
 //   b ACCOUNT NAME      the port of a node's present boot
 //   a ACCOUNT           an AccountRecord
 //   n NAME              an account's number
+//   r ROOT ACCOUNT      empty: that directory is the account's root
+//   v ROOT              empty: a removed user's root that is still to be revoked
 //   f GROUP             the Founders of a group that is not open yet
 //   c                   the last account number
 #pragma once
@@ -21,7 +23,7 @@
 namespace wick::locate {
 
 // Of the commands and records that this release writes.
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 
 // Ports.
 Result<proto::PortAddress> address_of(View& view, std::string_view port);
@@ -36,16 +38,33 @@ void release(Transaction& transaction, const Command::Release& command);
 Result<void> set_generation(Transaction& transaction, const Command::SetGeneration& command);
 
 // Accounts.
+// Of any account but the founder's.
+Result<uint64_t> account_number(View& view, std::string_view name);
 Result<uint64_t> pass_generation(View& view, uint64_t pass);
+// The passes under which jobs run for this one, and for those that it has replaced.
+Result<std::vector<Capability>> job_passes(View& view, const ClusterKeys& keys, uint64_t pass);
+// Those and the pass itself.
+Result<std::vector<Capability>> valid_passes(View& view, const ClusterKeys& keys, uint64_t pass);
 proto::AccountList accounts_after(View& view, std::string_view name);
 // Those of the next few numbers after `last` whose accounts have been removed, and the `revocation_mark` of
 // those that have had a pass revoked. Moves `last` on; nothing at the end.
 std::optional<std::vector<uint64_t>> removed_after(View& view, uint64_t& last);
 Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& keys,
                                    const proto::AccountRequest& request);
-Result<proto::Account> remove_account(Transaction& transaction, std::string_view name);
-// With no generation, the pass is destroyed.
+Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root);
+Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys& keys,
+                                     const Command::Renew& command);
+Result<void> adopt_root(Transaction& transaction, const proto::Account& account);
+// With no generation, the pass is destroyed. Either way, its jobs end.
 void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<uint64_t> generation);
+
+// Roots.
+Result<void> take_root(Transaction& transaction, uint64_t account, const proto::Root& root);
+void leave_root(Transaction& transaction, uint64_t account, const proto::Root& root, bool spares);
+bool is_abandoned(View& view, uint64_t root);
+// 0 if there is none.
+uint64_t next_abandoned_root(View& view);
+void note_root_revoked(Transaction& transaction, uint64_t root);
 
 // Servers.
 proto::ClusterMap roster(View& view);

@@ -11,6 +11,7 @@
 #include "servers/common/shared_settings.h"
 #include "servers/common/silence.h"
 #include "servers/locate/group_founder.h"
+#include "servers/locate/root_keeper.h"
 #include "servers/storage/roster_news.h"
 
 namespace wick::locate {
@@ -47,6 +48,26 @@ Result<void> TableService::require_roster() {
   });
 }
 
+Result<void> TableService::verify(Call& call) {
+  const ObjectKind kind = kind_of(call.object());
+  if (kind == ObjectKind::ticket && call.operation != kRedeemCall)
+    return fail(Code::bad_capability, "a ticket is no pass, and admits only one join");
+  Result<void> verdict = LocateService::verify(call);
+  // Restricting a job's pass would give its login's.
+  if (verdict || verdict.error().code != Code::bad_capability || call.operation == kRestrictOperation ||
+      (kind != ObjectKind::file_pass && kind != ObjectKind::run_pass))
+    return verdict;
+  return group_.read([&](View& view) -> Result<void> {
+    call.generation = WICK_TRY(pass_generation(view, call.object()));
+    const auto is_shown = [&](const Capability& pass) {
+      return pass.restricted(call.capability.rights) == call.capability;
+    };
+    return std::ranges::any_of(WICK_TRY(job_passes(view, context_.keys, call.object())), is_shown)
+               ? Result<void>()
+               : verdict;
+  });
+}
+
 Result<uint64_t> TableService::generation(uint64_t object) {
   if (object == context_.keys.server_pass().object) return 0;
   if (!owns(object)) return fail(Code::bad_capability, "the capability is not a pass");
@@ -61,8 +82,8 @@ Result<proto::Info> TableService::info(Call& /*call*/) {
 
 // It comes before the change, whose reply leaves as soon as that is applied, and is harmless without it. A
 // group that is down must not keep a leaked pass in force, so it is told later.
-void TableService::mark_as_revoked(const Call& call) {
-  std::ignore = shut_out(context_, std::array{revocation_mark(sequence_of(call.object()))});
+void TableService::mark_as_revoked(uint64_t account) {
+  std::ignore = shut_out(context_, std::array{revocation_mark(account)});
 }
 
 void TableService::spread_soon() {
@@ -71,21 +92,17 @@ void TableService::spread_soon() {
 }
 
 Result<proto::Granted> TableService::revoke(Call& call) {
-  mark_as_revoked(call);
-  Result<proto::Granted> granted = raise_generation(call);
+  mark_as_revoked(sequence_of(call.object()));
+  Command command;
+  command.set_revoke_pass(call.capability.rights);
+  command.set_skipped(WICK_TRY(skipped_numbers(group_)));
+  Result<proto::Granted> granted = commit<proto::Granted>(call, command);
   spread_soon();
   return granted;
 }
 
-Result<proto::Granted> TableService::raise_generation(Call& call) {
-  Command command;
-  command.set_revoke_pass(call.capability.rights);
-  command.set_skipped(WICK_TRY(skipped_numbers(group_)));
-  return commit<proto::Granted>(call, command);
-}
-
 Result<proto::Nothing> TableService::destroy(Call& call) {
-  mark_as_revoked(call);
+  mark_as_revoked(sequence_of(call.object()));
   Command command;
   command.set_destroy_pass(true);
   Result<proto::Nothing> destroyed = commit<proto::Nothing>(call, command);
@@ -166,6 +183,11 @@ Result<proto::GenerationPage> TableService::get_generations(Call& /*call*/,
 Result<proto::Account> TableService::add_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
   WICK_TRY(group_.require_room());
+  if (const uint64_t root = request.root().directory(); root != 0 && request.root().own()) {
+    if (kind_of(root) != ObjectKind::directory || root == kRootDirectory ||
+        group_of(root) < kFirstNameGroup || group_of(root) >= open_groups(WICK_TRY(read_roster())))
+      return fail(Code::invalid, "a user's own root must be a directory that has a home");
+  }
   Command command;
   *command.mutable_add_account() = request;
   return commit<proto::Account>(call, command);
@@ -173,8 +195,21 @@ Result<proto::Account> TableService::add_account(Call& call, const proto::Accoun
 
 Result<proto::Account> TableService::remove_account(Call& call, const proto::AccountRequest& request) {
   WICK_TRY(require_admin(call));
+  WICK_TRY(busy_if_silent(adopt_roots(context_)));
   Command command;
   command.set_remove_account(request.name());
+  command.set_spares_root(request.spares_root());
+  Result<proto::Account> account = commit<proto::Account>(call, command);
+  spread_soon();
+  return account;
+}
+
+Result<proto::Account> TableService::renew_account(Call& call, const proto::AccountRequest& request) {
+  WICK_TRY(require_admin(call));
+  mark_as_revoked(WICK_TRY(group_.query([&](View& view) { return account_number(view, request.name()); })));
+  Command command;
+  command.mutable_renew_account()->set_name(request.name());
+  command.mutable_renew_account()->set_generation(context_.loop().random_below(INT64_MAX) + 1);
   Result<proto::Account> account = commit<proto::Account>(call, command);
   spread_soon();
   return account;
@@ -183,6 +218,7 @@ Result<proto::Account> TableService::remove_account(Call& call, const proto::Acc
 Result<proto::Nothing> TableService::finish_removals(Call& call, const proto::Nothing& /*request*/) {
   WICK_TRY(require_admin(call));
   WICK_TRY(busy_if_silent(tell_groups_of_removals()));
+  WICK_TRY(busy_if_silent(revoke_roots()));
   return proto::Nothing();
 }
 
@@ -205,11 +241,20 @@ Result<void> TableService::shut_out_removed() {
   }
 }
 
+Result<void> TableService::revoke_roots() {
+  const Semaphore::Held turn = revoking_.acquire();
+  return revoke_abandoned_roots(context_);
+}
+
 void TableService::spread_removals() {
   while (true) {
     const uint64_t known = removals_;
-    std::ignore =
-        retry({context_.loop(), kRemovalRetryPause}, [this] { return shut_out_removed(); }, any_error);
+    const auto finish = [this]() -> Result<void> {
+      WICK_TRY(shut_out_removed());
+      WICK_TRY(revoke_roots());
+      return adopt_roots(context_);
+    };
+    std::ignore = retry({context_.loop(), kRemovalRetryPause}, finish, any_error);
     removed_.wait_for([&] { return removals_ != known; });
   }
 }
@@ -251,6 +296,13 @@ Result<proto::PassGeneration> TableService::get_pass_generation(Call& call,
 }
 
 Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption& request) {
+  if (kind_of(call.object()) == ObjectKind::ticket) {
+    Command command;
+    command.set_redeem(true);
+    command.set_skipped(WICK_TRY(skipped_numbers(group_)));
+    return commit<proto::Granted>(call, command);
+  }
+  // A ticket from an earlier release holds the pool pass itself.
   if (kind_of(call.object()) != ObjectKind::pool_pass || call.capability.rights != kAllRights)
     return fail(Code::denied, "this needs a processor's ticket");
   // A processor that joined under 0.1.0 runs with its ticket's own pass, which must not be taken from it.
@@ -262,7 +314,7 @@ Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption&
     if (proto::RunStub(context_.kernel()).find_processor(context_.keys.make(run_pass, *now), name, via))
       return fail(Code::bad_capability, "the ticket has been used");
   }
-  return raise_generation(call);
+  return revoke(call);
 }
 
 Result<proto::ServerRecord> TableService::add_server(Call& call, const proto::ServerRecord& server) {

@@ -14,12 +14,14 @@ class TableService final : public proto::LocateService {
 
   bool owns(uint64_t object) const override { return group_of(object) == kLocateGroup; }
 
-  // The leader's duty: tells the other groups of removed accounts, even if whoever removed them has gone.
+  // The leader's duty: tells the other groups of removed accounts and revokes their roots, even if whoever
+  // removed them has gone.
   void spread_removals();
   // Blocks until every group knows the removed accounts and the servers that have left.
   Result<void> tell_groups_of_removals();
 
  private:
+  Result<void> verify(Call& call) override;
   Result<uint64_t> generation(uint64_t object) override;
   Result<proto::Info> info(Call& call) override;
   Result<proto::Granted> revoke(Call& call) override;
@@ -33,6 +35,7 @@ class TableService final : public proto::LocateService {
   Result<proto::GenerationPage> get_generations(Call& call, const proto::GenerationQuery& query) override;
   Result<proto::Account> add_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Account> remove_account(Call& call, const proto::AccountRequest& request) override;
+  Result<proto::Account> renew_account(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Nothing> finish_removals(Call& call, const proto::Nothing& request) override;
   Result<proto::AccountList> list_accounts(Call& call, const proto::AccountRequest& request) override;
   Result<proto::Roster> get_roster(Call& call, const proto::Nothing& request) override;
@@ -48,9 +51,9 @@ class TableService final : public proto::LocateService {
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
   Result<void> shut_out_removed();
+  Result<void> revoke_roots();
   void spread_soon();
-  Result<proto::Granted> raise_generation(Call& call);
-  void mark_as_revoked(const Call& call);
+  void mark_as_revoked(uint64_t account);
   template <typename Reply>
   Result<Reply> commit(Call& call, Command& command);
 
@@ -58,6 +61,7 @@ class TableService final : public proto::LocateService {
   Group& group_;
   uint64_t removals_ = 0;
   Signal removed_{context_.loop()};
+  Semaphore revoking_{context_.loop(), 1};
 };
 
 }  // namespace wick::locate

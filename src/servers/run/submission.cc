@@ -7,6 +7,7 @@
 
 #include "client/jobs/frame_tokens.h"
 #include "protocol/descriptor.h"
+#include "protocol/job_pass.h"
 #include "servers/common/shared_settings.h"
 
 namespace wick::run {
@@ -137,12 +138,15 @@ Result<void> check_fit(Pool& pool, Need need) {
   return {};
 }
 
-Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
-                                    const proto::Submission& submission) {
+Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::Submission& submission) {
   proto::Descriptor process = submission.process();
   process.clear_run_pass();
   WICK_TRY(check_limits(submission));
   WICK_TRY(check_process(process, known_settings(farm.context)));
+  // The group has verified the pass that the call shows, and no other file pass.
+  if (call.pass && kind_of(call.pass->object) == ObjectKind::file_pass &&
+      call.pass->wire() == process.file_pass())
+    process.set_file_pass(job_pass(farm.context.keys, *call.pass).wire());
   const bool has_frames = !submission.frames().empty();
   farm.journal.budget().wait();
   const size_t tasks = std::max<size_t>(
@@ -162,8 +166,8 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
     return fail(Code::too_large, "frame-by-frame dependencies join at most 2 million tasks; use chunks");
   }
 
-  record.set_run_pass(run_pass.wire());
-  record.set_account(sequence_of(run_pass.object));
+  record.set_run_pass(job_pass(farm.context.keys, call.capability).wire());
+  record.set_account(sequence_of(call.object()));
   record.set_name(submission.name().empty() ? default_name(process) : submission.name());
   record.set_frames(submission.frames());
   record.set_all_spellings(true);

@@ -13,7 +13,6 @@ Result<void> check_label(std::string_view label);
 Result<void> check_fit(Pool& pool, Need need);
 
 // May block, but not once it has added the job and placed what it can.
-Result<std::shared_ptr<Job>> submit(Farm& farm, const Capability& run_pass,
-                                    const proto::Submission& submission);
+Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::Submission& submission);
 
 }  // namespace wick::run

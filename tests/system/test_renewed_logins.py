@@ -1,0 +1,83 @@
+"""`wick user renew` ends a login, but not the work that was queued with it."""
+
+import shutil
+import tomllib
+from pathlib import Path
+
+from cluster import ClusterTest, eventually
+
+import wick
+
+# It saves, waits for /go, and then locks and saves again.
+WORK = "cd /wick; echo 1 >began; until [ -e go ]; do sleep 0.05; done; flock began cp go done"
+
+
+class RenewedLogins(ClusterTest):
+    shape = {"processors": 1}
+
+    def add(self, name: str) -> tuple[dict[str, str], dict[str, str]]:
+        """The user's login, and a copy that renewing leaves as it is."""
+        login = self.cluster.text("user", "add", name)
+        return {"WICK_LOGIN": login}, {"WICK_LOGIN": shutil.copy(login, f"{login}.leaked")}
+
+    def start_work(self, user: dict[str, str]) -> str:
+        job = self.cluster.text("submit", "--", "sh", "-c", WORK, env=user)
+        eventually(lambda: "began" in self.cluster.text("ls", "/", env=user))
+        return job
+
+    def test_the_old_login_can_do_nothing_and_its_jobs_go_on(self) -> None:
+        cluster = self.cluster
+        ann, leaked = self.add("ann")
+        running = self.start_work(leaked)
+        queued = cluster.text("submit", "--after", running, "--", "cp", "done", "later", env=leaked)
+        for _ in range(2):
+            self.assertEqual(cluster.json("user", "renew", "ann")["login"], ann["WICK_LOGIN"])
+        for words in (["ls"], ["put", "-", "/late"], ["kill", running], ["jobs"], ["submit", "--", "true"],
+                      ["segment", "create", "p0", "1K"]):
+            self.assertIn("not valid", cluster.run(*words, env=leaked, status=None).stderr.decode())
+        self.assertEqual(len(cluster.json("jobs", env=ann)["jobs"]), 2)
+        content = b"large" * 200_000
+        cluster.run("put", "-", "/go", input=content, env=ann)
+        cluster.run("wait", queued, env=ann)
+        self.assertEqual(cluster.run("cat", "/later", env=ann).stdout, content)
+
+    def test_revoking_the_new_run_pass_still_ends_them(self) -> None:
+        cluster = self.cluster
+        bob, _ = self.add("bob")
+        job = self.start_work(bob)
+        cluster.run("user", "renew", "bob")
+        cluster.run("cap", "revoke", tomllib.loads(Path(bob["WICK_LOGIN"]).read_text())["run_pass"])
+        self.assertNotEqual(cluster.run("wait", job, status=None).returncode, 0)
+
+    def test_it_undoes_what_a_thief_has_done_to_the_login(self) -> None:
+        cluster = self.cluster
+        cat, leaked = self.add("cat")
+        cluster.run("put", "-", "/work", input=b"kept", env=cat)
+        cluster.run("mv", "/users/cat", "/moved")
+        login = tomllib.loads(Path(leaked["WICK_LOGIN"]).read_text())
+        cluster.run("cap", "revoke", login["root"], env=leaked)
+        with wick.connect(cluster.dir) as system:
+            system.destroy(login["run_pass"])
+        cluster.run("user", "renew", "cat")
+        self.assertEqual(cluster.text("run", "--", "cat", "/wick/work", env=cat), "kept")
+        cluster.error("jobs", env=leaked)
+
+    def test_a_linked_root_gains_no_right(self) -> None:
+        cluster = self.cluster
+        for folder in ("/library", "/users"):
+            cluster.run("mkdir", "-p", folder)
+        cluster.run("ln", cluster.text("cap", "restrict", "/library", "r"), "/users/dan")
+        dan, _ = self.add("dan")
+        cluster.run("user", "renew", "dan")
+        cluster.run("ls", env=dan)
+        self.assertIn("right", cluster.error("mkdir", "/mine", env=dan))
+
+    def test_what_is_refused_leaves_the_login_working(self) -> None:
+        cluster = self.cluster
+        eve, _ = self.add("eve")
+        other, _ = self.add("other")
+        self.assertIn("administrator", cluster.error("user", "renew", "eve", env=other))
+        self.assertIn("exists", cluster.error("user", "renew", "eve", "--login", other["WICK_LOGIN"]))
+        self.assertIn("administrator", cluster.error("user", "renew", "admin"))
+        self.assertIn("no user", cluster.error("user", "renew", "nobody"))
+        cluster.run("ls", env=eve)
