@@ -1,9 +1,11 @@
 """A job looks like a host of its own, and its calls fail as they do on any other host."""
 
 import json
+import os
 import subprocess
 import unittest
 
+from cluster import WICK
 from mounts import MountTest
 
 IDENTITY = """
@@ -68,6 +70,13 @@ class OwnHost(MountTest):
 
     def test_a_job_cannot_change_its_names(self):
         self.job("for f in /etc/hosts /etc/hostname; do if echo >> $f; then exit 1; fi; done")
+
+    @unittest.skipUnless(os.geteuid() == 0 and os.path.isdir("/etc/skel"), "needs root and /etc/skel")
+    def test_it_keeps_them_when_a_mount_is_shown_in_etc(self):
+        script = """mount --bind "$1" /etc/skel; cd /etc/skel; "$0" run -- sh -c 'pwd; cat /etc/hostname'"""
+        said = subprocess.check_output(["unshare", "--mount", "sh", "-ec", script, WICK, self.mounts[0].path],
+                                       env=self.cluster.env, stdin=subprocess.DEVNULL)
+        self.assertRegex(said, b"^/etc/skel\np0-")
 
     def test_a_bad_address_gives_the_error_that_linux_gives(self):
         (self.a / "bad.py").write_text(BAD_ADDRESSES)

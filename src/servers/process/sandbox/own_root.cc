@@ -96,13 +96,13 @@ Result<void> enter_own_root() {
   return must(chroot("."), "change the root");
 }
 
-// The text is kept in the root's own memory, since what is in /tmp counts as the job's.
+// The text is kept where the name space will hide it. In /tmp it would count as the job's, and once removed
+// it could not be bound again by `make_place`.
 Result<void> cover_with_text(const std::string& path, std::string_view text) {
-  const std::string kStaged = "/staged";
-  WICK_TRY(write_file(AT_FDCWD, kStaged, text));
-  WICK_TRY(bind(kStaged, path));
-  WICK_TRY(seal(path));
-  return must(unlink(kStaged.c_str()), "remove a file");
+  const std::string staged = "/wick" / fs::path(path).filename();
+  WICK_TRY(write_file(AT_FDCWD, staged, text));
+  WICK_TRY(bind(staged, path));
+  return seal(path);
 }
 
 Result<void> finish_own_root(const proto::Plan& plan) {

@@ -12,7 +12,7 @@ namespace wick::process {
 // Replaces the root that all sandboxes share with a copy of its top level, in which the keeper can make
 // folders. Call it before there is a job.
 Result<void> enter_own_root();
-// Gives a file other contents, in this sandbox alone. The root must not be finished yet.
+// Gives a file other contents, in this sandbox alone. Call it before /wick is mounted.
 Result<void> cover_with_text(const std::string& path, std::string_view text);
 
 // Mounts the plan's folders, and makes the root read-only. Call it after every other mount.
