@@ -11,6 +11,7 @@ from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, 
                     Processor, Result, Task, __version__)
 from .connecting import connect
 from .errors import Error, OutcomeUnknown
+from .recovering import recover
 from .service import Service
 
 __all__ = [
@@ -31,4 +32,5 @@ __all__ = [
     "Task",
     "__version__",
     "connect",
+    "recover",
 ]

@@ -57,7 +57,7 @@ Result<void> take_off_roster(const Client& admin, const std::string& name) {
       !group.empty()) {
     return fail(Code::unavailable,
                 fmt::format("{0} has no leader, and may need {1}; start every server, or if {1} is lost for "
-                            "good, start the others with `--give-up-on {1}`, and then expel it",
+                            "good, name the others to `wick recover`, and then expel it",
                             group, name));
   }
   return WICK_TRY(Admin::of(admin)).set_server_state(name, ServerRecord::GONE);

@@ -22,8 +22,8 @@ constexpr Duration kTimeToDie = 30s;
 
 class Starter {
  public:
-  Starter(LinuxLoop& loop, const Folder& folder, Observer observer, std::span<const std::string> lost)
-      : loop_(loop), folder_(folder), observer_(std::move(observer)), lost_(lost) {}
+  Starter(LinuxLoop& loop, const Folder& folder, Observer observer)
+      : loop_(loop), folder_(folder), observer_(std::move(observer)) {}
 
   // Starts each node that is not running, including one that was still dying at the last check. It fails if a
   // node that was started here has ended.
@@ -32,7 +32,7 @@ class Starter {
       const auto started = started_.find(node.name);
       if (started == started_.end()) {
         if (!node_pid(folder_, node.name))
-          started_.emplace(node.name, WICK_TRY(NodeProcess::start(folder_, node.name, lost_)));
+          started_.emplace(node.name, WICK_TRY(NodeProcess::start(folder_, node.name)));
       } else if (started->second.wait_for_exit(0s)) {
         return fail(Code::unavailable,
                     fmt::format("{} ended: {}", node.name, last_words(folder_, node.name)));
@@ -92,19 +92,18 @@ class Starter {
   LinuxLoop& loop_;
   const Folder& folder_;
   Observer observer_;
-  std::span<const std::string> lost_;
   std::map<std::string, NodeProcess> started_;
 };
 
 }  // namespace
 
 Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> nodes,
-                                Goal goal, Instant deadline, std::span<const std::string> lost) {
+                                Goal goal, Instant deadline) {
   WICK_TRY(require_owner(folder));
   raise_descriptor_limit();
   std::error_code ignored;
   std::filesystem::remove(folder.stopped_mark(), ignored);
-  Starter starter(loop, folder, WICK_TRY(Observer::open(loop, folder)), lost);
+  Starter starter(loop, folder, WICK_TRY(Observer::open(loop, folder)));
   std::vector<ListedNode> pending(nodes.begin(), nodes.end());
   WICK_TRY(starter.keep_running(pending));
   while (true) {

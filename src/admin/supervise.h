@@ -14,9 +14,9 @@ enum class Goal : uint8_t {
 };
 
 // Starts those that do not run, all at once, and blocks until the goal or the deadline. Returns what they
-// still wait for, on one line, or nothing. An error if one of them ends. `lost` is as for `run_node`.
+// still wait for, on one line, or nothing. An error if one of them ends.
 Result<std::string> start_nodes(LinuxLoop& loop, const Folder& folder, std::span<const ListedNode> nodes,
-                                Goal goal, Instant deadline, std::span<const std::string> lost = {});
+                                Goal goal, Instant deadline);
 
 // Sends the signal to those that run, wakes any that are paused, and kills what is left after a few seconds.
 // Returns how many ran.

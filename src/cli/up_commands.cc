@@ -68,10 +68,6 @@ Result<void> bring_up(Command& command, const LocalShape& shape) {
   return report_up(command, WICK_TRY(local_nodes(folder, shape)));
 }
 
-void add_give_up_option(Command& command, std::vector<std::string>& lost) {
-  command.option("--give-up-on", lost, "a server that is gone for good: count majorities without it");
-}
-
 }  // namespace
 
 Result<void> up_command(Command& command) {
@@ -113,10 +109,8 @@ Result<void> down_command(Command& command) {
 Result<void> node_start_command(Command& command) {
   std::vector<std::string> names;
   bool new_address = false;
-  std::vector<std::string> lost;
   command.argument("NAME", names, "the nodes to start");
   command.flag("--new-address", new_address, "start each as if on a new machine");
-  add_give_up_option(command, lost);
   command.parse();
   const Folder& folder = command.folder();
   WICK_TRY(read_settings(folder));
@@ -137,7 +131,7 @@ Result<void> node_start_command(Command& command) {
   return command.on_loop([&]() -> Result<void> {
     const Instant deadline = command.loop().now() + command.given_timeout().value_or(kTimeToCatchUp);
     const auto waiting_for =
-        WICK_TRY(start_nodes(command.loop(), folder, nodes, Goal::nodes_ready, deadline, lost));
+        WICK_TRY(start_nodes(command.loop(), folder, nodes, Goal::nodes_ready, deadline));
     if (command.json()) return print_json({{"ready", waiting_for.empty()}, {"waiting_for", waiting_for}});
     return print_line(waiting_for.empty() ? "started"
                                           : "started; still waiting for " + printable(waiting_for));
@@ -176,8 +170,6 @@ Result<void> node_restart_command(Command& command) {
 Result<void> node_run_command(Command& command) {
   std::optional<std::string> name;
   command.argument("NAME", name, "the node (default: `node` in wick.toml)");
-  std::vector<std::string> lost;
-  add_give_up_option(command, lost);
   command.parse();
   if (!name) name = WICK_TRY(read_settings(command.folder())).node;
   if (!name) command.wrong_usage("NAME is required");
@@ -187,7 +179,7 @@ Result<void> node_run_command(Command& command) {
     print_error(*name + " has left the cluster, so there is nothing to run");
     return {};
   }
-  return run_node(folder, *name, lost);
+  return run_node(folder, *name);
 }
 
 }  // namespace wick::cli

@@ -135,7 +135,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
 
 }  // namespace
 
-Result<void> run_node(const Folder& folder, const std::string& name, std::span<const std::string> lost) {
+Result<void> run_node(const Folder& folder, const std::string& name) {
   const Descriptor signals = WICK_TRY(catch_stop_signals());
   NodeConfig config = WICK_TRY(read_node_config(folder, name));
   WICK_TRY(require_owner(folder));
@@ -147,7 +147,6 @@ Result<void> run_node(const Folder& folder, const std::string& name, std::span<c
     launcher = WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, cgroup}));
   raise_descriptor_limit();
   start_log(folder, name);
-  config.lost_servers.assign(lost.begin(), lost.end());
   if (!is_made_by_up(folder)) {
     WICK_TRY(follow_machine(folder, config));
     config.machine = WICK_TRY(this_machine());

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <csignal>
-#include <span>
 #include <string>
 
 #include "client/connect/folder.h"
@@ -14,8 +13,7 @@ namespace wick {
 // stops, and there is nobody to pass them to.
 inline constexpr int kStopWithCluster = SIGQUIT;
 
-// Returns only if the node cannot start. It ends the process when it is told to stop. A server counts
-// majorities without the `lost` ones: see `Replicas::give_up_on`.
-Result<void> run_node(const Folder& folder, const std::string& name, std::span<const std::string> lost);
+// Returns only if the node cannot start. It ends the process when it is told to stop.
+Result<void> run_node(const Folder& folder, const std::string& name);
 
 }  // namespace wick

@@ -2,7 +2,6 @@
 #include "node/server_node.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "client/locate/call_classes.h"
 #include "client/locate/locator.h"
@@ -25,7 +24,6 @@ namespace wick {
 namespace {
 
 constexpr Duration kCountPatience = 500ms;
-constexpr Duration kTimeToHearRoster = 5s;
 // This is longer than the time between two checks of a bad sector.
 constexpr Duration kBadSectorMemory = 3s;
 
@@ -90,8 +88,8 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   disk_ = WICK_TRY(claim_disk(session().loop(), unclaimed, config));
   Disk& disk = *disk_;
   session().locator().learn(first_map(config));
-  const Consent consent = [this, self = config.id, lost = config.lost_servers](const Error& failure) {
-    return may_set_aside(failure, self, lost);
+  const Consent consent = [this, self = config.id](const Error& failure) {
+    return may_set_aside(failure, self);
   };
   replicas_ = WICK_TRY(Replicas::open(session().kernel(), disk, keys_, config.id, own_port(), consent, {},
                                       std::move(witness)));
@@ -107,62 +105,14 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   run_ = host_run_service(*context_);
   set_starting(false);
   replicas_->start();
-  for (const std::string& name : config.lost_servers) sought_[name] = 0;
-  give_up_on_lost_servers();
-  looking_.spawn([this] { look_for_lost_servers(); });
   serving_ = true;
   return {};
 }
 
-// A name means the last server that has had it.
-void ServerNode::give_up_on_lost_servers() {
-  const auto map = session().locator().known();
-  for (auto& [name, id] : sought_) {
-    const auto lost =
-        std::ranges::find(map->servers().rbegin(), map->servers().rend(), name, &proto::ServerRecord::name);
-    if (lost != map->servers().rend() && std::exchange(id, lost->id()) != lost->id())
-      replicas_->give_up_on(id);
-  }
-  replicas_->give_up_on_unlisted(unknown_lost().size());
-}
-
-std::vector<std::string> ServerNode::unknown_lost() const {
-  std::vector<std::string> names;
-  for (const auto& [name, id] : sought_) {
-    if (id == 0) names.push_back(name);
-  }
-  return names;
-}
-
-// The map with which a server starts may be from before the lost one joined, and may list an earlier one of
-// that name. The search ends soon after the roster has a leader, since a server that takes the name later is
-// not the one that was meant.
-void ServerNode::look_for_lost_servers() {
-  Loop& loop = session().loop();
-  for (Instant until = kNever; !sought_.empty() && loop.now() < until; loop.sleep_for(kHeartbeat)) {
-    give_up_on_lost_servers();
-    if (replicas_->status(kLocateGroup).leader == 0 || session().locator().known()->version() == 0) continue;
-    until = std::min(until, loop.now() + kTimeToHearRoster);
-    std::erase_if(sought_, [](const auto& each) { return each.second != 0; });
-  }
-  for (const auto& [name, id] : std::exchange(sought_, {}))
-    spdlog::warn("the cluster has no server named {} to give up on", name);
-}
-
-std::vector<std::string> ServerNode::lost_servers() {
-  std::vector<std::string> names = unknown_lost();
-  const auto map = session().locator().known();
-  for (const proto::ServerRecord& server : map->servers()) {
-    if (server.state() != proto::ServerRecord::GONE && replicas_->is_given_up(server.id()))
-      names.push_back(server.name());
-  }
-  return names;
-}
-
-bool ServerNode::may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost) {
+bool ServerNode::may_set_aside(const Error& failure, ServerId self) {
   bad_sector_ = failure.message + "; it keeps its data until the other servers can spare it";
   bad_sector_until_ = kNever;
-  const bool spared = others_are_sound(session(), self, lost);
+  const bool spared = others_are_sound(session(), self);
   bad_sector_until_ = session().loop().now() + kBadSectorMemory;
   return spared;
 }
@@ -183,8 +133,6 @@ std::string ServerNode::waiting_for() {
   if (!serving_) return "reading its disk";
   if (replicas_->awaits_rival())
     return "a minute of silence from the machine that had its address, and later data";
-  if (const auto names = unknown_lost(); !names.empty())
-    return "a roster that lists " + names.front() + ", to give up on it";
   if (state() == proto::ServerRecord::GONE) return "its groups to let it go, since it has been expelled";
   for (GroupId group = 0; group < replicas_->groups(); ++group) {
     const GroupStatus status = replicas_->status(group);

@@ -1,7 +1,6 @@
 // The server role: the replicated groups, and the locate, file, directory and run services on them.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -23,18 +22,12 @@ class ServerNode final : public Node {
   ServerContext& context() { return *context_; }
   FileServer& files() { return *files_; }
 
-  // The names that it was told to give up on, less those that have come back or been expelled.
-  std::vector<std::string> lost_servers();
-
   std::string waiting_for() override;
   void leave() override { replicas_->hand_over(); }
 
  private:
   Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness);
-  void give_up_on_lost_servers();
-  std::vector<std::string> unknown_lost() const;
-  void look_for_lost_servers();
-  bool may_set_aside(const Error& failure, ServerId self, std::span<const std::string> lost);
+  bool may_set_aside(const Error& failure, ServerId self);
   std::string disk_trouble();
   proto::ServerRecord::State state();
   Result<proto::NodeStatus> status(Call& call, const proto::Nothing& nothing) override;
@@ -55,8 +48,6 @@ class ServerNode final : public Node {
   bool serving_ = false;
   std::string bad_sector_;
   Instant bad_sector_until_ = Instant::min();
-  std::map<std::string, ServerId> sought_;  // Lost servers' names, each with its id so far, or 0.
-  Threads looking_{session().loop()};
 };
 
 }  // namespace wick

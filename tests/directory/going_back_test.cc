@@ -66,10 +66,7 @@ class GoingBack : public testing::TestWithParam<uint64_t> {
   static void give_up(SimCluster& cluster) {
     cluster.loop().sleep_for(5s);
     for (const char* server : {"s0", "s1", "s3"}) cluster.kill(server);
-    for (const char* survivor : {"s2", "s3"}) {
-      cluster.config(survivor).lost_servers = {"s0", "s1"};
-      cluster.start(survivor);
-    }
+    cluster.recover({"s2", "s3"});
   }
 
   // Every file that a path leads to.
@@ -255,12 +252,11 @@ TEST(Mending, IsNotRepeatedWhileTheSearchForCopiesWaits) {
           must(names.write(names.at(path(number, std::to_string(number))), std::string(70'000, 'x')));
         cluster.loop().sleep_for(5s);
         for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
-        for (const char* survivor : {"s0", "s1", "s2", "s3", "s6"}) {
-          cluster.config(survivor).lost_servers = {"s4", "s5"};
-          cluster.start(survivor);
-        }
-        for (GroupId group = 0; group < kFoundedGroups; ++group) cluster.leader(group);
+        // The search takes many round trips, so it has not asked s6 by the time that all groups are led.
+        const Duration usual_delay = std::exchange(cluster.world().network().delay, 20ms);
+        cluster.recover({"s0", "s1", "s2", "s3", "s6"});
         cluster.kill("s6");
+        cluster.world().network().delay = usual_delay;
         cluster.loop().sleep_for(30s);
         for (int number = 0; number < kFolders; ++number) {
           const Target secret = names.at(path(number, "secret"));

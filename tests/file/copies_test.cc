@@ -48,11 +48,11 @@ TEST(Copies, NoWriteTouchesASectorThatHoldsAnEarlierFile) {
 TEST(Copies, AServerThatWasGivenUpTakesNone) {
   SimCluster cluster(1);
   cluster.run([&] {
-    for (const std::string& name : cluster.names(Role::server)) cluster.kill(name);
-    for (const char* survivor : {"s0", "s1"}) {
-      cluster.config(survivor).lost_servers = {"s2"};
-      cluster.start(survivor);
-    }
+    cluster.kill("s0");
+    cluster.loop().sleep_for(3s);
+    for (const char* lost : {"s1", "s2"}) cluster.kill(lost);
+    cluster.machine("s1").wipe_disk();
+    cluster.recover({"s0", "s1"});
     ASSERT_TRUE(cluster.wait_until_serving());
     cluster.start("s2");
     cluster.loop().sleep_for(5s);

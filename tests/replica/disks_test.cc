@@ -172,7 +172,7 @@ TEST(Disks, AGroupThatCannotRecoverSaysWhyAndTheOperatorCanOverrule) {
     EXPECT_CODE(client.get(kGroup, 2s), Code::unavailable);
     EXPECT_NE(rig.node(2).replicas->status(kGroup).waiting_for.find("s3"), std::string::npos);
 
-    for (const ServerId survivor : {1, 2}) rig.node(survivor).replicas->give_up_on(3);
+    EXPECT_TRUE(must(rig.recover({1, 2})).groups[kGroup].whole);
     EXPECT_EQ(must(client.add(kGroup)), 2);
     rig.set_state(3, proto::ServerRecord::GONE);
     rig.add_server();
@@ -185,7 +185,7 @@ TEST(Disks, OneSurvivorOfThreeCanBeToldToGoOnAlone) {
   rig.run(3, [&](Rig::Client& client) {
     for (GroupId group = 0; group < kFoundedGroups; ++group) must(client.add(group));
     for (const ServerId lost : {2, 3}) rig.kill(lost);
-    for (const ServerId lost : {2, 3}) rig.node(1).replicas->give_up_on(lost);
+    EXPECT_FALSE(must(rig.recover({1})).groups[kGroup].whole);
     for (GroupId group = 0; group < kFoundedGroups; ++group) EXPECT_EQ(must(client.add(group)), 2);
     for (const ServerId lost : {2, 3}) rig.set_state(lost, proto::ServerRecord::GONE);
     EXPECT_TRUE(rig.await_settled());

@@ -1,5 +1,7 @@
-// Old data is accepted while some server still has the history that is given up.
+// Servers are recovered while another still has the history that is given up.
 #include <gtest/gtest.h>
+
+#include <numeric>
 
 #include "platform/random.h"
 #include "replica/rig.h"
@@ -8,6 +10,7 @@
 namespace wick::test {
 namespace {
 
+using replica::RecoveryPlan;
 using Tallies = std::array<uint64_t, kFoundedGroups>;
 
 void try_to_add(Rig::Client& client, Tallies& acknowledged) {
@@ -35,11 +38,21 @@ void stop_all(Rig& rig) {
   for (const auto& node : rig.nodes()) rig.lose_power(node.id);
 }
 
-// A whole machine goes back, and is told to accept that.
+// A whole machine goes back.
 void go_back(Rig& rig, ServerId server) {
   rig.machine(server).roll_back_disk();
   rig.node(server).saved = {};
-  rig.node(server).accepts_old_data = true;
+}
+
+std::vector<ServerId> up_to(ServerId last) {
+  std::vector<ServerId> servers(last);
+  std::iota(servers.begin(), servers.end(), 1);
+  return servers;
+}
+
+bool stops(Rig& rig, ServerId server) {
+  const Replicas* const& replicas = rig.node(server).replicas;
+  return rig.await([&] { return replicas != nullptr && !replicas->refusal().empty(); });
 }
 
 void grow(Rig& rig, Rig::Client& client, size_t servers) {
@@ -64,20 +77,23 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
       stop_all(rig);
       rig.put_roster_back(roster);
 
-      // The second time, what the first acceptance began is given up too.
+      // The second time, what the first recovery began is given up too.
       for (uint64_t times = 1 + random.below(2); times > 0; --times) {
         stop_all(rig);
         for (ServerId server = 1; server <= founders; ++server) go_back(rig, server);
         Tallies acknowledged{};
-        for (int steps = 0; steps < 24; ++steps) {
-          const ServerId server = 1 + random.below(rig.nodes().size());
-          if (random.chance(0.2)) rig.lose_power(server);
-          if (!rig.node(server).running)
-            rig.node(server).accepts_old_data = server <= founders || random.chance(0.5);
-          rig.start(server);
-          rig.loop().sleep_for(1ms * random.below(random.chance(0.5) ? 20 : 900));
-        }
-        for (ServerId server = 1; server <= founders; ++server) rig.start(server);
+        Threads faults(rig.loop());
+        faults.spawn([&] {
+          for (int steps = 0; steps < 24; ++steps) {
+            const ServerId server = 1 + random.below(rig.nodes().size());
+            if (random.chance(0.2)) rig.lose_power(server);
+            rig.start(server);
+            rig.loop().sleep_for(1ms * random.below(random.chance(0.5) ? 20 : 900));
+          }
+        });
+        while (!rig.recover(up_to(founders), 3s)) continue;
+        try_to_add(client, acknowledged);
+        faults.join();
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
         try_to_add(client, acknowledged);
         for (const auto& node : rig.nodes()) rig.start(node.id);
@@ -103,17 +119,20 @@ TEST(Eras, NothingIsLostToAServerThatWasGivenGroupsSinceTheCopy) {
       ASSERT_TRUE(rig.await_settled());
       for (ServerId server = 1; server < last; ++server) rig.machine(server).remember_disk();
       rig.set_state(last, proto::ServerRecord::ACTIVE);
-      grow(rig, client, last);
+      ASSERT_TRUE(rig.await_settled());
+      Tallies acknowledged{};
+      for (uint64_t rounds = 1 + random.below(3); rounds > 0; --rounds) try_to_add(client, acknowledged);
+      rig.loop().sleep_for(1s);
+      for (GroupId group = 0; group < kFoundedGroups; ++group) {
+        if (std::ranges::count(rig.members(group), last) == 0) acknowledged[group] = 0;
+      }
       stop_all(rig);
       rig.set_state(last, proto::ServerRecord::RETIRING);
       for (ServerId server = 1; server < last; ++server) {
         go_back(rig, server);
-        rig.start(server);
       }
-      Tallies acknowledged{};
-      for (uint64_t rounds = 1 + random.below(3); rounds > 0; --rounds) try_to_add(client, acknowledged);
-      rig.node(last).accepts_old_data = random.chance(0.5);
-      rig.start(last);
+      const RecoveryPlan plan = must(rig.recover(up_to(last)));
+      EXPECT_GT(std::ranges::count(plan.groups, "s" + std::to_string(last), &RecoveryPlan::Group::source), 0);
       rig.set_state(last, proto::ServerRecord::ACTIVE);
       expect_kept(rig, client, acknowledged, last);
     });
@@ -129,15 +148,14 @@ TEST(Eras, DataThatIsGivenBackAfterwardsIsKeptOutUntilTheDiskIsEmptied) {
     rig.machine(5).remember_disk();
     rig.machine(5).wipe_disk();
     for (ServerId server = 1; server < 5; ++server) go_back(rig, server);
-    for (const auto& node : rig.nodes()) rig.start(node.id);
+    must(rig.recover(up_to(5)));
     Tallies acknowledged{};
     expect_kept(rig, client, acknowledged, 1);
 
     rig.lose_power(5);
     rig.machine(5).roll_back_disk();
     rig.start(5);
-    const Replicas* const& replicas = rig.node(5).replicas;
-    EXPECT_TRUE(rig.await([&] { return replicas != nullptr && !replicas->refusal().empty(); }));
+    EXPECT_TRUE(stops(rig, 5));
     rig.lose_power(5);
     rig.machine(5).wipe_disk();
     rig.start(5);
@@ -151,10 +169,8 @@ TEST(Eras, AServerStaysInItsEraThroughDamage) {
     rig.run(3, [&](Rig::Client& client) {
       Tallies acknowledged{};
       try_to_add(client, acknowledged);
-      // The others are running, so this acceptance gives nothing up.
-      rig.kill(2);
-      rig.node(2).accepts_old_data = true;
-      rig.start(2);
+      // The others are running, so this gives nothing up.
+      must(rig.recover(up_to(3)));
       ASSERT_TRUE(rig.await_settled()) << rig.describe();
       EXPECT_EQ(rig.total("eras_entered"), 3);
       rig.lose_power(1);
@@ -163,6 +179,85 @@ TEST(Eras, AServerStaysInItsEraThroughDamage) {
       expect_kept(rig, client, acknowledged, 3);
     });
   }
+}
+
+// Most go back, each to a moment of its own, and the one that kept its data starts late.
+TEST(Eras, AServerThatIsNamedIsWaitedForAndLosesNothing) {
+  for (const uint64_t seed : seeds(12)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    rig.run(5, [&](Rig::Client& client) {
+      Tallies acknowledged{};
+      for (ServerId server = 1; server <= 4; ++server) {
+        if (server == 1 || random.chance(0.3)) try_to_add(client, acknowledged);
+        rig.machine(server).remember_disk();
+      }
+      for (int round = 0; round < 3; ++round) try_to_add(client, acknowledged);
+      rig.loop().sleep_for(1s);
+      for (const auto& node : rig.nodes()) rig.kill(node.id);
+      for (ServerId server = 1; server <= 4; ++server) {
+        random.chance(0.3) ? rig.machine(server).wipe_disk() : rig.machine(server).roll_back_disk();
+        rig.start(server);
+      }
+      rig.loop().sleep_for(1ms * random.below(5000));
+      must(rig.recover(up_to(5)));
+      expect_kept(rig, client, acknowledged, 5);
+    });
+  }
+}
+
+// Nothing has to be stopped first, and a server that was only cut off comes back by itself if it can.
+TEST(Eras, AnyServersGoOnAtAnyMomentAndTheRestRejoinOrStop) {
+  int rejoined = 0;
+  int stopped = 0;
+  for (const uint64_t seed : seeds(16)) {
+    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
+    Random random(seed);
+    Rig rig(seed);
+    const ServerId servers = seed % 2 == 0 ? 3 : 5;
+    rig.run(servers, [&](Rig::Client& client) {
+      Tallies acknowledged{};
+      try_to_add(client, acknowledged);
+      rig.loop().sleep_for(1ms * random.below(2000));
+      const ServerId heirs = 1 + random.below(servers - 1);
+      std::vector<sim::Machine*> side;
+      for (ServerId server = heirs + 1; server <= servers; ++server) side.push_back(&rig.machine(server));
+      rig.world().partition(side);
+      if (2 * heirs > servers) try_to_add(client, acknowledged);
+      must(rig.recover(up_to(heirs)));
+      try_to_add(client, acknowledged);
+      rig.world().heal();
+      rig.loop().sleep_for(5s);
+      for (ServerId server = heirs + 1; server <= servers; ++server) {
+        const bool stops = !rig.node(server).replicas->refusal().empty();
+        ++(stops ? stopped : rejoined);
+        if (!stops) continue;
+        rig.kill(server);
+        rig.machine(server).wipe_disk();
+        rig.start(server);
+      }
+      expect_kept(rig, client, acknowledged, servers);
+    });
+  }
+  EXPECT_GT(rejoined, 0);
+  EXPECT_GT(stopped, 0);
+}
+
+TEST(Eras, ServersWithDifferentHistoriesCannotBeNamedTogether) {
+  Rig rig;
+  rig.run(1, [&](Rig::Client& client) {
+    rig.machine(1).remember_disk();
+    grow(rig, client, 3);
+    stop_all(rig);
+    go_back(rig, 1);
+    rig.start(1);
+    must(client.add(kFirstNameGroup));
+    EXPECT_CODE(rig.recover({1, 2, 3}), Code::version_conflict);
+    must(rig.recover({2, 3}));
+    EXPECT_EQ(must(client.get(kFirstNameGroup)), 3);
+    EXPECT_TRUE(stops(rig, 1));
+  });
 }
 
 }  // namespace

@@ -134,11 +134,9 @@ TEST(OldDisks, PowerCutsWhileTheOthersJoinDoNotMakeTheFounderLookOld) {
 TEST(OldDisks, ALoneSurvivorDoesNotServeACopyFromBeforeNewServersJoined) {
   Rig rig;
   rig.run(3, [&](Rig::Client& client) {
-    for (const ServerId lost : {2, 3}) {
-      rig.kill(lost);
-      rig.node(1).replicas->give_up_on(lost);
-      rig.set_state(lost, proto::ServerRecord::GONE);
-    }
+    for (const ServerId lost : {2, 3}) rig.kill(lost);
+    must(rig.recover({1}));
+    for (const ServerId lost : {2, 3}) rig.set_state(lost, proto::ServerRecord::GONE);
     ASSERT_TRUE(rig.await_settled());
     outgrow_the_founder(rig, client, 5);
     stop_all(rig);
@@ -244,57 +242,13 @@ TEST(OldDisks, SnapshotsOfRunningServersStallTheGroupIfAnythingKnowsOfLaterWrite
       EXPECT_CODE(client.get(kGroup, 3s), Code::unavailable);
 
       stop_all(rig);
-      for (auto& node : rig.nodes()) node.accepts_old_data = true;
-      start_all(rig);
+      must(rig.recover(rig.nodes().size() == 3 ? std::vector<ServerId>{1, 2, 3}
+                                               : std::vector<ServerId>{1, 2, 3, 4, 5}));
       ASSERT_TRUE(rig.await_settled()) << rig.describe();
       const uint64_t tally = must(client.add(kGroup));
       stop_all(rig);
       start_all(rig);
       EXPECT_EQ(must(client.get(kGroup)), tally);
-    });
-  }
-}
-
-// Most go back, each to a moment of its own, and the one that kept its data starts late.
-TEST(OldDisks, NothingIsLostThatIsAcknowledgedAfterOldDataWasAccepted) {
-  for (const uint64_t seed : seeds(12)) {
-    SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
-    Random random(seed);
-    Rig rig(seed);
-    rig.run(5, [&](Rig::Client& client) {
-      for (ServerId server = 1; server <= 4; ++server) {
-        if (server == 1 || random.chance(0.3)) add_to_all(client, 1);
-        rig.machine(server).remember_disk();
-      }
-      stop_all(rig);
-      start_all(rig);
-      add_to_all(client, 3);
-      for (const auto& node : rig.nodes()) rig.kill(node.id);
-      for (ServerId server = 1; server <= 4; ++server) {
-        rig.machine(server).roll_back_disk();
-        rig.node(server).accepts_old_data = true;
-        rig.start(server);
-      }
-      std::array<uint64_t, kFoundedGroups> acknowledged{};
-      const auto try_all = [&] {
-        for (GroupId group = 0; group < kFoundedGroups; ++group)
-          acknowledged[group] = client.add(group, {}, 500ms).value_or(acknowledged[group]);
-      };
-      for (uint64_t rounds = 1 + random.below(3); rounds > 0; --rounds) try_all();
-      rig.node(5).accepts_old_data = random.chance(0.5);
-      rig.start(5);
-      ASSERT_TRUE(rig.await_settled()) << rig.describe();
-      // Every server has a turn as the one that answers.
-      for (const auto& node : rig.nodes()) {
-        for (GroupId group = 0; group < kFoundedGroups; ++group) {
-          const uint64_t tally = must(client.add(group));
-          EXPECT_GT(tally, std::exchange(acknowledged[group], tally));
-        }
-        rig.kill(node.id);
-        try_all();
-        rig.start(node.id);
-        ASSERT_TRUE(rig.await_settled()) << rig.describe();
-      }
     });
   }
 }

@@ -157,7 +157,7 @@ TEST(Recovery, ARestartedMemberWaitsForAMajorityOfTheOthers) {
   EXPECT_EQ(group.committed(1), "");
   EXPECT_EQ(group[2].unanswered(), std::set<ServerId>{3});
 
-  for (const ServerId survivor : {1, 2}) group[survivor].give_up_on(3);
+  for (const ServerId survivor : {1, 2}) group[survivor].enter_era({1, {1, 2}}, true, group.now());
   group.run(1s);
   EXPECT_EQ(group.committed(2), "a");
 }

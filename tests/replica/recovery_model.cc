@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstdint>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 namespace wick::test {
@@ -28,6 +29,7 @@ struct ModelMember {
   ModelLog log;
   std::array<uint8_t, kMostMembers> lives{};
   Disk disk = sound;
+  bool in_new_era = false;
   // Lost in a crash.
   Role role = follower;
   bool voted = false;
@@ -38,8 +40,10 @@ struct ModelMember {
 struct State {
   std::array<ModelMember, kMostMembers> members;
   std::array<uint8_t, kMostMembers> lives{};
-  uint8_t led_terms = 0;
-  uint8_t chosen = 0;
+  uint8_t heirs = 0;  // A bit for each.
+  // These two are by era.
+  std::array<uint8_t, 2> led_terms{};
+  std::array<ModelLog, 2> chosen{};
   uint8_t faults = 0;
   uint8_t campaigns = 0;
 };
@@ -55,11 +59,13 @@ class Searcher {
       pending_.pop_back();
       for (int i = 0; i < model_.members; ++i) {
         campaign(state, i);
+        enter_new_era(state, i);
         for (int j = 0; j < model_.members; ++j) exchange(state, i, j);
         if (model_.always_power_cut) recover_at_once(state, i);
         // Only the first to campaign differs from the rest, so the first fault need try only one of those.
         if (state.faults < model_.faults && (state.faults > 0 || i < 2)) strike(state, i);
       }
+      if (model_.new_era && state.heirs == 0) name_heirs(state);
       if (state.faults < model_.faults && model_.power_cuts) {
         State after = state;
         ++after.faults;
@@ -76,7 +82,8 @@ class Searcher {
     if (!seen_.insert(XXH3_64bits(&state, sizeof state)).second) return;
     pending_.push_back(state);
     const bool all_back = std::ranges::count(state.members, recovering, &ModelMember::role) == 0;
-    if (state.faults == model_.faults && all_back && state.chosen != 0) ++result_.decided_after_faults;
+    if (state.faults == model_.faults && all_back && state.chosen[model_.new_era ? 1 : 0].value != 0)
+      ++result_.decided_after_faults;
   }
 
   static void take_role(ModelMember& member, Role role, unsigned backers = 0) {
@@ -103,6 +110,30 @@ class Searcher {
     }
   }
 
+  // The model's faults all come first.
+  void name_heirs(State state) {
+    if (state.faults < model_.faults) return;
+    for (unsigned heirs = 1; heirs < 1U << model_.members; ++heirs) {
+      state.heirs = heirs;
+      reach(state);
+    }
+  }
+
+  void enter_new_era(State state, int i) {
+    ModelMember& member = state.members[i];
+    if ((state.heirs >> i & 1) == 0 || std::exchange(member.in_new_era, true)) return;
+    if (member.log.term >= state.chosen[0].term && state.chosen[1].value == 0)
+      state.chosen[1] = state.chosen[0];
+    member.disk = sound;
+    restart(state, i);
+    if (state.heirs == 1U << i) recover(member);
+    reach(state);
+  }
+
+  int voters(const State& state, const ModelMember& member) const {
+    return member.in_new_era ? std::popcount(state.heirs) : model_.members;
+  }
+
   void campaign(State state, int i) {
     ModelMember& member = state.members[i];
     // Until somebody has campaigned or failed, the members are all alike.
@@ -112,6 +143,7 @@ class Searcher {
     ++member.term;
     member.voted = true;
     take_role(member, candidate, 1U << i);
+    while (voters(state, member) == 1 && member.role != follower) win(state, i);
     reach(state);
   }
 
@@ -119,9 +151,12 @@ class Searcher {
     ModelMember& asker = state.members[i];
     ModelMember& other = state.members[j];
     if (i == j || asker.role == follower || (asker.backers >> j & 1) != 0) return;
+    if (asker.in_new_era != other.in_new_era && model_.keeps_to_its_era) return;
+    const int others = voters(state, asker) - 1;
     if (asker.role == recovering) {
       if (model_.always_power_cut || !ask(state, i, j)) return;
-      if (std::popcount(asker.backers) > (model_.members - 1) / 2) recover(asker);
+      const int needed_heirs = model_.asks_every_heir ? others : (others + 1) / 2;
+      if (std::popcount(asker.backers) >= (asker.in_new_era ? needed_heirs : others / 2 + 1)) recover(asker);
       return reach(state);
     }
     if (other.role == recovering || other.term > asker.term) return;
@@ -137,20 +172,22 @@ class Searcher {
     }
     hear(state, i, j);
     asker.backers |= 1U << j;
-    if (std::popcount(asker.backers) > model_.members / 2) win(state, i);
+    if (std::popcount(asker.backers) > (others + 1) / 2) win(state, i);
     reach(state);
   }
 
   void win(State& state, int i) {
     ModelMember& member = state.members[i];
+    ModelLog& chosen = state.chosen[member.in_new_era ? 1 : 0];
+    uint8_t& led_terms = state.led_terms[member.in_new_era ? 1 : 0];
     if (member.role == leader) {
-      if (state.chosen != 0 && state.chosen != member.log.value)
+      if (chosen.value != 0 && chosen.value != member.log.value)
         result_.violation = "a committed value was lost";
-      state.chosen = member.log.value;
+      if (chosen.value == 0) chosen = member.log;
       return take_role(member, follower);
     }
-    if ((state.led_terms >> member.term & 1) != 0) result_.violation = "two leaders in one term";
-    state.led_terms |= 1U << member.term;
+    if ((led_terms >> member.term & 1) != 0) result_.violation = "two leaders in one term";
+    led_terms |= 1U << member.term;
     member.log = {member.term, member.log.value != 0 ? member.log.value : member.term};
     take_role(member, leader, 1U << i);
   }

@@ -4,6 +4,9 @@
 // with faults possible between any two. A request and its reply are one step: a reply that arrives late is
 // either dropped or would have counted had it come at once. Lives are numbered by the model, and the members
 // do not change.
+//
+// The operator may also, at any moment, name any members as the heirs of a new era, which they enter one at a
+// time. They must then agree again, on the first value if one of them had it.
 #pragma once
 
 #include <cstddef>
@@ -19,6 +22,7 @@ struct Model {
   bool power_cuts = true;
   // Every fault comes with a power cut. To keep five members small, each recovery is then one step.
   bool always_power_cut = false;
+  bool new_era = false;
 
   // Each part of the rule can be left out, to show that it is needed.
   bool recovers = true;
@@ -26,6 +30,8 @@ struct Model {
   bool spends_vote = true;
   bool distrusts_blank = true;
   bool one_old_disk = true;
+  bool asks_every_heir = true;
+  bool keeps_to_its_era = true;
 };
 
 struct Search {

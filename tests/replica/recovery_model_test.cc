@@ -34,6 +34,14 @@ TEST(RecoveryModel, EveryPartOfTheRuleIsNeeded) {
   EXPECT_NE(without(&Model::distrusts_blank, {}), "");
 }
 
+TEST(RecoveryModel, AnyHeirsKeepWhatAnyOfThemHad) {
+  constexpr Model kHeirs{.campaigns = 2, .faults = 1, .new_era = true};
+  expect_safe(kHeirs);
+  expect_safe({.terms = 3, .faults = 0, .new_era = true});
+  EXPECT_NE(without(&Model::keeps_to_its_era, kHeirs), "");
+  EXPECT_NE(without(&Model::asks_every_heir, kHeirs), "");
+}
+
 TEST(RecoveryModel, TwoOldDisksAtOnceAreTooMany) { EXPECT_NE(without(&Model::one_old_disk, {}), ""); }
 
 }  // namespace

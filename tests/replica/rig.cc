@@ -111,7 +111,7 @@ void Rig::serve(Node& node) {
   const auto kernel = must(Kernel::open(node.machine->loop(), {node.machine->ip(), kUdpPort}));
   kernel->set_resolver(this);
   Server own_port(*kernel, own_key(keys_, node.id));
-  WitnessRecord record{node.saved, std::exchange(node.accepts_old_data, false)};
+  WitnessRecord record{node.saved};
   record.found.merge(node.noted);
   record.note = [&node](const Witnessed& witnessed) { node.noted = witnessed; };
   record.save = [&node](const Witnessed& witnessed) -> Result<void> {
@@ -169,6 +169,19 @@ void Rig::lose_power(ServerId server) {
   machine(server).lose_power();
   node(server).noted = {};
   node(server).running = false;
+}
+
+Result<replica::RecoveryPlan> Rig::recover(const std::vector<ServerId>& servers, Duration patience) {
+  std::vector<std::string> names;
+  for (const ServerId server : servers) {
+    start(server);
+    names.push_back("s" + std::to_string(server));
+  }
+  const auto kernel = must(Kernel::open(loop(), {}));
+  replica::RecoveryPlanner planner(*kernel, keys_, records(roster_));
+  replica::RecoveryPlan plan = WICK_TRY(planner.plan(names, loop().now() + 10s));
+  WICK_TRY(planner.carry_out(plan, loop().now() + patience));
+  return plan;
 }
 
 ServerId Rig::leader(GroupId group) const {

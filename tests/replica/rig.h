@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "platform/sim/world.h"
+#include "replica/host/recovery_plan.h"
 #include "replica/host/replicas.h"
 #include "replica/tally.wick.h"
 #include "support/expect.h"
@@ -23,7 +24,6 @@ class Rig : private Resolver {
     Replicas* replicas = nullptr;                  // Null until it has started.
     Witnessed saved = {};                          // In the node's folder, beside its data.
     Witnessed noted = {};                          // In its machine's memory.
-    bool accepts_old_data = false;                 // For its next start.
     std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
   };
 
@@ -56,6 +56,8 @@ class Rig : private Resolver {
   void start(ServerId server);
   void kill(ServerId server);
   void lose_power(ServerId server);
+  // As `wick recover` does. It starts these servers.
+  Result<replica::RecoveryPlan> recover(const std::vector<ServerId>& servers, Duration patience = 30s);
 
   // 0 if no server holds the lease.
   ServerId leader(GroupId group) const;

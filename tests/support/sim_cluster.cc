@@ -7,6 +7,7 @@
 #include "node/founding.h"
 #include "node/processor_node.h"
 #include "platform/sim/loop_set.h"
+#include "replica/host/recovery_plan.h"
 #include "support/metered_heap.h"
 
 namespace wick::test {
@@ -171,6 +172,13 @@ bool SimCluster::on(const std::string& name, const Program& program) {
   });
   progress->changed.wait_for([&] { return progress->ended; });
   return progress->finished;
+}
+
+void SimCluster::recover(const std::vector<std::string>& servers) {
+  for (const std::string& server : servers) start(server);
+  const auto kernel = must(Kernel::open(loop(), {}));
+  replica::RecoveryPlanner planner(*kernel, keys_, roster());
+  must(planner.carry_out(must(planner.plan(servers, loop().now() + 30s)), loop().now() + 30s));
 }
 
 Client& SimCluster::client() {

@@ -67,6 +67,8 @@ class SimCluster {
   void start(const std::string& name);
   void kill(const std::string& name) { machine(name).kill(); }
   void restart(const std::string& name);
+  // As `wick recover` does. It starts these servers.
+  void recover(const std::vector<std::string>& servers);
   // Restarts it at a new address.
   void move(const std::string& name);
   void partition(const std::vector<std::string>& side, bool one_way = false);

@@ -7,6 +7,5 @@ FOLDERS = [f"/d{number}" for number in range(12)]
 
 def give_up(cluster: Cluster, *survivors: str) -> None:
     cluster.run("fault", "kill", "s0", "s1")
-    cluster.run("node", "stop", *survivors)
-    cluster.run("node", "start", *survivors, "--give-up-on", "s0", "--give-up-on", "s1")
+    cluster.run("recover", *survivors, "--yes")
     eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))

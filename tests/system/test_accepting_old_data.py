@@ -1,16 +1,15 @@
-"""Accepting old data, when the cluster has changed since the copies were made."""
+"""Recovering from old data, when the cluster has changed since the copies were made."""
 
+import os
 import shutil
+from unittest import mock
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from old_disks import FOLDERS, replace
 
+import wick
+
 FOUNDERS = ["s0", "s1", "s2"]
-
-
-def accept(cluster: Cluster, *names: str) -> None:
-    for name in names:
-        (cluster.dir / "nodes" / name / "accept-old-data").touch()
 
 
 def save_all(cluster: Cluster, name: str, text: bytes) -> None:
@@ -41,8 +40,7 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster.run("node", "stop", *FOUNDERS, "s3")
         for name in FOUNDERS:
             replace(cluster.data(name), cluster.root / name)
-        accept(cluster, *FOUNDERS)
-        cluster.run("node", "start", *FOUNDERS)
+        cluster.run("recover", *FOUNDERS, "--yes")
         save_all(cluster, "after", b"kept")
 
     def assert_keeps_later_saves(self, cluster: Cluster, *names: str) -> None:
@@ -69,7 +67,6 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster = self.copy_and_add_s3()
         self.accept_copies(cluster)
         self.assert_s3_is_refused(cluster)
-        accept(cluster, "s3")
         self.assert_s3_is_refused(cluster)
         self.assert_keeps_later_saves(cluster, *FOUNDERS)
 
@@ -82,34 +79,28 @@ class JoinedSinceTheCopy(ClusterTest):
         cluster.run("server", "groups", 14)
         self.assert_keeps_later_saves(cluster, *FOUNDERS)
 
-    def test_nothing_is_lost_if_all_start_together(self) -> None:
+    def test_its_data_is_used_if_it_is_named(self) -> None:
         cluster = self.copy_and_add_s3()
+        cluster.run("server", "groups", 14)
         cluster.run("down")
         for name in FOUNDERS:
             replace(cluster.data(name), cluster.root / name)
-        accept(cluster, *FOUNDERS)
-        # Whether s3 is heard in time decides whether its data is used or refused.
-        cluster.run("node", "start", *FOUNDERS, "s3", status=None)
+        plan = cluster.json("recover", *FOUNDERS, "s3", "--yes")
+        self.assertIn("s3", [group["from"] for group in plan["groups"]])
         save_all(cluster, "after", b"kept")
         cluster.run("down")
-        cluster.run("node", "start", *FOUNDERS, "s3", status=None)
+        cluster.run("node", "start", *FOUNDERS, "s3")
         for folder in FOLDERS:
             self.assertEqual(cluster.text("cat", f"/{folder}/after"), "kept")
+        self.assertTrue(any("given-up" in cluster.text("ls", f"/{folder}") for folder in FOLDERS))
 
-    def test_every_server_must_take_part_or_be_given_up(self) -> None:
+    def test_a_server_that_was_left_out_and_lacks_nothing_comes_back_by_itself(self) -> None:
         cluster = self.new_cluster().up(servers=4)
-        cluster.run("down")
-        accept(cluster, *FOUNDERS)
-        cluster.run("node", "start", *FOUNDERS, "--timeout", 3, status=None)
-        eventually(lambda: "s3, since accepting" in cluster.nodes()["s0"]["waiting_for"])
-        cluster.run("node", "stop", *FOUNDERS)
-        accept(cluster, *FOUNDERS)
-        cluster.run("node", "start", *FOUNDERS, "--give-up-on", "s3")
+        cluster.run("node", "stop", "s3")
+        self.assertIn("s3 is left out", cluster.text("recover", *FOUNDERS, "--yes"))
         cluster.run("mkdir", "/after")
-        self.assertIn(b"move its data/replica away", cluster.run("node", "start", "s3", status=None).stderr)
-        shutil.rmtree(cluster.data("s3") / "replica")
-        cluster.run("down")
         cluster.run("up")
+        eventually(lambda: any(group["leader"] == "s3" for group in cluster.json("status")["groups"]))
         cluster.run("stat", "/after")
 
 
@@ -121,8 +112,7 @@ class RetiredJustBefore(ClusterTest):
         cluster.run("mkdir", "/kept")
         cluster.run("server", "retire", "s3")
         cluster.run("fault", "kill", *FOUNDERS)
-        accept(cluster, *FOUNDERS)
-        cluster.run("node", "start", *FOUNDERS)
+        cluster.run("recover", *FOUNDERS, "--yes")
         self.assertEqual(cluster.text("ls", "/"), "kept")
 
 
@@ -136,16 +126,21 @@ class OneCopyOfThree(ClusterTest):
         cluster.run("down")
         for name in ("s0", "s1"):
             shutil.rmtree(cluster.data(name) / "replica")
-        accept(cluster, *FOUNDERS)
         return cluster
 
-    def test_it_goes_on_if_the_blank_servers_are_given_up(self) -> None:
+    def test_it_goes_on_if_the_blank_servers_are_left_out(self) -> None:
         cluster = self.leave_only_s2()
-        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1")
+        cluster.run("recover", "s2", "--yes")
         cluster.run("up")
         eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
         self.assertEqual(cluster.text("ls", "/"), "kept")
 
-    @known_bug("accepting old data stalls the groups in which most members are blank")
-    def test_it_goes_on_unaided(self) -> None:
-        self.leave_only_s2().run("up", "--timeout", 10)
+    def test_it_goes_on_if_they_are_named(self) -> None:
+        cluster = self.leave_only_s2()
+        with mock.patch.dict(os.environ, PATH=cluster.env["PATH"]):
+            plan = wick.recover(FOUNDERS, dir=cluster.dir)
+            with self.assertRaises(wick.Error):
+                wick.recover(["s9"], dir=cluster.dir, timeout=1)
+        self.assertEqual({group["from"] for group in plan["groups"]}, {"s2"})
+        cluster.run("up", "--timeout", 10)
+        self.assertEqual(cluster.text("ls", "/"), "kept")

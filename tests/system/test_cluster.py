@@ -84,7 +84,7 @@ class Lifecycle(ClusterTest):
         self.assertIn("s0", cluster.error("status", "--wait", "--timeout", 0.3))
 
         cluster.run("fault", "kill", "s0")
-        cluster.run("node", "start", "s0", "s1", "--give-up-on", "s2", "--timeout", 60)
+        cluster.run("recover", "s0", "s1", "--yes", "--timeout", 60)
         self.assertEqual(cluster.text("ls", "/"), "before")
 
     def test_down_ends_paused_nodes_whatever_state_the_settings_are_in(self) -> None:

@@ -1,9 +1,8 @@
-"""After `--give-up-on`, a group that has gone back in time uses no number a second time."""
+"""After `wick recover`, a group that has gone back in time uses no number a second time."""
 
 import os
 import shutil
 import tomllib
-from pathlib import Path
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
 from giving_up import FOLDERS, give_up
@@ -60,7 +59,7 @@ class GoingBack(ClusterTest):
         cluster.run("node", "start", "s2")
         for name in ("s0", "s1"):
             cluster.run("node", "start", name, "--timeout", 1, status=None)
-            eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / name / "log").read_text())
+            eventually(lambda: "was left as it is" in (cluster.dir / "nodes" / name / "log").read_text())
         self.assertEqual(set(cluster.text("ls", "/").split()), {"file", *(each[1:] for each in FOLDERS)})
         for name in ("s0", "s1"):
             shutil.rmtree(cluster.data(name) / "replica")
@@ -74,8 +73,7 @@ class GoingBack(ClusterTest):
     def test_they_serve_nothing_old_while_the_survivor_is_down(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("fault", "pause", "s0", "s1")
-        cluster.run("node", "stop", "s2")
-        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1")
+        cluster.run("recover", "s2", "--yes")
         cluster.run("put", "-", "/since")
         cluster.run("fault", "kill", "s2")
         cluster.run("fault", "resume", "s0", "s1")
@@ -85,7 +83,7 @@ class GoingBack(ClusterTest):
     def test_one_that_comes_back_gets_its_groups_from_survivors_that_kept_running(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("down")
-        cluster.run("node", "start", "s0", "s1", "w0", "--give-up-on", "s2")
+        cluster.run("recover", "s0", "s1", "--yes")
         shutil.rmtree(cluster.data("s2") / "replica")
         cluster.run("node", "start", "s2")
         eventually(lambda: any(group["leader"] == "s2" for group in cluster.json("status")["groups"]))
@@ -103,8 +101,10 @@ class GoingBack(ClusterTest):
         members = cluster.json("status")["groups"][0]["members"]
         cluster.run("down")
         # One with no copy of the roster starts first, and so knows only the servers of its first day.
-        for name in sorted(("s0", "s2", "s3"), key=members.count):
-            cluster.run("node", "start", name, "--give-up-on", "s1", "--timeout", 1, status=None)
+        for name in sorted(("s0", "s1", "s2"), key=members.count):
+            cluster.run("node", "start", name, "--timeout", 1, status=None)
+        self.assertEqual(cluster.json("recover", "s0", "s1", "s2", "--yes")["left_out"],
+                         [{"name": "s3", "running": False}])
         eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
 
     def test_users_can_be_removed_and_lost_ones_are_shut_out(self) -> None:
@@ -160,13 +160,11 @@ class GoingBack(ClusterTest):
         cluster.run("put", "-", "/before")
         cluster.run("fault", "kill", *lost)
         cluster.run("node", "stop", outside)
-        options = ["--give-up-on", lost[0], "--give-up-on", lost[1], "--timeout", "1"]
-        cluster.run("node", "start", behind, *options, status=None)
+        cluster.run("node", "start", behind, "--timeout", 1, status=None)
         cluster.run("ls", "/", "--timeout", 5, status=1)
-        cluster.run("node", "start", outside, *options, status=None)
+        cluster.run("recover", behind, outside, "--yes")
         self.assertEqual(cluster.text("ls", "/"), "before")
 
-    @known_bug("the survivor cannot know of the new server, and goes on from older data")
     def test_so_does_one_that_was_down_while_the_other_joined(self) -> None:
         cluster = self.new_cluster().up()
         host, port = cluster.nodes()["s2"]["address"].split(":")
@@ -179,9 +177,13 @@ class GoingBack(ClusterTest):
         cluster.run("put", "-", "/before")
         cluster.run("fault", "kill", "s0", "s1")
         machine.run("node", "stop", "s3")
-        cluster.run("node", "start", "s2", "--give-up-on", "s0", "--give-up-on", "s1", status=None)
-        listing = cluster.run("ls", "/", "--timeout", 5, status=None)
-        self.assertTrue(listing.returncode != 0 or listing.stdout == b"before\n", listing)
+        self.assertIn("no server called s3", cluster.error("recover", "s2", "s3", "--yes", "--timeout", 2))
+        cluster.run("ls", "/", "--timeout", 2, status=1)
+        machine.run("node", "start", "s3", "--timeout", 1, status=None)
+        cluster.run("recover", "s2", "s3", "--yes")
+        self.assertEqual(cluster.text("ls", "/"), "before")
+        cluster.run("put", "-", "/after", input=b"on two servers" * 10_000)
+        self.assertEqual(set(cluster.json("stat", "/after")["servers"]), {"s2", "s3"})
 
     def test_a_lost_server_that_returns_with_a_later_roster_stops_nobody(self) -> None:
         cluster = self.new_cluster().up(servers=4)
@@ -196,10 +198,10 @@ class GoingBack(ClusterTest):
             cluster.run("node", "start", outside, "--timeout", 1, status=None)
         cluster.run("fault", "kill", *lost)
         cluster.run("node", "stop", outside)
-        cluster.run("node", "start", behind, outside, "--give-up-on", lost[0], "--give-up-on", lost[1])
+        cluster.run("recover", behind, outside, "--yes")
         eventually(lambda: all(group["leader"] for group in cluster.json("status")["groups"]))
         cluster.run("node", "start", lost[0], "--timeout", 1, status=None)
-        eventually(lambda: "have given this one up" in (cluster.dir / "nodes" / lost[0] / "log").read_text())
+        eventually(lambda: "was left as it is" in (cluster.dir / "nodes" / lost[0] / "log").read_text())
         cluster.run("user", "add", "ann", "--login", "ann.toml")
 
 
@@ -209,27 +211,15 @@ class NewAddress(MachinesTest):
         self.ip(self.networks["s0"], "address flush dev eth0", "address add 192.0.2.101/24 dev eth0")
         eventually(lambda: "started as a server at 192.0.2.101" in log.read_text())
 
-    def start_s0_without_s2(self) -> None:
+    def test_a_server_that_restarts_itself_still_does_without_the_lost_one(self) -> None:
         for name in ("s0", "s1", "s2"):
             self.machines[name].run("down")
         first = self.machines["s0"]
-        first.run("node", "start", "s0", "--give-up-on", "s2", "--timeout", 1, status=None)
-        eventually(lambda: first.nodes()["s0"]["waiting_for"])
-
-    def test_a_server_that_restarts_itself_still_gives_up(self) -> None:
-        self.start_s0_without_s2()
+        self.machines["s1"].run("node", "start", "s1", "--timeout", 1, status=None)
+        first.run("recover", "s0", "s1", "--yes")
         self.move_s0()
-        self.machines["s1"].run("node", "start", "s1", "--give-up-on", "s2")
         self.machines["s1"].run("mkdir", "/after")
 
-    def test_but_not_on_one_that_has_come_back(self) -> None:
-        self.start_s0_without_s2()
-        first, lost = self.machines["s0"], self.machines["s2"]
-        self.machines["s1"].run("node", "start", "s1", "--give-up-on", "s2")
-        first.run("mkdir", "/without")
-        shutil.rmtree(lost.data("s2") / "replica")
-        lost.run("node", "start", "s2")
+        shutil.rmtree(self.machines["s2"].data("s2") / "replica")
+        self.machines["s2"].run("node", "start", "s2", "--timeout", 1, status=None)
         eventually(lambda: any(group["leader"] == "s2" for group in first.json("status")["groups"]))
-        self.move_s0()
-        pid = eventually(lambda: first.nodes()["s0"]["pid"])
-        self.assertNotIn(b"--give-up-on", Path(f"/proc/{pid}/cmdline").read_bytes())

@@ -7,7 +7,7 @@ import sys
 import tomllib
 
 from cluster import Cluster, ClusterTest, eventually, known_bug
-from test_accepting_old_data import FOUNDERS, accept
+from test_accepting_old_data import FOUNDERS
 from old_disks import replace
 
 import wick
@@ -40,7 +40,7 @@ def go_back(cluster: Cluster, to_the_copies: bool = True) -> None:
     cluster.run("node", "stop", *FOUNDERS)
     for name in FOUNDERS if to_the_copies else []:
         replace(cluster.data(name), cluster.root / name)
-    accept(cluster, *FOUNDERS)
+    cluster.run("recover", *FOUNDERS, "--yes")
     start_servers(cluster)
 
 

@@ -80,9 +80,9 @@ class Leaving(MachinesTest):
         self.first.run("status", "--wait")
         for machine in self.machines.values():
             machine.run("down")
-        self.machines["b"].run("node", "start", "b", "--give-up-on", "d", "--timeout", 1)
-        for name in "ac":
-            self.machines[name].run("node", "start", name, "--give-up-on", "d", "--timeout", 1)
+        for name in "bac":
+            self.machines[name].run("node", "start", name, "--timeout", 1)
+        self.assertIn("d is left out", self.machines["b"].text("recover", "a", "b", "c", "--yes"))
         eventually(lambda: all(group["leader"] for group in self.first.json("status", status=None)["groups"]))
 
     @known_bug("an expelled server keeps the cluster's secret")

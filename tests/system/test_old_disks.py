@@ -96,28 +96,28 @@ class Founder(ClusterTest):
 
     def test_it_goes_on_alone_if_the_operator_accepts_its_old_data(self) -> None:
         founder = self.go_back(".")[0]
-        (founder.dir / "nodes/v0/accept-old-data").touch()
-        for action, *lost in (("start", "--give-up-on", "v1", "--give-up-on", "v2"), ("restart",)):
-            founder.run("node", action, "v0", *lost)
-            founder.run("mkdir", f"/{action}")
+        founder.run("recover", "v0", "--yes")
+        founder.run("mkdir", "/recovered")
+        founder.run("node", "restart", "v0")
+        founder.run("mkdir", "/restarted")
 
-    def test_it_accepts_nothing_alone_unless_the_others_are_given_up(self) -> None:
-        machines = self.go_back("nodes/v0/data")
-        for number, machine in enumerate(machines):
-            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
-        for action in ("start", "restart"):
-            machines[0].run("node", action, "v0", "--timeout", 3, status=None)
-            eventually(lambda: "2 more servers" in machines[0].nodes()["v0"]["waiting_for"])
+    def assert_waits_for_all_that_are_named(self, machines: list[Cluster]) -> None:
+        recovery = ("recover", "v0", "v1", "v2", "--yes")
+        self.assertIn("no server called v1 or v2", machines[0].error(*recovery, "--timeout", 2))
+        machines[0].error("mkdir", "/alone", "--timeout", 1)
+        for number in (1, 2):
+            machines[number].run("node", "start", f"v{number}", "--timeout", 1, status=None)
+        machines[0].run(*recovery)
         self.assert_recovers(machines)
+
+    def test_it_accepts_nothing_alone_if_the_others_are_named(self) -> None:
+        self.assert_waits_for_all_that_are_named(self.go_back("nodes/v0/data"))
 
     def test_it_accepts_nothing_alone_if_it_has_no_data(self) -> None:
         machines = self.go_back("nodes/v0/data")
         shutil.rmtree(machines[0].data("v0") / "replica")
-        for number, machine in enumerate(machines):
-            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
-        machines[0].run("node", "start", "v0", "--timeout", 3, status=None)
-        eventually(lambda: "has the roster" in machines[0].nodes()["v0"]["waiting_for"])
-        self.assert_recovers(machines)
+        self.assertIn("copy of the roster", machines[0].error("recover", "v0", "--yes"))
+        self.assert_waits_for_all_that_are_named(machines)
 
     @known_bug("a founder whose whole machine is old serves it until it hears from another server")
     def test_it_serves_nothing_old_if_its_whole_machine_goes_back(self) -> None:
@@ -126,14 +126,18 @@ class Founder(ClusterTest):
         founder.run("node", "start", "v0", "--timeout", 5, status=None)
         founder.error("ls", "/", "--timeout", 2)
 
-    @known_bug("a founder whose whole machine is old accepts its data alone, and keeps the others out")
-    def test_nor_does_it_accept_that_alone(self) -> None:
+    def test_nor_does_it_keep_the_others_out(self) -> None:
         machines = self.go_back(".")
         forget_memory(machines[0])
-        for number, machine in enumerate(machines):
-            (machine.dir / f"nodes/v{number}/accept-old-data").touch()
-        machines[0].run("node", "start", "v0", "--timeout", 5, status=None)
-        machines[0].error("mkdir", "/alone", "--timeout", 2)
+        machines[0].run("node", "start", "v0")
+        machines[0].run("mkdir", "/alone")
+        said = machines[0].error("recover", "v0", "v1", "v2", "--yes", "--timeout", 2)
+        self.assertIn("no server called", said)
+        machines[1].run("node", "start", "v1", "--timeout", 1, status=None)
+        machines[2].run("recover", "v1", "v2", "--yes")
+        for folder in FOLDERS:
+            self.assertEqual(machines[1].text("cat", f"/{folder}/file"), "kept")
+        eventually(lambda: "its data was left as it is" in (machines[0].dir / "nodes/v0/log").read_text())
 
 
 class OneServer(ClusterTest):
@@ -150,11 +154,9 @@ class OneServer(ClusterTest):
         cluster.run("node", "stop", "v0")
         replace(cluster.data("v0"), cluster.root / "copy")
         cluster.run("node", "start", "v0", "--timeout", 2, status=None)
-        eventually(lambda: "accept-old-data" in cluster.nodes()["v0"]["waiting_for"])
+        eventually(lambda: "wick recover" in cluster.nodes()["v0"]["waiting_for"])
         cluster.error("ls", "/", "--timeout", 1)
-        cluster.run("node", "stop", "v0")
-        (cluster.dir / "nodes/v0/accept-old-data").touch()
-        cluster.run("node", "start", "v0")
+        cluster.run("recover", "v0", "--yes")
         self.assertEqual(cluster.text("ls", "/"), "earlier")
 
 

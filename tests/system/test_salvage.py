@@ -38,7 +38,7 @@ class Salvage(ClusterTest):
         saved = moved()
         cluster.run("fault", "kill", "s0", "s1")
         cluster.run("node", "stop", "s3")
-        cluster.run("node", "start", "s2", "s3", "--give-up-on", "s0", "--give-up-on", "s1")
+        cluster.run("recover", "s2", "s3", "--yes")
         eventually(lambda: all(cluster.run("cat", path, "--timeout", 2, status=None).stdout == data[path]
                                for path in saved), 120)
 

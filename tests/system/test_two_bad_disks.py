@@ -82,11 +82,10 @@ class TwoBadDisks(ClusterTest):
     def test_the_machines_tell_that_the_folders_are_old_until_the_operator_accepts_them(self) -> None:
         cluster = self.put_back_two_snapshots("", reboot=False)
         self.assert_stalls(cluster)
-        cluster.run("down")
-        for name in HOLDERS:
-            (cluster.dir / "nodes" / name / "accept-old-data").touch()
-        cluster.run("up")
-        self.assertEqual(list(cluster.dir.glob("nodes/*/accept-old-data")), [])
+        said = cluster.run("recover", "s0", "s1", "s2", status=1).stderr
+        self.assertIn(b"may be lost", said)
+        self.assert_stalls(cluster)
+        cluster.run("recover", "s0", "s1", "s2", input=b"yes\n")
         cluster.run("stat", "/earlier")
         # The lost changes may have used any of the next numbers.
         self.assertGreater(cluster.json("submit", "--", "true")["id"], 1 << 30)
@@ -136,9 +135,7 @@ class TwoBadDisks(ClusterTest):
 
     def test_accepting_the_data_that_is_given_back_loses_nothing(self) -> None:
         cluster = self.give_back_data_that_some_groups_went_on_without()
-        for name in HOLDERS:
-            (cluster.dir / "nodes" / name / "accept-old-data").touch()
-        cluster.run("up")
+        cluster.run("recover", "s0", "s1", "s2", "s3", "--yes")
         self.assertEqual(cluster.text("cat", "/file"), "kept")
 
     @known_bug("two whole machines that go back to after the third was last heard look like a power cut")

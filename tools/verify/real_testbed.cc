@@ -169,7 +169,7 @@ class RealTestbed final : public Testbed {
 
   // Waits until the node holds its lock, so that the next fault can find its process.
   Result<void> start(const std::string& node) {
-    const NodeProcess process = WICK_TRY(NodeProcess::start(folder_, node, {}));
+    const NodeProcess process = WICK_TRY(NodeProcess::start(folder_, node));
     for (; !node_pid(folder_, node); loop_.sleep_for(2ms)) {
       if (process.wait_for_exit(0s))
         return fail(Code::unavailable, "it did not start: " + last_words(folder_, node));

@@ -35,7 +35,6 @@ struct NodeConfig {
   std::string machine;
   uint32_t cores = 1;                      // How many cores it spreads its work over.
   std::vector<proto::ServerRecord> peers;  // Where the servers were last known to be. May include this one.
-  std::vector<std::string> lost_servers;   // By name: see `Replicas::give_up_on`.
 
   // These fields apply only to a processor.
   Capability pool_pass;

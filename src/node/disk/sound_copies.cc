@@ -15,30 +15,26 @@ using Copy = proto::NodeStatus::Group;
 using SoundCopies = std::map<ServerId, Copy>;
 
 // The most up-to-date copy says who the members are.
-bool has_majority(const SoundCopies& sound, const std::vector<ServerId>& left_out) {
+bool has_majority(const SoundCopies& sound, ServerId self) {
   if (sound.empty()) return false;
   const Copy& latest =
       std::ranges::max_element(sound, {}, [](const auto& each) { return each.second.applied(); })->second;
   int lead = 0;
   for (const ServerId member : latest.members()) {
-    if (std::ranges::count(left_out, member) == 0) lead += sound.contains(member) ? 1 : -1;
+    if (member != self) lead += sound.contains(member) ? 1 : -1;
   }
   return lead > 0;
 }
 
 }  // namespace
 
-bool others_are_sound(Session& session, ServerId self, std::span<const std::string> lost) {
+bool others_are_sound(Session& session, ServerId self) {
   const auto map = session.locator().known();
-  std::vector<ServerId> left_out;
   std::vector<SoundCopies> sound(open_groups(*map));
   std::ignore = parallel_for(
       session.loop(), map->servers_size(), map->servers_size(), [&](size_t index) -> Result<void> {
         const proto::ServerRecord& server = map->servers(static_cast<int>(index));
-        if (server.id() == self || std::ranges::count(lost, server.name()) > 0) {
-          left_out.push_back(server.id());
-          return {};
-        }
+        if (server.id() == self) return {};
         const Capability monitor{.port = Port::from_wire(server.port()).value_or(Port())};
         const auto status = proto::MonitorStub(session.kernel())
                                 .status(monitor, {}, {.deadline = session.loop().now() + kAnswerTime});
@@ -48,8 +44,7 @@ bool others_are_sound(Session& session, ServerId self, std::span<const std::stri
         }
         return {};
       });
-  return std::ranges::all_of(sound,
-                             [&](const SoundCopies& copies) { return has_majority(copies, left_out); });
+  return std::ranges::all_of(sound, [&](const SoundCopies& copies) { return has_majority(copies, self); });
 }
 
 }  // namespace wick

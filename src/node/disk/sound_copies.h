@@ -5,16 +5,13 @@
 // none of the rest, and a majority keeps its data.
 #pragma once
 
-#include <span>
-#include <string>
-
 #include "protocol/cluster.h"
 #include "wick/session.h"
 
 namespace wick {
 
 // True if, in every group, most of the other members say that their copies are sound. That is also what a
-// blank member needs in order to recover. `lost` names the servers that the operator has given up on.
-bool others_are_sound(Session& session, ServerId self, std::span<const std::string> lost);
+// blank member needs in order to recover.
+bool others_are_sound(Session& session, ServerId self);
 
 }  // namespace wick

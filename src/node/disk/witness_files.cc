@@ -126,11 +126,6 @@ Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const
   if (error) return system_error("cannot find " + folder.node(config.name).string(), error.value());
   const auto files = std::make_shared<WitnessFiles>(node, config.secret);
   WitnessRecord record{.found = files->found()};
-  if (const Path word = node / "accept-old-data"; is_present(word)) {
-    record.old_data_accepted = true;
-    if (::unlink(word.c_str()) != 0) return system_error("cannot remove " + word.string());
-    WICK_TRY(sync_folder_of(word));
-  }
   record.note = [files](const Witnessed& witnessed) { files->note(witnessed); };
   record.save = [&loop, files](const Witnessed& witnessed) {
     Result<void> saved;

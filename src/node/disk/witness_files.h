@@ -9,8 +9,7 @@
 
 namespace wick {
 
-// A file that is missing, damaged or another node's witnesses nothing. The operator's file
-// nodes/NAME/accept-old-data is removed, so that it holds for this start only.
+// A file that is missing, damaged or another node's witnesses nothing.
 Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const NodeConfig& config);
 // Those of the servers at or below the folder, which have left the cluster or are about to be deleted.
 void remove_witnesses_from_memory(const Path& folder);

@@ -13,7 +13,6 @@
 #include "node/local/deployed.h"
 #include "node/local/node_process.h"
 #include "node/local/twins.h"
-#include "node/server_node.h"
 #include "platform/linux/programs.h"
 
 namespace wick {
@@ -94,10 +93,8 @@ void AddressWatch::run(Node& node, const Folder& folder, const NodeConfig& confi
     });
     if (recorded) {
       spdlog::info("moving from {} to {}", config.address.text(), moved->address.text());
-      auto* server = dynamic_cast<ServerNode*>(&node);
       hand_lock_on(folder, config.name);
-      start_afresh(node_arguments(folder, config.name,
-                                  server != nullptr ? server->lost_servers() : std::vector<std::string>()));
+      start_afresh(node_arguments(folder, config.name));
     }
     if (std::exchange(complaint, recorded.error().message) != recorded.error().message)
       spdlog::warn("cannot follow the machine to its new address: {}", complaint);

@@ -60,17 +60,13 @@ std::optional<pid_t> node_pid(const Folder& folder, const std::string& name) {
   return holder.l_pid;
 }
 
-std::vector<std::string> node_arguments(const Folder& folder, const std::string& name,
-                                        std::span<const std::string> lost) {
-  std::vector<std::string> words = {"node", "run", name, "--dir", folder.path};
-  for (const std::string& server : lost) words.insert(words.end(), {"--give-up-on", server});
-  return words;
+std::vector<std::string> node_arguments(const Folder& folder, const std::string& name) {
+  return {"node", "run", name, "--dir", folder.path};
 }
 
 NodeProcess::NodeProcess(pid_t pid) : handle_(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))) {}
 
-Result<NodeProcess> NodeProcess::start(const Folder& folder, const std::string& name,
-                                       std::span<const std::string> lost) {
+Result<NodeProcess> NodeProcess::start(const Folder& folder, const std::string& name) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   ::posix_spawn_file_actions_init(&actions);
@@ -88,7 +84,7 @@ Result<NodeProcess> NodeProcess::start(const Folder& folder, const std::string& 
   ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
 
   const Path program = wick_program();
-  std::vector<std::string> words = node_arguments(folder, name, lost);
+  std::vector<std::string> words = node_arguments(folder, name);
   words.insert(words.begin(), program);
   pid_t pid = 0;
   errno = ::posix_spawn(&pid, program.c_str(), &actions, &attributes, as_pointers(words).data(), environ);

@@ -5,7 +5,6 @@
 #include <sys/types.h>
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -24,14 +23,12 @@ void hand_lock_on(const Folder& folder, const std::string& name);
 std::optional<pid_t> node_pid(const Folder& folder, const std::string& name);
 
 // The words after `wick` that run the node.
-std::vector<std::string> node_arguments(const Folder& folder, const std::string& name,
-                                        std::span<const std::string> lost);
+std::vector<std::string> node_arguments(const Folder& folder, const std::string& name);
 
 class NodeProcess {
  public:
   // Runs `wick node run NAME` in a session of its own, with its output in the node's log.
-  static Result<NodeProcess> start(const Folder& folder, const std::string& name,
-                                   std::span<const std::string> lost);
+  static Result<NodeProcess> start(const Folder& folder, const std::string& name);
   // `not_found` if it does not run.
   static Result<NodeProcess> find(const Folder& folder, const std::string& name);
 

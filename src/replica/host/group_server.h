@@ -24,6 +24,8 @@ class GroupServer {
   Result<std::string> commit(Command command, const CommitOptions& options);
   // The port's stamp is the highest log index that is known to have been applied anywhere.
   void raise_stamp(uint64_t index);
+  // The group may have gone back, to before that index.
+  void reset_stamp(uint64_t index) { server_.listener().set_stamp(stamp_ = index); }
   // Sends the calls in progress elsewhere. Their handlers may be stuck on this disk, while a successor could
   // serve them.
   void release_callers();

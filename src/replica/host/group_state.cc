@@ -42,12 +42,13 @@ Terms read_terms(SharedStore& store, GroupId group, const Applied& applied) {
   return terms;
 }
 
-Applied first_state(std::span<const ServerId> founders) {
+Applied first_state(std::span<const ServerId> founders, uint64_t era) {
   Applied applied;
   applied.set_format(kStoreFormat);
   applied.set_generation(1);
   applied.set_index(1);
   applied.mutable_members()->set_index(1);
+  applied.mutable_members()->set_era(era);
   applied.mutable_members()->mutable_voters()->Add(founders.begin(), founders.end());
   return applied;
 }
@@ -90,6 +91,7 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
     }
     applied.set_term(entry.term());
     applied.set_time(std::max(applied.time(), command.time()));
+    if (command.wall_time() != 0) applied.set_wall_time(command.wall_time());
     if (entry.has_members()) *applied.mutable_members() = entry.members();
     if (entry.skip() != 0) batch.put(kSkippedNumbersKey, big_endian(skipped_numbers(batch) + entry.skip()));
     outcomes.push_back(execute(batch, applied, command));

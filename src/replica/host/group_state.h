@@ -30,7 +30,7 @@ struct Outcome {
 Applied read_applied(SharedStore& store, GroupId group, StoreReader* snapshot = nullptr);
 Terms read_terms(SharedStore& store, GroupId group, const Applied& applied);
 // What every founder of a group starts from.
-Applied first_state(std::span<const ServerId> founders);
+Applied first_state(std::span<const ServerId> founders, uint64_t era = 0);
 
 class GroupState {
  public:

@@ -36,6 +36,11 @@ void LeaderNews::on_announcement(ServerId from, const Leadership& leadership, In
   if (leadership.has_members()) announced_ = leadership.members();
 }
 
+void LeaderNews::forget() {
+  expire();
+  announced_.Clear();
+}
+
 void LeaderNews::note(ServerId leader, uint64_t term) {
   term_ = term;
   if (std::exchange(leader_, leader) != leader && host_.on_new_leader) host_.on_new_leader(group_, leader);

@@ -30,6 +30,8 @@ class LeaderNews {
   void on_announcement(ServerId from, const Leadership& leadership, Instant now);
   void on_leading() { note(host_.self, raft_.term()); }
   void expire() { expires_ = host_.loop.now(); }
+  // The group may have gone back, to earlier terms and members.
+  void forget();
 
  private:
   void note(ServerId leader, uint64_t term);

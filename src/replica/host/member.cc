@@ -44,15 +44,22 @@ void Member::stop() {
   if (tenure_.term() != 0) stop_serving();
 }
 
-void Member::found(std::span<const ServerId> founders) {
+void Member::found(std::span<const ServerId> founders, uint64_t era) {
   const auto may_found = [&] { return is_running() && raft_.may_found(); };
   const Semaphore::Held alone = state_.lock();
   if (!may_found()) return;
-  const Applied first = first_state(founders);
+  const Applied first = first_state(founders, era);
   state_.replace(first);
   // The log is about to rely on it.
   host_.store.flush();
   if (may_found()) raft_.found(first.members(), host_.loop.now());
+  advance();
+}
+
+void Member::enter_era(const Heirs& heirs, bool vouched_for) {
+  raft_.enter_era(heirs, vouched_for, host_.loop.now());
+  news_.forget();
+  server_.reset_stamp(applied());
   advance();
 }
 
@@ -106,7 +113,7 @@ void Member::announce(Envelope& envelope) const {
 }
 
 void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
-  if (!is_running() || raft_.given_up(from)) return;
+  if (!is_running()) return;
   if (!raft_.agrees_with(from, {leadership.term(), leadership.applied()}, leadership.term()))
     return advance();
   if (news_.overtakes(leadership, now)) return;
@@ -195,8 +202,24 @@ std::string Member::refusal() const {
   if (!raft_.outnumbered()) return "";
   return fmt::format(
       "this server's history of {} differs from that of {}, and its data was left as it is; to give that up, "
-      "move its data/replica away",
+      "move its data/replica away, and to keep it, stop the others and use `wick recover`",
       group_name(id_), names(raft_.dissenters()));
+}
+
+Holding Member::holding() const {
+  Holding holding;
+  const auto write = [&](Position position, LogPosition& written) {
+    written.set_group(id_);
+    written.set_term(position.term);
+    written.set_index(position.index);
+  };
+  write(raft_.log().last(), *holding.mutable_last());
+  write(raft_.committed(), *holding.mutable_committed());
+  *holding.mutable_voters() = raft_.log().members().voters();
+  holding.set_trusted(raft_.trusted());
+  holding.set_leading(leading());
+  holding.set_wall_time(state_.applied().wall_time());
+  return holding;
 }
 
 GroupStatus Member::status() const {
@@ -219,7 +242,7 @@ GroupStatus Member::status() const {
     status.waiting_for = "any other member, since this server has no copy of the group";
   } else if (raft_.alone_with_bad_data()) {
     status.waiting_for =
-        "its newer data, servers that joined later, or accept-old-data, since this server's is an old or "
+        "its newer data, servers that joined later, or `wick recover`, since this server's is an old or "
         "damaged copy";
   } else if (raft_.phase() < Raft::Phase::catching_up) {
     status.waiting_for =

@@ -36,7 +36,9 @@ class Member final : public Group {
   void withdraw();
   void stop();
   // Takes the first state of a group that is being added, unless it has taken part already. Blocks.
-  void found(std::span<const ServerId> founders);
+  void found(std::span<const ServerId> founders, uint64_t era);
+  // As `Raft::enter_era`.
+  void enter_era(const Heirs& heirs, bool vouched_for);
 
   Raft& raft() { return raft_; }
   // Call it after every change to `raft`.
@@ -56,6 +58,7 @@ class Member final : public Group {
   uint64_t applied() const { return state_.applied().index(); }
   bool awaits_laggard(Instant now) const { return retention_.awaits_laggard(now); }
   GroupStatus status() const;
+  Holding holding() const;
   // As `Replicas::refusal`.
   std::string refusal() const;
 

@@ -187,6 +187,27 @@ Result<SnapshotPart> Peers::read_snapshot(ServerId server, SnapshotCursor cursor
   return part;
 }
 
+Result<Holdings> Peers::ask_for_holdings(ServerId server, const HoldingsQuery& query) {
+  const Via via{kernel_.loop().now() + kCallTime, peers_.at(server).port};
+  return ReplicaStub(kernel_).show_holdings(keys_.server_pass(), query, via);
+}
+
+std::vector<proto::ServerRecord> Peers::records() const {
+  std::vector<proto::ServerRecord> records;
+  for (const auto& [server, peer] : peers_) {
+    proto::ServerRecord& record = records.emplace_back();
+    record.set_id(server);
+    record.set_port(peer.port.wire());
+    record.set_address(peer.address.packed());
+  }
+  return records;
+}
+
+bool Peers::is_listed(ServerId server) const {
+  const auto found = peers_.find(server);
+  return found != peers_.end() && !found->second.name.empty() && !found->second.gone;
+}
+
 std::optional<Address> Peers::address(ServerId server) const {
   const auto found = peers_.find(server);
   return found == peers_.end() ? std::nullopt : std::optional(found->second.address);

@@ -47,7 +47,12 @@ class Peers {
   Envelope reply_to(ServerId server);
 
   Result<SnapshotPart> read_snapshot(ServerId server, SnapshotCursor cursor);
+  Result<Holdings> ask_for_holdings(ServerId server, const HoldingsQuery& query);
 
+  // Where each was last heard or listed.
+  std::vector<proto::ServerRecord> records() const;
+  // Whether a roster has named it, and it has not gone.
+  bool is_listed(ServerId server) const;
   std::optional<Address> address(ServerId server) const;
   std::string name(ServerId server) const;
   Duration silence(ServerId server) const;

@@ -83,6 +83,13 @@ std::optional<Members> next_members(const Raft& raft, ServerId self, const std::
     return false;
   };
 
+  // They count for nothing already, so they can all go at once.
+  if (raft.gone_back()) {
+    for (const ServerId voter : raft.log().members().voters()) {
+      if (raft.given_up(voter)) drop(*next.mutable_voters(), voter);
+    }
+    return next;
+  }
   // A voter that is gone is removed first, since it only makes majorities harder to reach.
   if (remove_voter([&](ServerId voter) { return among(gone, voter) || raft.given_up(voter); })) return next;
   for (const ServerId learner : raft.log().members().learners()) {

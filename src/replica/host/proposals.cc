@@ -81,6 +81,7 @@ void Proposals::propose_time() {
   last_proposed_ = tenure_.log_time();
   Command time;
   time.set_time(last_proposed_.count());
+  time.set_wall_time(loop_.wall_time());
   raft_.propose(time.SerializeAsString());
   advance_();
 }

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "protocol/group_counts.h"
-#include "replica/host/bans.h"
 #include "replica/host/eras.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
@@ -33,15 +32,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         store_(loop_, disk, reserve_, limits.cache_bytes, consent),
         snapshots_(loop_, store_),
         witness_(loop_, self, std::move(record)),
-        eras_(loop_, store_, witness_, self,
-              {std::bind_front(&ServerReplicas::is_blank, this), std::bind_front(&ServerReplicas::fits, this),
-               std::bind_front(&ServerReplicas::on_era_entered, this)}),
-        bans_(loop_, store_, self, std::bind_front(&ServerReplicas::is_blank, this)),
         peers_(kernel, keys, self, own_port,
                {std::bind_front(&ServerReplicas::deliver, this),
                 std::bind_front(&ServerReplicas::announce, this),
                 std::bind_front(&ServerReplicas::testify, this),
                 std::bind_front(&ServerReplicas::recognise, this), std::bind_front(&Eras::number, &eras_)}),
+        eras_(loop_, store_, peers_,
+              {std::bind_front(&ServerReplicas::last_positions, this),
+               std::bind_front(&ServerReplicas::on_era_entered, this)}),
         pump_(loop_, [this] { pump(); }),
         clock_(loop_, [this] { on_clock(); }),
         host_{kernel, loop_, keys, self, limits, store_, peers_, pump_, Semaphore(loop_, kCopiesAtOnce)},
@@ -57,8 +55,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         applied[group] = read_applied(store_, group);
         if (applied[group].format() <= kStoreFormat) terms[group] = read_terms(store_, group, applied[group]);
       }
-      bans_.load();
-      eras_.load(witness_.old_data_accepted());
+      eras_.load();
     };
     while (!unless_damaged(read_all)) store_.replace();
     if (std::ranges::any_of(applied, [](const Applied& each) { return each.format() > kStoreFormat; })) {
@@ -83,7 +80,6 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members(),
                                 std::move(terms[group]));
-      persistent[group].old_data_accepted = witness_.old_data_accepted();
       persistent[group].behind = behind;
       persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
@@ -102,7 +98,6 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
     threads_.spawn([this] { eras_.run(); });
-    threads_.spawn([this] { bans_.keep_saving(); });
     threads_.spawn([this] { replace_damaged_stores(); });
     peers_.announce_soon();
     last_tick_ = clock_due_ = loop_.now();
@@ -134,45 +129,27 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     const std::vector<proto::ServerRecord> servers(map.servers().begin(), map.servers().end());
     for (const proto::ServerRecord& server : servers) peers_.learn(server);
     // A longer roster with a lower version replaces one that this server made alone on an old disk.
-    if (map.version() < roster_version_ && (map.version() == 0 || servers.size() <= roster_size_)) return;
+    if (map.version() < roster_version_ &&
+        (map.version() == 0 || map.servers_size() <= roster_.servers_size()))
+      return;
     roster_version_ = map.version();
-    roster_size_ = servers.size();
+    roster_ = map;
     host_.may_change_members = map.version() > 0;
-    eras_.set_roster(map);
-    std::vector<ServerId> present;
-    for (const proto::ServerRecord& server : servers) {
-      if (server.state() != proto::ServerRecord::GONE) present.push_back(server.id());
-    }
-    for (const auto& member : members_) {
-      member->raft().set_heirs(eras_.heirs());
-      member->raft().set_servers(present);
-    }
     const GroupId groups = begun_groups(map);
     note_group(groups - 1);
     host_.placement = place_groups(servers, groups);
     host_.placement.resize(kMostGroups);
-    const std::vector<ServerId> gone_before = std::exchange(host_.gone, {});
+    host_.gone.clear();
     for (const proto::ServerRecord& server : servers) {
       if (server.state() == proto::ServerRecord::GONE) host_.gone.push_back(server.id());
     }
-    // No group commits while old data is being accepted, so the disk alone must show who is not to be waited
-    // for.
-    if (running_ && host_.gone != gone_before) members_[kLocateGroup]->raft().save_commit();
     for (const auto& member : in_use()) {
       const std::vector<ServerId>& wanted = host_.placement[member->id()];
       member->raft().prefer(wanted.empty() ? 0 : wanted.front());
     }
   }
 
-  void give_up_on(ServerId server) override {
-    if (server == host_.self) return;
-    eras_.give_up_on(server);
-    bans_.ban(server);
-    lost_.insert(server);
-    for (const auto& member : members_) member->raft().give_up_on(server);
-  }
-
-  void give_up_on_unlisted(size_t count) override { eras_.give_up_on_unlisted(count); }
+  void complete(proto::ClusterMap& roster) const override { eras_.complete(roster); }
   bool is_given_up(ServerId server) const override { return eras_.is_given_up(server); }
 
   void on_new_leader(std::function<void(GroupId, ServerId)> listener) override {
@@ -196,11 +173,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (const auto& member : in_use()) {
       if (std::string reason = member->refusal(); !reason.empty()) return reason;
     }
-    return eras_.refusal().empty() ? bans_.refusal() : eras_.refusal();
+    return eras_.refusal();
   }
 
   bool is_admitted() const override {
-    return has_heard_any_ && !outrun_ && !awaits_rival() && refusal().empty();
+    return has_heard_any_ && !outrun_ && !awaits_rival() && eras_.is_open() && refusal().empty();
   }
 
   bool store_checked() const override { return store_.checked(); }
@@ -237,12 +214,39 @@ class ServerReplicas final : public Replicas, public ReplicaService {
         !note_group(founding.group()))
       return fail(Code::invalid, "this server cannot found that group");
     for (const ServerId server : founding.expelled()) {
-      if (server != host_.self) members_[founding.group()]->raft().give_up_on(server);
+      if (server != host_.self) members_[founding.group()]->raft().do_without(server);
     }
     unless_damaged([&] {
       members_[founding.group()]->found(
-          {founding.founders().data(), static_cast<size_t>(founding.founders_size())});
+          {founding.founders().data(), static_cast<size_t>(founding.founders_size())}, eras_.heirs().era);
     });
+    return proto::Nothing();
+  }
+
+  Result<Holdings> show_holdings(Call& /*call*/, const HoldingsQuery& query) override {
+    if (!running_) return fail(Code::busy);
+    Holdings holdings;
+    for (const auto& member : in_use()) {
+      if (!member->raft().log().blank()) *holdings.add_copies() = member->holding();
+    }
+    for (const LogPosition& sought : query.sought()) {
+      holdings.add_found(sought.group() < kMostGroups &&
+                         members_[sought.group()]->raft().log().has_had({sought.term(), sought.index()}));
+    }
+    *holdings.mutable_era() = eras_.era();
+    *holdings.mutable_servers() = roster_.servers();
+    for (proto::ServerRecord& heard : peers_.records()) *holdings.add_servers() = std::move(heard);
+    return holdings;
+  }
+
+  Result<proto::Nothing> begin_era(Call& /*call*/, const Era& era) override {
+    const auto is_group = [](uint32_t group) { return group < kMostGroups; };
+    if (std::ranges::count(era.heirs(), host_.self, &proto::ServerRecord::id) == 0 ||
+        !std::ranges::all_of(era.groups(), is_group))
+      return fail(Code::invalid, "this server cannot begin that era");
+    Result<void> begun = fail(Code::busy);
+    if (running_) unless_damaged([&] { begun = eras_.begin(era); });
+    WICK_TRY(begun);
     return proto::Nothing();
   }
 
@@ -270,30 +274,19 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (const auto& member : in_use()) member->raft().distrust_disk();
   }
 
-  bool is_blank() const {
-    return std::ranges::all_of(members_, [](const auto& member) {
-      return member->raft().log().blank() && member->applied() == 0 && member->raft().snapshot_source() == 0;
-    });
-  }
-
-  bool fits(const proto::ClusterMap& roster) const {
-    const auto is_listed = [&](ServerId server) {
-      return std::ranges::count(roster.servers(), server, &proto::ServerRecord::id) > 0;
-    };
-    return std::ranges::all_of(in_use(), [&](const auto& member) {
-      const Log& log = member->raft().log();
-      return log.blank() ||
-             (member->id() < begun_groups(roster) && std::ranges::all_of(log.members().voters(), is_listed));
-    });
+  std::vector<LogPosition> last_positions() const {
+    std::vector<LogPosition> positions;
+    for (const auto& member : in_use()) {
+      if (!member->raft().log().blank()) positions.push_back(member->holding().last());
+    }
+    return positions;
   }
 
   void on_era_entered(bool as_heir) {
-    const Instant now = loop_.now();
-    for (const auto& member : members_) {
-      if (!as_heir) member->raft().forget(now);
-      member->raft().enter_era(eras_.heirs(), now);
-    }
-    for (const auto& member : in_use()) member->advance();
+    const auto& groups = eras_.era().groups();
+    for (const uint32_t group : groups) note_group(group);
+    for (const auto& member : members_)
+      member->enter_era(eras_.heirs(), as_heir && among(groups, member->id()));
     roster_version_ = 0;
     peers_.announce_soon();
     if (on_new_era_) on_new_era_();
@@ -304,27 +297,16 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void testify(Envelope& envelope, bool in_full) const {
     *envelope.mutable_presence() = presence();
     witness_.tell(envelope, in_full);
-    eras_.tell(envelope, in_full);
-    bans_.tell(envelope);
+    envelope.set_era(era());
   }
 
   bool recognise(const Envelope& envelope) {
     rivals_.hear(envelope, presence(), loop_.now());
-    return !outrun_ && !awaits_rival() && eras_.hear(envelope) && bans_.hear(envelope);
-  }
-
-  // It is heard only once it has dropped the data that was given up.
-  void take_back(const Envelope& envelope) {
-    eras_.take_back(envelope.from());
-    for (const auto& member : members_) {
-      const bool leads = std::ranges::count(envelope.leaderships(), member->id(), &Leadership::group) > 0;
-      member->raft().take_back(envelope.from(), leads);
-    }
+    return !outrun_ && !awaits_rival() && eras_.hear(envelope);
   }
 
   void deliver(const Envelope& envelope) {
     has_heard_any_ = true;
-    if (lost_.contains(envelope.from())) take_back(envelope);
     if (witness_.hear(envelope)) distrust_disk();
     if (!eras_.is_open()) return;
     const Instant now = loop_.now();
@@ -393,10 +375,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       for (const auto& member : members_) member->withdraw();
       snapshots_.close_all();
       do store_.replace();
-      while (!unless_damaged([&] {
-        eras_.save();
-        bans_.save();
-      }));
+      while (!unless_damaged([&] { eras_.save(); }));
       for (const auto& member : members_) member->start();
       writer_->start_flushing();
     }
@@ -407,22 +386,20 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   SharedStore store_;
   SnapshotSource snapshots_;
   Witness witness_;
-  Eras eras_;
-  Bans bans_;
   Peers peers_;
+  Eras eras_;
   Timer pump_;
   Timer clock_;
   MemberContext host_;
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
   std::function<void()> on_new_era_;
-  std::set<ServerId> lost_;  // Those that have been given up since this start.
   bool running_ = false;
   bool has_heard_any_ = false;
   bool outrun_ = false;  // By a twin.
   Rivals rivals_{loop_.now()};
   uint64_t roster_version_ = 0;
-  size_t roster_size_ = 0;
+  proto::ClusterMap roster_;
   Instant last_tick_;
   Instant clock_due_;
   Threads threads_;

@@ -65,21 +65,16 @@ class Replicas {
   // from the locate table, may change a group's members.
   virtual void set_roster(const proto::ClusterMap& map) = 0;
 
-  // The operator's word that a server is gone for good, for groups that cannot go on without it. This server
-  // ignores it and counts majorities without it until the next start. What only it had is lost, and no
-  // server listens to it again until its groups' data has been removed.
-  virtual void give_up_on(ServerId server) = 0;
-  // The same word for this many servers whose ids are unknown, since the roster is from before they joined.
-  virtual void give_up_on_unlisted(size_t count) = 0;
-  // Whether it has been given up since this start, and has not come back.
-  virtual bool is_given_up(ServerId server) const = 0;
-
   // Call it before `start`. `listener` is told whenever this server hears that a group has a new leader, and
   // must not block.
   virtual void on_new_leader(std::function<void(GroupId, ServerId)> listener) = 0;
   virtual GroupStatus status(GroupId id) const = 0;
 
-  // It changes when old data is accepted. Nothing that comes from another era may be believed.
+  // Whether a recovery since this start has left that server out, and it has not come back.
+  virtual bool is_given_up(ServerId server) const = 0;
+  // Adds what the last recovery took in, to a stored roster that may be older.
+  virtual void complete(proto::ClusterMap& roster) const = 0;
+  // It changes at each recovery. Nothing that comes from another era may be believed.
   virtual uint64_t era() const = 0;
   // Call it before `start`. `listener` must not block.
   virtual void on_new_era(std::function<void()> listener) = 0;

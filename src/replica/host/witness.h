@@ -24,7 +24,6 @@ struct Witnessed {
 // Where a machine keeps the evidence. Whatever is missing or lost there only leaves an old disk unrecognised.
 struct WitnessRecord {
   Witnessed found = {};
-  bool old_data_accepted = false;  // The operator's word to go on from this disk, whatever is known of it.
   std::function<void(const Witnessed&)> note = nullptr;          // It outlives the process, and never blocks.
   std::function<Result<void>(const Witnessed&)> save = nullptr;  // It outlives a power cut, and blocks.
   uint64_t place = 0;                                            // See rivals.h.
@@ -40,12 +39,6 @@ class Witness {
   bool begin_at(uint64_t progress);
   bool hear(const Envelope& envelope);
   void tell(Envelope& envelope, bool of_all_servers) const;
-
-  bool old_data_accepted() const { return record_.old_data_accepted; }
-  // How many of the servers that it knows of have higher ids.
-  size_t servers_after(ServerId server) const {
-    return std::distance(known_.progress.upper_bound(server), known_.progress.end());
-  }
 
   uint64_t progress() const { return progress_; }
   // The same, but for a few seconds after a jump it is still what the old disk had.

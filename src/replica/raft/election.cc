@@ -39,7 +39,7 @@ Instant Raft::election_due() const {
 
 void Raft::check_election(Instant now) {
   if (now < election_due()) return;
-  if (health_.stalled || !among(log_.members().voters(), self_)) return follow(term_, now);
+  if (health_.stalled || !among(log_.members().voters(), self_) || given_up(self_)) return follow(term_, now);
   campaign(Role::trial_candidate, now);
 }
 
@@ -49,7 +49,6 @@ void Raft::campaign(Role role, Instant now, bool handed_over) {
   role_ = role;
   handed_over_ = handed_over;
   votes_ = {self_};
-  may_lack_entries_ = may_have_gone_back();
   Duration patience = kTrialTime;
   if (!trial) {
     observe_("elections");
@@ -93,7 +92,6 @@ void Raft::on_vote_request(ServerId from, uint64_t term, const VoteRequest& requ
   Vote& vote = *(request.trial() ? send(from) : send_once_saved(from)).mutable_vote();
   vote.set_trial(request.trial());
   vote.set_for_term(term);
-  vote.set_gave_up(may_have_gone_back());
   vote.set_quiet(std::min(now - last_backed_, kLongQuiet).count());
 }
 
@@ -105,7 +103,6 @@ void Raft::on_vote(ServerId from, const Vote& vote, Instant now) {
     predecessor_ended_ = std::max(predecessor_ended_, moment_before(now, vote.quiet()));
   }
   votes_.insert(from);
-  may_lack_entries_ |= vote.gave_up();
   count_votes(now);
 }
 
@@ -127,17 +124,10 @@ void Raft::lead(Instant now) {
   LogEntry opening;
   opening.set_term(term_);
   // The size is random, since the entries that are lost may have had a skip of their own.
-  if (may_lack_entries_) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
+  if (gone_back()) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
   log_.append(std::move(opening));
   term_start_ = log_.last().index;
   count_acks();
-}
-
-bool Raft::may_have_gone_back() const {
-  return gone_back_ || std::ranges::any_of(given_up_, [&](ServerId server) {
-           return among(log_.members().voters(), server) ||
-                  (changing_members() && among(log_.earlier_members().voters(), server));
-         });
 }
 
 void Raft::hand_over(ServerId successor, Duration quiet, Instant now) {

@@ -44,7 +44,6 @@ void PersistentState::replay(const LogRecord& record) {
   *state.mutable_lives() = record.lives();
   state.set_trusted(record.trusted());
   state.set_outdated(record.outdated());
-  state.set_gone_back(record.gone_back());
   state.set_commit(record.commit());
   state.set_left_term(record.left_term());
   state.set_left_index(record.left_index());
@@ -68,9 +67,8 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       observe_(std::move(observer)),
       random_(seed),
       term_(std::max(persistent.state.term(), persistent.log.last().term)),
-      trusted_(persistent.state.trusted() || (persistent.state.outdated() && persistent.old_data_accepted)),
+      trusted_(persistent.state.trusted()),
       outdated_(persistent.state.outdated() && !trusted_),
-      gone_back_(persistent.state.gone_back() || (persistent.old_data_accepted && !persistent.log.blank())),
       left_at_{persistent.state.left_term(), persistent.state.left_index()},
       commit_(std::max(persistent.state.commit(), persistent.applied)),
       log_(std::move(persistent.log)),
@@ -80,21 +78,16 @@ Raft::Raft(GroupId group, ServerId self, PersistentState persistent, Instant now
       voted_for_(self),
       promised_until_(now + kPromise),
       last_backed_(now),
-      old_data_accepted_(persistent.old_data_accepted),
       heirs_(std::move(persistent.heirs)),
-      started_(now),
       nonce_(seed) {
-  // The group may go back to before this member left it, and then needs it as it would a blank one.
-  if (old_data_accepted_) left_at_ = {};
   for_each_life(persistent.state, [&](ServerId server, uint32_t life) { lives_[server] = life; });
-  state_changed_ = gone_back_ || left_at_.index != persistent.state.left_index();
   // An only voter would otherwise have recovered before its host could say so.
   if (persistent.behind) distrust_disk();
   if (!log_.blank()) begin_round(Phase::numbering, now);
 }
 
 void Raft::step(ServerId from, const RaftMessage& message, Instant now) {
-  if (given_up(from)) return;
+  if (expelled_.contains(from)) return;
   if (message.has_verdict()) return on_verdict(from, message.verdict(), now);
   const Position theirs{message.committed_term(), message.committed_index()};
   if (!agrees_with(from, theirs, message.term())) return;
@@ -184,10 +177,6 @@ void Raft::follow(uint64_t term, Instant now) {
 
 void Raft::tick(Instant now) {
   if (phase_ != Phase::recovered) return continue_recovery(now);
-  if (gone_back_ && leader_ != 0 && log_.term_at(commit_) == term_) {
-    gone_back_ = false;
-    state_changed_ = true;
-  }
   if (role_ != Role::leader) return;
   count_acks();
   step_down_at_ = std::max(step_down_at_, std::min(now, lease_end_ - kLease) + 2 * kPromise);
@@ -245,7 +234,6 @@ void Raft::begin_save(LogRecord& record, std::optional<uint64_t> restate_after) 
   write_lives(lives_, record);
   record.set_trusted(trusted_);
   record.set_outdated(outdated_);
-  record.set_gone_back(gone_back_);
   record.set_commit(commit_);
   record.set_left_term(left_at_.term);
   record.set_left_index(left_at_.index);
@@ -304,7 +292,7 @@ void Raft::forget(Instant now) {
   follow(term_, now);
   if (!log_.blank() || trusted_) state_changed_ = true;
   phase_ = Phase::dormant;
-  trusted_ = outdated_ = gone_back_ = false;
+  trusted_ = outdated_ = false;
   log_ = {};
   commit_ = written_ = durable_ = held_by_all_ = 0;
   checked_commit_ = {};

@@ -22,21 +22,21 @@ namespace wick::replica {
 
 inline constexpr Instant kLongAgo = Instant{} - 24h;
 
-// The servers that may hold data from before old data was accepted; see eras.h. Nothing while they are being
-// chosen.
-using Heirs = std::optional<std::vector<ServerId>>;
-
-// Servers that are running, or are starting too, make themselves known within this.
-inline constexpr Duration kTimeToMeet = 1500ms;
+// The servers that the operator last told to go on without the rest, which began an era. A group has *gone
+// back* for as long as its members are from an earlier one. Only heirs then count towards its majorities, and
+// a member asks all of them before it recovers. So the era starts from the latest log that any of them has.
+struct Heirs {
+  uint64_t era = 0;
+  std::vector<ServerId> servers;
+};
 
 // What a member finds on its disk.
 struct PersistentState {
   LogRecord state;  // The last one saved, without its entries.
   Log log;
   uint64_t applied = 0;
-  bool old_data_accepted = false;
   bool behind = false;  // Its machine has witnessed later frames than the log has.
-  Heirs heirs = std::vector<ServerId>();
+  Heirs heirs;
 
   void replay(const LogRecord& record);
   // Joins the log to the applied state. A log that cannot be joined leaves the member untrusted.
@@ -97,16 +97,10 @@ class Raft {
   bool outdated() const { return outdated_; }
   // The member to campaign first.
   void prefer(ServerId leader) { preferred_ = leader; }
-  // The operator's word that a server is gone for good: majorities are counted without it.
-  void give_up_on(ServerId server) { given_up_.insert(server); }
-  // That server has come back without its old data. Majorities must not change under a group that still has
-  // it as a voter, so this waits for it to be dropped, unless it `leads` and so has been added again.
-  void take_back(ServerId server, bool leads);
-  void set_heirs(Heirs heirs) { heirs_ = std::move(heirs); }
-  // All those of the roster that have not gone.
-  void set_servers(std::vector<ServerId> servers) { servers_ = std::move(servers); }
-  // The answers that it has had so far may be from servers that are now kept out.
-  void enter_era(Heirs heirs, Instant now);
+  // A founder that was expelled before the group opened: majorities are counted without it.
+  void do_without(ServerId founder) { expelled_.insert(founder); }
+  // It recovers again. With `vouched_for`, its answers count on the operator's word, even if it is blank.
+  void enter_era(Heirs heirs, bool vouched_for, Instant now);
 
   // These are for the leader.
   uint64_t propose(std::string data);
@@ -119,8 +113,6 @@ class Raft {
 
   void take_messages(Instant now, std::vector<Outgoing>& out);
 
-  // The commit index is otherwise saved only along with something else.
-  void save_commit() { state_changed_ |= !log_.blank(); }
   // One save at a time: `begin_save`, then `end_save` once the record is synced. With `restate_after`, the
   // record repeats the entries after that index.
   bool needs_save() const { return state_changed_ || written_ < log_.last().index; }
@@ -156,7 +148,8 @@ class Raft {
   // They are as many as a majority, so this member must stop.
   bool outnumbered() const;
   bool alone_with_bad_data() const { return is_alone_with_bad_data(log_.members()); }
-  bool given_up(ServerId server) const { return given_up_.contains(server); }
+  bool gone_back() const { return has_gone_back(log_.members()); }
+  bool given_up(ServerId server) const { return is_given_up(log_.members(), server); }
   const std::map<ServerId, Follower>& followers() const { return followers_; }
   // No other member can be elected before this.
   Instant lease_end() const { return lease_end_; }
@@ -188,7 +181,6 @@ class Raft {
   void on_hand_over(const HandOver& hand_over, Instant now);
   void count_votes(Instant now);
   void lead(Instant now);
-  bool may_have_gone_back() const;
 
   // replication.cc
   void track_members();
@@ -219,8 +211,9 @@ class Raft {
   bool is_alone_with_bad_data(const Members& members) const;
   bool heard_enough_for_a_bad_disk(const Members& members) const;
   bool most_have_recovered(const Members& members) const;
-  bool most_are_given_up(const Members& members) const;
-  bool none_has_a_later_log(const std::vector<ServerId>& servers, Position best, Instant now);
+  bool has_gone_back(const Members& members) const { return members.era() < heirs_.era; }
+  bool is_given_up(const Members& members, ServerId server) const;
+  bool no_heir_has_a_later_log(Position best, Instant now);
   void count_answers(Instant now);
   void on_fetch(ServerId from, const Fetch& fetch);
   void on_copy(ServerId from, const Copy& copy, Instant now);
@@ -237,7 +230,7 @@ class Raft {
   std::minstd_rand random_;
 
   ServerId preferred_ = 0;
-  std::set<ServerId> given_up_;
+  std::set<ServerId> expelled_;
   Health health_;
   std::set<ServerId> dissenters_;
   Position leaving_at_;  // As given to `leave`.
@@ -247,7 +240,6 @@ class Raft {
   std::map<ServerId, uint32_t> lives_;
   bool trusted_;
   bool outdated_;
-  bool gone_back_;  // As in `Answer`.
   Position left_at_;
   uint64_t commit_;
   Log log_;
@@ -272,7 +264,6 @@ class Raft {
   int failed_elections_ = 0;
   bool handed_over_ = false;
   std::set<ServerId> votes_;
-  bool may_lack_entries_ = false;  // This candidate, or one of its voters, `may_have_gone_back`.
   Instant predecessor_ended_ = kLongAgo;
 
   // Leading.
@@ -297,11 +288,9 @@ class Raft {
     uint32_t life = 0;
   };
   Phase phase_ = Phase::dormant;
-  bool has_recovered_ = false;  // At any time since this start.
-  bool old_data_accepted_;
+  // It has recovered since this start, or the operator has vouched for its disk.
+  bool beyond_doubt_ = false;
   Heirs heirs_;
-  std::vector<ServerId> servers_;
-  Instant started_;
   uint32_t life_ = 0;
   uint64_t nonce_;
   std::map<ServerId, std::optional<Answered>> answers_;
@@ -319,7 +308,7 @@ class Raft {
 // The greatest value that a majority of the voters have reached.
 template <typename Value, typename Of>
 Value Raft::reached_by_majority(const Members& members, Value least, Of value_of) const {
-  const auto counted = [&](ServerId voter) { return !given_up(voter); };
+  const auto counted = [&](ServerId voter) { return !is_given_up(members, voter); };
   const auto majority = std::ranges::count_if(members.voters(), counted) / 2 + 1;
   Value best = least;
   for (const ServerId voter : members.voters()) {

@@ -36,16 +36,22 @@ void Raft::begin_round(Phase phase, Instant now) {
   count_answers(now);
 }
 
-void Raft::enter_era(Heirs heirs, Instant now) {
+void Raft::enter_era(Heirs heirs, bool vouched_for, Instant now) {
   heirs_ = std::move(heirs);
-  if (phase_ == Phase::dormant || phase_ == Phase::recovered) return;
-  if (phase_ == Phase::catching_up) follow(term_, now);
-  begin_round(std::min(phase_, Phase::announcing), now);
+  dissenters_.clear();
+  follow(term_, now);
+  // The group may go back to before this member left it, and then needs it as it would a blank one.
+  state_changed_ |= std::exchange(left_at_, {}).index != 0;
+  leaving_at_ = {};
+  if (vouched_for) {
+    trusted_ = beyond_doubt_ = state_changed_ = true;
+    outdated_ = false;
+  }
+  if (vouched_for || phase_ != Phase::dormant) begin_round(Phase::numbering, now);
 }
 
-void Raft::take_back(ServerId server, bool leads) {
-  const bool knows_members = phase_ == Phase::dormant || (phase_ == Phase::recovered && !changing_members());
-  if (leads || (knows_members && !among(log_.members().voters(), server))) given_up_.erase(server);
+bool Raft::is_given_up(const Members& members, ServerId server) const {
+  return expelled_.contains(server) || (has_gone_back(members) && !among(heirs_.servers, server));
 }
 
 void Raft::meet(ServerId server, Instant now) {
@@ -72,7 +78,7 @@ void Raft::continue_recovery(Instant now) {
 }
 
 void Raft::distrust_disk() {
-  if (has_recovered_ || !trusted_ || old_data_accepted_) return;
+  if (beyond_doubt_ || !trusted_) return;
   observe_("old_disks");
   trusted_ = false;
   outdated_ = state_changed_ = true;
@@ -82,7 +88,6 @@ Answer Raft::own_answer() const {
   Answer answer;
   answer.set_trusted(trusted_);
   answer.set_recovered(phase_ == Phase::recovered);
-  answer.set_gone_back(gone_back_);
   answer.set_last_term(log_.last().term);
   answer.set_last_index(log_.last().index);
   answer.set_commit(commit_);
@@ -93,7 +98,6 @@ Answer Raft::own_answer() const {
 
 void Raft::on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now) {
   answers_[from] = Answered{answer, life};
-  if (answer.gone_back() && !std::exchange(gone_back_, true)) state_changed_ = true;
   for (const ServerId voter : answer.members().voters()) meet(voter, now);
   count_answers(now);
 }
@@ -109,7 +113,7 @@ bool Raft::heard_from_most(const Members& members) const {
   int others = 0;
   int heard = 0;
   for (const ServerId voter : members.voters()) {
-    if (voter == self_ || given_up(voter)) continue;
+    if (voter == self_ || is_given_up(members, voter)) continue;
     ++others;
     heard += counts(voter) ? 1 : 0;
   }
@@ -118,23 +122,22 @@ bool Raft::heard_from_most(const Members& members) const {
 
 // Nobody can make good what it has lost, so only the operator can say that it should go on.
 bool Raft::is_alone_with_bad_data(const Members& members) const {
-  return members.voters_size() == 1 && members.voters(0) == self_ && !trusted_ && !old_data_accepted_;
+  const auto is_other = [&](ServerId voter) { return voter != self_ && !is_given_up(members, voter); };
+  return !trusted_ && among(members.voters(), self_) && std::ranges::none_of(members.voters(), is_other);
 }
 
 // With this disk bad, one more that is old could hide an entry from a bare majority. A member that has
 // recovered is not old, and otherwise only hearing from all the others is sure to reach a sound holder.
-// The same goes once old data has been accepted, or a member that comes late could have entries that collide
-// with new ones. So a trusted member then waits even for those that must first recover.
 bool Raft::heard_enough_for_a_bad_disk(const Members& members) const {
   int others = 0;
   int heard = 0;
   for (const ServerId voter : members.voters()) {
-    if (voter == self_ || given_up(voter)) continue;
+    if (voter == self_ || is_given_up(members, voter)) continue;
     ++others;
     const auto found = answers_.find(voter);
     if (found == answers_.end() || !found->second) continue;
     const Answer& answer = found->second->answer;
-    heard += counts(voter) || (!trusted_ && !answer.trusted()) ? 1 : 0;
+    heard += counts(voter) || !answer.trusted() ? 1 : 0;
   }
   return heard == others || most_have_recovered(members);
 }
@@ -143,23 +146,18 @@ bool Raft::most_have_recovered(const Members& members) const {
   int others = 0;
   int recovered = 0;
   for (const ServerId voter : members.voters()) {
-    if (voter == self_ || given_up(voter)) continue;
+    if (voter == self_ || is_given_up(members, voter)) continue;
     ++others;
     recovered += counts(voter) && answers_.at(voter)->answer.recovered() ? 1 : 0;
   }
   return recovered > others / 2;
 }
 
-bool Raft::most_are_given_up(const Members& members) const {
-  const auto lost = std::ranges::count_if(members.voters(), [&](ServerId voter) { return given_up(voter); });
-  return 2 * lost > members.voters_size();
-}
-
 // It asks those that it has not asked yet. If one with a later log does not count yet, that recovers first.
-bool Raft::none_has_a_later_log(const std::vector<ServerId>& servers, Position best, Instant now) {
-  for (const ServerId server : servers) meet(server, now);
-  return std::ranges::all_of(servers, [&](ServerId server) {
-    if (server == self_ || given_up(server)) return true;
+bool Raft::no_heir_has_a_later_log(Position best, Instant now) {
+  for (const ServerId server : heirs_.servers) meet(server, now);
+  return std::ranges::all_of(heirs_.servers, [&](ServerId server) {
+    if (server == self_) return true;
     const std::optional<Answered>& answered = answers_.at(server);
     return answered && last_of(answered->answer) <= best;
   });
@@ -174,7 +172,6 @@ std::set<ServerId> Raft::unanswered() const {
 }
 
 void Raft::count_answers(Instant now) {
-  if (!heirs_) return;
   // The best log also says who the members are, since this one's own idea of them may be old.
   Answer best = own_answer();
   source_ = self_;
@@ -189,8 +186,12 @@ void Raft::count_answers(Instant now) {
   if (is_alone_with_bad_data(best.members())) return;
   for (const ServerId voter : best.members().voters()) meet(voter, now);
   for (const ServerId voter : best.outgoing().voters()) meet(voter, now);
+  // Lost changes may have moved the group, so an heir that this log does not name can have a later one.
+  const bool gone_back = has_gone_back(best.has_outgoing() ? best.outgoing() : best.members());
+  if (gone_back && !most_have_recovered(best.members()) && !no_heir_has_a_later_log(last_of(best), now))
+    return;
   if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
-  if ((!trusted_ || gone_back_) && !heard_enough_for_a_bad_disk(best.members())) return;
+  if (!trusted_ && !heard_enough_for_a_bad_disk(best.members())) return;
 
   // When this member left, it erased what it had promised. So it must never rejoin the group as it was before
   // then.
@@ -198,14 +199,6 @@ void Raft::count_answers(Instant now) {
   if (!is_member(best.members(), self_) && !is_member(best.outgoing(), self_)) {
     if (log_.blank()) forget(now);
     return;
-  }
-  // Lost changes may have moved the group, so a server that this log does not name can have a later one.
-  if (!most_have_recovered(best.members())) {
-    if (gone_back_ && !none_has_a_later_log(*heirs_, last_of(best), now)) return;
-    // One that joined while this server was down is not in its roster, and needs time to make itself known.
-    if (most_are_given_up(best.members()) &&
-        (!none_has_a_later_log(servers_, last_of(best), now) || now < started_ + kTimeToMeet))
-      return;
   }
   if (phase_ == Phase::numbering) return begin_round(Phase::announcing, now);
   phase_ = Phase::catching_up;
@@ -248,7 +241,7 @@ void Raft::finish_if_caught_up(Instant now) {
   if (phase_ != Phase::catching_up || log_.last() < target_) return;
   observe_("recoveries");
   phase_ = Phase::recovered;
-  has_recovered_ = true;
+  beyond_doubt_ = true;
   answers_.clear();
   voted_for_ = self_;
   if (!trusted_) state_changed_ = true;

@@ -35,8 +35,10 @@ bool Raft::majority_has_room() const {
 
 void Raft::change_members(Members members) {
   WICK_CHECK(can_change_members() && among(members.voters(), self_));
+  WICK_CHECK(!gone_back() || std::ranges::none_of(members.voters(), std::bind_front(&Raft::given_up, this)));
   observe_("member_changes");
   members.set_index(log_.last().index + 1);
+  members.set_era(heirs_.era);
   LogEntry entry;
   entry.set_term(term_);
   *entry.mutable_members() = std::move(members);

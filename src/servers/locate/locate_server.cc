@@ -54,7 +54,10 @@ class LocateServer final : public Hosted {
 
  private:
   void learn_stored(proto::ClusterMap roster) {
-    if (roster.version() > 0) roster.set_era(context_.replicas.era());
+    if (roster.version() > 0) {
+      roster.set_era(context_.replicas.era());
+      context_.replicas.complete(roster);
+    }
     locator_.learn(roster);
   }
 

@@ -1,0 +1,187 @@
+#include "replica/host/recovery_plan.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "replica/raft/log.h"
+#include "wick/threads.h"
+
+namespace wick::replica {
+namespace {
+
+constexpr Duration kAnswerTime = 1s;
+constexpr Duration kLookGap = 50ms;
+
+Port port_of(const proto::ServerRecord& server) { return Port::from_wire(server.port()).value_or(Port()); }
+
+const Holding* copy_of(const Holdings& holdings, GroupId group) {
+  const auto found =
+      std::ranges::find(holdings.copies(), group, [](const Holding& copy) { return copy.last().group(); });
+  return found == holdings.copies().end() ? nullptr : &*found;
+}
+
+Position end_of(const Holding* copy) {
+  return copy == nullptr ? Position() : Position{copy->last().term(), copy->last().index()};
+}
+
+}  // namespace
+
+RecoveryPlanner::RecoveryPlanner(Kernel& kernel, const ClusterKeys& keys,
+                                 std::span<const proto::ServerRecord> known)
+    : kernel_(kernel), pass_(keys.server_pass()) {
+  for (const proto::ServerRecord& record : known) learn(record);
+}
+
+// A server knows best what it is called and where it is.
+void RecoveryPlanner::learn(const proto::ServerRecord& record, ServerId told_by) {
+  proto::ServerRecord& known = servers_[record.id()].record;
+  const bool gone = known.state() == proto::ServerRecord::GONE || record.state() == proto::ServerRecord::GONE;
+  if (known.name().empty() || told_by == record.id()) known = record;
+  if (gone) known.set_state(proto::ServerRecord::GONE);
+  if (!servers_[record.id()].holdings) kernel_.hint(port_of(record), Address::unpack(record.address()));
+}
+
+Result<Holdings> RecoveryPlanner::ask(const proto::ServerRecord& server, const HoldingsQuery& query,
+                                      Instant deadline) {
+  return ReplicaStub(kernel_).show_holdings(pass_, query, {deadline, port_of(server)});
+}
+
+void RecoveryPlanner::survey() {
+  Threads calls(kernel_.loop());
+  for (auto& [id, server] : servers_) {
+    if (server.record.state() == proto::ServerRecord::GONE) continue;
+    calls.spawn([this, &server = server] {
+      Result<Holdings> holdings = ask(server.record, {}, kernel_.loop().now() + kAnswerTime);
+      server.holdings = holdings ? std::optional(std::move(*holdings)) : std::nullopt;
+      if (!server.holdings) return;
+      for (const proto::ServerRecord& record : server.holdings->servers()) learn(record, server.record.id());
+    });
+  }
+  calls.join();
+}
+
+// A name means the last server that has had it.
+const RecoveryPlanner::Found* RecoveryPlanner::running(const std::string& name) const {
+  for (const auto& [id, server] : std::views::reverse(servers_)) {
+    if (server.record.name() == name && server.record.state() != proto::ServerRecord::GONE && server.holdings)
+      return &server;
+  }
+  return nullptr;
+}
+
+Result<std::vector<const RecoveryPlanner::Found*>> RecoveryPlanner::await_all(
+    std::span<const std::string> names, Instant deadline) {
+  for (Loop& loop = kernel_.loop();; loop.sleep_for(kLookGap)) {
+    const size_t asked = servers_.size();
+    survey();
+    if (servers_.size() > asked) continue;
+    std::vector<const Found*> found;
+    std::vector<std::string_view> missing;
+    for (const std::string& name : names) {
+      const Found* server = running(name);
+      if (server == nullptr) missing.push_back(name);
+      if (server != nullptr && std::ranges::count(found, server) == 0) found.push_back(server);
+    }
+    if (missing.empty()) return found;
+    if (loop.now() < deadline) continue;
+    return fail(Code::unavailable,
+                fmt::format("no server called {} answers, so nothing was changed; start it, or leave it out",
+                            fmt::join(missing, " or ")));
+  }
+}
+
+Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span<const Found* const> heirs,
+                                                        Instant deadline) {
+  const Found& source = *std::ranges::max(
+      heirs, {}, [&](const Found* heir) { return end_of(copy_of(*heir->holdings, group)); });
+  const Holding* newest = copy_of(*source.holdings, group);
+  if (newest == nullptr) return RecoveryPlan::Group{group};
+
+  int voters = 0;
+  int sound_voters = 0;
+  for (const Found* heir : heirs) {
+    const Holding* copy = copy_of(*heir->holdings, group);
+    const bool votes = among(newest->voters(), heir->record.id());
+    voters += votes ? 1 : 0;
+    if (copy == nullptr) continue;
+    sound_voters += votes && copy->trusted() ? 1 : 0;
+    HoldingsQuery query;
+    *query.add_sought() = copy->committed();
+    if (std::ranges::count(WICK_TRY(ask(source.record, query, deadline)).found(), true) == 0) {
+      return fail(
+          Code::version_conflict,
+          fmt::format("{} and {} have different histories of {}, so nothing was changed; name only the "
+                      "servers whose history is to go on",
+                      source.record.name(), heir->record.name(), group_name(group)));
+    }
+  }
+  if (voters == 0) return RecoveryPlan::Group{group};
+  return RecoveryPlan::Group{group, source.record.name(), 2 * sound_voters >= newest->voters_size(),
+                             newest->wall_time()};
+}
+
+Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, Instant deadline) {
+  constexpr uint64_t kSpread = 1 << 20;
+  if (names.empty()) return fail(Code::invalid, "name the servers that are to go on");
+  const std::vector<const Found*> heirs = WICK_TRY(await_all(names, deadline));
+  RecoveryPlan plan;
+  // Two recoveries of one copy know nothing of each other, so the clock orders them. If it is wrong, servers
+  // of different eras still ignore each other.
+  uint64_t latest = std::max<int64_t>(kernel_.loop().wall_time(), 0);
+  uint32_t groups = kFoundedGroups;
+  for (const auto& [id, server] : servers_) {
+    if (server.holdings) latest = std::max(latest, server.holdings->era().number());
+    if (std::ranges::count(heirs, &server) > 0) {
+      *plan.era.add_heirs() = server.record;
+      for (const Holding& copy : server.holdings->copies())
+        groups = std::max(groups, copy.last().group() + 1);
+    } else if (server.record.state() != proto::ServerRecord::GONE) {
+      const std::string& name = server.record.name();
+      plan.left_out.push_back({name.empty() ? fmt::format("#{}", id) : name, server.holdings.has_value()});
+    }
+  }
+  plan.era.set_number(latest + 1 + kernel_.loop().random_below(kSpread));
+  for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
+    plan.groups.push_back(
+        WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
+    if (!plan.groups.back().source.empty()) plan.era.add_groups(group);
+  }
+  if (plan.groups[kLocateGroup].source.empty()) {
+    return fail(Code::not_found,
+                "none of these servers has a copy of the roster, so nothing was changed; "
+                "name a member of the locate group too");
+  }
+  return plan;
+}
+
+Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadline) {
+  Loop& loop = kernel_.loop();
+  const auto& heirs = plan.era.heirs();
+  WICK_TRY(parallel_for(loop, heirs.size(), heirs.size(), [&](size_t index) -> Result<void> {
+    const proto::ServerRecord& heir = heirs[static_cast<int>(index)];
+    const auto begun = ReplicaStub(kernel_).begin_era(pass_, plan.era, {deadline, port_of(heir)});
+    if (begun) return {};
+    return fail(Code::outcome_unknown,
+                fmt::format("{} may not have heard of the recovery ({}); give the command again", heir.name(),
+                            begun.error().message));
+  }));
+  std::set<uint32_t> leaderless(plan.era.groups().begin(), plan.era.groups().end());
+  for (; loop.now() < deadline; loop.sleep_for(kLookGap)) {
+    for (const proto::ServerRecord& heir : heirs) {
+      const Holdings holdings = ask(heir, {}, loop.now() + kAnswerTime).value_or(Holdings());
+      for (const Holding& copy : holdings.copies()) {
+        if (copy.leading()) leaderless.erase(copy.last().group());
+      }
+    }
+    if (leaderless.empty()) return {};
+  }
+  return fail(Code::outcome_unknown,
+              fmt::format("the recovery has begun, but {} has no leader yet; see `wick status`",
+                          group_name(*leaderless.begin())));
+}
+
+}  // namespace wick::replica

@@ -1,0 +1,63 @@
+// The operator's side of a recovery: it finds the servers that were named, works out what going on from their
+// data would give up, and then makes them the heirs of a new era. See eras.h.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/cluster.h"
+#include "replica/host/peers.wick.h"
+
+namespace wick::replica {
+
+struct RecoveryPlan {
+  struct Group {
+    GroupId id = 0;
+    std::string source;  // The server with the newest copy. Empty if there is none that it can go on from.
+    // Every majority of its members includes a sound copy among these, so no acknowledged change is missing.
+    bool whole = false;
+    int64_t wall_time = 0;  // It has the changes until then. 0 if that is unknown.
+  };
+  struct LeftOut {
+    std::string name;
+    bool running = false;
+  };
+
+  std::vector<Group> groups;
+  std::vector<LeftOut> left_out;
+  Era era;
+};
+
+class RecoveryPlanner {
+ public:
+  // `known` need only lead to one server that runs, since the servers tell of each other.
+  RecoveryPlanner(Kernel& kernel, const ClusterKeys& keys, std::span<const proto::ServerRecord> known);
+
+  // It changes nothing. It waits for every one of these servers, and refuses those whose histories differ.
+  Result<RecoveryPlan> plan(std::span<const std::string> names, Instant deadline);
+  // Blocks until every group that can go on has a leader.
+  Result<void> carry_out(const RecoveryPlan& plan, Instant deadline);
+
+ private:
+  struct Found {
+    proto::ServerRecord record;
+    std::optional<Holdings> holdings;  // Once it has answered.
+  };
+
+  void learn(const proto::ServerRecord& record, ServerId told_by = 0);
+  void survey();
+  const Found* running(const std::string& name) const;
+  Result<std::vector<const Found*>> await_all(std::span<const std::string> names, Instant deadline);
+  Result<RecoveryPlan::Group> plan_group(GroupId group, std::span<const Found* const> heirs,
+                                         Instant deadline);
+  Result<Holdings> ask(const proto::ServerRecord& server, const HoldingsQuery& query, Instant deadline);
+
+  Kernel& kernel_;
+  Capability pass_;
+  std::map<ServerId, Found> servers_;
+};
+
+}  // namespace wick::replica
