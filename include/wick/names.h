@@ -48,6 +48,25 @@ struct Rewrite {
   uint64_t saved_through = 0;
 };
 
+// For a task that moves a file onto a declared output: what the servers need to put the old name back, which
+// they do if the attempt is fenced before a save has settled the move.
+struct WayBack {
+  struct Folder {
+    std::string name;
+    uint32_t mode = 0;
+  };
+
+  uint64_t id = 0;  // Random and secret.
+  // In case the directory is removed: the folders that lead from here to the name.
+  Capability root = {};
+  std::vector<Folder> folders = {};
+};
+
+struct MoveId {
+  uint32_t group = 0;  // Of the old name's directory.
+  uint64_t id = 0;
+};
+
 struct NameOptions {
   std::optional<uint64_t> if_version = std::nullopt;  // 0: the name must not exist.
   std::optional<uint32_t> mode = std::nullopt;
@@ -61,12 +80,19 @@ struct NameOptions {
   // Unless it is 0, the name must have some version of the file with this serial, and that no other name.
   uint64_t if_serial = 0;
 
+  // These two are for a removal. If it is half of a rename, the history does not count the name as removed.
+  bool renamed = false;
+  std::optional<WayBack> way_back = std::nullopt;
+
   // The rest are for saves and links.
   bool unfinished = false;  // It goes only into the name's history, and the name stays as it is.
   bool interim = false;     // It is a log that is still being written.
   // The version of a growing log that this one extends. The history need not keep that version.
   uint64_t outgrows = 0;
   std::optional<Rewrite> rewrite = std::nullopt;
+  bool builds_on = false;  // It adds to or edits what the name has, so it lacks whatever that lacks.
+  std::vector<MoveId> settles = {};  // These files' old names stay away once this has taken effect.
+  bool puts_back = false;            // It fails with `exists` if they have been settled before.
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.

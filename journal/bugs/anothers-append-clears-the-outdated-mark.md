@@ -8,9 +8,6 @@ nothing, and succeeds.
 **Cause.** [The mark](retry-succeeds-with-the-old-output.md) that stops such a retry goes with the version that bears it, and the other task
 has replaced that.
 
-**Not fixed.** The mark does not say whose lines are missing. Keeping it through appends would leave it on every shared log for good, since tasks
-that go on to succeed set it too. A mark for each task needs a new stored format, and would not cover a new job. Neither was built.
+**Fix.** The mark is a record on the name, which says whose it is, and others' appends leave it. [What an attempt leaves](../what-an-attempt-leaves.md) has the design.
 
-**Cost.** None.
-
-**Test.** `tests/system/test_shared_outputs.py`, as an expected failure.
+**Test.** `tests/system/test_lost_attempts.py`.

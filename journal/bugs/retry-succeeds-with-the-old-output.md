@@ -15,9 +15,7 @@ that fails marks again, which covers a stamp that came first.
 If the stamp came first and the processor dies, the state is that of a local machine which crashed just after the stamp. A task that
 appends to the old version, or edits it, cannot be told from one of many that share a log, and is not stopped.
 
-**Still open** if another task's append replaces the marked entry. Carrying the mark over appends was weighed and not built. Every appender to a shared log
-sets it, and the one bit cannot say whose it is, so one that succeeds could not clear its own. Looking for an unfinished version in the history instead
-would fail every task that has nothing to add to a log to which any other has failed to add.
+Another task's append used to replace the marked entry. The mark has since [moved to the name](../what-an-attempt-leaves.md).
 
 **Cost.** One commit for each existing output that is followed by another change, and one call for each output that a task has not
 written. A task also fails if it leaves an output alone while another that has written it is still running.

@@ -23,6 +23,7 @@ class FuseMount final : public Mount {
 
   std::string prepare_for(mount::CommandLine command) override {
     mount::Tree& tree = dispatcher_->tree;
+    tree.dropped_outputs.begin(command);
     tree.inputs.start(std::move(command));
     return tree.index.file_for_job();
   }

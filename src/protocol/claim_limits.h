@@ -14,6 +14,9 @@ inline constexpr size_t kMaxJobBatch = 2048;
 inline constexpr uint64_t kMostClaimedEntries = 1024;
 // Numbers for new directories that come with one claim.
 inline constexpr uint32_t kMostSpares = 1024;
+// The files that one task may move onto its outputs, and the folders above each that can be made again.
+inline constexpr size_t kMostMoves = 2048;
+inline constexpr size_t kLongestWayBack = 64;
 // For this long, a mount can ask whether its save of a log took effect.
 inline constexpr Duration kSavesRemembered = 36h;
 

@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from cluster import SANITIZED, ClusterTest, eventually, known_bug, pids_of
+from cluster import SANITIZED, eventually, known_bug, pids_of
 from mounts import MountTest, shell
 
 MANY_LINKS = "mkdir many; seq 66000 | xargs ln -s -t many"
@@ -179,17 +179,3 @@ class OutageAtTheEnd(MountTest):
         statuses = [self.cluster.run("wait", job, status=None).returncode for job in jobs]
         self.assertEqual(shell("grep -H . *", self.b), "in:only\nlist:old+\nnew:frame\n")
         self.assertEqual(statuses, [0, 0, 1])
-
-
-class LostMover(ClusterTest):
-    shape = {"processors": 2}
-
-    @known_bug("a file that was moved onto an output is only in the history if the processor is lost")
-    def test_a_file_comes_back_although_the_processor_is_lost(self):
-        self.cluster.run("put", "-", "/in", input=b"only\n")
-        job = self.cluster.text("submit", "--output", "/out", "--", "sh", "-ec",
-                                "mv in out; printenv WICK_NODE > node; exec sleep 600")
-        eventually(lambda: self.cluster.run("cat", "/node", status=None).stdout)
-        self.cluster.run("fault", "kill", self.cluster.text("cat", "/node"))
-        self.cluster.run("wait", job, status=None)
-        self.assertEqual(self.cluster.text("cat", "/in"), "only")

@@ -1,6 +1,6 @@
 """Declared outputs that more than one attempt writes."""
 
-from cluster import ClusterTest, eventually, known_bug
+from cluster import ClusterTest, eventually
 
 STAMPED = "[ -e stamp ] || { echo new > out; touch stamp; }; "
 # `mv` tries this first. If it is told of a file that `stat` then does not find, it fails at random.
@@ -94,7 +94,6 @@ class SharedOutputs(ClusterTest):
         self.job("touch out")
         self.job(STAMPED, "--output", "out")
 
-    @known_bug("another task's append clears the mark that a failed task's dropped lines have left")
     def test_a_retry_that_skips_its_lines_fails_although_another_has_appended(self):
         script = "[ -e stamp ] || { echo ours >> out; touch stamp; exit 1; }"
         self.job(script, "--output=out", status=1)

@@ -46,6 +46,9 @@ class Claimant {
   explicit Claimant(Loop& loop) : loop_(loop), id_(random_claim_id(loop)), change_ended_(loop) {}
 
   uint64_t id() const { return id_; }
+  // As in `ChangeOrigin`.
+  uint64_t command() const { return command_; }
+  void set_command(uint64_t command) { command_ = command; }
 
   // Each change carries the claims behind the locks in use, and is refused if one has been revoked. That
   // lock is then lost, and the change is sent again without it unless its operation has been fenced.
@@ -80,6 +83,7 @@ class Claimant {
 
   Loop& loop_;
   uint64_t id_;
+  uint64_t command_ = 0;
   std::set<uint64_t> locks_in_use_;
   std::map<uint64_t, std::set<uint64_t>> in_doubt_;  // By lock: the marks of the changes in doubt.
   std::set<uint64_t> refused_;

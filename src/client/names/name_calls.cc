@@ -133,6 +133,7 @@ proto::ChangeOrigin origin_of(const Client& client) {
   origin.set_account(sequence_of(client.login.file_pass.object));
   if (client.login.fence) *origin.mutable_fence() = to_wire(*client.login.fence);
   origin.set_claimant(claimant_of(client));
+  if (client.claimant) origin.set_command(client.claimant->command());
   return origin;
 }
 

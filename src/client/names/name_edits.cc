@@ -31,6 +31,16 @@ struct ActionWriter {
   std::string& bulk;
 };
 
+void write_way_back(const WayBack& way, proto::WayBack& wire) {
+  wire.set_id(way.id);
+  wire.set_root(way.root.wire());
+  for (const auto& [name, mode] : way.folders) {
+    proto::WayBack::Folder& folder = *wire.add_folders();
+    folder.set_name(name);
+    folder.set_mode(mode);
+  }
+}
+
 }  // namespace
 
 void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::string& bulk) {
@@ -58,6 +68,15 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     rewrite.set_save_number(options.rewrite->save_number);
     rewrite.set_saved_through(options.rewrite->saved_through);
   }
+  edit.set_renamed(options.renamed);
+  if (options.way_back) write_way_back(*options.way_back, *edit.mutable_way_back());
+  edit.set_builds_on(options.builds_on);
+  for (const MoveId& move : options.settles) {
+    proto::MoveId& wire = *edit.add_settles();
+    wire.set_group(move.group);
+    wire.set_id(move.id);
+  }
+  edit.set_puts_back(options.puts_back);
   std::visit(ActionWriter{edit, bulk}, change.action);
 }
 

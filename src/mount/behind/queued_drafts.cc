@@ -170,7 +170,7 @@ void QueuedDrafts::take_out(const Place& place, Inode& draft) {
   Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
   if (std::get<Batch::Save>(part.changes.at(place.name).what).replaces) {
     part.claimed->entries.erase(place.name);
-    part.changes.at(place.name) = {NameChange{place.name, Removal::not_directory}};
+    part.changes.at(place.name) = {NameChange{place.name, Removal::not_directory, {.renamed = true}}};
   } else {
     part.changes.erase(place.name);
   }

@@ -1,12 +1,13 @@
 // A failed task's declared outputs are dropped, but its other changes stay. One of those may be a stamp,
-// which tells a later task that the output has been made. So before any such change, the output's old version
-// is marked as *outdated* at the servers. The mark goes with that version, and fails any task that leaves it
-// in place.
+// which tells a later task that the output has been made. So before any such change, the output's name is
+// marked as *outdated* at the servers. The mark fails any task that leaves the output as it is.
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "mount/fuse/inodes.h"
+#include "mount/prefetch/command_line.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
@@ -17,24 +18,30 @@ class DroppedOutputs {
  public:
   DroppedOutputs(Tree& tree, Loop& loop) : tree_(tree), turn_(loop, 1) {}
 
-  // For an output that has an old version, and may be about to change. With `now`, it counts as changed
-  // already.
-  void note(const Place& output, bool now);
+  // Says which command the marks are of. Its later success clears them.
+  void begin(const CommandLine& command);
+  // For an output that may be about to change. With `now`, it counts as changed already.
+  void note(const Place& output, bool has_old_version, bool now);
   // Before a change to any other name. Blocks. If it fails, so do the job and all its later changes.
   Result<void> before_other_change();
   // Also covers stamps that came before the output, and versions that others have saved since the mark.
   // Blocks, but not for long.
   void after_failure();
+  // A line for the report, if one of these drafts only adds to an output for which an earlier attempt's lines
+  // were dropped. Nothing shows whether this attempt has written those again. Blocks.
+  Result<std::string> report_dropped_lines(std::span<const InodeRef> outputs) const;
 
  private:
   struct Output {
     Place place;
+    bool has_old_version = false;
     bool changed = false;
     bool marked = false;
   };
 
   bool has_changed(const Output& output) const;
-  Result<void> mark(const Client& client);
+  bool may_outlive_loss(const Output& output) const;
+  Result<void> mark(const Client& client, bool has_failed);
 
   Tree& tree_;
   std::map<PlaceKey, Output> outputs_;

@@ -52,8 +52,11 @@ struct HistoryKeeper::Case {
   static Result<Entry> name_log(const Client& client, const Work& work) {
     const Entry& ours = work.entry;
     const Target target = {work.homes.front().directory, {ours.name}};
-    NameOptions options = {
-        .if_version = ours.version, .mode = ours.mode, .modified = ours.modified, .serial = ours.serial};
+    NameOptions options = {.if_version = ours.version,
+                           .mode = ours.mode,
+                           .modified = ours.modified,
+                           .serial = ours.serial,
+                           .builds_on = true};
     // A save whose outcome was unknown may have taken effect.
     if (const Result<Entry> current = Names(client).lookup(target)) {
       if (is_same_save(*current, ours)) return current;

@@ -1,10 +1,13 @@
 // A file that a job moves onto a declared output loses its old name at once, so that no other task takes it
-// too, but gets the new one only if the job succeeds. Otherwise it is given the old one back.
+// too, but gets the new one only if the job succeeds. So the removal has the servers record the way back,
+// which they take if the attempt is fenced before a save has settled the move.
 #pragma once
 
 #include <set>
+#include <span>
 #include <vector>
 
+#include "client/names/putting_back.h"
 #include "mount/fuse/inodes.h"
 
 namespace wick::mount {
@@ -19,27 +22,21 @@ class MovedInputs {
   void note_made(const Inode& file);
   // Whether a rename would move any other file onto an output.
   bool is_moved_by(const Place& from, const Place& to) const;
-  // After such a rename. `saved` is the entry that the old name had.
-  void note_move(const Place& from, Entry saved, InodeRef file);
+  // For such a rename: the options with which its draft's old name is to be removed. Blocks.
+  Result<NameOptions> begin_move(const Place& from, const InodeRef& file);
   // After a rename from an output. The output keeps its old version, so a copy of that is no input.
   void note_move_away(const Inode& file);
-  // For a job whose outputs have not been named. Blocks.
+  // Has the outputs' commit settle every move, also those of files that the job has since overwritten.
+  void settle_with(std::span<const InodeRef> outputs);
+  // For a process whose outputs have not been named. It has no fence, so it puts the files back itself.
+  // Blocks.
   void put_back();
 
  private:
-  struct Folder {
-    std::string name;
-    uint32_t mode = 0;
-  };
   struct Move {
-    Place from;
-    Entry saved;
+    FileToPutBack old;
     InodeRef file;
-    std::vector<Folder> folders;  // Those that led to the old name, from the root down.
   };
-
-  Result<Capability> remake_folders(const Move& move, Instant deadline);
-  Result<void> name_in(const Capability& directory, const Move& move, Instant deadline);
 
   Tree& tree_;
   std::set<uint64_t> made_;  // By serial.

@@ -52,7 +52,9 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
                          .serial = serial,
                          .links = inode.entry.links,
                          .changed = inode.entry.changed,
-                         .outgrows = writing.interim_version};
+                         .outgrows = writing.interim_version,
+                         .builds_on = writing.builds_on_name(),
+                         .settles = writing.settles};
   // A reservation that the servers have is condition enough. Its holder has made the file, as `>` does.
   const bool is_reserved = writing.reservation && writing.reservation->token() != 0;
   if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())
@@ -465,7 +467,8 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
                          .rewrite = Rewrite{.base = current ? current->capability.object : 0,
                                             .new_serial = serial,
                                             .keeps_mode = !inode.mode_set,
-                                            .yields = race.yields() && !writing.reservation}};
+                                            .yields = race.yields() && !writing.reservation},
+                         .builds_on = true};
   const Entry saved = WICK_TRY(
       append_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
   merged->saved_as(saved.file());
@@ -521,6 +524,7 @@ void Publisher::mark_saved(Inode& inode) {
   if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;
   writing.unheard.reset();
   writing.failed_close.reset();
+  writing.settles.clear();
   writing.lost_while_pending.reset();
   writing.hides_entry = false;
   if (writing.origin != Origin::merged) {

@@ -25,7 +25,8 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   const bool in_doubt =
       tree_.processes.for_job() && !tree_.client.login.fence &&
       (!tree_.open_changes.settle() || (!saved && saved.error().code == Code::outcome_unknown));
-  return {std::move(saved), failures_.report(), tree_.waits.report(), in_doubt};
+  return {std::move(saved), published_ && !dropped_lines_.empty() ? dropped_lines_ : failures_.report(),
+          tree_.waits.report(), in_doubt};
 }
 
 Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict) {
@@ -34,6 +35,8 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
   if (!command_succeeded) return {};
   const HeldOutputs held = WICK_TRY(outlast_outage(tree_.loop, [this] { return held_outputs(); }));
   WICK_TRY(tree_.open_changes.settle());
+  dropped_lines_ = WICK_TRY(outlast_outage(
+      tree_.loop, [this] { return tree_.dropped_outputs.report_dropped_lines(tree_.drafts.held_files()); }));
   if (!verdict(held)) return {};
   WICK_TRY(publish_held());
   published_ = true;
@@ -91,6 +94,7 @@ Result<void> Settlement::publish_held() {
   // What is still hidden has been moved from its declared path along with its directory.
   WICK_TRY(tree_.outputs.remove_hidden(""));
   tree_.output_times.stamp(inodes);
+  tree_.moved_inputs.settle_with(inodes);
   // A batch gets only one try.
   const auto may_merge = [](const InodeRef& inode) { return inode->writing->can_follow_others(); };
   if (tree_.behind.enabled() && std::ranges::none_of(inodes, may_merge) &&

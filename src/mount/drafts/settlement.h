@@ -24,6 +24,7 @@ class Settlement {
   Tree& tree_;
   Failures& failures_;
   bool published_ = false;
+  std::string dropped_lines_;
 };
 
 }  // namespace wick::mount

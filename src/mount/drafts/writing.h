@@ -135,6 +135,7 @@ struct Writing {
       replaces_only;  // It is held, and was written under a lock that showed this version.
   // It has been moved from a declared output, whose old version may stay and keep its serial.
   std::optional<uint64_t> own_serial;
+  std::vector<MoveId> settles;  // As in `NameOptions`, for its next save.
 
   // An upload that was made while earlier releases were being waited for. Any change drops it.
   std::optional<Upload> upload;

@@ -135,7 +135,8 @@ Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
 }
 
 // A draft's name may be gone from the servers, or never have been there.
-Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& there, Removal removal) {
+Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& there, Removal removal,
+                          const NameOptions& options = {}) {
   if (there.draft) WICK_TRY(tree.publisher.withdraw_pending(*there.draft));
   if (there.draft_never_saved() && !there.draft->writing->hides_entry) {
     // It is released in the background, and whoever wants the name before that is told so by a recall.
@@ -148,8 +149,9 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
     return tree.outputs.hide(
         place, is_directory ? std::optional(there.inodes.back()->entry.capability.object) : std::nullopt);
   }
-  Result<Entry> removed = tree.committer.change(place.target(), removal);
-  if (!removed && !(there.draft && removed.error().code == Code::not_found)) return fail(removed.error());
+  Result<Entry> removed = tree.committer.change(place.target(), removal, options);
+  if (!removed && !(there.draft && removed.error().code == Code::not_found && !options.if_version))
+    return fail(removed.error());
   return {};
 }
 
@@ -180,12 +182,21 @@ Result<std::unique_ptr<Reservation>> reserve_for_rename(Tree& tree, const Place&
 
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
 Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
-                          bool replace) {
+                          bool replace, bool moves_input) {
   replace = replace || tree.outputs.hides(*to.parent, to.name);
   std::unique_ptr<Reservation> reservation;
   if (!replace) reservation = WICK_TRY(reserve_for_rename(tree, to));
-  WICK_TRY(remove_entry(tree, from, source, Removal::not_directory));
   Writing& writing = *source.draft->writing;
+  const auto remove = [&]() -> Result<void> {
+    NameOptions options = {.renamed = true};
+    if (moves_input) options = WICK_TRY(tree.moved_inputs.begin_move(from, source.draft));
+    return remove_entry(tree, from, source, Removal::not_directory, options);
+  };
+  if (Result<void> removed = remove(); !removed) {
+    // It was made a draft only in order to be moved, and must not be saved again where it was.
+    if (moves_input && !writing.draft && writing.handles == 0) Inodes::unlink(*source.draft);
+    return removed;
+  }
   writing.let_go_of_name();
   writing.reservation = std::move(reservation);
   writing.hides_entry = replace;
@@ -441,10 +452,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     std::shared_ptr<void> entered;
     if (moves_alone) {
       entered = WICK_TRY(tree.occupied.enter(directory_of(to)));
-      const std::optional<Entry> input =
-          moves_input ? WICK_TRY(tree.committer.current(from.target())) : std::nullopt;
-      WICK_TRY(rename_draft(tree, from, source, to, flags == 0));
-      if (input) tree.moved_inputs.note_move(from, *input, source.draft);
+      WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input));
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
     } else if (replaced.has_links() && flags == 0) {
       WICK_TRY(with_links(tree, to, links,

@@ -35,12 +35,12 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       continue;
     }
     tree.output_updates.note_change(place);
-    if (has_old_version(tree, place)) outputs.push_back(place);
+    outputs.push_back(place);
   }
   for (const Place& output : outputs) {
     // A rename between an output and another name changes both at once.
-    tree.dropped_outputs.note(output, changes_others);
-    tree.output_times.watch(output);
+    tree.dropped_outputs.note(output, has_old_version(tree, output), changes_others);
+    if (has_old_version(tree, output)) tree.output_times.watch(output);
   }
   return changes_others ? tree.dropped_outputs.before_other_change() : Result<void>();
 }

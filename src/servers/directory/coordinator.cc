@@ -23,6 +23,14 @@ stored::PartId part_id(uint64_t transaction, size_t part) {
   return id;
 }
 
+void note_origin(stored::Step& step, const proto::ChangeOrigin& origin) {
+  step.set_claimant(origin.claimant());
+  if (step.remove().has_moved()) *step.mutable_remove()->mutable_moved()->mutable_fence() = origin.fence();
+  if (!step.has_put() || origin.command() == 0) return;
+  step.mutable_put()->set_command(origin.command());
+  if (origin.has_fence()) *step.mutable_put()->mutable_fence() = origin.fence();
+}
+
 // Has caches drop what the step will make stale while it is being committed.
 std::shared_ptr<void> forewarn(LeaseTable& leases, const stored::Step& step,
                                const proto::ChangeOrigin& origin) {
@@ -78,7 +86,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
   };
   std::vector<size_t> parts;
   for (size_t index = 0; index < plan.steps.size(); ++index) {
-    plan.steps[index].set_claimant(origin.claimant());
+    note_origin(plan.steps[index], origin);
     if (is_part(plan.steps[index])) {
       parts.push_back(index);
     } else {

@@ -11,6 +11,8 @@
 #include "servers/directory/audit.h"
 #include "servers/directory/claims/batch_planner.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/moved_files.h"
+#include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
 
@@ -104,12 +106,22 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
     WICK_TRY(require_rights(current, kRead));
     WICK_TRY(check_name(name));
     const auto entry = WICK_TRY(get_entry(view, current.object, directory, name));
+    if (request.command() != 0) {
+      proto::LookupReply reply;
+      // A fence is no topic, so nothing would drop this reply from a cache.
+      view.forbid_reuse();
+      reply.set_dropped_earlier(has_dropped(view, marks_on(view, current.object, directory, name),
+                                            request.command(), request.claimant()));
+      return reply;
+    }
     if (!entry) return no_such_name(name);
     if (walked == request.names_size() || kind_of(*entry) != EntryKind::directory ||
         group_of(entry->object()) != names_.id()) {
       proto::LookupReply reply;
       reply.set_walked(walked);
       export_entry(names_.keys(), directory, current.rights, name, *entry, *reply.mutable_entry());
+      if (!marks_on(view, current.object, directory, name).marks().empty())
+        reply.mutable_entry()->set_outdated(true);
       return reply;
     }
     current.object = entry->object();
@@ -375,6 +387,10 @@ Result<proto::Nothing> DirectoryService::raise_fences(Call& /*call*/, const prot
   stored::DirectoryCommand command;
   *command.mutable_raise_fences()->mutable_fences() = request.fences();
   WICK_TRY(names_.commit_fence(std::move(command)));
+  // Whoever hears of the failure must find the files back. Full disks must not hold that news up, though.
+  const Result<void> put = put_moved_files_back(names_);
+  if (!put && put.error().code != Code::no_space) return fail(put.error());
+  if (!put) names_.want_sweep();
   return proto::Nothing();
 }
 

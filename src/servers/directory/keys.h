@@ -24,6 +24,8 @@ inline constexpr std::string_view kClaims = "j";
 inline constexpr std::string_view kRevokedLocks = "k";
 inline constexpr std::string_view kLastSaves = "l";
 inline constexpr std::string_view kMoveLock = "m";
+inline constexpr std::string_view kMovedFiles = "M";
+inline constexpr std::string_view kMarks = "O";
 
 // A letter and a directory.
 inline constexpr size_t kPrefixSize = 6;
@@ -42,6 +44,8 @@ inline std::string reservation(uint64_t object, std::string_view name) {
   return within(kReservations, object, name);
 }
 
+inline std::string marks(uint64_t object, std::string_view name) { return within(kMarks, object, name); }
+
 inline std::string last_save(uint64_t object, uint64_t saver) {
   return within(kLastSaves, object, big_endian(saver));
 }
@@ -58,6 +62,7 @@ inline std::string history_of(uint64_t object, std::string_view name) {
 
 inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }
 inline std::string revoked_lock(uint64_t id) { return std::string(kRevokedLocks) + big_endian(id); }
+inline std::string moved_file(uint64_t id) { return std::string(kMovedFiles) + big_endian(id); }
 inline std::string transaction(uint64_t id) { return std::string(kTransactions) + big_endian(id); }
 inline std::string part(const stored::PartId& id) {
   return std::string(kParts) + big_endian(id.transaction()) + big_endian(id.part());

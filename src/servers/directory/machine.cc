@@ -15,18 +15,16 @@ void require_known_format(uint32_t format) {
   if (format > kFormat) panic("the directories were written by a later release of Wick: upgrade this server");
 }
 
-uint64_t fenced_below(View& view, const proto::Fence& fence) { return number_at(view, key::fence(fence)); }
-
 template <typename Command>
 Result<void> check_fence(Loop& loop, View& view, const Command& command) {
-  if (!command.has_fence() || command.fence().epoch() >= fenced_below(view, command.fence())) return {};
+  if (!command.has_fence() || !is_fenced(view, command.fence())) return {};
   ++loop.counter("directory_changes_fenced_total");
   return fail(Code::fenced, "this attempt of the job has ended, so it may change nothing more");
 }
 
 void raise_fences(Transaction& transaction, const DirectoryCommand::RaiseFences& command) {
   for (const proto::Fence& fence : command.fences()) {
-    if (fence.epoch() > fenced_below(transaction, fence)) {
+    if (fence.epoch() > number_at(transaction, key::fence(fence))) {
       transaction.put(key::fence(fence), big_endian(fence.epoch()));
     }
   }

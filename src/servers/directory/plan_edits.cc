@@ -3,8 +3,10 @@
 #include <map>
 #include <set>
 
+#include "protocol/claim_limits.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/moved_files.h"
 #include "servers/directory/planner.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
@@ -20,6 +22,15 @@ constexpr uint32_t kModeBits = 07777;
 constexpr size_t kClaimsAtOnce = 64;
 constexpr size_t kSavesAtOnce = 32;
 
+Result<void> check_way_back(const NameEdit& edit, const proto::ChangeOrigin& origin) {
+  if (!origin.has_fence() || !edit.has_unlink() || edit.unlink() != NameEdit::NOT_DIRECTORY ||
+      std::cmp_greater(edit.way_back().folders_size(), kLongestWayBack))
+    return fail(Code::invalid, "only a file that a task moves can be put back");
+  WICK_TRY(Capability::from_wire(edit.way_back().root()));
+  for (const auto& folder : edit.way_back().folders()) WICK_TRY(check_name(folder.name()));
+  return {};
+}
+
 Result<void> check_batch(const proto::ChangeRequest& request) {
   if (static_cast<size_t>(request.edits_size()) > kMaxBatchSize) {
     return fail(Code::too_large, "a batch can have at most " + std::to_string(kMaxBatchSize) + " changes");
@@ -29,6 +40,9 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
     if (!edit.name().empty() || !(edit.has_set_attributes() || edit.has_occupy()))
       WICK_TRY(check_name(edit.name()));
     if (edit.mode() > kModeBits) return fail(Code::invalid, "a mode has only permission bits, up to 07777");
+    if (edit.has_way_back()) WICK_TRY(check_way_back(edit, request.origin()));
+    if (std::cmp_greater(edit.settles_size(), kMostMoves))
+      return fail(Code::too_large, "a change settles too many moves");
     if (request.edits_size() > 1 && !seen.insert(edit.name()).second) {
       return fail(Code::invalid, "the batch changes " + quoted_name(edit.name()) + " twice");
     }
@@ -68,6 +82,7 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   WICK_TRY(admit_saves(request));
   WICK_TRY(claim_remote_files());
   if (request.edits_size() > 1) WICK_TRY(merge_directory_steps());
+  WICK_TRY(plan_settling(names_, request, plan_));
   return std::move(plan_);
 }
 
@@ -170,6 +185,7 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
   if (edit.has_save() || edit.has_link() || edit.has_publish()) {
     put.set_unfinished(edit.unfinished());
     put.set_outgrows(edit.outgrows());
+    put.set_builds_on(edit.builds_on());
     if (edit.has_rewrite()) *put.mutable_rewrite() = edit.rewrite();
     put.mutable_entry()->set_interim(edit.interim());
   }
@@ -361,6 +377,12 @@ Result<void> Planner::unlink(const NameEdit& edit) {
   if (entry.home() || kind_matters) step.set_planned(entry.version());
   step.mutable_remove()->set_version_floor(floor.version);
   step.mutable_remove()->set_floor_is_whole(floor.is_whole);
+  step.mutable_remove()->set_renamed(edit.renamed() && !is_directory);
+  if (edit.has_way_back()) {
+    stored::MovedFile& moved = *step.mutable_remove()->mutable_moved();
+    *moved.mutable_way_back() = edit.way_back();
+    moved.set_rights(call_.capability.rights);
+  }
   return {};
 }
 

@@ -25,6 +25,10 @@ std::unexpected<Error> no_such_name(std::string_view name) {
   return fail(Code::not_found, "there is no " + quoted_name(name));
 }
 
+bool is_fenced(View& view, const proto::Fence& fence) {
+  return fence.epoch() < number_at(view, key::fence(fence));
+}
+
 std::optional<stored::Directory> find_directory(View& view, uint64_t object) {
   auto directory = get_record<stored::Directory>(view, key::directory(object));
   if (!directory && object == kRootDirectory) directory.emplace();

@@ -21,6 +21,9 @@ namespace wick::directory {
 std::unexpected<Error> held_up();
 std::unexpected<Error> no_such_name(std::string_view name);
 
+// Whether the attempt's changes are refused.
+bool is_fenced(View& view, const proto::Fence& fence);
+
 // The raw record, even if it is removed or held. The object must be of the view's group.
 std::optional<stored::Directory> find_directory(View& view, uint64_t object);
 // A directory that exists and is not held whole. With a generation, `bad_capability` if it has another.

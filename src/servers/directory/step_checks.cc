@@ -6,6 +6,7 @@
 #include "servers/directory/appends.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
 
@@ -125,6 +126,7 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   transaction_.observe({step.object(), step.name()});
   const uint64_t version = subject.entry ? subject.entry->version() : 0;
   if (step.has_planned() && step.planned() != version) return held_up();
+  if (marks_outdated(step) && format_ >= kFirstFormatWithMarks) return {};
   if (!subject.entry && (step.has_remove() || step.put().set_attributes())) return no_such_name(step.name());
   if (step.put().has_pending() && !has_claim(step, step.put().pending(), stored::Claim::PENDING_VERSION))
     return fail(Code::not_found, "the version is not pending any more");

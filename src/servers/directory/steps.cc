@@ -9,6 +9,8 @@
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/moved_files.h"
+#include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
 
@@ -102,6 +104,11 @@ void Steps::store(const Step& step, const Subject& subject) {
 
 Result<void> Steps::run(const Step& step) {
   if (step.has_create()) return create(step);
+  if (step.has_settle()) {
+    WICK_TRY(hold_moves(transaction_, step.settle()));
+    finish_moves(transaction_, step.settle(), true);
+    return {};
+  }
   if (wick::kind_of(step.object()) == ObjectKind::file) return revoke_file(step);
   Subject subject = load(step);
   WICK_TRY(check(step, subject));
@@ -109,6 +116,7 @@ Result<void> Steps::run(const Step& step) {
 }
 
 Result<void> Steps::hold(Step& step) {
+  if (step.has_settle()) return hold_moves(transaction_, step.settle());
   if (step.has_serialise()) {
     if (transaction_.get(key::kMoveLock)) return held_up();
     transaction_.put(key::kMoveLock, {});
@@ -135,6 +143,7 @@ Result<void> Steps::hold(Step& step) {
 }
 
 void Steps::finish(const Step& step, bool commit) {
+  if (step.has_settle()) return finish_moves(transaction_, step.settle(), commit);
   if (step.has_serialise()) return transaction_.erase(key::kMoveLock);
   if (step.has_create() && !commit) {
     if (has_claim(step, step.claim().id(), stored::Claim::DIRECTORY))
@@ -162,6 +171,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       break;
     case Step::kRemove:
       remove(step, subject);
+      if (step.remove().has_moved()) WICK_TRY(record_move(transaction_, step, *subject.entry));
       break;
     case Step::kReserve:
       reserve(step, subject);
@@ -192,6 +202,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       directory.set_generation(next_generation(directory.generation(), step.skipped()));
       break;
     case Step::kDestroy:
+      erase_page_of_marks(transaction_, step.object(), directory);
       transaction_.erase(key::directory(step.object()));
       return {};
     default:
@@ -256,7 +267,11 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   const Step::Put& put = step.put();
   stored::Directory& directory = subject.directory;
   // The mark is no new version, so nobody's condition fails by it.
-  if (put.unfinished() && put.set_attributes()) {
+  if (marks_outdated(step) && format_ >= kFirstFormatWithMarks) {
+    add_mark(transaction_, step, directory);
+    return {};
+  }
+  if (marks_outdated(step)) {
     subject.entry->set_outdated(true);
     transaction_.put(key::entry(step.object(), step.name()), subject.entry->SerializeAsString());
     return {};
@@ -275,6 +290,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     return {};
   }
   remember_save(transaction_, step);
+  clear_marks(transaction_, step, directory);
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
     // A claim on the name has set the time already.
@@ -330,9 +346,11 @@ void Steps::remove(const Step& step, Subject& subject) {
   if (step.remove().moves()) {
     names_.searches().note_rename(*subject.entry);
   } else {
+    const Ending ending = step.remove().renamed() ? Ending::replaced : Ending::removed;
     record_history(transaction_, format_, step.object(), step.name(), *subject.entry,
-                   step.remove().narrows() ? Ending::narrowed : Ending::removed);
+                   step.remove().narrows() ? Ending::narrowed : ending);
   }
+  clear_marks(transaction_, step, directory);
   end_lapsed_claims(names_, transaction_, step);
   transaction_.erase(key::entry(step.object(), step.name()));
   directory.set_entries(directory.entries() - 1);

@@ -6,6 +6,8 @@
 #include "servers/common/shared_settings.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/moved_files.h"
+#include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
 #include "servers/directory/steps.h"
@@ -66,6 +68,11 @@ bool expire_directory(NameGroup& names, Transaction& transaction, uint64_t objec
     names.want_sweep();
   }
   if (directory->entries() > 0) return false;
+  if (!erase_page_of_marks(transaction, object, *directory)) {
+    transaction.put(key::directory(object), directory->SerializeAsString());
+    names.want_sweep();
+    return false;
+  }
   transaction.erase(key::directory(object));
   return true;
 }
@@ -139,7 +146,7 @@ Result<void> end_records(NameGroup& names, const Records& records, bool& left_so
 }
 
 bool has_expired(const stored::PastEntry& past, Duration retention, Duration time) {
-  return past.forgotten() || time - Duration(past.log_time()) >= retention;
+  return !past.kept() && (past.forgotten() || time - Duration(past.log_time()) >= retention);
 }
 
 // The roster is asked for the other servers' retention only once something has outlasted this one's.
@@ -175,7 +182,7 @@ bool sweep_once(NameGroup& names) {
   const Chooser old_save = [](std::string_view value, Duration time) {
     return is_old_save(value, time) ? std::optional(stored::PastEntry()) : std::nullopt;
   };
-  bool left_some = false;
+  bool left_some = !put_moved_files_back(names);
   const auto end = [&](const Records& records) { return end_records(names, records, left_some); };
   return each_page(names, key::kReservations, lapsed, end) && sweep_history(names, left_some) &&
          each_page(names, key::kLastSaves, old_save, end) && !left_some;

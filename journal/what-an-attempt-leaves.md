@@ -1,0 +1,52 @@
+# What an attempt leaves is kept by the servers
+
+## The problem
+
+Two things that a task does are right only if it goes on to succeed, and both relied on something that did not last.
+
+- `mv in out` takes `in` away at once. The job's mount put it back after a failure, so a lost processor left neither name.
+- A stamp outlives the dropped output that it describes. One bit in the output's entry said so, and another task's append replaced that entry.
+  A log that did not exist yet had no entry to mark at all.
+
+## Moved files
+
+| Option | Verdict |
+| --- | --- |
+| Hold the removal back with the output | Two tasks could both take one file from a queue |
+| A pending version at the old name | The servers would name it after any 2 s of silence, while the task goes on |
+| A record at the run server | It cannot commit with the removal, nor be erased with the outputs' commit |
+| A record in the name's group, applied by the command that raises the fence | The folder may have gone, and its parent may be in another group. A task may also have moved thousands |
+| The same record, applied by the leader before it answers the fence (kept) | |
+
+The leader is an ordinary client for this, so claims, caches and other groups need no new code. The link carries the step that erases the record, and is
+refused without one, so a second leader cannot put back a file that another task has taken since. The outputs' commit carries the same step. If that
+is in another group it is held, and the leader waits for the hold, since the commit may have been decided just before its own group's fence.
+
+The entry stays in the history, where everything that counts references already finds it, and a flag keeps it from expiring.
+
+It costs a job that moves nothing one empty scan for each group at a fence, and nothing if it succeeds. A move across groups makes the outputs' commit a transaction.
+
+A process that was spawned outside the queue has no fence, and nobody judges it lost. It still puts its files back itself, by the same code.
+
+Two more faults showed on the way:
+
+- The removal had no condition, and `not_found` was ignored. So two tasks that looked the file up together could both take it.
+- The history called the old name removed, so `restore -r` brought back every temporary name that had been renamed onto an output. It now counts as replaced.
+
+## Marks
+
+A mark is now a record on the name, with a digest of the command, and a save says whether it builds on the last version. The environment is part of the digest. Without it,
+`SHOT=1 ./log.sh` would clear the mark of `SHOT=2 ./log.sh`. With it, a run from another shell clears nothing, which gives an error and no wrong answer. A success clears
+another run's mark only once that run has been fenced, since it may yet fail.
+
+A missing output is marked ahead of a stamp only if the task appends to it. Marking all would cost each new frame a commit. After a failure all are marked.
+
+## What cannot be decided
+
+`[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log` succeeds at its retry, without `first`. Each remedy harms a sound task that makes the same calls.
+
+- Failing the retry fails every task that logs and keeps a checkpoint, for ever.
+- Adding the dropped lines doubles those of a task that looks at its checkpoint, and then starts again.
+- Comparing the lines cannot tell a skipped one from one with another time in it.
+
+So the retry's report names the output. That costs a task one lookup at its end for each output that it only adds to.

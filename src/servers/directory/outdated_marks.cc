@@ -1,0 +1,87 @@
+#include "servers/directory/outdated_marks.h"
+
+#include <algorithm>
+
+#include "servers/directory/keys.h"
+#include "servers/directory/reading.h"
+
+namespace wick::directory {
+namespace {
+
+constexpr int kMostMarks = 1024;
+constexpr size_t kPageSize = 256;
+
+// A process with no fence cannot be seen to end.
+bool has_ended(View& view, const stored::Marks::Mark& mark) {
+  return !mark.has_fence() || is_fenced(view, mark.fence());
+}
+
+// Another run of the same command may still be going on, and may yet fail.
+bool is_made_good_by(View& view, const stored::Marks::Mark& mark, const stored::Step& step) {
+  return mark.command() != 0 && mark.command() == step.put().command() &&
+         (mark.claimant() == step.claimant() || has_ended(view, mark));
+}
+
+}  // namespace
+
+bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant) {
+  return std::ranges::any_of(marks.marks(), [&](const stored::Marks::Mark& mark) {
+    return mark.command() == command && mark.claimant() != claimant && has_ended(view, mark);
+  });
+}
+
+stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& directory,
+                       std::string_view name) {
+  if (directory.marked_names() == 0) return {};
+  return get_record<stored::Marks>(view, key::marks(object, name)).value_or(stored::Marks());
+}
+
+void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory) {
+  stored::Marks marks = marks_on(transaction, step.object(), directory, step.name());
+  const bool is_known = std::ranges::any_of(marks.marks(), [&](const stored::Marks::Mark& mark) {
+    return mark.command() == step.put().command() &&
+           (mark.claimant() == step.claimant() ||
+            (mark.has_fence() && mark.fence().epoch() == step.put().fence().epoch()));
+  });
+  if (is_known) return;
+  if (marks.marks().empty()) directory.set_marked_names(directory.marked_names() + 1);
+  if (marks.marks_size() > kMostMarks) return;
+  // One that does not fit names no command, so no command clears it.
+  if (stored::Marks::Mark& mark = *marks.add_marks(); marks.marks_size() <= kMostMarks) {
+    mark.set_command(step.put().command());
+    mark.set_claimant(step.claimant());
+    if (step.put().has_fence()) *mark.mutable_fence() = step.put().fence();
+  }
+  transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
+}
+
+void clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory) {
+  const stored::Step::Put& put = step.put();
+  // A name that is moved away may be moved back, or be started again by an append.
+  if (put.amends() || (put.set_attributes() && !put.has_modified()) || step.remove().moves()) return;
+  const stored::Marks before = marks_on(transaction, step.object(), directory, step.name());
+  stored::Marks left;
+  for (const stored::Marks::Mark& mark : before.marks()) {
+    if (put.builds_on() && !is_made_good_by(transaction, mark, step)) *left.add_marks() = mark;
+  }
+  if (left.marks_size() == before.marks_size()) return;
+  const std::string key = key::marks(step.object(), step.name());
+  if (!left.marks().empty()) return transaction.put(key, left.SerializeAsString());
+  transaction.erase(key);
+  directory.set_marked_names(directory.marked_names() - 1);
+}
+
+bool erase_page_of_marks(Transaction& transaction, uint64_t object, stored::Directory& directory) {
+  if (directory.marked_names() == 0) return true;
+  const std::string prefix = key::marks(object, {});
+  std::vector<std::string> keys;
+  transaction.scan(prefix, prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return keys.size() < kPageSize;
+  });
+  for (const std::string& key : keys) transaction.erase(key);
+  directory.set_marked_names(directory.marked_names() - keys.size());
+  return keys.size() < kPageSize;
+}
+
+}  // namespace wick::directory

@@ -1,0 +1,33 @@
+// A task's changes to an output are dropped if it fails, but a stamp that it has left stays. So it first
+// marks the output's name as *outdated*, whether or not that has an entry.
+//
+// A version that builds on the last one still lacks those changes, so it clears only the marks of its own
+// command. Anything else that replaces the entry, removes it or sets its time clears them all.
+#pragma once
+
+#include "replica/group.h"
+#include "servers/directory/records.pb.h"
+
+namespace wick::directory {
+
+// Earlier commands set a bit in the entry, which goes with that entry.
+inline constexpr uint32_t kFirstFormatWithMarks = 4;
+
+inline bool marks_outdated(const stored::Step& step) {
+  return step.put().unfinished() && step.put().set_attributes();
+}
+
+stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& directory,
+                       std::string_view name);
+
+// Whether an attempt of the command, other than this claimant's, has left one of the marks and has ended.
+bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant);
+
+// For these three, the caller stores the directory.
+void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory);
+// For a step that has changed its name.
+void clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory);
+// For a directory that is being erased. False if there are more.
+bool erase_page_of_marks(Transaction& transaction, uint64_t object, stored::Directory& directory);
+
+}  // namespace wick::directory

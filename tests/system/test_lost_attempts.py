@@ -1,0 +1,108 @@
+"""What the servers undo or remember for an attempt that cannot do so itself."""
+
+import os
+
+from cluster import eventually
+from mounts import MountTest, shell
+
+STOP = "; printenv WICK_NODE > node; exec sleep 600"
+
+
+class LostAttempts(MountTest):
+    shape = {"processors": 2, "workstations": 2}
+
+    def submit(self, script, *flags):
+        return self.cluster.text("submit", "--cwd", self.name, *flags, "--", "bash", "-ec", script)
+
+    def lose(self, script, *flags, meanwhile=lambda: None):
+        """Runs the script in a job, and kills its processor."""
+        job = self.submit(script + STOP, *flags)
+        node = eventually(lambda: shell("cat node 2> /dev/null || true", self.b)).strip()
+        meanwhile()
+        self.cluster.run("fault", "kill", node)
+        self.cluster.run("wait", job, status=123)
+        self.cluster.run("node", "start", node)
+        (self.b / "node").unlink()
+
+    def test_moved_files_are_back_once_the_loss_is_known(self):
+        describe = "stat -c '%n %a %y %i %h' in link top/in/f; stat -c %a top top/in; cat in top/in/f; ls -A"
+        shell("echo only > in; chmod 640 in; ln -s in link; mkdir -m 750 top top/in; echo deep > top/in/f",
+              self.a)
+        before = shell(describe, self.b)
+        self.lose("mv in a; echo more >> a; mv link b; mv top/in/f c; rm -r top", "--output=a", "--output=b",
+                  "--output=c", meanwhile=lambda: self.cluster.run("forget", f"{self.name}/in"))
+        self.assertEqual(shell(describe, self.b), before)
+
+    def test_one_whose_name_has_been_taken_stays_in_the_history(self):
+        shell("echo first > in", self.a)
+        self.lose("mv in out", "--output=out", meanwhile=lambda: shell("echo second > in", self.a))
+        self.assertEqual(shell("grep -H . *", self.b), "in:second\n")
+        self.cluster.run("restore", f"{self.name}/in")
+        self.assertEqual(shell("cat in", self.b), "first\n")
+
+    def test_no_later_failure_brings_back_a_file_that_has_arrived(self):
+        # Folders this near the top are spread over the groups.
+        folders = [f"d{number}" for number in range(6)]
+        shell(f"mkdir {' '.join(folders)}", self.a)
+        for script, outputs in (("mv d0/in d0/out", ["d0/out"]), ("mv d0/in d1/out", ["d1/out"]),
+                                ("mv d0/in d2/out; echo own > d3/out", ["d2/out", "d3/out"]),
+                                ("mv d0/in d4/out; rm d4/out; echo own > d4/out", ["d4/out"]),
+                                ("mv d0/in d5/out; mv d5/out d5/on; echo own > d5/out", ["d5/out"])):
+            with self.subTest(script):
+                shell("echo only > d0/in", self.a)
+                self.job(script, *(f"--output={path}" for path in outputs))
+                self.job("touch stamp; exit 1", "--frames=1-64", status=1)
+                self.cluster.run("restore", "-r", f"{self.name}/d0")
+                self.assertFalse((self.b / "d0/in").exists())
+
+    def test_each_file_of_a_queue_is_taken_by_one_task(self):
+        shell("mkdir queue; for n in $(seq 24); do echo $n > queue/$n; done", self.a)
+        self.job("for file in queue/*; do mv $file out.{frame} 2> /dev/null && break; done", "--frames=1-24",
+                 "--output=out.{frame}")
+        self.assertEqual(shell("sort -n out.*", self.b).split(), [str(n) for n in range(1, 25)])
+
+    def test_restoring_a_tree_brings_back_no_name_that_was_only_renamed(self):
+        for before in (":", "for n in 1 2 3 4 5; do touch $n; done"):
+            self.job(f"{before}; echo a > t; sync t; mv t a; echo b > u; sync u; echo c >> u; mv u b",
+                     "--output=a", "--output=b")
+        shell("t=$(mktemp -p .); exec 3> $t; echo c >&3; mv $t c; rm 1", self.a)
+        self.cluster.run("restore", "-r", self.name)
+        self.assertEqual(sorted(os.listdir(self.b)), list("12345abc"))
+
+    def test_others_appends_leave_the_mark_of_a_lost_attempt(self):
+        for before in ("mkdir logs; echo old > logs/log", "mkdir logs", ":"):
+            with self.subTest(before):
+                shell(f"rm -rf ./*; {before}", self.a)
+                self.lose("mkdir -p logs; echo ours >> logs/log; touch stamp", "--output=logs/log")
+                self.job("echo theirs >> logs/log; touch other", "--output=logs/log")
+                shell("echo desk >> logs/log", self.a)
+                said = self.job(":", "--output=logs/log", status=125).stderr
+                self.assertIn(b"an attempt that failed", said)
+                shell("touch logs/log", self.a)
+                self.job(":", "--output=logs/log")
+
+    def test_a_commands_success_clears_only_its_own_mark(self):
+        script = "echo $WHO >> log; touch $WHO; [ -e go ]"
+        for who in "ab":
+            self.job(script, "--output=log", f"--env=WHO={who}", status=1)
+        (self.a / "go").touch()
+        for who, status in (("a", 125), ("b", 0)):
+            self.job(script, "--output=log", f"--env=WHO={who}")
+            self.job(":", "--output=log", status=status)
+
+    def test_a_retry_that_appends_other_lines_says_what_it_may_lack(self):
+        script = "[ -e stamp ] || { echo first >> log; touch stamp; exit 1; }; echo second >> log"
+        for before in ("echo old > log", ":"):
+            shell(f"rm -f ./*; {before}", self.a)
+            said = self.job(script, "--output=log", "--retries=1").stderr.decode()
+            self.assertRegex(said, f"earlier attempt appended to .*{self.name}/log.* was dropped")
+            self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/log"))
+            self.assertEqual(self.job(script, "--output=log").stderr, b"")
+
+    def test_a_process_with_no_fence_puts_its_file_back_itself(self):
+        shell("echo only > in", self.a)
+        self.python("import sys, wick\n"
+                    "wick.connect().spawn('p0', ['sh', '-c', 'mv in out; exit 1'], cwd=sys.argv[1],"
+                    " outputs=['out']).wait()",
+                    self.name)
+        self.assertEqual(shell("grep -H . *", self.b), "in:only\n")
