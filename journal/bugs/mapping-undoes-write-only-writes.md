@@ -8,10 +8,9 @@ bytes.
 **Cause.** Such writes bypassed Linux's pages, which were dropped only afterwards. Linux wrote a dirty page back
 meanwhile, or learnt the new size first.
 
-**Fix.** Only appends bypass the pages, and their new size is withheld until the old last page has gone. A descriptor
-whose `O_APPEND` is cleared with `fcntl` still bypasses them.
+**Fix.** No write bypasses the pages. At first appends still did, so that Linux would not split them, and so did a descriptor whose
+`O_APPEND` had been cleared with `fcntl`. [Turns](../kernel-turns.md) have made a split harmless.
 
-**Cost.** Other writes are copied into Linux's cache, and may be split at a page's end. This was not measured.
+**Cost.** Writes are copied into Linux's cache, and may be split at a page's end. This was not measured.
 
-**Test.** `tests/system/test_mount_one_draft.py`. With `O_APPEND` cleared, a mapping still undoes some writes, and
-`test_a_mapping_undoes_no_write_of_a_former_appender` in `tests/system/test_mount_known_issues.py` is expected to fail.
+**Test.** `tests/system/test_mount_one_draft.py` and `test_mount_write_flags.py`.

@@ -12,7 +12,7 @@ then kept the old one.
 **Fix.** A lock is granted only once every drop that has begun for that file has ended. A drop no longer counts for a
 version that came after it began.
 
-**Still open** for [a drop that begins after the grant](unlock-cuts-anothers-read-short.md).
+That left [a drop that begins after the grant](unlock-cuts-anothers-read-short.md), whose fix has replaced this one.
 
 **Cost.** A taker may wait for another's drop. The load that showed the bug then lost none of 19,100 lines.
 

@@ -10,13 +10,15 @@ first page, and a save came between the halves.
 
 Appends of 1 MiB or more, and a `writev` of over 256 pieces, are split through any descriptor.
 
-**Fix.** An append that may have been cut keeps the inode's turn, and hands it to the next write of the same call. So every save
+**First fix.** An append that may have been cut keeps the inode's turn, and hands it to the next write of the same call. So every save
 waits, in the order in which it came. The turn is given up once the writer sleeps or makes another call, or its count of finished
 writes in `/proc` rises. Asynchronous writes are not counted, so a call may keep the turn for a minute at most. Where Linux hides
-the count, the limit between two parts is 0.9 s, and a `writev` is not recognised. The minute and the 0.9 s each have an expected failure.
+the count, the limit between two parts is 0.9 s, and a `writev` is not recognised.
 
-**Cost.** An append of 256 bytes or more reads one file in `/proc`. That took one of 300 bytes from 37 to 55 µs on a busy
-machine. A save just after it may wait 2 ms.
+**Fix.** A save of appends first takes [a turn in Linux](../kernel-turns.md), which comes only between calls. All those limits have gone.
+
+**Cost.** One turn for each save that the writer itself has not asked for. The first fix read a file in `/proc` for each append of 256 bytes or
+more, which took one of 300 bytes from 37 to 55 µs on a busy machine.
 
 **Test.** `tests/system/test_mount_saves.py`, which stalls a call between its parts, and `test_mount_logs.py`.
 

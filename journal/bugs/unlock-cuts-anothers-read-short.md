@@ -12,11 +12,12 @@ grant.
 
 A process that has the file mapped, and unlocks any other file, does the same to the holder of a whole-file `flock`. That lost 41 of 1,059 lines.
 
-**Open.** Linux needs the new size before the grant. Storing no bytes at the new end was tried, and changed nothing,
-probably because Linux extends a file only for a store that has bytes. Storing the true last byte was not tried. It
-needs a read, and a thread that may wait for the page.
+A file that had shrunk was read too long in the same way, in 31 of 1,799 locked reads.
 
-**Cost.** None.
+**Fix.** The version changes during [a turn in Linux](../kernel-turns.md), whose answer Linux cannot discard. Storing no bytes at the new end
+was tried first, and changed nothing. Storing the last byte mends only growth.
 
-**Test.** `test_nor_does_the_unlock_of_another_range_cut_a_read_short` in tests/system/test_mount_lock_threads.py, which
-is expected to fail.
+**Cost.** One turn for each lock on a file that has changed.
+
+**Test.** `test_nor_does_the_unlock_of_another_range_cut_a_read_short` in tests/system/test_mount_lock_threads.py, and
+tests/system/test_mount_turns.py.

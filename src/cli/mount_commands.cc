@@ -11,6 +11,7 @@
 #include "cli/signals.h"
 #include "client/connect/channels.h"
 #include "client/jobs/submitter.h"
+#include "mount/freshness/own_turn_helper.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
 #include "node/memory/usage.h"
@@ -59,10 +60,12 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
     const Attachment attachment =
         WICK_TRY(attach_mount(wanted.folder, mount_source(client.login.root), wanted.allow_other));
+    Descriptor turns = WICK_TRY(mount::start_own_turn_helper(attachment.place));
     const MountOptions how = {.fuse_descriptor = attachment.fuse_descriptor,
                               .proc_descriptor = proc.get(),
                               .uid = getuid(),
                               .gid = getgid(),
+                              .turns_descriptor = turns.release(),
                               .for_job = false,
                               .place = attachment.place};
     const std::unique_ptr<Mount> mount = WICK_TRY(Mount::serve(command.loop(), client, how));

@@ -73,13 +73,13 @@ class FuseMount final : public Mount {
     // Reads and writes may have been queued long ago, in the background. A listing can send a FORGET midway.
     if (header.opcode != FUSE_READ && header.opcode != FUSE_WRITE && header.opcode != FUSE_FORGET) {
       dispatcher_->tree.kernel_cache.late_replies().heard_from(static_cast<pid_t>(header.pid));
-      dispatcher_->tree.drafts.heard_from(static_cast<pid_t>(header.pid));
     }
   }
 
   void end() {
     unmounted_ = true;
     dispatcher_->tree.drafts.connection_ended();
+    dispatcher_->tree.kernel_turns.connection_ended();
     ended_.notify_all();
   }
 

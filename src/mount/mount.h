@@ -31,6 +31,8 @@ struct MountOptions {
   mount::JobCaches* caches = nullptr;
   // For a job: the socket of protocol/prefill.h, which the mount takes over.
   int lister_descriptor = -1;
+  // The socket of platform/linux/turn_helper.h, which the mount takes over.
+  int turns_descriptor = -1;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
   bool for_job = true;
   // Where a workstation has mounted it. A job's has a pid namespace to itself, and does not need to know.

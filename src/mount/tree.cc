@@ -12,6 +12,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(user.session.leases(), inodes, processes, connection.session(),
                    options.uid != 0 || options.for_job),
+      kernel_turns(loop, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {
@@ -37,7 +38,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),
       publisher(client, committer, kernel_cache, options.for_job),
-      drafts(client, processes, connection, inodes, publisher, kernel_cache, outputs, options.for_job),
+      drafts(client, processes, connection, inodes, publisher, kernel_cache, kernel_turns, outputs,
+             options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };

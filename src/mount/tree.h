@@ -39,6 +39,7 @@ struct Tree {
   LockHolders lock_holders;
   Inodes inodes;
   KernelCache kernel_cache;
+  KernelTurns kernel_turns;
   Client client;
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;

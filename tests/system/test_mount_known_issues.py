@@ -1,8 +1,5 @@
 """Rare ways in which a mount, or a job's view of it, breaks its rules. Each is one of the known issues."""
 
-import ctypes
-import fcntl
-import mmap
 import os
 import subprocess
 import unittest
@@ -10,7 +7,6 @@ import unittest
 from cluster import eventually, known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
-from test_mount_one_draft import repeating
 from test_mount_writers import MAPPER
 
 
@@ -49,19 +45,6 @@ class KnownIssuesTest(MountTest):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         shell("bash -c 'exec > frame; printf half; kill -9 $$' || true", folder)
         self.assert_old_frame_stays()
-
-    @known_bug("writes bypass Linux's pages after O_APPEND is cleared, and a mapping undoes them")
-    def test_a_mapping_undoes_no_write_of_a_former_appender(self):
-        for name in "abcdefgh":
-            with open(self.a / name, "ab", buffering=0) as records:
-                records.write(b"." * 4096)
-                fcntl.fcntl(records, fcntl.F_SETFL, 0)
-                with open(self.a / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
-                    start = ctypes.addressof(ctypes.c_char.from_buffer(pages))
-                    with repeating(lambda: ctypes.memset(start, 1, 1)):
-                        for offset in range(1, 4096):
-                            os.pwrite(records.fileno(), b"x", offset)
-            self.assertEqual((self.b / name).read_bytes().count(b"."), 0)
 
     @known_bug("in a job, stat and fstat disagree on a locked file that another machine has renamed")
     def test_a_locked_file_that_is_renamed_keeps_one_inode_number(self):

@@ -6,7 +6,6 @@ The orders that go wrong lie inside Linux and the mount, and cannot be staged. S
 import subprocess
 import sys
 
-from cluster import known_bug
 from mounts import MountTest
 
 THREADS = 4
@@ -46,7 +45,6 @@ class LockThreads(MountTest):
         sizes = [(self.a / str(number)).stat().st_size for number in range(THREADS)]
         self.assertEqual(sizes, [500] * THREADS)
 
-    @known_bug("the unlock of another range can make a read under a lock end at the old size")
     def test_nor_does_the_unlock_of_another_range_cut_a_read_short(self) -> None:
         (self.a / "list").write_bytes(b"head")
         self.take_turns(150, """file = os.open("list", os.O_RDWR)

@@ -17,7 +17,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import eventually, known_bug, slow
+from cluster import eventually, slow
 from mounts import MountTest, failing_with, shell
 
 WAYS = {"append": os.O_WRONLY | os.O_APPEND, "edit": os.O_RDWR, "truncate": os.O_WRONLY | os.O_TRUNC}
@@ -298,13 +298,11 @@ class SavesTest(MountTest):
                 self.check_a_stalled_append(self.a, *call)
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
-    @known_bug("another machine's line can land inside the append of a writer that the mount cannot inspect")
     def test_so_does_one_from_outside_the_mounts_pid_namespace(self):
         _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
         self.check_a_stalled_append(folder, 1, 1 << 21, os.O_WRONLY)
 
     @slow
-    @known_bug("another machine's line can land inside an append that lasts a minute")
     def test_so_does_one_that_lasts_over_a_minute(self):
         self.check_a_stalled_append(self.a, 1, 1 << 21, os.O_WRONLY, seconds=65)
 

@@ -1,5 +1,7 @@
 #include "mount/drafts/drafts.h"
 
+#include <fcntl.h>
+
 #include <ranges>
 
 #include "mount/behind/behind.h"
@@ -43,18 +45,19 @@ void drop_if_saved(Inode& inode) {
 }  // namespace
 
 Drafts::Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-               Publisher& publisher, KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job)
+               Publisher& publisher, KernelCache& kernel_cache, KernelTurns& kernel_turns,
+               DeclaredOutputs& outputs, bool for_job)
     : client_(client),
       loop_(client.session.loop()),
       processes_(processes),
       inodes_(inodes),
       publisher_(publisher),
+      kernel_turns_(kernel_turns),
       outputs_(outputs),
       releases_(loop_, connection),
       failures_(processes.loop(), client, kernel_cache, for_job),
       released_(loop_),
       for_job_(for_job),
-      splits_(processes, releases_),
       logs_(loop_, *this, publisher) {
   // A lookup that waits for the save holds the directory's lock, which the rest of the release needs.
   publisher.on_saved = [this] { released_.notify_all(); };
@@ -139,6 +142,7 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   open_.emplace(inode.id, inode.shared_from_this());
   writing.writers.opened_by(thread, flags);
   logs_.watch();
+  if ((flags & O_APPEND) != 0) kernel_turns_.prepare();
   return writing;
 }
 
@@ -178,21 +182,25 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
-  SplitAppends::Call call = splits_.begin_write(inode, request.thread(), write);
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
   write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
                                   : writing->writers.written_by(request.thread());
-  const bool appends = write.kind == WriteKind::appended;
+  writing->truncators.erase(write.handle);
+  if (!writing->truncators.empty()) inode.agreed_size.reset();
+  // Linux starts an append at the size that it knows. Any other offset is the program's, as with
+  // `RWF_NOAPPEND`.
+  const bool appends = write.kind == WriteKind::appended &&
+                       (write.offset == inode.entry.size || inode.agreed_size != inode.entry.size);
   // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
-  if (!call.turn && appends && inode.parent && !inode.unpublished()) {
+  if (appends && inode.parent && !inode.unpublished()) {
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
       std::ignore = publish_so_far(other);
   }
-  if (!call.turn) call.turn = take_turn(loop_, inode);
+  const auto turn = take_turn(loop_, inode);
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   if (!appends) writing->changed_in_place(write.handle);
-  // Linux may not have heard that a lock has brought a longer version.
   const uint64_t offset = appends ? inode.entry.size : write.offset;
+  const bool agreed = appends ? offset == write.offset : inode.agreed_size == inode.entry.size;
   if (write.kind == WriteKind::mapped) {
     // Linux sends whole pages, so it is not known which bytes are this machine's.
     writing->mapped = true;
@@ -209,11 +217,12 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   if (!written && adds_to_log && !for_job_ && is_outage(written.error()) && draft->size() == offset)
     return fail(std::move(written).error());
   // A program repeats a write that was interrupted, and only an append would then be there twice.
-  const bool undone = written && appends && !request.see_through();
+  const bool undone = written && !request.see_through() && appends;
   if (undone) written = draft->truncate(offset);
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
-  if (call.may_go_on) splits_.keep_turn(inode, std::move(call));
+  if (appends) writing->appender = request.thread();
+  if (agreed && request.see_through() && writing->truncators.empty()) inode.agreed_size = inode.entry.size;
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
   return offset;
@@ -228,6 +237,7 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.edits.reset();
+  writing.appender.reset();
   return end_change(inode, draft->truncate(size));
 }
 
@@ -301,8 +311,28 @@ void Drafts::recalled(const std::weak_ptr<Inode>& file) {
 Result<void> Drafts::sync(Inode& inode) {
   wait_for_releases();
   recall_others(inode);
-  const auto turn = take_turn(loop_, inode);
+  const auto turn = WICK_TRY(take_turn_to_save(inode));
   return sync_in_turn(inode);
+}
+
+Result<void> Drafts::sync_under_lock(Inode& inode) {
+  if (inode.writing) inode.writing->appender.reset();
+  return sync(inode);
+}
+
+// Nothing runs between Linux's turn and the return, so the caller comes before the next write.
+Result<void> Drafts::wait_for_append(Inode& inode, Instant deadline) {
+  const std::shared_ptr<Writing> writing = inode.writing;
+  if (!writing || !writing->appender || !may_publish(inode)) return {};
+  return kernel_turns_.run(inode, deadline, [&] { writing->appender.reset(); });
+}
+
+Result<Semaphore::Held> Drafts::take_turn_to_save(Inode& inode) {
+  for (const Instant deadline = client_.deadline();;) {
+    WICK_TRY(wait_for_append(inode, deadline));
+    Semaphore::Held turn = take_turn(loop_, inode);
+    if (!inode.writing || !inode.writing->appender || !may_publish(inode)) return turn;
+  }
 }
 
 Result<void> Drafts::sync_in_turn(Inode& inode) {
@@ -351,13 +381,16 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
   if (!writing) return {};
   if (writing->spoiled()) return fail(*writing->failure);
   if (!inode.unpublished() || !inode.parent) return {};
+  if (thread != 0 && writing->appender == thread) writing->appender.reset();
   const Close close = writing->writers.closed_by(thread, inode.entry.size == 0);
   const bool is_log = writing->writers.is_log();
   const bool interrupted = writing->writers.interrupted() && !is_log;
   if (close != Close::writer_killed && !interrupted) {
     if (close == Close::not_last) return {};
     if (behind_ != nullptr && !may_publish(inode)) return {};
-    if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode)) {
+    WICK_TRY(wait_for_append(inode, client_.deadline()));
+    if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode) &&
+        !writing->appender) {
       writing->close_covered = true;
       publisher_.stamp(inode, publisher_.wall_time());
       return {};
@@ -366,7 +399,7 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
     recall_others(inode);
   }
 
-  const auto turn = take_turn(loop_, inode);
+  const auto turn = WICK_TRY(take_turn_to_save(inode));
   if (writing->spoiled()) return fail(*writing->failure);
   if (!inode.unpublished()) return {};
   if (close == Close::writer_killed)
@@ -447,7 +480,7 @@ Result<void> Drafts::release(Inode& inode) {
       writers.any_has_ended())
     writing->undecided = true;
   const bool in_time = !stopped_;
-  splits_.give_up_turn(inode);
+  writing->appender.reset();
   auto turn = take_turn(loop_, inode);
   judge(inode, in_time);
   if (behind_ != nullptr && !ticket.is_first() && may_publish(inode)) {

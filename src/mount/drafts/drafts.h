@@ -16,7 +16,7 @@
 #include "mount/drafts/growing_logs.h"
 #include "mount/drafts/publisher.h"
 #include "mount/drafts/releases.h"
-#include "mount/drafts/split_appends.h"
+#include "mount/freshness/kernel_turns.h"
 
 namespace wick::mount {
 
@@ -26,7 +26,8 @@ class Request;
 class Drafts {
  public:
   Drafts(const Client& client, const Processes& processes, Connection& connection, const Inodes& inodes,
-         Publisher& publisher, KernelCache& kernel_cache, DeclaredOutputs& outputs, bool for_job);
+         Publisher& publisher, KernelCache& kernel_cache, KernelTurns& kernel_turns, DeclaredOutputs& outputs,
+         bool for_job);
 
   // Call it for a job that can tell others of a close only by its output, its exit and its later changes.
   // Those then wait for the releases before them, and under a claim its closes wait for nothing.
@@ -66,19 +67,21 @@ class Drafts {
   // For a file that has been written. If it is a declared database's write-ahead log, that gets a draft too.
   Result<void> tie_to_database(const Inode& log, pid_t thread);
   Result<void> sync(Inode& inode);
+  // The same, for a request during which Linux holds the file's lock.
+  Result<void> sync_under_lock(Inode& inode);
   Result<void> flush(Inode& inode, pid_t thread);
   Result<void> release(Inode& inode);
 
-  // Call it after the answer to each write.
-  void answered_write(const Inode& inode) { splits_.answered(inode); }
-  // Call it for each request other than a read or a write.
-  void heard_from(pid_t thread) { splits_.heard_from(thread); }
+  // The inode's turn, at a moment when no append is half done. For a save. Blocks.
+  Result<Semaphore::Held> take_turn_to_save(Inode& inode);
   // The declared output at the name, if the job has it open for appending and has not written it yet.
   InodeRef unwritten_output(const Inode& parent, std::string_view name) const;
   // The logs at the name that are open, and have lines that the servers lack.
   std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
   // Blocks until the servers have those lines, or never will. An error if they may yet.
   Result<void> publish_so_far(const InodeRef& log);
+  // The same, for a caller that has both the inode's turn and Linux's.
+  Result<void> publish_so_far_in_turn(Inode& log) { return logs_.publish_in_turn(log); }
 
   // For a claimed name that is being given back, or with no name for the directory. A close that relied on
   // the claim may not have been released yet, so its draft gets a pending version. The caller has no inode's
@@ -122,6 +125,7 @@ class Drafts {
   void connection_ended();
 
  private:
+  Result<void> wait_for_append(Inode& inode, Instant deadline);
   Result<Draft*> begin_change(Inode& inode, pid_t thread);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;
@@ -139,6 +143,7 @@ class Drafts {
   const Processes& processes_;
   const Inodes& inodes_;
   Publisher& publisher_;
+  KernelTurns& kernel_turns_;
   DeclaredOutputs& outputs_;
   Releases releases_;
   Failures failures_;
@@ -149,7 +154,6 @@ class Drafts {
   Behind* behind_ = nullptr;  // Set for an isolated job.
   bool stopped_ = false;
   bool connected_ = true;
-  SplitAppends splits_;
   GrowingLogs logs_;
 };
 

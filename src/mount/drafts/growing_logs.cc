@@ -8,6 +8,12 @@ namespace {
 // Half of the 2 s within which a log's new lines are promised. The rest is for the save.
 constexpr Duration kLogPeriod = 1s;
 
+// A log that has been closed is its release's to save, or a batch's.
+bool is_due(const Drafts& drafts, const Inode& log) {
+  return drafts.may_publish(log) && log.writing->is(DraftState::changed) && !log.writing->closing &&
+         !log.writing->lost_lock;
+}
+
 }  // namespace
 
 void GrowingLogs::watch() {
@@ -33,26 +39,27 @@ Result<void> GrowingLogs::publish_so_far(const InodeRef& inode) {
   const std::shared_ptr<Writing> writing = inode->writing;
   if (!writing) return {};
   drafts_.wait_for_releases();
-  auto turn = take_turn(loop_, *inode);
+  Result<Semaphore::Held> turn = drafts_.take_turn_to_save(*inode);
   Result<void> reached;
   // That close may have been the last, and its release must not wait out the outage behind this save.
-  if (writing->failed_close && inode->parent) {
-    turn = {};
+  if (turn && writing->failed_close && inode->parent) {
+    turn = Semaphore::Held();
     reached = publisher_.wait_for_servers(*inode);
     drafts_.collect_closes();
-    turn = take_turn(loop_, *inode);
+    turn = drafts_.take_turn_to_save(*inode);
   }
   writing->save_due = false;
-  // It may have been closed meanwhile, and then be a batch's to save.
-  if (writing->closing || inode->writing != writing || !writing->is(DraftState::changed) ||
-      !drafts_.may_publish(*inode) || writing->lost_lock) {
-    return {};
-  }
+  if (!turn) return fail(turn.error());
+  if (inode->writing != writing || !is_due(drafts_, *inode)) return {};
   WICK_TRY(reached);
-  Result<void> published = publisher_.publish(*inode);
-  if (published) return {};
-  if (may_pass(published.error())) return published;
-  drafts_.failures().spoil(*inode, DraftState::failed, std::move(published).error());
+  return publish_in_turn(*inode);
+}
+
+Result<void> GrowingLogs::publish_in_turn(Inode& inode) {
+  if (!is_due(drafts_, inode)) return {};
+  Result<void> published = publisher_.publish(inode);
+  if (published || may_pass(published.error())) return published;
+  drafts_.failures().spoil(inode, DraftState::failed, std::move(published).error());
   return {};
 }
 

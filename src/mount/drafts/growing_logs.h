@@ -16,6 +16,8 @@ class GrowingLogs {
   void watch();
   // Gives an error only if the log may yet be saved. Blocks, and takes the inode's turn.
   Result<void> publish_so_far(const InodeRef& inode);
+  // The same, for a caller that has the turn.
+  Result<void> publish_in_turn(Inode& inode);
 
  private:
   Loop& loop_;

@@ -1,7 +1,5 @@
 #include "mount/drafts/others_lines.h"
 
-#include <sys/stat.h>
-
 #include "client/files/file_cache.h"
 #include "client/files/open_file.h"
 
@@ -10,11 +8,6 @@ namespace {
 
 // The log's writer waits while they are copied.
 constexpr uint64_t kMostShown = 64 << 20;
-
-// Linux puts an append through its pages at the size that it knows, where a reader would see it for a moment.
-bool is_written_through_pages(const Inode& inode) {
-  return inode.writing->writers.is_mappable() || (inode.entry.mode & (S_ISUID | S_ISGID)) != 0;
-}
 
 }  // namespace
 
@@ -35,30 +28,36 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
   return end.view() == WICK_TRY(Files(client).read(whole, offset, start.size - offset)).view();
 }
 
-bool show_others_lines(const Client& client, KernelCache& kernel_cache, Inode& inode, const File& theirs,
-                       const File& whole) {
+bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole) {
   Writing& writing = *inode.writing;
-  const std::shared_ptr<Draft> draft = writing.draft;
   WICK_CHECK(writing.origin == Origin::merged && writing.appended_from == inode.entry.size);
-  if (!writing.same_lines || !draft || inode.readers.empty() || is_written_through_pages(inode)) return false;
+  if (!writing.same_lines || !writing.draft || inode.readers.empty()) return false;
   const File had = writing.same_lines->file;
-  if (theirs.size < had.size || theirs.size - had.size > kMostShown) return false;
+  if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)
+    return false;
   const bool has_grown = had.size == 0 || had.capability.same_object(theirs.capability) ||
                          starts_with(client, theirs, had).value_or(false);
   if (!has_grown) return false;
-  bool shown = true;
-  if (theirs.size > had.size) {
-    const Result<Bytes> lines = Files(client).read(theirs, had.size, theirs.size - had.size);
-    shown = lines && draft->write(inode.entry.size, lines->view());
-    // Linux hears of the new size only once it has dropped the zeros that fill the old last page.
-    shown =
-        kernel_cache.drop_pages(inode, static_cast<off_t>(inode.entry.size), 0, client.deadline()) && shown;
-    inode.entry.size = writing.appended_from = draft->size();
-    kernel_cache.drop_attributes(inode);
-  }
-  writing.same_lines.reset();
-  if (shown && writing.draft) writing.same_lines = {whole, Files(client).hold(whole)};
-  return shown;
+  const Result<Bytes> lines =
+      theirs.size > had.size ? Files(client).read(theirs, had.size, theirs.size - had.size) : Bytes();
+  // The last reader may have gone meanwhile.
+  if (!lines || !writing.same_lines) return false;
+  writing.same_lines->file = whole;
+  writing.same_lines->hold = Files(client).hold(whole);
+  writing.same_lines->unshown.append(lines->view());
+  return true;
+}
+
+Result<std::optional<uint64_t>> show_others_lines(Inode& inode) {
+  Writing& writing = *inode.writing;
+  WICK_CHECK(writing.origin == Origin::merged && writing.appended_from == inode.entry.size);
+  const std::shared_ptr<Draft> draft = writing.draft;
+  if (!draft || !writing.same_lines || writing.same_lines->unshown.empty()) return std::nullopt;
+  const uint64_t end = inode.entry.size;
+  const std::string lines = std::exchange(writing.same_lines->unshown, {});
+  if (!draft->write(end, lines)) writing.same_lines.reset();
+  inode.entry.size = writing.appended_from = draft->size();
+  return end;
 }
 
 }  // namespace wick::mount

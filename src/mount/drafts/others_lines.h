@@ -6,17 +6,18 @@
 #pragma once
 
 #include "mount/drafts/writing.h"
-#include "mount/freshness/kernel_cache.h"
 
 namespace wick::mount {
 
 // Blocks.
 Result<bool> starts_with(const Client& client, const File& whole, const File& start);
 
-// For a merged draft with no unsaved lines, whose turn the caller has. Adds what `theirs` has beyond the
-// draft's `same_lines`, after which it has the lines of `whole`. False if it cannot, or has no reader.
-// Blocks.
-bool show_others_lines(const Client& client, KernelCache& kernel_cache, Inode& inode, const File& theirs,
-                       const File& whole);
+// These two are for a merged draft with no unsaved lines, whose turn the caller has. They block.
+
+// Notes as unshown what `theirs` has beyond the draft's `same_lines`, which become `whole`. False if it
+// cannot, or has no reader.
+bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole);
+// Adds the unshown lines to the draft, as a change for `KernelTurns::change_bytes`.
+Result<std::optional<uint64_t>> show_others_lines(Inode& inode);
 
 }  // namespace wick::mount

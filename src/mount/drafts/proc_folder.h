@@ -35,6 +35,13 @@ inline bool is_in_execve(std::string_view status) {
   return !is_exiting(status) && field(status, "VmExe") == 0;
 }
 
+// MAJOR:MINOR of the file that a path leads to. Its file system is not asked, so this cannot hang on it.
+inline std::string device_at(int folder, const std::string& path) {
+  struct statx file = {};
+  if (statx(folder, path.c_str(), AT_STATX_DONT_SYNC | AT_EMPTY_PATH, 0, &file) != 0) return {};
+  return fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor);
+}
+
 class ProcFolder {
  public:
   explicit ProcFolder(int descriptor) : descriptor_(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)) {}
@@ -43,12 +50,8 @@ class ProcFolder {
     return wick::read_file(descriptor_.get(), fmt::format("{}/{}", process, name));
   }
 
-  // MAJOR:MINOR of the file that a link leads to. Its file system is not asked, so this cannot hang on it.
   std::string device_of(pid_t process, std::string_view link) const {
-    struct statx file = {};
-    const std::string path = fmt::format("{}/{}", process, link);
-    if (statx(descriptor_.get(), path.c_str(), AT_STATX_DONT_SYNC, 0, &file) != 0) return {};
-    return fmt::format("{}:{}", file.stx_dev_major, file.stx_dev_minor);
+    return device_at(descriptor_.get(), fmt::format("{}/{}", process, link));
   }
 
   // The string at that address of the process's memory.

@@ -64,14 +64,6 @@ bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, uint64
   return field(info, "ino") == inode_number && (field(info, "flags", 8) & O_ACCMODE) != O_RDONLY;
 }
 
-std::optional<uint64_t> count_write_calls(const ProcFolder& proc, pid_t thread) {
-  constexpr std::string_view kLabel = "\nsyscw: ";
-  const std::string counts = proc.read(thread, fmt::format("task/{}/io", thread));
-  const size_t at = counts.find(kLabel);
-  if (at == std::string::npos) return std::nullopt;
-  return std::strtoull(&counts[at + kLabel.size()], nullptr, 10);
-}
-
 }  // namespace
 
 Processes::Processes(LinuxLoop& loop, int proc_descriptor, bool for_job)
@@ -157,16 +149,6 @@ bool Processes::has_mapped(pid_t process, uint64_t inode_number) const {
   return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
 }
 
-std::optional<uint64_t> Processes::write_calls(pid_t thread) const {
-  return count_write_calls(*folder_, thread);
-}
-
-bool Processes::has_written_since(pid_t thread, uint64_t calls) const {
-  const auto found = std::make_shared<bool>();
-  const auto look = [=, proc = folder_] { *found = count_write_calls(*proc, thread) != calls; };
-  return run_detached(loop_, loop_.now() + kPatienceWithProc, look) && *found;
-}
-
 bool Processes::told_to_end(pid_t thread) const {
   // Linux turns every signal that will kill into a pending SIGKILL.
   constexpr uint64_t kEnding = 1 << (SIGKILL - 1) | 1 << (SIGINT - 1) | 1 << (SIGTERM - 1);
@@ -187,10 +169,6 @@ std::optional<Duration> Processes::run_time(pid_t thread) const {
   const auto look = [=, proc = folder_] { *stat = proc->read(thread, fmt::format("task/{}/stat", thread)); };
   if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || stat->empty()) return std::nullopt;
   return StatColumns(*stat).run_time();
-}
-
-bool Processes::waits_for_fuse(pid_t thread) const {
-  return folder_->read(thread, "wchan").contains("request_wait");
 }
 
 }  // namespace wick::mount

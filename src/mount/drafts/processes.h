@@ -60,12 +60,6 @@ class Processes {
   // Blocks.
   bool has_mapped(pid_t process, uint64_t inode_number) const;
 
-  // How many calls that write the thread has finished, unless Linux hides that. It must be waiting for the
-  // mount.
-  std::optional<uint64_t> write_calls(pid_t thread) const;
-  // Whether that count has changed, or can no longer be read, for any thread. Blocks.
-  bool has_written_since(pid_t thread, uint64_t calls) const;
-
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.
   bool told_to_end(pid_t thread) const;
@@ -73,8 +67,6 @@ class Processes {
   bool at_rest(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
   std::optional<Duration> run_time(pid_t thread) const;
-  // Whether it waits for the answer of any FUSE mount.
-  bool waits_for_fuse(pid_t thread) const;
 
   LinuxLoop& loop() const { return loop_; }
   // Shared with searches that run on threads of their own.

@@ -474,8 +474,9 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   merged->saved_as(saved.file());
   inode.entry.serial = saved.serial;
   writing.appended_from = inode.entry.size;
-  if (!show_others_lines(client_, kernel_cache_, inode, base.value_or(File()), saved.file()))
-    writing.same_lines.reset();
+  if (!note_others_lines(client_, inode, base.value_or(File()), saved.file())) writing.same_lines.reset();
+  // A reader at the end then asks for the size, which is when it is shown the lines.
+  kernel_cache_.drop_attributes(inode);
   ++client_.session.loop().counter("mount_appends_merged_total");
   return {};
 }

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "client/claims/pending_version.h"
 #include "mount/drafts/unheard_appends.h"
@@ -36,6 +37,16 @@ enum class Origin : uint8_t {
 
 // Set in a handle that was opened with `O_TRUNC`.
 inline constexpr uint64_t kTruncatingHandle = 0x80;
+
+// How Linux came by a write's bytes. For `appended`, the descriptor has `O_APPEND`.
+enum class WriteKind : uint8_t { placed, appended, mapped };
+
+struct Write {
+  uint64_t handle = 0;
+  uint64_t offset = 0;
+  std::string_view data;
+  WriteKind kind = WriteKind::placed;
+};
 
 // Whether the error is temporary, so that the same save may succeed later.
 inline bool may_pass(const Error& error) { return is_outage(error) || error.code == Code::no_space; }
@@ -94,6 +105,12 @@ struct Writing {
   bool was_log = false;    // Whether it was a log when it was queued.
   bool undecided = false;  // Linux did not tell how its writer ended, so the job's outcome decides.
   bool save_due = false;   // It is a log, and a thread is on its way to publish it.
+  // The thread that appended last, until its call is known to have ended. Linux may cut a call anywhere, and
+  // if a save came between the parts, another machine's line would go there.
+  std::optional<pid_t> appender;
+  // Handles with `O_TRUNC` that have not written yet. Linux takes the size to be 0 at some time after their
+  // opens.
+  std::set<uint64_t> truncators;
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
   std::shared_ptr<Draft> draft;
@@ -110,10 +127,12 @@ struct Writing {
   uint64_t interim_version = 0;   // The version that was last published of a growing log.
   std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
   std::optional<UnheardAppends> unheard;
-  // While it is `merged`: a saved file that has the bytes below `appended_from`, though in another order.
+  // While it is `merged`: a saved file that has the bytes below `appended_from` and the unshown ones, though
+  // in another order.
   struct SameLines {
     File file;
     std::shared_ptr<void> hold = nullptr;
+    std::string unshown = {};  // Other machines' lines, which the draft lacks.
   };
   std::optional<SameLines> same_lines;
 

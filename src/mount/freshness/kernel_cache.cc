@@ -273,21 +273,8 @@ Result<void> KernelCache::drop_pages(const Inode& inode, off_t offset, size_t si
   const auto drop = [=, session = session_, id = inode.id] {
     fuse_lowlevel_notify_inval_inode(session.get(), id, offset, static_cast<off_t>(size));
   };
-  const auto noted = page_drops_.emplace(inode.id, ++page_drops_begun_).first;
-  const Finally ended([&] {
-    page_drops_.erase(noted);
-    pages_dropped_.notify_all();
-  });
   if (!run_detached(loop_, deadline, drop)) return fail(Code::io, "Linux did not drop the file's old pages");
   return {};
-}
-
-void KernelCache::wait_for_page_drops(const Inode& inode) {
-  const std::pair<uint64_t, uint64_t> last(inode.id, page_drops_begun_);
-  pages_dropped_.wait_for([&] {
-    const auto oldest = page_drops_.lower_bound({inode.id, 0});
-    return oldest == page_drops_.end() || *oldest > last;
-  });
 }
 
 void KernelCache::sweep(bool clock_stopped) {

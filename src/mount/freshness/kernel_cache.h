@@ -70,11 +70,8 @@ class KernelCache final : public NameWatcher {
   // Gives Linux a file's first pages, to save it asking. No read of that file may be in progress.
   void push_pages(const Inode& inode, std::string_view bytes);
 
-  // For a write that went past the pages: Linux 6.1 keeps the old ones. Blocks.
+  // Linux first sends those that are dirty. Blocks.
   Result<void> drop_pages(const Inode& inode, off_t offset, size_t size, Instant deadline);
-  // Waits for the file's drops that have begun. Linux discards attributes that it asks for during one, and
-  // would end a read at the old size.
-  void wait_for_page_drops(const Inode& inode);
 
   // Marks a request during which Linux may hold the directory's lock.
   auto lock_held(const InodeRef& parent) {
@@ -111,9 +108,6 @@ class KernelCache final : public NameWatcher {
   bool can_expire_ = false;
   Instant next_eviction_ = {};
   Signal unlocked_;
-  uint64_t page_drops_begun_ = 0;
-  std::set<std::pair<uint64_t, uint64_t>> page_drops_;  // The inode's id and the number of each in progress.
-  Signal pages_dropped_{loop_};
   Timer sweeper_;
   ClockJumps clock_jumps_;
   ClockStopWatch clock_stop_{loop_, [this](const ClockStop&) { sweep(true); }};

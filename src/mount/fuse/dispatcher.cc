@@ -7,6 +7,8 @@
 #include <cerrno>
 
 #include "client/claims/claimant.h"
+#include "client/files/hash_tree.h"
+#include "mount/fuse/followers.h"
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
@@ -149,7 +151,15 @@ void on_init(void* owner, fuse_conn_info* connection) {
   connection->time_gran = 1;
 }
 
+// A size is checked before anything else is done, so that its refusal changes nothing.
+bool refuses_size(fuse_req_t raw, uint64_t size) {
+  if (size > files::kMaxFileSize) fuse_reply_err(raw, EFBIG);
+  return size > files::kMaxFileSize;
+}
+
 void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, fuse_file_info* file) {
+  if (dispatcher(raw).tree.kernel_turns.takes_change(raw, id, *values, which)) return;
+  if ((which & FUSE_SET_ATTR_SIZE) != 0 && refuses_size(raw, values->st_size)) return;
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
@@ -159,6 +169,7 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
     } else if (!WICK_TRY(truncate_closed_file(tree, request, inode, values.st_size))) {
       return {};
     }
+    if (request.see_through()) inode->agreed_size = values.st_size;
     return set_attributes(tree, request, inode, values, which & FUSE_SET_ATTR_MODE);
   };
   start_change(raw, change, changing_inode(raw, id));
@@ -166,13 +177,10 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
 
 void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_t offset,
               fuse_file_info* file) {
+  if (refuses_size(raw, offset + size)) return;
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
-  const auto write = [wanted = Write{file->fh,
-                                     static_cast<uint64_t>(offset),
-                                     {data, size},
-                                     kind,
-                                     access_of(file) != Access::append},
+  const auto write = [wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
                       message = dispatcher(raw).tree.connection.message()](Tree& tree, Request& request,
                                                                            const InodeRef& inode) {
     return write_file(tree, request, *inode, wanted);
@@ -182,10 +190,15 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
 
 void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t size,
                   fuse_file_info* /*file*/) {
+  const uint64_t end = offset + size;
+  if (mode != 0) return static_cast<void>(fuse_reply_err(raw, EOPNOTSUPP));
+  if (refuses_size(raw, end)) return;
   const auto extend = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
-    if (mode != 0) return request.refuse(EOPNOTSUPP);
-    const uint64_t end = offset + size;
-    return end > inode->entry.size ? tree.drafts.truncate(*inode, request.thread(), end) : Result<void>();
+    if (end <= inode->entry.size) return {};
+    const bool agreed = inode->agreed_size == inode->entry.size;
+    WICK_TRY(tree.drafts.truncate(*inode, request.thread(), end));
+    if (agreed && request.see_through()) inode->agreed_size = end;
+    return {};
   };
   start_change(raw, extend, inode_at(raw, id));
 }
@@ -209,6 +222,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto release = [handle = file->fh](Tree& tree, Request& request, const InodeRef& inode) {
     request.answer();
     inode->readers.erase(handle);
+    if (inode->writing) inode->writing->truncators.erase(handle);
     return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, access_in(handle)); });
   };
   start_even_if_fenced(raw, release, inode_at(raw, id));
@@ -282,13 +296,20 @@ void add_lock_operations(fuse_lowlevel_ops& on) {
 void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
+    if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
     start(raw, lookup, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
     dispatcher(raw).tree.inodes.forget(id, lookups);
     fuse_reply_none(raw);
   };
-  on.getattr = [](fuse_req_t raw, Id id, fuse_file_info*) { start(raw, get_attributes, inode_at(raw, id)); };
+  on.getattr = [](fuse_req_t raw, Id id, fuse_file_info*) {
+    const auto describe = [](Tree& tree, Request& request, const InodeRef& inode) {
+      catch_up(tree, *inode);
+      return get_attributes(tree, request, inode);
+    };
+    start(raw, describe, inode_at(raw, id));
+  };
   on.setattr = on_setattr;
   on.access = [](fuse_req_t raw, Id id, int access) { start(raw, check_access, inode_at(raw, id), access); };
   on.readlink = [](fuse_req_t raw, Id id) {
@@ -361,7 +382,9 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   on.write = on_write;
   on.fallocate = on_fallocate;
   on.fsync = [](fuse_req_t raw, Id id, int, fuse_file_info*) {
-    const auto sync = [](Tree& tree, Request&, const InodeRef& inode) { return tree.drafts.sync(*inode); };
+    const auto sync = [](Tree& tree, Request&, const InodeRef& inode) {
+      return tree.drafts.sync_under_lock(*inode);
+    };
     inode_at(raw, id)->unpublished() ? start_change(raw, sync, inode_at(raw, id))
                                      : start(raw, sync, inode_at(raw, id));
   };

@@ -11,16 +11,35 @@ bool may_follow(const Inode& older, const Entry& newer) {
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 
+bool is_merged_and_saved(const Inode& log) {
+  return log.writing && log.writing->origin == Origin::merged && log.writing->is(DraftState::saved);
+}
+
 void extend_merged_log(Tree& tree, Inode& log, const Entry& newer) {
   const auto is_behind = [&] {
-    const Writing* writing = log.writing.get();
-    return writing != nullptr && writing->origin == Origin::merged && writing->is(DraftState::saved) &&
-           writing->same_lines && log.entry.serial == newer.serial &&
-           writing->same_lines->file.size < newer.size;
+    return is_merged_and_saved(log) && log.writing->same_lines && log.entry.serial == newer.serial &&
+           log.writing->same_lines->file.size < newer.size;
   };
-  if (!is_behind()) return;
-  const auto turn = take_turn(tree.loop, log);
-  if (is_behind()) show_others_lines(tree.client, tree.kernel_cache, log, newer.file(), newer.file());
+  if (is_behind()) {
+    const auto turn = take_turn(tree.loop, log);
+    if (is_behind()) note_others_lines(tree.client, log, newer.file(), newer.file());
+  }
+  catch_up(tree, log);
+}
+
+void extend_saved_file(Tree& tree, Inode& older, const Entry& newer) {
+  const File had = older.entry.file();
+  if (!may_follow(older, newer) || !starts_with(tree.client, newer.file(), had).value_or(false)) return;
+  const auto grow = [&]() -> Result<std::optional<uint64_t>> {
+    if (!may_follow(older, newer) || older.entry.capability != had.capability ||
+        older.entry.name != newer.name)
+      return std::nullopt;
+    older.superseded = true;
+    older.entry = newer;
+    older.hold = Files(tree.client).hold(newer.file());
+    return had.size;
+  };
+  std::ignore = tree.kernel_turns.change_bytes(older, tree.client.deadline(), grow);
 }
 
 void extend_older_versions(Tree& tree, const Inode& opened) {
@@ -28,20 +47,7 @@ void extend_older_versions(Tree& tree, const Inode& opened) {
   const Entry newer = opened.entry;
   for (const InodeRef& older : tree.inodes.at_name(*opened.parent, newer.name)) {
     extend_merged_log(tree, *older, newer);
-    if (!may_follow(*older, newer)) continue;
-    const auto turn = take_turn(tree.loop, *older);
-    const File had = older->entry.file();
-    if (!may_follow(*older, newer) || !starts_with(tree.client, newer.file(), had).value_or(false)) continue;
-    if (!may_follow(*older, newer) || older->entry.capability != had.capability ||
-        older->entry.name != newer.name)
-      continue;
-    older->superseded = true;
-    older->entry = newer;
-    older->hold = Files(tree.client).hold(newer.file());
-    older->shown_size = older->shown_size.value_or(had.size);
-    if (!tree.kernel_cache.drop_pages(*older, *older->shown_size, 0, tree.client.deadline())) continue;
-    older->shown_size.reset();
-    tree.kernel_cache.drop_attributes(*older);
+    extend_saved_file(tree, *older, newer);
   }
 }
 
@@ -64,6 +70,19 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
 }
 
 }  // namespace
+
+// The lines go below `appended_from`, so the log's own are saved first. Its writers wait, as for any save.
+void catch_up(Tree& tree, Inode& log) {
+  const auto has_unshown = [&] {
+    return log.writing && log.writing->same_lines && !log.writing->same_lines->unshown.empty();
+  };
+  if (!has_unshown()) return;
+  const auto show = [&]() -> Result<std::optional<uint64_t>> {
+    if (has_unshown()) WICK_TRY(tree.drafts.publish_so_far_in_turn(log));
+    return has_unshown() && is_merged_and_saved(log) ? show_others_lines(log) : std::nullopt;
+  };
+  std::ignore = tree.kernel_turns.change_bytes(log, tree.client.deadline(), show);
+}
 
 void let_follow(Tree& tree, pid_t thread, Inode& opened) {
   extend_older_versions(tree, opened);

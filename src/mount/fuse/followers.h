@@ -9,6 +9,8 @@
 
 namespace wick::mount {
 
+// For a file whose size Linux asks for: gives a shared log the lines that it lacks, if it can. Blocks.
+void catch_up(Tree& tree, Inode& log);
 // For a file that the thread is opening to read. Blocks.
 void let_follow(Tree& tree, pid_t thread, Inode& opened);
 

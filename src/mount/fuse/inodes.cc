@@ -193,6 +193,7 @@ InodeRef Inodes::add(const InodeRef& parent, const Entry& entry) {
   inode->serial = parent ? serial_of(*parent, entry) : FUSE_ROOT_ID;
   inode->number = parent ? number_of(*parent, entry) : FUSE_ROOT_ID;
   inode->entry = entry;
+  inode->agreed_size = entry.size;
   if (parent) move(*inode, parent, entry.name);
   if (inode->is(EntryKind::directory)) {
     inode->directory = std::make_unique<Directory>();

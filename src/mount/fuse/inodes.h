@@ -86,8 +86,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   bool superseded = false;       // It is an old version of its name, so lookups pass it over.
   bool awaits_appender =
       false;  // Lookups give it after all, until an open that was sent back has come again.
-  // Its size before an append, which Linux is told until it has dropped the page that ended there.
-  std::optional<uint64_t> shown_size;
+  std::optional<uint64_t> shown_size;  // Its size before `KernelTurns::change_bytes`, while that runs.
+  // The size on which Linux and the mount last agreed. Unless it is the present one, Linux may have any.
+  std::optional<uint64_t> agreed_size;
   bool mode_set = false;      // A program has set its draft's mode.
   bool time_set = false;      // A program has set its draft's time, and not written since.
   bool only_touched = false;  // The time that was last set was the present one.

@@ -366,7 +366,7 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
   std::optional<HardLinks> links;
   const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     if (InodeRef made = tree.behind.link(*inode, place)) return made;
-    WICK_TRY(tree.drafts.sync(*inode));
+    WICK_TRY(tree.drafts.sync_under_lock(*inode));
     const auto turn = take_turn(tree.loop, *inode);
     if (inode->unpublished()) return fail(Code::denied, "it is being written");
     return with_links(tree, source, links, [&]() -> Result<InodeRef> {

@@ -31,18 +31,12 @@ fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int f
                           ((flags & O_TRUNC) != 0 ? kTruncatingHandle : 0);
   const int mode = flags & O_ACCMODE;
   const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
-  // Linux would split an append at a page's end, and another machine's line could come between the halves.
-  // Other writes must go through its pages, or a mapping would write the old bytes back over them. So must
-  // those to a file with set-id bits, because only then does Linux clear the bits.
-  if (mode == O_WRONLY && (flags & O_APPEND) != 0 && (inode.entry.mode & (S_ISUID | S_ISGID)) == 0) {
-    return {.fh = handle | static_cast<uint64_t>(Access::append),
-            .open_flags = FOPEN_KEEP_CACHE | FOPEN_DIRECT_IO};
-  }
   inode.may_have_pages = true;
   if (only_reads)
     return {.fh = handle | static_cast<uint64_t>(Access::read),
             .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
-  return {.fh = handle | static_cast<uint64_t>(Access::write), .open_flags = FOPEN_KEEP_CACHE};
+  const Access access = mode == O_WRONLY && (flags & O_APPEND) != 0 ? Access::append : Access::write;
+  return {.fh = handle | static_cast<uint64_t>(access), .open_flags = FOPEN_KEEP_CACHE};
 }
 
 // Linux may have the pages already, so this is where a revoked capability is noticed.
@@ -219,6 +213,8 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
+    if (request.see_through()) inode->writing->truncators.insert(handle.fh);
+    inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
     tree.behind.expect_close(inode);
   }
@@ -281,24 +277,14 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
 }
 
 Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write& write) {
-  const bool bypasses = access_in(write.handle) == Access::append && write.kind != WriteKind::mapped;
   const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
   if (!offset) return {};
-  const Finally watch([&] { tree.drafts.answered_write(inode); });
   WICK_TRY(tree.drafts.tie_to_database(inode, request.thread()));
-  const auto drop_pages = [&](uint64_t from, size_t size) {
-    return tree.kernel_cache.drop_pages(inode, from, size, tree.client.deadline());
-  };
-  if (bypasses && inode.may_have_pages) {
-    // Readers would otherwise be given the zeros that fill the old last page.
-    if (write.kind == WriteKind::appended) inode.shown_size = offset;
-    const Finally show([&] { inode.shown_size.reset(); });
-    WICK_TRY(drop_pages(*offset, write.data.size()));
-  }
   const bool heard = request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(write.data.size())});
+  if (heard && *offset == write.offset) return {};
   // Linux does not know where the bytes are. It keeps their pages locked until it has been answered.
-  if (!heard || (!bypasses && *offset != write.offset)) return drop_pages(std::min(*offset, write.offset), 0);
-  return {};
+  inode.agreed_size.reset();
+  return tree.kernel_cache.drop_pages(inode, std::min(*offset, write.offset), 0, tree.client.deadline());
 }
 
 Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {

@@ -11,7 +11,7 @@
 
 namespace wick::mount {
 
-// Only `append` bypasses Linux's pages.
+// An `append` handle cannot read or be mapped.
 enum class Access : uint8_t { read = 0, write = 1, append = 2 };
 
 // A handle has its access and `kTruncatingHandle` in the low 8 bits, its opener's thread in the next 22, and

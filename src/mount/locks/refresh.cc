@@ -6,12 +6,11 @@
 namespace wick::mount {
 namespace {
 
-Result<void> drop_pages(Tree& tree, Inode& inode) {
-  const Capability version = inode.entry.capability;
-  WICK_TRY(tree.kernel_cache.drop_pages(inode, 0, 0, tree.client.deadline()));
-  // Another lock's taker may have brought the file up to date meanwhile.
-  if (inode.entry.capability == version) inode.has_stale_pages = false;
-  return {};
+// Has Linux drop any stale pages, and take the present size.
+Result<void> tell_linux(Tree& tree, Inode& inode) {
+  if (!inode.has_stale_pages && inode.agreed_size == inode.entry.size) return {};
+  return tree.kernel_turns.change_bytes(inode, tree.client.deadline(),
+                                        [] { return std::optional<uint64_t>(); });
 }
 
 // The caller has the inode's turn.
@@ -56,7 +55,7 @@ bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Ta
            takers.contains(tree.processes.process_of(opener));
   };
   return std::ranges::none_of(inode.readers, may_be_takers) &&
-         show_others_lines(tree.client, tree.kernel_cache, inode, newer.file(), newer.file());
+         note_others_lines(tree.client, inode, newer.file(), newer.file());
 }
 
 // No unlock publishes a declared output, so a reader that locks it is shown the job's draft instead.
@@ -133,18 +132,22 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
   if (inode.unpublished() && inode.writing->replaces()) return {};
   if (WICK_TRY(newer_version(tree, inode))) {
     // What has been written here is merged into that version first.
-    if (inode.writing) WICK_TRY(drop_pages(tree, inode));
+    if (inode.has_stale_pages) WICK_TRY(tell_linux(tree, inode));
+    if (inode.writing) WICK_TRY(tree.kernel_cache.drop_pages(inode, 0, 0, tree.client.deadline()));
     WICK_TRY(tree.drafts.sync(inode));
-    const auto turn = take_turn(tree.loop, inode);
-    std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
-    if (entry && (!inode.writing || inode.writing->is(DraftState::saved)) &&
-        !extend_for_followers(tree, inode, *entry, takers))
+    const auto take_newer = [&]() -> Result<std::optional<uint64_t>> {
+      // The holder of another range may have written since.
+      if (inode.unpublished()) WICK_TRY(tree.drafts.sync_in_turn(inode));
+      std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
+      if (!entry || (inode.writing && !inode.writing->is(DraftState::saved))) return std::nullopt;
+      if (extend_for_followers(tree, inode, *entry, takers)) return show_others_lines(inode);
       become_version(tree, inode, *std::move(entry));
+      return 0;
+    };
+    WICK_TRY(tree.kernel_turns.change_bytes(inode, tree.client.deadline(), take_newer));
   }
   follow_draft(tree, inode);
-  if (inode.has_stale_pages) WICK_TRY(drop_pages(tree, inode));
-  tree.kernel_cache.wait_for_page_drops(inode);
-  return {};
+  return tell_linux(tree, inode);
 }
 
 Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers) {
@@ -179,7 +182,7 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& taker
 Result<void> give_stored_number(Tree& tree, Inode& inode) {
   if (inode.entry.version != 0) return {};
   tree.drafts.wait_for_releases();
-  const auto turn = take_turn(tree.loop, inode);
+  const auto turn = WICK_TRY(tree.drafts.take_turn_to_save(inode));
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
   if (inode.entry.version == 0 && inode.parent && inode.writing && inode.writing->origin == Origin::merged)
     return join_merged_file(tree, inode);

@@ -18,6 +18,7 @@
 
 #include "platform/linux/mount_table.h"
 #include "platform/linux/read_file.h"
+#include "platform/linux/turn_helper.h"
 #include "preload/index_layout.h"
 #include "servers/process/sandbox/blocked_reader.h"
 #include "servers/process/sandbox/command.h"
@@ -154,12 +155,16 @@ class Keeper {
     // the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
     const Descriptor lister = WICK_TRY(start_folder_lister());
+    const Descriptor turns = WICK_TRY(start_turn_helper([](const TurnOrder& order) {
+      make_turn_call(order, AT_FDCWD, fmt::format("/wick/{}", order.path.data()).c_str());
+    }));
     const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_RDONLY | O_DIRECTORY));
-    return send_note(socket_,
-                     {Note::Kind::ready, static_cast<int32_t>(shared_.outside().uid), shared_.outside().gid,
-                      shared_.edition},
-                     {fuse.get(), lister.get(), proc.get(), plan_.get(), gate.get(), input[1].get(),
-                      input[0].get(), outputs_[0].get(), outputs_[1].get(), empty_network.get()});
+    return send_note(
+        socket_,
+        {Note::Kind::ready, static_cast<int32_t>(shared_.outside().uid), shared_.outside().gid,
+         shared_.edition},
+        {fuse.get(), lister.get(), turns.get(), proc.get(), plan_.get(), gate.get(), input[1].get(),
+         input[0].get(), outputs_[0].get(), outputs_[1].get(), empty_network.get()});
   }
 
   // Returns once every process has gone.
@@ -251,7 +256,8 @@ class Keeper {
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
     if (const std::string& index = plan.index_file(); !index.empty()) {
       const std::string name = index.substr(0, index.find(preload::kBeforeJobPage));
-      WICK_TRY(bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
+      WICK_TRY(
+          process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
     WICK_TRY(finish_own_root(plan));
@@ -270,7 +276,7 @@ class Keeper {
     for (const auto& segment : plan.segments()) {
       const std::string path = "/segments/" + segment.name();
       WICK_TRY(write_file(AT_FDCWD, path, ""));
-      WICK_TRY(bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), segment.id()), path));
+      WICK_TRY(process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), segment.id()), path));
       if (!segment.writable()) WICK_TRY(make_read_only(path));
     }
     return must(mount(nullptr, "/segments", nullptr, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, nullptr),

@@ -29,7 +29,8 @@ struct FuseConnection {
   int proc_descriptor;
   uint32_t uid;
   uint32_t gid;
-  int lister_descriptor;  // The mount takes this over.
+  int lister_descriptor;  // The mount takes these two over.
+  int turns_descriptor;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

@@ -59,6 +59,7 @@ struct Note {
 enum ReadyDescriptor : uint8_t {
   kFuse,
   kLister,
+  kTurns,
   kProc,
   kPlan,
   kGate,

@@ -1,0 +1,65 @@
+# The mount takes Linux's lock on a file
+
+## The problem
+
+Five bugs had one cause. The mount changed or saved a file at a moment when it did not know what Linux was doing with it.
+
+| Symptom | What Linux did |
+| --- | --- |
+| A locked read ended at the old size, and the next write overwrote another machine's data: 408 of 1,605 lines | It discards a `GETATTR` answer if any notice for the file came meanwhile |
+| A locked read was too long after the file had shrunk: 31 of 1,799 | The same |
+| Another machine's line landed inside an append | It sends a call in parts, and does not mark the last |
+| A mapping undid a write | Write-only appenders bypassed the pages, so that small appends would not be split |
+| `O_SYNC` appends returned unsaved: 0 of 20 survived the mount's death | It sends no `FSYNC` after a write that bypasses the pages |
+
+## Options
+
+A probe served one file, and sent a notice during every answer.
+
+| Option | Result |
+| --- | --- |
+| Drop the pages, and wait for other drops, as before | Wrong for growing and for shrinking |
+| Store the last byte with a notice | Right for growing only |
+| Count the writer's finished calls in `/proc`, as before | Needs limits of 0.9 s and a minute, and cannot see other users' writers. It also assumed where Linux cuts, but a page fault can cut anywhere |
+| Set the access time from a helper thread | Right for both. A turn took 14 µs, and none of 24,789 fell inside an append |
+
+The last was chosen. `fuse_do_setattr` runs under the inode's lock, and takes the answer's size with no condition.
+
+## What went with it
+
+Once a split is harmless, appends need not bypass the pages. The plan had been to mask bypassed ranges out of write-backs, and to read the
+sync flags of each write. Deleting the bypass ends both bugs with no code.
+
+That has a price. Linux copies an append into the page at the size that it knows, so the mount may never change an open file's size behind its
+back. Other machines' lines used to be added to a followed log at each save, even in `fsync`, whose answer has no size. They now wait in memory until
+Linux next asks for the size, and are added in a turn.
+
+`shown_size` was to go too, and has stayed. Linux takes the new size before it drops the old last page, so a reader would get that page's zeros.
+The turn therefore drops the page first, and others are told the old size meanwhile.
+
+## Reaching the file
+
+| Way | Why not, or when |
+| --- | --- |
+| From the node, for a job | Linux refuses a process outside the mount's user namespace. So the helper is in the keeper |
+| Keep the mount's root open | `umount` then says that it is busy. Keeping it only while files are open races with `RELEASE` |
+| A secret name in the root | Its lookup takes the root's lock, which a lookup that waits for the turn may hold. So the names are in a folder of their own, which Linux learns at the first append |
+| Open the root for each turn | Chosen. After a lazy unmount, the helper goes through `/proc/PID/fd` |
+
+## Wrong guesses
+
+"Never wait for the network in a turn" did not hold. A lock's taker saved its own edits and then took the turn, and another thread's write in between
+kept it from being brought up to date. That lost 1 of 400 updates. The save is now repeated inside the turn if need be. Writers then wait as they would behind
+an `fsync`.
+
+## `RWF_NOAPPEND`
+
+Such a write comes with `O_APPEND` in its flags like any other, so only its offset tells. A wrong reading would overwrite lines, so it counts only
+while Linux surely has the mount's size. It does not after an interrupted write, or while another descriptor that was opened with `O_TRUNC` has yet to write:
+Linux applies that truncation at an unknown moment. The write is then appended.
+
+## `syncfs`
+
+`fuse_sync_fs` returns at once unless `fc->sync_fs` is set, which only virtiofs and `fuseblk` do. Linux 7.3 speaks protocol 7.46, and does not offer the
+flag `FUSE_HAS_SYNCFS` that 7.47 adds for privileged mounts. A dirty page kept as a sentinel would be written by `syncfs`, but also by Linux's own
+timer, and half-written frames would then be published. So a workstation's mount cannot know of the call.

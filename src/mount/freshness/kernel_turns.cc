@@ -1,0 +1,177 @@
+#include "mount/freshness/kernel_turns.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "platform/linux/turn_helper.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr uint64_t kForGood = UINT32_MAX;  // In seconds.
+constexpr int64_t kLeastToken = int64_t{1} << 60;
+
+template <typename Reply>
+bool reply_with(fuse_req_t request, const Reply& reply) {
+  return fuse_reply_buf(request, reinterpret_cast<const char*>(&reply), sizeof reply) == 0;
+}
+
+std::unexpected<Error> too_late() { return fail(Code::timeout, "another call kept the file busy"); }
+
+}  // namespace
+
+KernelTurns::KernelTurns(LinuxLoop& loop, Inodes& inodes, KernelCache& kernel_cache, Descriptor helper)
+    : loop_(loop),
+      inodes_(inodes),
+      kernel_cache_(kernel_cache),
+      helper_(std::move(helper)),
+      folder_name_(fmt::format(".{:x}{:x}", loop.random_below(UINT64_MAX), loop.random_below(UINT64_MAX))),
+      first_token_(kLeastToken + static_cast<int64_t>(loop.random_below(kLeastToken))),
+      changed_(loop) {}
+
+Result<void> KernelTurns::run(Inode& inode, Instant deadline, const std::function<void()>& work) {
+  WICK_TRY(take(inode, deadline, work));
+  return {};
+}
+
+Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Change& change) {
+  const auto work = [&]() -> Result<void> {
+    auto own_turn = take_turn(loop_, inode);
+    inode.agreed_size.reset();
+    // Readers would be given the zeros that fill the old last page, if Linux heard of the new size first.
+    inode.shown_size = inodes_.attributes(inode).size;
+    const Finally show([&] { inode.shown_size.reset(); });
+    std::optional<uint64_t> from = WICK_TRY(change());
+    if (inode.has_stale_pages) from = 0;
+    if (!from) return {};
+    const Capability version = inode.entry.capability;
+    // Linux first sends the pages that are dirty.
+    own_turn = {};
+    Result<void> dropped = kernel_cache_.drop_pages(inode, static_cast<off_t>(*from), 0, deadline);
+    if (!dropped || (from == 0 && inode.entry.capability == version)) inode.has_stale_pages = !dropped;
+    return dropped;
+  };
+  Result<void> outcome;
+  const OrderRef order = WICK_TRY(take(inode, deadline, [&] { outcome = work(); }));
+  if (!order || !outcome) return outcome;
+  if (!changed_.wait_for([&] { return ended_ || order->stage != Stage::answered; }, deadline))
+    return too_late();
+  if (order->stage == Stage::ended && !inode.agreed_size) inode.agreed_size = order->size;
+  return {};
+}
+
+void KernelTurns::prepare() {
+  if (!ended_ && (!folder_ || folder_->lookups == 0) && !slots_.front()) place(nullptr);
+}
+
+// Null if no turn was needed.
+Result<KernelTurns::OrderRef> KernelTurns::take(Inode& inode, Instant deadline,
+                                                const std::function<void()>& work) {
+  OrderRef order;
+  const Finally leave([&] {
+    if (order && order->stage == Stage::wanted) order->stage = Stage::abandoned;
+    if (order && order->stage == Stage::held) answer(*order);
+  });
+  const auto has_come = [&] {
+    if (ended_ || (!order && inode.lookups == 0)) return true;
+    if (!order) order = place(inode.shared_from_this());
+    return order && order->stage != Stage::wanted;
+  };
+  if (!changed_.wait_for(has_come, deadline)) return too_late();
+  if (order && order->stage == Stage::missed && inode.handles > 0 && !ended_)
+    return fail(Code::timeout, "the mount cannot reach the file in its own folder");
+  work();
+  // A copy, since `leave` still needs it.
+  return OrderRef(order);
+}
+
+// Null if there is no room, or while another waits for the same file, whose writer may be stalled.
+KernelTurns::OrderRef KernelTurns::place(const InodeRef& inode) {
+  for (const OrderRef& other : slots_) {
+    if (!other || other->inode != inode) continue;
+    if (other->stage == Stage::wanted) return nullptr;
+    if (other->stage != Stage::abandoned) continue;
+    other->stage = Stage::wanted;
+    return other;
+  }
+  const auto slot = std::ranges::find(slots_, nullptr);
+  if (slot == slots_.end()) return nullptr;
+  TurnOrder sent = {first_token_ + (slot - slots_.begin()), inode ? inode->number : 0};
+  fmt::format_to(sent.path.data(), "{}/{}", folder_name_, slot - slots_.begin());
+  if (!watch_) watch_ = loop_.watch(helper_.get(), [this] { receive(); });
+  if (send(helper_.get(), &sent, sizeof sent, MSG_DONTWAIT | MSG_NOSIGNAL) != sizeof sent)
+    return std::make_shared<Order>(inode, Stage::missed);
+  return *slot = std::make_shared<Order>(inode);
+}
+
+bool KernelTurns::takes_lookup(fuse_req_t request, fuse_ino_t parent, std::string_view name) {
+  fuse_entry_out out = {};
+  InodeRef found;
+  if (parent == FUSE_ROOT_ID && name == folder_name_) {
+    if (!folder_) folder_ = inodes_.add(nullptr, {.kind = EntryKind::directory, .mode = 0700});
+    found = folder_;
+    out.entry_valid = out.attr_valid = kForGood;
+  } else if (folder_ && parent == folder_->id) {
+    size_t slot = kSlots;
+    std::from_chars(name.begin(), name.end(), slot);
+    if (slot < kSlots && slots_[slot]) found = slots_[slot]->inode;
+  } else {
+    return false;
+  }
+  if (found) {
+    inodes_.remember(found);
+    out.nodeid = found->id;
+    out.attr = inodes_.attributes(*found);
+  }
+  if (!reply_with(request, out)) inodes_.forget(out.nodeid, 1);
+  return true;
+}
+
+bool KernelTurns::takes_change(fuse_req_t request, fuse_ino_t id, const struct stat& values, int which) {
+  const uint64_t slot = static_cast<uint64_t>(values.st_atim.tv_sec) - static_cast<uint64_t>(first_token_);
+  if (which != FUSE_SET_ATTR_ATIME || slot >= kSlots || !slots_[slot]) return false;
+  Order& order = *slots_[slot];
+  // A helper that goes by other processes' descriptors may come by another version, or come again.
+  if (!order.inode || order.inode->id != id ||
+      (order.stage != Stage::wanted && order.stage != Stage::abandoned)) {
+    fuse_reply_err(request, EINVAL);
+    return true;
+  }
+  order.request = request;
+  if (std::exchange(order.stage, Stage::held) == Stage::abandoned) answer(order);
+  changed_.notify_all();
+  return true;
+}
+
+void KernelTurns::answer(Order& order) {
+  ++loop_.counter("mount_kernel_turns_total");
+  const fuse_attr_out out = {.attr = inodes_.attributes(*order.inode)};
+  order.stage = Stage::answered;
+  order.size = out.attr.size;
+  reply_with(std::exchange(order.request, nullptr), out);
+}
+
+// A job's helper ends only with all the job's processes.
+void KernelTurns::receive() {
+  TurnOrder done;
+  const ssize_t size = recv(helper_.get(), &done, sizeof done, MSG_DONTWAIT);
+  if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  const uint64_t slot = static_cast<uint64_t>(done.token) - static_cast<uint64_t>(first_token_);
+  if (size != sizeof done || slot >= kSlots || !slots_[slot]) return connection_ended();
+  const OrderRef order = std::exchange(slots_[slot], nullptr);
+  if (order->stage != Stage::held)
+    order->stage = order->stage == Stage::answered ? Stage::ended : Stage::missed;
+  changed_.notify_all();
+}
+
+void KernelTurns::connection_ended() {
+  ended_ = true;
+  changed_.notify_all();
+  watch_ = nullptr;
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,106 @@
+"""What a write's flags ask for is done or refused, and a refusal changes nothing."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+
+from mounts import MountTest, failing_with, shell
+from test_mount_one_draft import repeating
+
+RWF_NOAPPEND = 0x20
+TOO_LARGE = 2 << 40
+
+
+class WriteFlagsTest(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def open(self, path, flags):
+        descriptor = os.open(path, flags)
+        self.addCleanup(os.close, descriptor)
+        return descriptor
+
+    def test_a_synchronous_write_is_saved_when_it_returns(self):
+        ways = [(os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_SYNC), (0, os.RWF_DSYNC)]
+        accesses = [os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_WRONLY,
+                    os.O_WRONLY | os.O_APPEND | os.O_DIRECT]
+        for access in accesses:
+            for opened, called in ways:
+                with self.subTest(access=access, opened=opened, called=called):
+                    name = f"{access}-{opened}-{called}"
+                    journal = self.open(self.a / name, access | opened | os.O_CREAT)
+                    for count in range(1, 4):
+                        os.pwritev(journal, [b"record"], -1, called)
+                        self.assertEqual((self.b / name).read_bytes(), b"record" * count)
+
+    def write_at(self, descriptor, data, offset):
+        try:
+            os.pwritev(descriptor, [data], offset, RWF_NOAPPEND)
+        except OSError as error:
+            if error.errno != errno.EOPNOTSUPP:
+                raise
+            self.skipTest("RWF_NOAPPEND needs Linux 6.9")
+
+    def test_a_write_that_is_told_not_to_append_goes_to_its_offset(self):
+        def lengthen_elsewhere(file):
+            shell("printf 56789 >> f", self.b)
+            fcntl.flock(file, fcntl.LOCK_EX)
+
+        def shorten(file):
+            os.write(file, b"56789abc")
+            os.ftruncate(file, 10)
+
+        starts = [(b"0123456789", 0, lambda file: None),
+                  (b"old", os.O_TRUNC, lambda file: os.write(file, b"0123456789")),
+                  (b"01234", 0, lengthen_elsewhere),
+                  (b"01234", 0, shorten)]
+        for access in (os.O_WRONLY, os.O_RDWR):
+            for number, (old, flags, prepare) in enumerate(starts):
+                with self.subTest(access=access, start=number):
+                    (self.a / "f").write_bytes(old)
+                    with open(os.open(self.a / "f", access | os.O_APPEND | flags), "wb", buffering=0) as file:
+                        prepare(file.fileno())
+                        self.write_at(file.fileno(), b"AB", 0)
+                        self.write_at(file.fileno(), b"Z", 11)
+                        file.write(b"end")
+                    self.assertEqual((self.b / "f").read_bytes(), b"AB23456789\0Zend")
+
+    def test_an_append_after_anothers_truncation_overwrites_nothing(self):
+        log = self.open(self.a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        os.write(log, b"old lines\n")
+        self.open(self.a / "log", os.O_WRONLY | os.O_TRUNC)
+        for line in (b"one\n", b"two\n"):
+            os.write(log, line)
+        self.assertEqual((self.a / "log").read_bytes(), b"one\ntwo\n")
+
+    def test_a_mapping_undoes_no_write_of_a_former_appender(self):
+        for name in "abcdefgh":
+            with open(self.a / name, "ab", buffering=0) as records:
+                records.write(b"." * 4096)
+                fcntl.fcntl(records, fcntl.F_SETFL, 0)
+                with open(self.a / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
+                    start = ctypes.addressof(ctypes.c_char.from_buffer(pages))
+                    with repeating(lambda: ctypes.memset(start, 1, 1)):
+                        for offset in range(1, 4096):
+                            os.pwrite(records.fileno(), b"x", offset)
+            self.assertEqual((self.b / name).read_bytes().count(b"."), 0)
+
+    def test_a_refused_growth_leaves_the_file_usable(self):
+        growths = [lambda file: os.ftruncate(file, TOO_LARGE), lambda file: os.pwrite(file, b"x", TOO_LARGE),
+                   lambda file: os.posix_fallocate(file, 0, TOO_LARGE),
+                   lambda file: os.truncate(self.a / "f", TOO_LARGE)]
+        for number, grow in enumerate(growths):
+            with self.subTest(growth=number):
+                with open(self.a / "f", "w+b", buffering=0) as file:
+                    file.write(b"head ")
+                    with failing_with(self, errno.EFBIG):
+                        grow(file.fileno())
+                    file.write(b"%d" % number)
+                self.assertEqual((self.b / "f").read_bytes(), b"head %d" % number)
+
+    def test_nor_does_it_fail_a_job_that_handles_it(self):
+        (self.a / "kept").write_text("old")
+        self.job("exec 3> out; echo head >&3; for f in out kept; do truncate -s 2T $f && exit 1; done; "
+                 "echo tail >&3", "--output", "out")
+        self.assertEqual(shell("cat out kept", self.b), "head\ntail\nold")
