@@ -31,8 +31,8 @@ Once a split is harmless, appends need not bypass the pages. The plan had been t
 sync flags of each write. Deleting the bypass ends both bugs with no code.
 
 That has a price. Linux copies an append into the page at the size that it knows, so the mount may never change an open file's size behind its
-back. Other machines' lines used to be added to a followed log at each save, even in `fsync`, whose answer has no size. They now wait in memory until
-Linux next asks for the size, and are added in a turn.
+back. Other machines' lines used to be added to a followed log at each save, even in `fsync`, whose answer has no size. They now wait in memory for
+a turn, which is asked for at once.
 
 `shown_size` was to go too, and has stayed. Linux takes the new size before it drops the old last page, so a reader would get that page's zeros.
 The turn therefore drops the page first, and others are told the old size meanwhile.
@@ -52,6 +52,25 @@ The turn therefore drops the page first, and others are told the old size meanwh
 kept it from being brought up to date. That lost 1 of 400 updates. The save is now repeated inside the turn if need be. Writers then wait as they would behind
 an `fsync`.
 
+At first those lines were added when Linux asked for the size. But `fuse_file_llseek` holds the lock while it asks, so a seek to the end waited for
+the whole timeout. The request does not show which call it is for. Now it only waits for a turn that is under way, for a second at most.
+
+## Followers of a log
+
+A follower must never see bytes move. A lock's taker must see the saved order. One inode cannot serve both once the log has been merged.
+
+| Option | Result |
+| --- | --- |
+| Every log's readers get their own inode, in the saved order | Deletes `others_lines`. But each `cat` of an open log costs a commit, and misses lines while the disks are full or after the log is unlinked |
+| Followers bypass the pages, with a view for each handle | Before Linux 6.6 they could not be mapped |
+| The taker gets the order of arrival | A wrong answer under a lock |
+| Own inodes only beside a writer that can read the log, and has appended | Chosen. `>>` beside `tail -f` costs what it did |
+
+A follower's own inode grows without a turn, because a seek may be holding its lock. Nobody writes it and it only grows, so storing its last byte is enough.
+
+A follower still shares the writer's inode if it came before that writer's first append but after its open, or joined a `>>` writer. A lock by a process that reads
+the same inode then puts it in the saved order.
+
 ## `RWF_NOAPPEND`
 
 Such a write comes with `O_APPEND` in its flags like any other, so only its offset tells. A wrong reading would overwrite lines, so it counts only
@@ -63,3 +82,5 @@ Linux applies that truncation at an unknown moment. The write is then appended.
 `fuse_sync_fs` returns at once unless `fc->sync_fs` is set, which only virtiofs and `fuseblk` do. Linux 7.3 speaks protocol 7.46, and does not offer the
 flag `FUSE_HAS_SYNCFS` that 7.47 adds for privileged mounts. A dirty page kept as a sentinel would be written by `syncfs`, but also by Linux's own
 timer, and half-written frames would then be published. So a workstation's mount cannot know of the call.
+
+In a job, the preloaded library turns `sync` and `syncfs` into an `ioctl` on the mount, and the filter of system calls refuses the bare `syncfs`.

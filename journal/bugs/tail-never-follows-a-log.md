@@ -6,7 +6,7 @@
 
 **Cause.** `tail` keeps its old descriptor while `st_ino` is the same, and that stayed at the old version.
 
-**Partly fixed.** Opening a version extends older open ones whose bytes it starts with. An appender shares its own
+**Fix.** Opening a version extends older open ones whose bytes it starts with. An appender shares its own
 mount's readers' inode. An open file keeps its bytes, so that cannot serve a log that is started afresh with `>`, or one
 whose follower has read this machine's lines at offsets where the log has another's. If a thread opens such a file again while
 it is reading the older version, the newer gets another `st_ino` on that mount, and `tail` changes over. Locked files are left
@@ -16,14 +16,11 @@ out, since SQLite and lock files compare those numbers.
 a writer that shares its inode kept writing. Now each merge copies those lines to the end of the draft, below the offset from which
 lines are saved. Giving appenders an inode of their own would have stopped plain `tail -f` on the writer's machine.
 
-That cannot serve a writer that opened the log with `a+`. Linux puts its line into the page at the size that it last knew, where the
-follower would read it in place of the other machine's. That has an expected failure.
-
 A writer's lock used to put a merged log into its saved order, so the follower read on at an offset that meant something else. Now the
-new lines are added at the end, unless the taker itself reads the log, as it does with `a+`. It must then see the saved order, and a locked
-file keeps its inode number. That has an expected failure too.
+new lines are added at the end, unless the taker itself reads the log, as it does with `a+`. The followers of such a writer have
+[inodes of their own](../kernel-turns.md#followers-of-a-log).
 
 **Cost.** Such an open compares hashes, and the last chunk, as does each merge of a log that is being followed. A followed file's
 inode number can change.
 
-**Test.** `tests/system/test_mount_reading.py`.
+**Test.** `tests/system/test_mount_reading.py` and `test_mount_followers.py`.

@@ -23,6 +23,8 @@ inline bool identify(int directory, const char* path, struct statx& out,
 
 class JobView {
  public:
+  static constexpr const char* kRoot = "/wick";
+
   // Until this has been called, no path is in the name space.
   void read_mount_list() {
     syscall(SYS_readlinkat, AT_FDCWD, kMountListPath, list_.data(), list_.size() - 2);
@@ -84,7 +86,6 @@ class JobView {
  private:
   enum class State : uint8_t { untried, trying, mapped, failed };
 
-  static constexpr const char* kRoot = "/wick";
   static constexpr size_t kFirstMapping = 2 * kHeapStart;
 
   static const char* after(const char* line) { return line + std::strlen(line) + 1; }

@@ -14,6 +14,7 @@
 #include "preload/input_recorder.h"
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
+#include "protocol/saving.h"
 
 namespace wick::preload {
 namespace {
@@ -78,6 +79,10 @@ FILE* with_large_buffer(FILE* stream, const char* mode) {
   }
   errno = saved;
   return stream;
+}
+
+int save_everything(int descriptor) {
+  return static_cast<int>(syscall(SYS_ioctl, descriptor, kSaveEverything, 0));
 }
 
 }  // namespace
@@ -222,6 +227,21 @@ int isatty(int descriptor) noexcept {
     return (*next)(descriptor);
   errno = ENOTTY;
   return 0;
+}
+
+// A job's other file systems are read-only or end with it, so they have nothing to save.
+int syncfs(int descriptor) noexcept {
+  struct statx file;
+  struct statx root;
+  if (!identify(descriptor, "", file) || !identify(AT_FDCWD, JobView::kRoot, root)) return -1;
+  const bool is_on_mount =
+      file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
+  return is_on_mount ? save_everything(descriptor) : 0;
+}
+void sync() noexcept {
+  const auto root = static_cast<int>(syscall(SYS_openat, AT_FDCWD, JobView::kRoot, O_RDONLY | O_CLOEXEC));
+  save_everything(root);
+  syscall(SYS_close, root);
 }
 
 int dup(int from) noexcept {

@@ -112,7 +112,7 @@ class ReadingTest(MountTest):
             open(self.a / "log").close()
             self.assertCountEqual(follower.read().split(), [b"a", b"b", b"c"])
 
-    def check_a_follower_beside_a_busy_writer(self, mode):
+    def check_a_follower_beside_a_busy_writer(self, mode, order):
         (self.b / "log").write_text("first\n")
         log = self.a / "log"
         with open(log, "rb", buffering=0) as follower, open(log, mode, buffering=0) as own:
@@ -121,16 +121,15 @@ class ReadingTest(MountTest):
                 shell(f"echo other-{turn} >> log", self.b)
                 own.write(f"own-{turn}\n".encode())
                 os.fsync(own.fileno())
-                self.assertEqual(follower.read().decode(), f"own-{turn}\nother-{turn}\n")
+                self.assertEqual(follower.read().decode(), "".join(f"{who}-{turn}\n" for who in order))
         lines = [f"{who}-{turn}" for turn in range(3) for who in ("other", "own")]
         self.assertEqual((self.b / "log").read_text().split(), ["first", *lines])
 
     def test_it_gets_the_others_lines_with_each_save_of_that_writer(self):
-        self.check_a_follower_beside_a_busy_writer("ab")
+        self.check_a_follower_beside_a_busy_writer("ab", ("own", "other"))
 
-    @known_bug("a reader beside a writer that also reads a shared log does not get other machines' lines")
     def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
-        self.check_a_follower_beside_a_busy_writer("a+b")
+        self.check_a_follower_beside_a_busy_writer("a+b", ("other", "own"))
 
     def check_a_follower_beside_a_writer_that_locks(self, locked, mode="ab"):
         log = self.a / "log"
@@ -160,7 +159,6 @@ class ReadingTest(MountTest):
     def test_nor_does_it_if_that_writer_locks_another_file(self):
         self.check_a_follower_beside_a_writer_that_locks("open('lock', 'a')")
 
-    @known_bug("the lock of a writer that also reads a merged log reorders its lines under a follower")
     def test_nor_if_that_writer_has_the_log_open_for_reading_too(self):
         self.check_a_follower_beside_a_writer_that_locks("own", "a+b")
 

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import subprocess
 
 from mounts import MountTest, failing_with, shell
 from test_mount_one_draft import repeating
@@ -33,6 +34,35 @@ class WriteFlagsTest(MountTest):
                     for count in range(1, 4):
                         os.pwritev(journal, [b"record"], -1, called)
                         self.assertEqual((self.b / name).read_bytes(), b"record" * count)
+
+    def test_so_is_a_file_that_a_reader_of_its_older_version_syncs(self):
+        (self.a / "f").write_text("old")
+        reader = self.open(self.a / "f", os.O_RDONLY)
+        os.write(self.open(self.a / "f", os.O_WRONLY), b"new")
+        os.fsync(reader)
+        self.assertEqual((self.b / "f").read_text(), "new")
+
+    def test_so_are_all_of_a_jobs_files_when_it_syncs_their_file_system(self):
+        for number, call in enumerate(("assert libc.syncfs(written.fileno()) == 0", "os.sync()")):
+            program = f"""if True:
+                import ctypes, mmap, os, sys
+                libc = ctypes.CDLL(None)
+                written = open("written", "wb", buffering=0)
+                written.write(b"{number}")
+                mapped = open("mapped", "w+b")
+                mapped.truncate(1)
+                pages = mmap.mmap(mapped.fileno(), 1)
+                pages[:] = b"{number}"
+                {call}
+                print(flush=True)
+                sys.stdin.read()"""
+            with self.cluster.start("run", "--cwd", self.name, "--", "python3", "-c", program,
+                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+                job.stdout.readline()
+                seen = shell("cat written mapped || true", self.b)
+                job.communicate()
+            self.assertEqual((seen, job.returncode), (f"{number}{number}", 0))
+        self.job("sync -f /tmp")
 
     def write_at(self, descriptor, data, offset):
         try:

@@ -58,9 +58,12 @@ Drafts::Drafts(const Client& client, const Processes& processes, Connection& con
       failures_(processes.loop(), client, kernel_cache, for_job),
       released_(loop_),
       for_job_(for_job),
-      logs_(loop_, *this, publisher) {
+      logs_(client, *this, publisher, kernel_turns) {
   // A lookup that waits for the save holds the directory's lock, which the rest of the release needs.
-  publisher.on_saved = [this] { released_.notify_all(); };
+  publisher.on_saved = [this](Inode& inode) {
+    released_.notify_all();
+    logs_.show_others_lines_soon(inode.shared_from_this());
+  };
 }
 
 void Drafts::isolate(Behind& behind) {
@@ -222,6 +225,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
   if (appends) writing->appender = request.thread();
+  writing->has_appended |= appends;
   if (agreed && request.see_through() && writing->truncators.empty()) inode.agreed_size = inode.entry.size;
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
@@ -317,6 +321,11 @@ Result<void> Drafts::sync(Inode& inode) {
 
 Result<void> Drafts::sync_under_lock(Inode& inode) {
   if (inode.writing) inode.writing->appender.reset();
+  if (inode.writing || !inode.parent) return sync(inode);
+  // A reader may have an older version of the file that is being written.
+  for (const InodeRef& other : inodes_.at_name(*inode.parent, inode.entry.name)) {
+    if (other->unpublished() && other->serial == inode.serial) WICK_TRY(sync(*other));
+  }
   return sync(inode);
 }
 

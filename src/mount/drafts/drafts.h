@@ -80,8 +80,7 @@ class Drafts {
   std::vector<InodeRef> unsaved_logs(const Inode& parent, std::string_view name) const;
   // Blocks until the servers have those lines, or never will. An error if they may yet.
   Result<void> publish_so_far(const InodeRef& log);
-  // The same, for a caller that has both the inode's turn and Linux's.
-  Result<void> publish_so_far_in_turn(Inode& log) { return logs_.publish_in_turn(log); }
+  GrowingLogs& logs() { return logs_; }
 
   // For a claimed name that is being given back, or with no name for the directory. A close that relied on
   // the claim may not have been released yet, so its draft gets a pending version. The caller has no inode's

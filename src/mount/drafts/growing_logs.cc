@@ -1,12 +1,19 @@
 #include "mount/drafts/growing_logs.h"
 
 #include "mount/drafts/drafts.h"
+#include "mount/drafts/others_lines.h"
 
 namespace wick::mount {
 namespace {
 
 // Half of the 2 s within which a log's new lines are promised. The rest is for the save.
 constexpr Duration kLogPeriod = 1s;
+// After this a reader gets the old size, and the other machines' lines at its next read.
+constexpr Duration kPatienceWithShowing = 1s;
+
+bool has_unshown_lines(const Inode& log) {
+  return log.writing && log.writing->same_lines && !log.writing->same_lines->unshown.empty();
+}
 
 // A log that has been closed is its release's to save, or a batch's.
 bool is_due(const Drafts& drafts, const Inode& log) {
@@ -61,6 +68,27 @@ Result<void> GrowingLogs::publish_in_turn(Inode& inode) {
   if (published || may_pass(published.error())) return published;
   drafts_.failures().spoil(inode, DraftState::failed, std::move(published).error());
   return {};
+}
+
+// The lines go below `appended_from`, so any that the log has gained meanwhile are saved first.
+void GrowingLogs::show_others_lines_soon(const InodeRef& log) {
+  if (!has_unshown_lines(*log) || !showing_.insert(log->id).second) return;
+  shows_.spawn([this, log] {
+    const auto show = [&]() -> Result<std::optional<uint64_t>> {
+      if (has_unshown_lines(*log)) WICK_TRY(publish_in_turn(*log));
+      const bool may_show = has_unshown_lines(*log) && log->writing->origin == Origin::merged &&
+                            log->writing->is(DraftState::saved);
+      return may_show ? show_others_lines(*log) : fail(Code::busy);
+    };
+    while (has_unshown_lines(*log) && kernel_turns_.change_bytes(*log, client_.deadline(), show)) {
+    }
+    showing_.erase(log->id);
+    shown_.notify_all();
+  });
+}
+
+void GrowingLogs::wait_for_others_lines(const Inode& log) {
+  shown_.wait_for([&] { return !showing_.contains(log.id); }, loop_.now() + kPatienceWithShowing);
 }
 
 }  // namespace wick::mount

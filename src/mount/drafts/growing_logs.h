@@ -1,7 +1,10 @@
-// Rule 3: publishes the open logs as they grow.
+// Rule 3: publishes the open logs as they grow, and shows their readers what other machines have added.
 #pragma once
 
+#include <set>
+
 #include "mount/drafts/publisher.h"
+#include "mount/freshness/kernel_turns.h"
 
 namespace wick::mount {
 
@@ -9,21 +12,32 @@ class Drafts;
 
 class GrowingLogs {
  public:
-  GrowingLogs(Loop& loop, Drafts& drafts, Publisher& publisher)
-      : loop_(loop), drafts_(drafts), publisher_(publisher), watch_(loop) {}
+  GrowingLogs(const Client& client, Drafts& drafts, Publisher& publisher, KernelTurns& kernel_turns)
+      : client_(client), drafts_(drafts), publisher_(publisher), kernel_turns_(kernel_turns) {}
 
   // Looks at the open drafts now and then, until there are none.
   void watch();
   // Gives an error only if the log may yet be saved. Blocks, and takes the inode's turn.
   Result<void> publish_so_far(const InodeRef& inode);
-  // The same, for a caller that has the turn.
-  Result<void> publish_in_turn(Inode& inode);
+
+  // Adds any unshown lines in the background, since that needs a turn in Linux, which the caller may be
+  // holding up.
+  void show_others_lines_soon(const InodeRef& log);
+  // Blocks while that goes on, but not for long, for the same reason.
+  void wait_for_others_lines(const Inode& log);
 
  private:
-  Loop& loop_;
+  Result<void> publish_in_turn(Inode& inode);
+
+  Client client_;
+  Loop& loop_ = client_.session.loop();
   Drafts& drafts_;
   Publisher& publisher_;
-  Threads watch_;
+  KernelTurns& kernel_turns_;
+  std::set<uint64_t> showing_;  // The ids of inodes.
+  Signal shown_{loop_};
+  Threads shows_{loop_};
+  Threads watch_{loop_};
 };
 
 }  // namespace wick::mount

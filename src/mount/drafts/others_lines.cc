@@ -52,7 +52,8 @@ Result<std::optional<uint64_t>> show_others_lines(Inode& inode) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.origin == Origin::merged && writing.appended_from == inode.entry.size);
   const std::shared_ptr<Draft> draft = writing.draft;
-  if (!draft || !writing.same_lines || writing.same_lines->unshown.empty()) return std::nullopt;
+  if (!draft) writing.same_lines.reset();
+  if (!writing.same_lines || writing.same_lines->unshown.empty()) return std::nullopt;
   const uint64_t end = inode.entry.size;
   const std::string lines = std::exchange(writing.same_lines->unshown, {});
   if (!draft->write(end, lines)) writing.same_lines.reset();

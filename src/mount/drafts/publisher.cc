@@ -475,7 +475,7 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   inode.entry.serial = saved.serial;
   writing.appended_from = inode.entry.size;
   if (!note_others_lines(client_, inode, base.value_or(File()), saved.file())) writing.same_lines.reset();
-  // A reader at the end then asks for the size, which is when it is shown the lines.
+  // A reader at the end then asks for the size, and so waits to be shown the lines.
   kernel_cache_.drop_attributes(inode);
   ++client_.session.loop().counter("mount_appends_merged_total");
   return {};
@@ -538,7 +538,7 @@ void Publisher::mark_saved(Inode& inode) {
   if (writing.edits) writing.edits.emplace();
   writing.become(DraftState::saved);
   inode.uncached_until = loop.now() + kUncachedAfterChange;
-  on_saved();
+  on_saved(inode);
 }
 
 void Publisher::published(Inode& inode) {

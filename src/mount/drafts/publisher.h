@@ -53,7 +53,7 @@ class Publisher {
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
 
   // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
-  std::function<void()> on_saved = [] {};
+  std::function<void(Inode&)> on_saved = [](Inode&) {};
 
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);

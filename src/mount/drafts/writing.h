@@ -108,6 +108,7 @@ struct Writing {
   // The thread that appended last, until its call is known to have ended. Linux may cut a call anywhere, and
   // if a save came between the parts, another machine's line would go there.
   std::optional<pid_t> appender;
+  bool has_appended = false;
   // Handles with `O_TRUNC` that have not written yet. Linux takes the size to be 0 at some time after their
   // opens.
   std::set<uint64_t> truncators;

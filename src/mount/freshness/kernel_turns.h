@@ -4,8 +4,8 @@
 // it asks the mount until it has taken in the answer. So no write call is half done meanwhile. And the file
 // gets the answer's size for certain, whereas Linux discards a size that a notice or a write has overtaken.
 //
-// Linux holds the same lock for a write, an `fsync`, a change of attributes and a change of the file's name.
-// So those requests must never wait for a turn on their own file.
+// Linux holds the same lock for a write, an `fsync`, a change of attributes, a change of the file's name, and
+// the GETATTR of a seek to the end. So those requests must never depend on a turn on their own file.
 #pragma once
 
 #include <array>

@@ -15,6 +15,7 @@
 #include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "protocol/saving.h"
 
 namespace wick::mount {
 namespace {
@@ -137,13 +138,36 @@ void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... argument
   start(raw, guarded, std::forward<Arguments>(arguments)...);
 }
 
+// A job's earlier changes may have failed behind it.
+Result<void> outcome_of_changes(const Tree& tree) {
+  const std::optional<Error>& refusal = tree.client.claimant->refusal();
+  return refusal ? fail(Code::io, refusal->message) : Result<void>();
+}
+
+// As `fsync` of every open file.
+Result<void> save_everything(Tree& tree, Request& request) {
+  for (const InodeRef& inode : tree.drafts.open_files()) {
+    if (inode->writing && inode->writing->writers.is_mappable())
+      WICK_TRY(tree.kernel_cache.drop_pages(*inode, 0, 0, tree.client.deadline()));
+    if (inode->unpublished()) WICK_TRY(before_change(tree, inode));
+  }
+  WICK_TRY(tree.drafts.publish_all([](const Inode&) { return true; }));
+  for (const InodeRef& inode : tree.drafts.open_files()) {
+    if (inode->writing->spoiled() && inode->parent) return fail(*inode->writing->failure);
+  }
+  WICK_TRY(outcome_of_changes(tree));
+  request.answer_with(fuse_ioctl_out{});
+  return {};
+}
+
 void on_init(void* owner, fuse_conn_info* connection) {
   dispatcher_at(owner).tree.kernel_cache.set_can_expire((connection->capable & FUSE_CAP_EXPIRE_ONLY) != 0);
   // Asynchronous direct writes are not asked for, since a write's thread must be waiting while `Writers`
   // looks at it.
   constexpr unsigned kWanted = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_PARALLEL_DIROPS |
                                FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_CACHE_SYMLINKS |
-                               FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS;
+                               FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                               FUSE_CAP_IOCTL_DIR;
   connection->want = connection->capable & kWanted;
   connection->max_write = kMaxWrite;
   connection->max_background = kMaxBackgroundRequests;
@@ -303,7 +327,9 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     dispatcher(raw).tree.inodes.forget(id, lookups);
     fuse_reply_none(raw);
   };
-  on.getattr = [](fuse_req_t raw, Id id, fuse_file_info*) {
+  on.getattr = [](fuse_req_t raw, Id id, fuse_file_info* file) {
+    if (file != nullptr && access_of(file) != Access::read)
+      return start(raw, get_attributes, inode_at(raw, id));
     const auto describe = [](Tree& tree, Request& request, const InodeRef& inode) {
       catch_up(tree, *inode);
       return get_attributes(tree, request, inode);
@@ -358,8 +384,12 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   on.fsyncdir = [](fuse_req_t raw, Id, int, fuse_file_info*) {
     start(raw, [](Tree& tree, Request&) {
       tree.drafts.wait_for_releases();
-      return Result<void>();
+      return outcome_of_changes(tree);
     });
+  };
+  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void*, fuse_file_info*, unsigned, const void*, size_t,
+                size_t) {
+    call == kSaveEverything ? start(raw, save_everything) : static_cast<void>(fuse_reply_err(raw, ENOTTY));
   };
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };
 }

@@ -11,44 +11,78 @@ bool may_follow(const Inode& older, const Entry& newer) {
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 
-bool is_merged_and_saved(const Inode& log) {
-  return log.writing && log.writing->origin == Origin::merged && log.writing->is(DraftState::saved);
-}
-
-void extend_merged_log(Tree& tree, Inode& log, const Entry& newer) {
+void extend_merged_log(Tree& tree, const InodeRef& log, const Entry& newer) {
   const auto is_behind = [&] {
-    return is_merged_and_saved(log) && log.writing->same_lines && log.entry.serial == newer.serial &&
-           log.writing->same_lines->file.size < newer.size;
+    const Writing* writing = log->writing.get();
+    return writing != nullptr && writing->origin == Origin::merged && writing->is(DraftState::saved) &&
+           writing->same_lines && log->entry.serial == newer.serial &&
+           writing->same_lines->file.size < newer.size;
   };
-  if (is_behind()) {
-    const auto turn = take_turn(tree.loop, log);
-    if (is_behind()) note_others_lines(tree.client, log, newer.file(), newer.file());
-  }
-  catch_up(tree, log);
+  if (!is_behind()) return;
+  const auto turn = take_turn(tree.loop, *log);
+  if (is_behind() && note_others_lines(tree.client, *log, newer.file(), newer.file()))
+    tree.drafts.logs().show_others_lines_soon(log);
 }
 
+// Nobody writes it, so this needs no turn in Linux, whose lock a seek to the end may be holding.
 void extend_saved_file(Tree& tree, Inode& older, const Entry& newer) {
+  if (!may_follow(older, newer)) return;
+  const auto turn = take_turn(tree.loop, older);
   const File had = older.entry.file();
-  if (!may_follow(older, newer) || !starts_with(tree.client, newer.file(), had).value_or(false)) return;
-  const auto grow = [&]() -> Result<std::optional<uint64_t>> {
-    if (!may_follow(older, newer) || older.entry.capability != had.capability ||
-        older.entry.name != newer.name)
-      return std::nullopt;
-    older.superseded = true;
-    older.entry = newer;
-    older.hold = Files(tree.client).hold(newer.file());
-    return had.size;
-  };
-  std::ignore = tree.kernel_turns.change_bytes(older, tree.client.deadline(), grow);
+  if (!may_follow(older, newer)) return;
+  const Result<bool> has_grown = starts_with(tree.client, newer.file(), had);
+  if (has_grown && !*has_grown) older.follows_log = false;
+  if (!has_grown.value_or(false)) return;
+  const Result<Bytes> last = Files(tree.client).read(newer.file(), newer.size - 1, 1);
+  if (!last || !may_follow(older, newer) || older.entry.capability != had.capability ||
+      older.entry.name != newer.name)
+    return;
+  older.superseded = true;
+  older.entry = newer;
+  older.hold = Files(tree.client).hold(newer.file());
+  older.shown_size = older.shown_size.value_or(had.size);
+  if (!tree.kernel_cache.drop_pages(older, *older.shown_size, 0, tree.client.deadline())) return;
+  older.shown_size.reset();
+  tree.kernel_cache.lengthen(older, last->view().back(), tree.client.deadline());
 }
 
 void extend_older_versions(Tree& tree, const Inode& opened) {
   if (!opened.parent || opened.unpublished()) return;
   const Entry newer = opened.entry;
   for (const InodeRef& older : tree.inodes.at_name(*opened.parent, newer.name)) {
-    extend_merged_log(tree, *older, newer);
+    extend_merged_log(tree, older, newer);
     extend_saved_file(tree, *older, newer);
   }
+}
+
+// The log's saved version, once that has all the lines of this mount. Nothing if it cannot have them.
+std::optional<Entry> saved_with_own_lines(Tree& tree, const Inode& log) {
+  const Place place = {log.parent, log.entry.name};
+  if (!place.parent || tree.outputs.covers(place)) return std::nullopt;
+  tree.drafts.wait_for_closes();
+  for (const InodeRef& other : tree.inodes.at_name(*place.parent, place.name)) {
+    if (other->unpublished() && other->writing->writers.is_log() && !tree.drafts.publish_so_far(other))
+      return std::nullopt;
+  }
+  const auto found = tree.read([&](const Client& client) {
+    return tree.committer.lookup(client, place.parent->entry.capability, place.name);
+  });
+  std::optional<Entry> entry = found ? found->value : std::nullopt;
+  if (!entry || entry->kind != EntryKind::file || Inodes::serial_of(*place.parent, *entry) != log.serial)
+    return std::nullopt;
+  entry->name = place.name;
+  return entry;
+}
+
+void follow_log(Tree& tree, Inode& follower) {
+  if (!follower.follows_log || follower.handles == 0 || follower.writing) return;
+  const std::optional<Entry> newer = saved_with_own_lines(tree, follower);
+  if (!newer) return;
+  // A log that has changed without growing has been started afresh.
+  if (newer->version > follower.entry.version && newer->size <= follower.entry.size &&
+      !newer->capability.same_object(follower.entry.capability))
+    follower.follows_log = false;
+  extend_saved_file(tree, follower, *newer);
 }
 
 // A file that is locked keeps its number, by which its programs know that they have locked the right one.
@@ -63,7 +97,7 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
         (is_merged ? !writing->same_lines ||
                          !writing->same_lines->file.capability.same_object(opened.entry.capability)
                    : !older->entry.capability.same_object(opened.entry.capability));
-    return older->id < opened.id && older->number == opened.number && differs &&
+    return older->id < opened.id && older->number == opened.number && differs && !older->follows_log &&
            std::ranges::count(older->readers, thread, opener_in) > 0;
   };
   return std::ranges::any_of(versions, is_stuck) && std::ranges::none_of(versions, &Inode::was_locked);
@@ -71,21 +105,30 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
 
 }  // namespace
 
-// The lines go below `appended_from`, so the log's own are saved first. Its writers wait, as for any save.
 void catch_up(Tree& tree, Inode& log) {
-  const auto has_unshown = [&] {
-    return log.writing && log.writing->same_lines && !log.writing->same_lines->unshown.empty();
-  };
-  if (!has_unshown()) return;
-  const auto show = [&]() -> Result<std::optional<uint64_t>> {
-    if (has_unshown()) WICK_TRY(tree.drafts.publish_so_far_in_turn(log));
-    return has_unshown() && is_merged_and_saved(log) ? show_others_lines(log) : std::nullopt;
-  };
-  std::ignore = tree.kernel_turns.change_bytes(log, tree.client.deadline(), show);
+  tree.drafts.logs().wait_for_others_lines(log);
+  follow_log(tree, log);
+}
+
+InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened) {
+  const Writing* writing = opened.writing.get();
+  if (thread == 0 || writing == nullptr || writing->handles == 0 || !writing->has_appended ||
+      !writing->writers.is_mappable() || writing->mapped || writing->spoiled() || writing->lost_lock)
+    return nullptr;
+  const std::optional<Entry> saved = saved_with_own_lines(tree, opened);
+  if (!saved || !opened.parent || opened.entry.name != saved->name) return nullptr;
+  let_follow(tree, thread, opened);
+  if (!opened.parent) return nullptr;
+  InodeRef own = tree.inodes.add(opened.parent, *saved);
+  own->number = opened.number;
+  own->superseded = own->follows_log = true;
+  return own;
 }
 
 void let_follow(Tree& tree, pid_t thread, Inode& opened) {
   extend_older_versions(tree, opened);
+  // The lookup has given Linux attributes that would last for good.
+  if (opened.follows_log) tree.kernel_cache.drop_attributes(opened);
   if (!is_left_behind(tree, thread, opened)) return;
   tree.index.will_change(opened);
   opened.number = Inodes::new_serial(tree.loop);

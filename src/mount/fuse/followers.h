@@ -3,14 +3,20 @@
 // `tail -F` opens the name again, but keeps its old descriptor if `st_ino` is the same. So the old inode
 // grows into the new version, provided that this leaves every byte that it had as it was. Otherwise the
 // program has two different files, and the newer gets another `st_ino` on this mount.
+//
+// A writer that can read its log must see the saved order once it locks it, which would move lines under a
+// reader of the same inode. So its readers have inodes of their own, which grow whenever Linux asks their
+// size.
 #pragma once
 
 #include "mount/tree.h"
 
 namespace wick::mount {
 
-// For a file whose size Linux asks for: gives a shared log the lines that it lacks, if it can. Blocks.
+// For a file whose size Linux asks for: gives a log the lines that it lacks, if it can. Blocks.
 void catch_up(Tree& tree, Inode& log);
+// The inode that the thread should read instead of this one, if any. Blocks.
+InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened);
 // For a file that the thread is opening to read. Blocks.
 void let_follow(Tree& tree, pid_t thread, Inode& opened);
 

@@ -89,6 +89,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::optional<uint64_t> shown_size;  // Its size before `KernelTurns::change_bytes`, while that runs.
   // The size on which Linux and the mount last agreed. Unless it is the present one, Linux may have any.
   std::optional<uint64_t> agreed_size;
+  bool follows_log = false;   // Its readers are given what this mount appends through other inodes.
   bool mode_set = false;      // A program has set its draft's mode.
   bool time_set = false;      // A program has set its draft's time, and not written since.
   bool only_touched = false;  // The time that was last set was the present one.

@@ -76,7 +76,9 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
 void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
   fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
-                                inode->directory ? tree.replies.for_linux(request, fresh_until) : kNever};
+                                inode->directory     ? tree.replies.for_linux(request, fresh_until)
+                                : inode->follows_log ? Instant()
+                                                     : kNever};
   tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);
   request.answer_with(out, {&timeout, 1});
 }
@@ -210,6 +212,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = WICK_TRY(find(tree, parent, name));
+  if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = {next};
   // The name may change while the other is looked up.
   if (found.inode && tell_from_twin(tree, *parent, *found.inode)) found = WICK_TRY(find(tree, parent, name));
   if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {

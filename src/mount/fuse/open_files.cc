@@ -83,6 +83,10 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
   // A reader that holds a lock expects others to change the file, and has its own way to wait for them.
   const bool is_shared = (flags & O_TRUNC) == 0 && tree.locks.is_range_locked(inode);
   inode.superseded = !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
+  if (inode.superseded && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) {
+    inode.follows_log = true;
+    tree.kernel_cache.drop_attributes(inode);
+  }
   return inode.superseded;
 }
 
@@ -197,6 +201,9 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
     const bool retry = tree.retries.is_retry(request, inode.get());
     if ((revoked || inode->emptied) && !retry) return tree.retries.ask_for(request, inode.get());
     if (inode->emptied) return request.refuse(ESTALE);
+    if (const InodeRef own =
+            readable && !retry ? inode_for_follower(tree, request.thread(), *inode) : nullptr)
+      return tree.retries.send_to(request, own);
   }
   WICK_TRY(readable);
   if (tree.processes.for_job()) tree.locks.saw({inode->parent, inode->entry.name}, inode.get(), needs_bytes);

@@ -19,6 +19,16 @@ class Retries {
   Result<void> ask_for(Request& request, const Inode* file) {
     return ask(request, {.name = name_of(request, {file->parent, file->entry.name}), .serial = file->serial});
   }
+  // The same for a reader, whose lookups are to give this inode.
+  Result<void> send_to(Request& request, const InodeRef& file) {
+    return ask(request,
+               {.name = name_of(request, {file->parent, file->entry.name}), .serial = 0, .next = file});
+  }
+  InodeRef sent_to(const Request& request, const Place& place) const {
+    const auto due = due_.find(request.thread());
+    const InodeRef next = due != due_.end() && due->second.by >= loop_.now() ? due->second.next : nullptr;
+    return next && next->parent == place.parent && next->entry.name == place.name ? next : nullptr;
+  }
   // For a change of a name.
   Result<void> ask_for(Request& request, const Place& place) {
     return ask(request, {.name = name_of(request, place)});
@@ -53,7 +63,8 @@ class Retries {
   using Name = std::pair<uint64_t, std::string>;
   struct Due {
     Name name;
-    std::optional<uint64_t> serial = std::nullopt;  // Only for an open.
+    std::optional<uint64_t> serial = std::nullopt;  // Only for an open, and 0 for a reader's.
+    InodeRef next = nullptr;
     Instant by = {};
   };
 

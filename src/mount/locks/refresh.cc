@@ -45,10 +45,11 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
 }
 
 // Readers of a merged log have had its lines in another order than the saved one, and would lose their places
-// in that. Unless a taker is among them, the new lines are added at the end instead. The caller has the
+// in that. Unless a taker may be among them, the new lines are added at the end instead. The caller has the
 // inode's turn.
 bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
-  if (!inode.writing || inode.writing->origin != Origin::merged) return false;
+  if (!inode.writing || inode.writing->origin != Origin::merged || inode.writing->writers.is_mappable())
+    return false;
   const auto may_be_takers = [&](uint64_t handle) {
     const pid_t opener = opener_in(handle);
     return opener == 0 || tree.processes.has_ended(opener) ||

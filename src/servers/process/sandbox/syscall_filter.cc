@@ -54,6 +54,8 @@ Result<SyscallFilter> SyscallFilter::for_every_job() {
   Rules rules;
   for (const char* call : kForbidden) rules.answer(call, EPERM);
   for (const char* call : kMissing) rules.answer(call, ENOSYS);
+  // Linux would report success, and tell the mount nothing. The preloaded library has one that does.
+  rules.answer("syncfs", ENOSYS);
   // Without a new user namespace a job has no right to any other kind.
   rules.answer("clone", EPERM, scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_NEWUSER, CLONE_NEWUSER});
   // The keeper may run as the same user, and with lower limits it could not watch the job.
