@@ -22,8 +22,8 @@ def measure(cluster: Path, size: str, writers: int) -> None:
     said = run(WICK, "bench", "files", "--json", f"--size={size}", f"--writers={writers}", "--duration=5s")
     figures = json.loads(said)
     data = cluster / "nodes/s1/data"
-    time.sleep(3)
-    copies = 2 * figures["save"]["files"]
+    wait_until(lambda: bool(json.loads(run(WICK, "status", "--json"))["files_short_of_third_copy"] == 0))
+    copies = 3 * figures["save"]["files"]
     index = sum(table.stat().st_size for table in cluster.glob("nodes/s*/data/holdings-1/*.sst"))
     run(WICK, "fault", "kill", "s1")
     shutil.rmtree(data)

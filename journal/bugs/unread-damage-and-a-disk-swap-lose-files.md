@@ -17,7 +17,9 @@ its chunks, and since which start of each. A holder counts the upload while one 
 until the writer has checked or replaced it. This changes only the count, and erases nothing. Comparing the servers' own lists of
 chunks was passed over, since chunks on their way would have kept a busy cluster's count above 0.
 
-**Still open.** No count can know of damage that nobody has read, so a swap without the scrub can still lose files. An upload is
+A [third copy](../third-copy.md) has since made the scrub needless, except for files that have none.
+
+**Still open.** An upload is
 counted from its second second, and not once its writer has been silent for 35 s. Only that writer can copy it again, and it may have
 died, so the count could otherwise stay above 0 for 3 days. Such a file fails at its close if both its disks are swapped meanwhile.
 

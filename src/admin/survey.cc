@@ -143,12 +143,14 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
   std::set<ServerId> relied_on;
   std::set<ServerId> answered;
   uint64_t short_files = 0;
+  uint64_t with_two = 0;
   for (size_t index = 0; index < servers.size(); ++index) {
     Survey::Node& node = *witnesses[index].node;
     if (!storages[index]) continue;
     node.disk = {storages[index]->disk_total(), storages[index]->disk_free()};
     if (storages[index]->has_files_to_move()) node.files_to_move = storages[index]->files_to_move();
     short_files += storages[index]->files_short_of_copies();
+    with_two += storages[index]->files_with_two_copies();
     counted.insert(storages[index]->groups_counted().begin(), storages[index]->groups_counted().end());
     relied_on.insert(storages[index]->relied_on().begin(), storages[index]->relied_on().end());
     answered.insert(node.id.value_or(0));
@@ -156,7 +158,9 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
   bool complete = std::ranges::includes(answered, relied_on);
   for (size_t group = kFirstNameGroup; group < survey.groups.size(); ++group)
     complete &= counted.contains(group);
-  if (complete) survey.files_short_of_copies = short_files;
+  if (!complete) return;
+  survey.files_short_of_copies = short_files;
+  survey.files_short_of_third_copy = short_files + with_two;
 }
 
 std::string trouble_in(const Survey& survey) {

@@ -37,6 +37,7 @@ struct Survey {
   std::vector<Group> groups;
   // Unknown while a name group has no leader, or a server whose copies are counted on has not answered.
   std::optional<uint64_t> files_short_of_copies;
+  std::optional<uint64_t> files_short_of_third_copy;  // It includes those.
 };
 
 inline constexpr Duration kUsualPatience = 1s;

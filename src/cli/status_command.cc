@@ -4,6 +4,7 @@
 #include "admin/survey.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "protocol/disk_reserve.h"
 
 namespace wick::cli {
 namespace {
@@ -34,8 +35,10 @@ Json json_of(const Survey& survey) {
   for (const Survey::Group& group : survey.groups) {
     groups.push_back({{"name", group.name}, {"members", group.members}, {"leader", or_null(group.leader)}});
   }
-  return {
-      {"nodes", nodes}, {"groups", groups}, {"files_short_of_copies", or_null(survey.files_short_of_copies)}};
+  return {{"nodes", nodes},
+          {"groups", groups},
+          {"files_short_of_copies", or_null(survey.files_short_of_copies)},
+          {"files_short_of_third_copy", or_null(survey.files_short_of_third_copy)}};
 }
 
 std::string line_of(const Survey::Node& node) {
@@ -44,6 +47,8 @@ std::string line_of(const Survey::Node& node) {
   if (!node.waiting_for.empty()) notes.push_back(printable(node.waiting_for));
   if (!node.leads.empty()) notes.push_back(fmt::format("leads {}", fmt::join(node.leads, " ")));
   if (node.disk.total > 0) notes.push_back(size_text(node.disk.free) + " free");
+  if (node.disk.free < headroom_of(node.disk.total))
+    notes.push_back(fmt::format("over {}% full, so it takes no third copies", kThirdCopiesStopAtPercent));
   std::string line = fmt::format(
       "{:<8} {:<12} {:<22} {:<8} {:<5} {}", printable(node.name), role_name(node.role), node.address.text(),
       node.pid ? std::to_string(*node.pid) : "-", node.up ? "up" : "down", fmt::join(notes, "; "));
@@ -69,9 +74,10 @@ std::string text_of(const Survey& survey, bool all) {
   }
   if (!leaderless.empty())
     return text + fmt::format("\nGroups with no leader: {}\n", fmt::join(leaderless, " "));
-  const auto& short_files = survey.files_short_of_copies;
-  return text + fmt::format("\nEvery group has a leader. Files short of copies: {}\n",
-                            short_files ? std::to_string(*short_files) : "unknown");
+  const auto shown = [](std::optional<uint64_t> count) { return count ? std::to_string(*count) : "unknown"; };
+  return text +
+         fmt::format("\nFiles with no third copy: {}\nEvery group has a leader. Files short of copies: {}\n",
+                     shown(survey.files_short_of_third_copy), shown(survey.files_short_of_copies));
 }
 
 // A figure that never falls ends in `_total`; the rest say what a node holds now.

@@ -158,10 +158,11 @@ Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& n
 
 Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Nothing& /*nothing*/) {
   if (!serving_) return fail(Code::busy);
-  const DiskSpace space = WICK_TRY(context_->disk.space());
+  const DiskSpace space = WICK_TRY(files_->space());
   proto::NodeStorage storage;
   const ShortFiles found = files_->files_short_of_copies();
   storage.set_files_short_of_copies(found.count);
+  storage.set_files_with_two_copies(found.with_two);
   storage.mutable_groups_counted()->Add(found.groups.begin(), found.groups.end());
   storage.mutable_relied_on()->Add(found.relied_on.begin(), found.relied_on.end());
   storage.set_disk_total(space.total);

@@ -94,7 +94,8 @@ class Disk {
   virtual Result<void> rename(std::string_view from, std::string_view to) = 0;
   virtual Result<void> remove(std::string_view name) = 0;
 
-  virtual Result<DiskSpace> space() = 0;
+  // Of the device that the folder is on, or would be made on. As in `df`, what only root may use is left out.
+  virtual Result<DiskSpace> space(std::string_view folder) = 0;
   // Writes a new block, syncs it, and reads it back from the device.
   virtual Result<void> self_test() = 0;
 };

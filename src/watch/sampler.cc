@@ -117,7 +117,8 @@ void Sampler::work_out_rates(Sample& sample, Instant now) {
     add(sample.figures[Figure::calls], server.calls);
     add(sample.figures[Figure::retransmissions], rate("kernel_retransmissions_total"));
     add(sample.figures[Figure::repeated_requests], rate("kernel_duplicate_requests_total"));
-    add(sample.figures[Figure::bytes_recopied], rate("file_bytes_restored_total"));
+    for (const char* counter : {"file_bytes_restored_total", "file_third_copy_bytes_total"})
+      add(sample.figures[Figure::bytes_recopied], rate(counter));
     for (const auto& [name, value] : grown) all[name] += value;
   }
   const std::vector<Bucket> buckets = latency_buckets(all);

@@ -250,7 +250,8 @@ TEST(Mending, IsNotRepeatedWhileTheSearchForCopiesWaits) {
         // Some of these have both copies on the two servers that are given up.
         for (int number = 0; number < 200; ++number)
           must(names.write(names.at(path(number, std::to_string(number))), std::string(70'000, 'x')));
-        cluster.loop().sleep_for(5s);
+        // The last of them have no third copy yet.
+        cluster.loop().sleep_for(50ms);
         for (const std::string& server : cluster.names(Role::server)) cluster.kill(server);
         // The search takes many round trips, so it has not asked s6 by the time that all groups are led.
         const Duration usual_delay = std::exchange(cluster.world().network().delay, 20ms);

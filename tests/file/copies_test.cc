@@ -76,9 +76,14 @@ TEST(Copies, ThoseOnADiskThatHasStoppedAreCountedAndMadeAgain) {
   SimCluster cluster(2, {.servers = 4});
   cluster.run([&] {
     const std::vector<Saved> saved = save_mixture(cluster.client(), 30);
-    ASSERT_TRUE(becomes_whole(cluster));
+    ASSERT_TRUE(gets_third_copies(cluster));
     const auto counted_by_others = [&] {
-      return count_at(cluster, "s0").count + count_at(cluster, "s1").count + count_at(cluster, "s3").count;
+      uint64_t sum = 0;
+      for (const char* name : {"s0", "s1", "s3"}) {
+        const ShortFiles found = count_at(cluster, name);
+        sum += found.count + found.with_two;
+      }
+      return sum;
     };
     cluster.machine("s2").stall_disk(10min);
     EXPECT_TRUE(becomes(cluster, [&] { return counted_by_others() > 0; }, 20s));
@@ -91,7 +96,7 @@ TEST(Copies, AServerThatHasNotBeenHeardSinceAStartIsNotReliedOn) {
   SimCluster cluster(3, {.servers = 5});
   cluster.run([&] {
     save_mixture(cluster.client(), 60);
-    ASSERT_TRUE(becomes_whole(cluster));
+    ASSERT_TRUE(gets_third_copies(cluster));
     const ServerId dead = cluster.config("s4").id;
     EXPECT_TRUE(count_at(cluster, "s0").relied_on.contains(dead));
     for (const std::string& name : cluster.names(Role::server)) cluster.kill(name);
@@ -101,7 +106,7 @@ TEST(Copies, AServerThatHasNotBeenHeardSinceAStartIsNotReliedOn) {
       ASSERT_FALSE(count_at(cluster, "s0").relied_on.contains(dead));
       cluster.loop().sleep_for(10ms);
     }
-    EXPECT_GT(short_of_copies(cluster), 0);
+    EXPECT_GT(short_of_third_copy(cluster), 0);
   });
 }
 

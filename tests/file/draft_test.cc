@@ -143,7 +143,7 @@ TEST(Draft, ManyOpenOutputsBesideAStreamSendEachByteOnce) {
 }
 
 TEST(Draft, AHugeSparseFileCostsLittle) {
-  SimCluster cluster(2, {.settings = {.repair_after = 2s}});
+  SimCluster cluster(2, {.servers = 4, .settings = {.repair_after = 2s}});
   cluster.run([&] {
     const auto draft = Files(cluster.client()).draft();
     constexpr uint64_t kFar = files::kMaxFileSize - 10;
@@ -153,6 +153,7 @@ TEST(Draft, AHugeSparseFileCostsLittle) {
     const File file = finish(cluster.client(), *draft, "").file;
     Fresh cold(cluster);
     EXPECT_EQ(must(cold.files().read(file, kFar - 2, 100)).view(), std::string_view("\0\0end", 5));
+    ASSERT_TRUE(gets_third_copies(cluster));
     EXPECT_LT(volume_bytes(cluster), 4 << 20);
     cluster.kill(holders_of(cluster, file).front());
     EXPECT_TRUE(becomes(cluster, [&] { return cluster.world().total("file_copies_moved_total") == 1; }, 10s));

@@ -67,7 +67,7 @@ testing::AssertionResult has_two_good_copies(SimCluster& cluster, const Saved& s
   const Result<File> now = Files(cluster.client()).open(saved.file.capability);
   if (!now || now->size == 0) return succeeded(now);
   const files::OpenFile file = must(files::OpenFile::from(*now));
-  if (file.content.places[0] == file.content.places[1])
+  if (std::set(file.content.places.begin(), file.content.places.end()).size() < file.content.places.size())
     return testing::AssertionFailure() << "one place twice";
   for (const ServerId server : file.content.places) {
     const Result<void> copy = compare_copy(cluster.client(), file, server, Bytes(saved.data));
@@ -91,6 +91,17 @@ uint64_t short_of_copies(SimCluster& cluster) {
   return count;
 }
 
+uint64_t short_of_third_copy(SimCluster& cluster) {
+  uint64_t count = 0;
+  for (const std::string& name : cluster.names(Role::server)) {
+    cluster.on(name, [&](Client&) {
+      const ShortFiles found = cluster.server(name)->files().files_short_of_copies();
+      count += found.count + found.with_two;
+    });
+  }
+  return count;
+}
+
 bool becomes(SimCluster& cluster, const std::function<bool()>& holds, Duration patience) {
   const Instant deadline = cluster.loop().now() + patience;
   while (!holds()) {
@@ -102,6 +113,10 @@ bool becomes(SimCluster& cluster, const std::function<bool()>& holds, Duration p
 
 bool becomes_whole(SimCluster& cluster) {
   return cluster.wait_until_serving() && becomes(cluster, [&] { return short_of_copies(cluster) == 0; });
+}
+
+bool gets_third_copies(SimCluster& cluster) {
+  return cluster.wait_until_serving() && becomes(cluster, [&] { return short_of_third_copy(cluster) == 0; });
 }
 
 uint64_t volume_bytes(SimCluster& cluster, const std::string& server) {

@@ -39,15 +39,17 @@ class Fresh {
 
 testing::AssertionResult reads_as(const Client& client, const File& file, const std::string& data);
 std::vector<std::string> holders_of(SimCluster& cluster, const File& file);
-// Whether both servers that the catalogue names now give every byte, each asked by itself.
+// Whether all the servers that the catalogue names, two at least, now give every byte, each asked by itself.
 testing::AssertionResult has_two_good_copies(SimCluster& cluster, const Saved& saved);
 void expect_two_good_copies(SimCluster& cluster, const std::vector<Saved>& files);
 
 // Summed over the servers that run.
 uint64_t short_of_copies(SimCluster& cluster);
+uint64_t short_of_third_copy(SimCluster& cluster);
 // Looks once a second.
 bool becomes(SimCluster& cluster, const std::function<bool()>& holds, Duration patience = 3min);
 bool becomes_whole(SimCluster& cluster);
+bool gets_third_copies(SimCluster& cluster);
 uint64_t volume_bytes(SimCluster& cluster, const std::string& server);
 uint64_t volume_bytes(SimCluster& cluster);
 

@@ -237,13 +237,14 @@ TEST(Repair, ALostServersCopiesAreMadeAgainAndOldEntriesStillRead) {
   SimCluster cluster(5, {.servers = 5, .settings = {.repair_after = 10s}});
   cluster.run([&] {
     const std::vector<Saved> saved = save_mixture(cluster.client(), 40);
+    ASSERT_TRUE(gets_third_copies(cluster));
     for (const std::string lost : {"s3", "s4"}) {
       cluster.kill(lost);
       cluster.loop().sleep_for(3s);
       const uint64_t placed = files_on(cluster, lost);
       EXPECT_GT(placed, 0);
-      EXPECT_EQ(short_of_copies(cluster), placed);
-      ASSERT_TRUE(becomes_whole(cluster));
+      EXPECT_EQ(short_of_third_copy(cluster), placed);
+      ASSERT_TRUE(gets_third_copies(cluster));
       EXPECT_EQ(files_on(cluster, lost), 0);
     }
     expect_two_good_copies(cluster, saved);
@@ -310,8 +311,10 @@ TEST(Repair, CopiesAreOnTwoMachinesWhereThereIsAChoice) {
     const std::vector<Saved> saved = save_mixture(cluster.client(), 30);
     const auto expect_apart = [&] {
       for (const Saved& one : saved) {
-        const std::vector<std::string> holders = holders_of(cluster, one.file);
-        EXPECT_NE(cluster.config(holders[0]).machine, cluster.config(holders[1]).machine);
+        std::set<std::string> machines;
+        for (const std::string& holder : holders_of(cluster, one.file))
+          machines.insert(cluster.config(holder).machine);
+        EXPECT_EQ(machines.size(), 2);
       }
     };
     expect_apart();

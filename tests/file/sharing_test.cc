@@ -69,7 +69,7 @@ TEST(Sharing, ChunksStaySharedThroughErasingCompactionAndARebuiltIndex) {
     garbage.push_back(all.front());
     all.erase(all.begin());
     for (const Saved& saved : garbage) destroy(cluster, saved);
-    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 2 * kSize * 3 / 2; }));
+    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 3 * kSize * 3 / 2; }));
     EXPECT_GT(cluster.world().total("file_volumes_compacted_total"), 0);
 
     for (const std::string& name : cluster.names(Role::server))
@@ -99,17 +99,20 @@ TEST(Sharing, DamageThatHasBeenSeenIsNotPassedOnToTheNextVersion) {
   cluster.run([&] {
     const Saved first = save(cluster.client(), 1, kSize);
     const std::vector<std::string> holders = holders_of(cluster, first.file);
+    ASSERT_TRUE(gets_third_copies(cluster));
     cluster.machine(holders[0]).flip_disk_bits("volumes", 5);
     const Saved second = edit(cluster.client(), first, 0, "edit");
     const auto borrowed = [&] { return cluster.world().total("file_chunks_borrowed_total"); };
     const int64_t when_unseen = borrowed();
+    ASSERT_TRUE(gets_third_copies(cluster));
 
     // Only the first version is read, and so only that is mended.
     EXPECT_FALSE(has_two_good_copies(cluster, first));
     EXPECT_TRUE(reads_as(Fresh(cluster).client(), first.file, first.data));
     ASSERT_TRUE(becomes(cluster, [&] { return cluster.world().total("file_blobs_mended_total") > 0; }));
+    const int64_t before = borrowed();
     const Saved third = edit(cluster.client(), second, 0, "more");
-    EXPECT_LT(borrowed(), 2 * when_unseen);
+    EXPECT_LT(borrowed() - before, when_unseen);
     EXPECT_TRUE(has_two_good_copies(cluster, third));
   });
 }

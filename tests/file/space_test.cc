@@ -34,7 +34,7 @@ TEST(Space, DestroyedFilesAreCompactedAwayAndTheRestStay) {
     for (size_t index = 0; index < saved.size(); ++index) {
       index % 3 == 0 ? kept.push_back(saved[index]) : destroy(cluster.client(), saved[index].file);
     }
-    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 2 * bytes_in(kept) * 4 / 3; }));
+    EXPECT_TRUE(becomes(cluster, [&] { return volume_bytes(cluster) < 3 * bytes_in(kept) * 4 / 3; }));
     for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).lose_power();
     for (const std::string& name : cluster.names(Role::server)) cluster.start(name);
     ASSERT_TRUE(becomes_whole(cluster));

@@ -10,11 +10,10 @@ namespace {
 
 class StrayCopies : public testing::Test {
  protected:
-  // The stray copy's server is no member of the file's group, which can thus do without it and both holders.
+  // The stray copy's server is no member of the file's group, which can thus do without it and the holders.
   void with_stray_copy(const std::function<void()>& body) {
     cluster_.run([&] {
-      saved_ = save(cluster_.client(), 1, 4 * kChunk);
-      holders_ = holders_of(cluster_, saved_.file);
+      save_apart_from_groups();
       for (const std::string& name : cluster_.names(Role::server)) {
         if (std::ranges::count(holders_, name) == 0 &&
             !cluster_.server(name)->context().replicas.status(group()).member)
@@ -24,12 +23,30 @@ class StrayCopies : public testing::Test {
       record.set_size(saved_.file.size);
       record.set_content(must(files::OpenFile::from(saved_.file)).content.wire());
       const proto::ServerRecord server = cluster_.config(stray_).server_record();
-      at_leader([&](ServerContext& context) { must(files::request_copy(context, server, record)); });
+      at_leader([&](ServerContext& context) {
+        must(files::request_copy(context, server, 0, record, files::Need::ordinary));
+      });
       prepare_();
       for (const std::string& holder : holders_) cluster_.kill(holder);
       cluster_.loop().sleep_for(3s);
       body();
     });
+  }
+
+  // The groups that the tests need must outlive the file's holders.
+  void save_apart_from_groups() {
+    const auto outlives_holders = [&](GroupId needed) {
+      return !std::ranges::all_of(holders_, [&](const std::string& name) {
+        return cluster_.server(name)->context().replicas.status(needed).member;
+      });
+    };
+    while (true) {
+      saved_ = save(cluster_.client(), 1, 4 * kChunk);
+      ASSERT_TRUE(gets_third_copies(cluster_));
+      holders_ = holders_of(cluster_, saved_.file);
+      if (outlives_holders(kLocateGroup) && outlives_holders(group())) return;
+      must(object::destroy(cluster_.client().session.kernel(), saved_.file.capability, kNever));
+    }
   }
 
   Result<void> adopt() {

@@ -134,7 +134,7 @@ TEST_P(DiskTest, NamesAreListedRenamedAndRemoved) {
     ASSERT_TRUE(disk.remove("b"));
     ASSERT_TRUE(disk.remove("never"));
     EXPECT_THAT(*disk.list(""), ElementsAre("a.txt"));
-    EXPECT_GT(disk.space()->free, 0);
+    EXPECT_GT(disk.space("absent")->free, 0);
   });
 }
 

@@ -35,8 +35,8 @@ uint64_t stored_files(SimCluster& cluster) {
     const std::string leader = cluster.leader(group);
     cluster.on(leader, [&](Client&) {
       EXPECT_OK(cluster.server(leader)->context().replicas.group(group).read([&](View& view) {
-        const proto::PairTotals totals = files::pair_totals(view);
-        for (const proto::PairTotal& pair : totals.pairs()) count += pair.files();
+        const proto::HolderTotals totals = files::holder_totals(view);
+        for (const proto::HolderTotal& total : totals.totals()) count += total.files();
         return Result<void>();
       }));
     });

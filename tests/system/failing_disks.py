@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cluster import BUILD, Cluster, ClusterTest, eventually
+from third_copies import await_third_copies
 
 SERVERS = ("s0", "s1", "s2")
 VICTIM = "s1"
@@ -43,6 +44,7 @@ class FailingDiskTest(ClusterTest):
             cluster.run("put", "-r", self.tree, f"/tree{copy}")
         for store in (cluster.data(name) / "replica/store" for name in SERVERS):
             eventually(lambda: sum(table.stat().st_size for table in store.glob("*.sst")) > 2 << 20)
+        await_third_copies(cluster)
         cluster.run("down")
         for name in SERVERS:
             cluster.data(name).rename(self.disk(name))
@@ -79,7 +81,7 @@ class FailingDiskTest(ClusterTest):
             status = self.own.json("status", status=None)
             servers = [node for node in status["nodes"] if node["name"] in SERVERS]
             return all(node["leads"] and not node["waiting_for"] for node in servers) and \
-                status["files_short_of_copies"] == 0
+                status["files_short_of_third_copy"] == 0
         eventually(healthy, 90, "a healthy cluster")
 
     def check_contents(self, without: str | None = None) -> None:

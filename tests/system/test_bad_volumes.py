@@ -26,11 +26,11 @@ class BadVolumeTest(FailingDiskTest):
         self.check_contents(without="s2")
 
     def needed_bytes(self, volume: Path) -> int:
-        """An offset near its middle, in a file that has no third copy from a slow upload."""
-        others = [b"".join(map(Path.read_bytes, self.volumes(name))) for name in SERVERS if name != VICTIM]
+        """An offset near its middle, in a chunk that this server has only once."""
+        everything = b"".join(map(Path.read_bytes, self.volumes(VICTIM)))
         held = volume.read_bytes()
-        full_chunks = re.finditer(rb"WKV1\x00\x04\x00\x00(.{16})", held, re.DOTALL)
-        needed = [each.end() + 4096 for each in full_chunks if not all(each[1] in other for other in others)]
+        full_chunks = re.finditer(rb"WKV1\x00\x04\x00\x00(.{48})", held, re.DOTALL)
+        needed = [each.end() + 4096 for each in full_chunks if everything.count(each[1]) == 1]
         return min(needed, key=lambda offset: abs(offset - len(held) // 2))
 
     def test_in_a_volume_of_a_running_server(self) -> None:

@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 from cluster import Cluster, ClusterTest, eventually
+from third_copies import await_third_copies
 
 MIB = 1 << 20
 
@@ -40,7 +41,7 @@ class Commands(ClusterTest):
             self.assertEqual(self.cluster.run("get", "/stream", "-").stdout, data)
             part = self.cluster.run("cat", "--offset", size // 2, "--length", 300_000, "/stream").stdout
             self.assertEqual(part, data[size // 2:][:300_000])
-            self.assertEqual(len(set(self.cluster.json("stat", "/stream")["servers"])), 2 if size else 0)
+            self.assertIn(len(set(self.cluster.json("stat", "/stream")["servers"])), (2, 3) if size else (0,))
 
     def test_a_tree_keeps_its_modes_times_symlinks_and_odd_names(self) -> None:
         tree = self.cluster.scratch / "tree"
@@ -139,11 +140,18 @@ class Faults(ClusterTest):
         cluster = self.new_cluster().up()
         data = os.urandom(3 * MIB)
         cluster.run("put", "-", "/file", input=data)
-        first, second = cluster.json("stat", "/file")["servers"]
+        await_third_copies(cluster)
+        first, second, _ = cluster.json("stat", "/file")["servers"]
+
+        def has_every_chunk(server: str) -> bool:
+            held = b"".join(map(Path.read_bytes, volumes(cluster, server)))
+            return all(data[start:start + MIB // 4] in held for start in range(0, len(data), MIB // 4))
+
         cluster.run("fault", "kill", first)
         shutil.rmtree(cluster.data(first))
         cluster.run("node", "start", first)
         wait_until_whole(cluster)
+        self.assertTrue(has_every_chunk(first))
 
         cluster.run("fault", "kill", second)
         # A random place may be padding, or a spare copy of a chunk. So every copy of one piece is hit too.
@@ -162,5 +170,6 @@ class Faults(ClusterTest):
         log = cluster.dir / "nodes" / second / "log"
         eventually(lambda: "mended" in log.read_text() or "fetching" in log.read_text(), 60, "mending")
         wait_until_whole(cluster)
+        self.assertTrue(has_every_chunk(second))
         cluster.run("fault", "kill", first)
         self.assertEqual(cluster.run("cat", "/file").stdout, data)

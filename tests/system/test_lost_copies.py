@@ -4,9 +4,11 @@ import json
 import os
 import re
 import shutil
+from collections.abc import Callable
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from failing_disks import VICTIM, FailingDiskTest
+from third_copies import await_third_copies, fill, move_volumes, short_of_third
 
 FILES = {f"/file{number}": b"first line" + os.urandom(100_000) for number in range(20)}
 
@@ -41,30 +43,34 @@ def problems(cluster: Cluster) -> set[str]:
 class LostCopies(ClusterTest):
     shape = None
 
-    def filled(self, servers: int) -> Cluster:
+    def filled(self, servers: int, copies: int = 3) -> Cluster:
         cluster = self.new_cluster().up(servers=servers)
+        if copies == 2:
+            fill(move_volumes(self, cluster, [f"s{number}" for number in range(servers)], 100), 81)
         for path, data in FILES.items():
             cluster.run("put", "-", path, input=data)
-        await_wholeness(cluster)
+        (await_wholeness if copies == 2 else await_third_copies)(cluster)
         return cluster
 
     def test_a_disk_can_be_swapped_after_a_scrub(self) -> None:
-        cluster = self.filled(3)
+        cluster = self.filled(3, copies=2)
         damage(cluster, "s0")
         cluster.run("server", "scrub")
+        self.swap_disk_and_read(cluster)
+
+    def test_with_three_copies_it_needs_no_scrub(self) -> None:
+        cluster = self.filled(3)
+        damage(cluster, "s0")
+        self.swap_disk_and_read(cluster)
+
+    def swap_disk_and_read(self, cluster: Cluster) -> None:
         cluster.run("node", "stop", "s1")
         shutil.rmtree(cluster.data("s1"))
         cluster.run("node", "start", "s1")
         for path, data in FILES.items():
             self.assertTrue(cluster.run("cat", path).stdout == data, path)
 
-    @known_bug("the count of short files cannot know of damage that nobody has read")
-    def test_the_count_shows_damage_without_a_scrub(self) -> None:
-        cluster = self.filled(3)
-        damage(cluster, "s0")
-        self.assertNotEqual(short(cluster), 0)
-
-    def test_a_scrub_finds_files_whose_copies_are_both_damaged(self) -> None:
+    def test_a_scrub_finds_files_whose_copies_are_all_damaged(self) -> None:
         cluster = self.filled(3)
         servers = ("s0", "s1", "s2")
         cluster.run("fault", "pause", *servers)
@@ -81,7 +87,7 @@ class LostCopies(ClusterTest):
         self.assertIn("administrator", cluster.error("server", "scrub", env=login))
 
     def test_fsck_names_the_files_that_have_lost_both_copies(self) -> None:
-        cluster = self.filled(5)
+        cluster = self.filled(5, copies=2)
         places = {path: holders(cluster, path) for path in FILES}
         lost = max(places.values(), key=list(places.values()).count)
         expected = {path for path in FILES if places[path] == lost}
@@ -99,14 +105,20 @@ class LostCopies(ClusterTest):
         eventually(lambda: problems(cluster) == unreadable(), what="a report of the files that are lost")
 
     def test_the_count_is_never_0_while_a_holder_is_dead(self) -> None:
-        cluster = self.filled(5)
+        self.check_count_beside_a_dead_holder(self.filled(5, copies=2), short)
+
+    def test_nor_is_that_of_third_copies(self) -> None:
+        self.check_count_beside_a_dead_holder(self.filled(5), short_of_third)
+
+    def check_count_beside_a_dead_holder(self, cluster: Cluster,
+                                         count: Callable[[Cluster], int | None]) -> None:
         dead = min(holders(cluster, "/file0"))
         others = [f"s{number}" for number in range(5) if f"s{number}" != dead]
         cluster.run("fault", "kill", dead)
-        self.assertNotEqual(short(cluster), 0)
+        self.assertNotEqual(count(cluster), 0)
         cluster.run("fault", "kill", *others)
         cluster.run("node", "start", *others)
-        self.assertNotIn(0, [short(cluster) for _ in range(20)])
+        self.assertNotIn(0, [count(cluster) for _ in range(20)])
 
 
 class DeadDisk(FailingDiskTest):
@@ -115,4 +127,4 @@ class DeadDisk(FailingDiskTest):
         os.setxattr(self.disk(VICTIM), "user.fail", b"100 100")
         self.addCleanup(self.fail_calls, 0, 0)
         held = sum(VICTIM in holders(self.own, f"/tree0/file{number}") for number in range(12))
-        eventually(lambda: (short(self.own) or 0) >= held, what="a count of its files")
+        eventually(lambda: (short_of_third(self.own) or 0) >= held, what="a count of its files")

@@ -11,6 +11,7 @@ from typing import Any
 from cluster import Cluster, ClusterTest
 from mounts import Mount, shell
 from released_data import RELEASED, SIZES, content, describe_tree
+from third_copies import await_third_copies
 
 import wick
 
@@ -29,6 +30,7 @@ class Released(ClusterTest):
 
     def check_names_and_files(self, cluster: Cluster, w: wick.Connection, expected: Any) -> None:
         self.assertEqual(describe_tree(w), expected["tree"])
+        await_third_copies(cluster)
         self.assertEqual(cluster.json("fsck", "--read", "/")["problems"], [])
         self.assertEqual([], [*cluster.dir.glob("nodes/*/data/**/*.damaged")])
         for top, made in expected["made"].items():

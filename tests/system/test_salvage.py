@@ -5,6 +5,7 @@ import os
 
 from cluster import Cluster, ClusterTest, eventually
 from giving_up import FOLDERS, give_up
+from third_copies import fill, move_volumes
 
 import wick
 
@@ -16,6 +17,7 @@ class Salvage(ClusterTest):
 
     def test_a_copy_whose_move_was_forgotten_is_kept(self) -> None:
         cluster = self.new_cluster().up()
+        fill(move_volumes(self, cluster, ["s2"], 8), 85)
         data = {f"{folder}/{number}": os.urandom(600_000) for folder in FOLDERS for number in range(12)}
         with wick.connect(cluster.dir) as system:
             for folder in FOLDERS:

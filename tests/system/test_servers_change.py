@@ -73,7 +73,7 @@ class ServersChange(ClusterTest):
         return self.cluster.json("status", status=None)
 
     def await_wholeness(self) -> None:
-        eventually(lambda: self.status()["files_short_of_copies"] == 0, 120, "two copies of every file")
+        eventually(lambda: self.status()["files_short_of_third_copy"] == 0, 120, "three copies of every file")
 
     def await_leaders(self, servers: set[str]) -> None:
         def even() -> bool:
@@ -128,7 +128,7 @@ class ServersChange(ClusterTest):
     def test_a_server_that_is_lost_for_good_is_replaced(self) -> None:
         load = self.start_load(4)
         self.destroy("s1")
-        eventually(lambda: self.status()["files_short_of_copies"], what="files short of copies")
+        eventually(lambda: self.status()["files_short_of_third_copy"], what="files short of copies")
         self.await_wholeness()
         for _ in range(2):  # An expulsion that was interrupted is given again.
             self.cluster.run("node", "expel", "s1")

@@ -20,6 +20,8 @@ class SharedMachines(ClusterTest):
 
     def setUp(self) -> None:
         self.cluster = self.new_cluster().up()
+        # Three copies can then be apart without both s3 and s4.
+        self.join_on("spare", "spare", "spare", 203)
 
     def join_on(self, name: str, kernel: str, host_name: str, number: int) -> Cluster:
         host, port = self.cluster.nodes()["s0"]["address"].split(":")

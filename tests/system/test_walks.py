@@ -15,6 +15,7 @@ import time
 
 from cluster import WICK, ClusterTest, eventually, known_bug
 from mounts import Mount
+from third_copies import fill, move_volumes
 from test_backup import tar_of
 
 import wick
@@ -224,6 +225,7 @@ class Faults(ClusterTest):
 
     def test_lost_files_do_not_end_a_copy_or_a_backup(self):
         cluster = self.new_cluster().up(servers=5)
+        fill(move_volumes(self, cluster, [f"s{number}" for number in range(5)], 400), 81)
         w = wick.connect(dir=cluster.dir)
         w.mkdir("/shot")
         held = {}

@@ -1,20 +1,17 @@
 #include "client/files/content.h"
 
-#include <boost/endian/buffers.hpp>
+#include "platform/encoding.h"
 
 namespace wick::files {
 namespace {
 
-constexpr uint8_t kFormat = 1;
-
-struct Layout {
-  uint8_t format;
+struct Head {
+  uint8_t format;  // One less than the number of places that follow.
   BlobId blob;
   Hash root;
   Tag tag;
-  std::array<boost::endian::big_uint32_buf_t, kCopies> places;
 };
-static_assert(sizeof(Layout) == 73);
+static_assert(sizeof(Head) == 65);
 
 }  // namespace
 
@@ -24,19 +21,30 @@ BlobId blob_of(std::string_view upload_secret) {
   return blob;
 }
 
+Places without(Places places, ServerId server) {
+  places.erase(std::remove(places.begin(), places.end(), server), places.end());
+  return places;
+}
+
 Result<Content> Content::parse(std::string_view bytes) {
-  Layout layout;
-  if (bytes.size() != sizeof layout || bytes.front() != kFormat) {
+  const size_t copies = bytes.empty() ? 0 : size_t{1} + static_cast<uint8_t>(bytes.front());
+  if (copies < kCopies || copies > kMostCopies || bytes.size() != sizeof(Head) + copies * sizeof(uint32_t)) {
     return fail(Code::invalid, "the file's description is not one that this release can read");
   }
-  std::memcpy(&layout, bytes.data(), sizeof layout);
-  return Content{layout.blob, layout.root, layout.tag, {layout.places[0].value(), layout.places[1].value()}};
+  Head head;
+  std::memcpy(&head, bytes.data(), sizeof head);
+  bytes.remove_prefix(sizeof head);
+  Content content{head.blob, head.root, head.tag};
+  while (const auto place = take_big_endian<uint32_t>(bytes)) content.places.push_back(*place);
+  return content;
 }
 
 std::string Content::wire() const {
-  Layout layout{kFormat, blob, root, tag, {}};
-  for (size_t copy = 0; copy < kCopies; ++copy) layout.places[copy] = places[copy];
-  return {reinterpret_cast<const char*>(&layout), sizeof layout};
+  WICK_CHECK(places.size() >= kCopies);
+  const Head head{static_cast<uint8_t>(places.size() - 1), blob, root, tag};
+  std::string bytes(reinterpret_cast<const char*>(&head), sizeof head);
+  for (const ServerId place : places) append_big_endian<uint32_t>(bytes, place);
+  return bytes;
 }
 
 Result<File> file_from(const proto::FileDescription& description) {

@@ -111,11 +111,13 @@ Places Fetcher::places_of(const OpenFile& file) const {
   return found == moved_.end() ? file.content.places : found->second;
 }
 
-// Every node starts with the same holder for the same turn, so only one of the two has it in memory.
+// Every node starts with the same holder for the same turn, so only one has it in memory. A third copy
+// comes last, since most entries do not name it.
 Result<std::vector<Candidate>> Fetcher::holders_at(const Places& places, uint64_t turn, Instant deadline) {
   std::vector<Candidate> found;
-  for (size_t copy = 0; copy < kCopies; ++copy) {
-    const auto holder = WICK_TRY(holders_.find(places[(turn + copy) % kCopies], deadline));
+  for (size_t copy = 0; copy < places.size(); ++copy) {
+    const ServerId server = places[copy < kCopies ? (turn + copy) % kCopies : copy];
+    const auto holder = WICK_TRY(holders_.find(server, deadline));
     if (holder) found.push_back(*holder);
   }
   return found;
@@ -124,7 +126,9 @@ Result<std::vector<Candidate>> Fetcher::holders_at(const Places& places, uint64_
 std::optional<Candidate> Fetcher::first_holder(const OpenFile& file, Instant deadline) {
   const auto holders = holders_at(places_of(file), file.capability.object, deadline);
   if (!holders || holders->empty()) return std::nullopt;
-  return holders_.suspected(holders->front()) ? holders->back() : holders->front();
+  const auto lively =
+      std::ranges::find_if(*holders, [&](const auto& one) { return !holders_.suspected(one); });
+  return lively == holders->end() ? holders->back() : *lively;
 }
 
 Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue) {

@@ -121,6 +121,12 @@ Result<Race> Staging::plan_race(size_t more_bytes) {
   return race;
 }
 
+Result<void> Staging::race_to_store(const Race& race, const Holders::Ask& attempt) {
+  Result<void> stored = holders_.race(race, attempt);
+  if (!stored && stored.error().message == kMakingRoom) stored.error().code = Code::no_space;
+  return stored;
+}
+
 Staging::Copy& Staging::copy_at(const Candidate& holder) {
   return *std::ranges::find(copies_, holder.server, [](const Copy& copy) { return copy.holder.server; });
 }
@@ -196,7 +202,7 @@ Result<void> Staging::put(const Chunk& chunk) {
   bool head_answered = false;
   Signal answered(loop);
   const Finally count([&] { relay_choice_.on_chunk_stored(loop.now()); });
-  return holders_.race(race, [&](const Candidate& holder) -> Result<void> {
+  return race_to_store(race, [&](const Candidate& holder) -> Result<void> {
     Copy& copy = copy_at(holder);
     const Finally tell_tail([&] {
       head_answered |= &copy == relay.first;
@@ -363,15 +369,16 @@ Result<proto::UploadProof> Staging::seal(uint64_t size, std::span<const Hash> st
     if (std::cmp_less(proof.receipts_size(), kCopies)) *proof.add_receipts() = std::move(given);
     return {};
   };
-  WICK_TRY(holders_.race(race, finish_copy));
+  WICK_TRY(race_to_store(race, finish_copy));
   if (loop.now() - first_receipt > kStreamLimit) {
     // The first receipt may have expired while the second copy was being made, so both are asked for again.
     proof.clear_receipts();
     race.candidates = WICK_TRY(plan_race(0)).candidates;
-    WICK_TRY(holders_.race(race, finish_copy));
+    WICK_TRY(race_to_store(race, finish_copy));
   }
   unconfirmed_.clear();
   proof.set_size(size);
+  if (lender_) proof.set_base(lender_->capability.object);
   proof.set_blob(std::string(view_of(blob_of(secret_))));
   proof.set_root(std::string(view_of(rest.back().hash)));
   return proof;

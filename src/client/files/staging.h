@@ -30,6 +30,10 @@ inline constexpr Duration kRelayTime = 400ms;
 
 inline constexpr uint64_t kChunksBeforeALongStream = 128;
 
+// A full server says this with `unavailable`, so that the writer tries again for as long as it has time.
+inline constexpr std::string_view kMakingRoom =
+    "the disks are full, and third copies are giving way; try again soon";
+
 // Whether a commit failed because its upload had been lost or had expired, with time left to upload it again.
 inline bool was_upload_lost(const Error& error, Instant now, Instant deadline) {
   return (error.code == Code::corrupt || error.code == Code::timeout) && now < deadline;
@@ -89,6 +93,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Result<void> follow_roster();
   Result<std::vector<Candidate>> candidates();
   Result<Race> plan_race(size_t more_bytes);
+  Result<void> race_to_store(const Race& race, const Holders::Ask& attempt);
   std::vector<Candidate> sources_of(const Hash& hash) const;
   Copy& copy_at(const Candidate& holder);
   Result<proto::Receipt> store(Copy& copy, std::span<const Chunk> chunks, const Bytes& bulk,

@@ -51,7 +51,7 @@ class MarkingDisk final : public Disk {
     return disk_.read_store(name);
   }
   Result<std::vector<std::string>> list(std::string_view folder) override { return disk_.list(folder); }
-  Result<DiskSpace> space() override { return disk_.space(); }
+  Result<DiskSpace> space(std::string_view folder) override { return disk_.space(folder); }
   Result<void> self_test() override { return disk_.self_test(); }
 
  private:

@@ -79,12 +79,13 @@ class LinuxDisk final : public Disk {
     return offloaded(loop_, [&] { return remove_now(root_ / name); });
   }
 
-  Result<DiskSpace> space() override {
+  Result<DiskSpace> space(std::string_view folder) override {
     return offloaded(loop_, [&]() -> Result<DiskSpace> {
       std::error_code error;
-      const fs::space_info space = fs::space(root_, error);
-      if (error) return failure("measure", root_, error.value());
-      return DiskSpace{space.capacity, space.available};
+      fs::space_info space = fs::space(root_ / folder, error);
+      if (error.value() == ENOENT) space = fs::space(root_, error);
+      if (error) return failure("measure", root_ / folder, error.value());
+      return DiskSpace{space.capacity - space.free + space.available, space.available};
     });
   }
 

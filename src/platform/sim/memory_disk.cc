@@ -205,7 +205,7 @@ Result<void> MemoryDisk::remove(std::string_view name) {
   return {};
 }
 
-Result<DiskSpace> MemoryDisk::space() {
+Result<DiskSpace> MemoryDisk::space(std::string_view /*folder*/) {
   const uint64_t total = capacity_.value_or(kDefaultCapacity);
   return DiskSpace{total, total - std::min(total, used())};
 }

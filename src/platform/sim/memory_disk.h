@@ -20,7 +20,7 @@ class MemoryDisk final : public Disk {
   Result<std::vector<std::string>> list(std::string_view folder) override;
   Result<void> rename(std::string_view from, std::string_view to) override;
   Result<void> remove(std::string_view name) override;
-  Result<DiskSpace> space() override;
+  Result<DiskSpace> space(std::string_view folder) override;
   Result<void> self_test() override { return {}; }
 
   void lose_power();

@@ -29,7 +29,7 @@ Result<DiskFile*> Reserve::file() {
 Result<void> Reserve::top_up() {
   while (true) {
     const Semaphore::Held alone = busy_.acquire();
-    const DiskSpace space = WICK_TRY(disk_.space());
+    const DiskSpace space = WICK_TRY(disk_.space("replica"));
     const uint64_t wanted = std::min(kMostReserved, space.total / 16);
     DiskFile& zeros = *WICK_TRY(file());
     running_out_ = zeros.size() + space.free < wanted * 9 / 8;

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/locate/locator.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/common/growth.h"
+#include "servers/storage/usage_survey.h"
 
 namespace wick::files {
 namespace {
@@ -35,6 +37,8 @@ Via Audit::via(GroupId group) const { return context_.to_group(group, loop_.now(
 void Audit::run() {
   while (true) {
     const Result<std::vector<uint64_t>> lacking = survey();
+    rounds_ended_ = rounds_begun_;
+    changed_.notify_all();
     if (lacking && !lacking->empty()) {
       spdlog::info("fetching {} files that are missing from this server", lacking->size());
       std::ignore = parallel_for(loop_, lacking->size(), kFetchWidth, [&](size_t index) -> Result<void> {
@@ -43,7 +47,9 @@ void Audit::run() {
         return {};
       });
     }
-    loop_.sleep_for(lacking && missing_ == 0 ? kRest : kRestAfterTrouble);
+    changed_.wait_for([&] { return is_hurried(); },
+                      loop_.now() + (lacking && missing_ == 0 ? kRest : kRestAfterTrouble));
+    ++rounds_begun_;
 
     // Just after the clock has started or jumped, it does not tell how old earlier receipts are. Counting on
     // from their own stamps does, so a server that keeps restarting still erases.
@@ -53,6 +59,12 @@ void Audit::run() {
     if (now > horizon_ + kReceiptLife.count() && horizon_ <= holdings_.newest_stamp())
       std::ignore = raise_horizon(now - kReceiptLife.count());
   }
+}
+
+void Audit::await_round() {
+  rounds_wanted_ = rounds_begun_ + 1;
+  changed_.notify_all();
+  changed_.wait_for([&] { return !is_hurried(); });
 }
 
 bool Audit::is_steady() const { return loop_.now() >= holdings_.clock_set_at() + kReceiptLife; }
@@ -146,6 +158,8 @@ Result<std::string> Audit::compare_page(const std::string& from, std::vector<uin
 }
 
 Result<std::vector<uint64_t>> Audit::survey() {
+  // The only server has nobody to admit it.
+  if (context_.session.locator().known()->servers_size() != 1) WICK_TRY(require_admitted(context_));
   WICK_TRY(holdings_.chunk_store().access());
   const uint64_t opening = holdings_.chunk_store().openings();
   std::vector<uint64_t> lacking;
@@ -155,7 +169,7 @@ Result<std::vector<uint64_t>> Audit::survey() {
     const Instant started = loop_.now();
     from = WICK_TRY(compare_page(from, lacking, count));
     missing_ = std::max(missing_, count);
-    if (has_checked() && missing_ == 0)
+    if (has_checked() && missing_ == 0 && !is_hurried())
       loop_.sleep_for(std::min(kLongestPause, kIdleFactor * (loop_.now() - started)));
   } while (!from.empty());
   missing_ = count;

@@ -12,9 +12,6 @@
 
 namespace wick::files {
 
-// How long after an upload its commit is sure to be accepted.
-inline constexpr Duration kReceiptLife = 30s;
-
 class Audit {
  public:
   Audit(ServerContext& context, Holdings& holdings, Repairer& repairer);
@@ -22,6 +19,8 @@ class Audit {
   // Files that this server should hold and does not.
   uint64_t missing() const { return missing_; }
   bool has_checked() const { return checked_opening_ == holdings_.chunk_store().openings(); }
+  // Cuts its rest short, and blocks until it has erased all that it can by now.
+  void await_round();
 
  private:
   struct Listing {
@@ -31,6 +30,7 @@ class Audit {
   };
 
   void run();
+  bool is_hurried() const { return rounds_ended_ < rounds_wanted_; }
   bool is_steady() const;
   uint64_t inherited_time() const;
   void inherit(uint64_t stamp);
@@ -53,6 +53,10 @@ class Audit {
   Instant inherited_at_{};
   uint64_t missing_ = 0;
   std::optional<uint64_t> checked_opening_;
+  uint64_t rounds_begun_ = 0;
+  uint64_t rounds_ended_ = 0;
+  uint64_t rounds_wanted_ = 0;
+  Signal changed_{loop_};
   Threads threads_;
 };
 

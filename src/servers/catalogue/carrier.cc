@@ -42,6 +42,7 @@ Result<proto::UploadProof> Carrier::check_receipts(const proto::UploadProof& pro
   checked.set_size(proof.size());
   checked.set_blob(proof.blob());
   checked.set_root(proof.root());
+  checked.set_base(proof.base());
   for (const proto::Receipt& receipt : proof.receipts()) {
     proto::Receipt& kept = *checked.add_receipts();
     kept.set_server(receipt.server());

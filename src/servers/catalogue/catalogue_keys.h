@@ -11,7 +11,7 @@
 //   p SERVER BLOB FILE     the server should hold the blob, for that file
 //   q INDEX FILE           the file lost its last reference at that log index
 //   r FILE GROUP NUMBER    a reference
-//   s SERVER SERVER        PairTotal
+//   s SERVER...            HolderTotal
 //   t SERVER               the server's horizon (8)
 //   t SERVER i             what that was when its run began (8)
 //   u FILE                 the UploadProof, with the bytes, of a file that is still carried

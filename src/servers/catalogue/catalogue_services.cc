@@ -3,6 +3,7 @@
 #include "client/leases/permits.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
+#include "servers/catalogue/third_copies.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
 
@@ -185,9 +186,15 @@ Result<proto::FileRecord> Ledger::describe(Call& /*call*/, const proto::FileRefe
   return group_.query([&](View& view) { return read_record(view, request.file()); });
 }
 
-Result<proto::PairTotals> Ledger::totals(Call& /*call*/, const proto::Departures& request) {
+Result<proto::HolderTotals> Ledger::totals(Call& /*call*/, const proto::Departures& request) {
   WICK_TRY(learn_departures(group_, request));
-  return group_.query([](View& view) -> Result<proto::PairTotals> { return pair_totals(view); });
+  return group_.query([](View& view) -> Result<proto::HolderTotals> { return holder_totals(view); });
+}
+
+Result<proto::Surplus> Ledger::drop_surplus(Call& /*call*/, const proto::Surplus& request) {
+  proto::Surplus dropped;
+  dropped.set_bytes(WICK_TRY(files::drop_surplus(context_, group_, request)));
+  return dropped;
 }
 
 }  // namespace wick::files

@@ -41,11 +41,15 @@ class FileObjects : public proto::FileCatalogueService {
 
 class Ledger : public proto::LedgerService {
  public:
-  Ledger(const ClusterKeys& keys, Group& group, Debts& debts, Salvage& salvage)
-      : LedgerService(keys.mint()), keys_(keys), group_(group), debts_(debts), salvage_(salvage) {}
+  Ledger(ServerContext& context, Group& group, Debts& debts, Salvage& salvage)
+      : LedgerService(context.keys.mint()),
+        context_(context),
+        group_(group),
+        debts_(debts),
+        salvage_(salvage) {}
 
  private:
-  Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
+  Result<void> verify(Call& call) override { return context_.keys.require_server(call.capability); }
   Result<proto::FileDescription> claim(Call& call, const proto::FileReference& request) override;
   Result<proto::Nothing> pay(Call& call, const proto::Debts& request) override;
   Result<proto::Collected> collect(Call& call, const proto::Collection& request) override;
@@ -55,9 +59,10 @@ class Ledger : public proto::LedgerService {
   Result<proto::Nothing> raise_horizon(Call& call, const proto::Horizon& request) override;
   Result<proto::CopiesPage> list_copies(Call& call, const proto::CopiesRequest& request) override;
   Result<proto::FileRecord> describe(Call& call, const proto::FileReference& request) override;
-  Result<proto::PairTotals> totals(Call& call, const proto::Departures& request) override;
+  Result<proto::HolderTotals> totals(Call& call, const proto::Departures& request) override;
+  Result<proto::Surplus> drop_surplus(Call& call, const proto::Surplus& request) override;
 
-  const ClusterKeys& keys_;
+  ServerContext& context_;
   Group& group_;
   Debts& debts_;
   Salvage& salvage_;

@@ -54,7 +54,7 @@ Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
     lacking += state == CopyState::LACKING ? 1 : 0;
     unknown += state ? 0 : 1;
   }
-  if (sound == content.places.size()) return CopiesLeft::all;
+  if (sound >= kCopies) return CopiesLeft::all;
   if (lacking + unknown < content.places.size()) return CopiesLeft::some;
   if (unknown > 0) return fail(Code::busy, "a server has not said whether it has the file");
   return CopiesLeft::none;
@@ -90,6 +90,7 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
     return std::nullopt;
   }
   add_hints(false);
+  // Any further copy is made again.
   return Places{holders.at(0), holders.at(1)};
 }
 

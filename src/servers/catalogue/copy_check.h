@@ -14,10 +14,10 @@ bool is_unreliable(const ServerContext& context, ServerId server);
 Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file);
 
 // For a file whose record is lost: the servers that have its bytes, made up to two from the content's hints.
-// Nothing if no server has them, and neither hint names one that may yet come back with them.
+// Nothing if no server has them, and no hint names one that may yet come back with them.
 Result<std::optional<Places>> find_holders(ServerContext& context, const Content& content);
 
-// A server that has the bytes, if neither of the content's places answers that it has. Both of these
+// A server that has the bytes, if none of the content's places answers that it has. Both of these
 // say `busy` instead of nothing while any other server is silent that has not been given up.
 Result<std::optional<ServerId>> find_stray_holder(ServerContext& context, const Content& content);
 

@@ -66,12 +66,25 @@ std::vector<uint64_t> files_on(View& view, ServerId server, std::string& cursor,
   return page_of_files(view, prefix, prefix_end(prefix), cursor, limit);
 }
 
-proto::PairTotals pair_totals(View& view) {
-  proto::PairTotals totals;
+FileRecords records_after(View& view, uint64_t after, size_t limit) {
+  FileRecords records;
+  view.scan(record_key(after) + '\0', "p", [&](std::string_view key, std::string_view value) {
+    records.emplace_back(file_ending(key), parse_record<proto::FileRecord>(value));
+    return records.size() < limit;
+  });
+  return records;
+}
+
+proto::HolderTotals holder_totals(View& view) {
+  proto::HolderTotals totals;
   view.scan("s", "t", [&](std::string_view, std::string_view value) {
-    return totals.add_pairs()->ParseFromArray(value.data(), static_cast<int>(value.size()));
+    return totals.add_totals()->ParseFromArray(value.data(), static_cast<int>(value.size()));
   });
   return totals;
+}
+
+Places places_of(const proto::HolderTotal& total) {
+  return without({total.first(), total.second(), total.third()}, 0);
 }
 
 CarriedFiles carried_files(View& view, uint64_t from, size_t limit) {

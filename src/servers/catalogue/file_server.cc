@@ -8,9 +8,11 @@
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/file_census.h"
+#include "servers/catalogue/giving_way.h"
 #include "servers/catalogue/permit_primer.h"
 #include "servers/catalogue/placer.h"
 #include "servers/catalogue/recount.h"
+#include "servers/catalogue/third_copies.h"
 #include "servers/common/growth.h"
 #include "servers/storage/compactor.h"
 #include "servers/storage/scrubber_service.h"
@@ -32,7 +34,7 @@ struct GroupCatalogue {
         carrier(context, group, survey),
         objects(context, group, reclaimer, carrier),
         salvage(context, group, reclaimer),
-        ledger(context.keys, group, debts, salvage),
+        ledger(context, group, debts, salvage),
         census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table);
     group.add_service(objects);
@@ -42,6 +44,7 @@ struct GroupCatalogue {
     group.while_leading([this] { reclaimer.run(); });
     group.while_leading([this] { placer.run(); });
     group.while_leading([this] { carrier.run(); });
+    group.while_leading([&] { files::make_third_copies(context, group, survey); });
     group.while_leading([this] { salvage.run(); });
   }
 
@@ -75,8 +78,6 @@ class HostedFiles : public FileServer, private Catalogue {
     context.own_port.add(copies_);
     context.own_port.add(handover_);
     context.own_port.add(scrubber_);
-    threads_.spawn(
-        [this] { files::compact_volumes(loop_, holdings_, [this] { return checked() && lacking() == 0; }); });
   }
 
   Catalogue& catalogue() override { return *this; }
@@ -87,21 +88,26 @@ class HostedFiles : public FileServer, private Catalogue {
     ShortFiles found{.count = std::max<uint64_t>(lacking(), checked() ? 0 : 1)};
     for (const auto& catalogue : groups_) {
       const auto totals = catalogue->group.query(
-          [](View& view) -> Result<proto::PairTotals> { return files::pair_totals(view); });
+          [](View& view) -> Result<proto::HolderTotals> { return files::holder_totals(view); });
       // Reading fails in the groups that this server does not lead, which others count.
       if (!totals) continue;
       found.groups.push_back(catalogue->group.id());
-      for (const proto::PairTotal& pair : totals->pairs()) {
-        if (files::is_unreliable(context_, pair.first()) || files::is_unreliable(context_, pair.second())) {
-          found.count += pair.files();
-        } else if (pair.files() > 0) {
-          found.relied_on.insert({pair.first(), pair.second()});
+      for (const proto::HolderTotal& total : totals->totals()) {
+        size_t reliable = 0;
+        for (const ServerId server : files::places_of(total)) {
+          if (files::is_unreliable(context_, server)) continue;
+          found.relied_on.insert(server);
+          ++reliable;
         }
+        if (reliable < files::kMostCopies)
+          (reliable < files::kCopies ? found.count : found.with_two) += total.files();
       }
     }
     count_short_uploads(found);
     return found;
   }
+
+  Result<DiskSpace> space() override { return context_.disk.space(files::kVolumeFolder); }
 
   Result<uint64_t> files_placed_on(ServerId server, Instant deadline) override {
     const proto::Departures departures = files::departures_in(*context_.session.locator().known());
@@ -109,8 +115,8 @@ class HostedFiles : public FileServer, private Catalogue {
     WICK_TRY(for_each_name_group(context_, [&](GroupId group) -> Result<void> {
       const auto totals = WICK_TRY(
           ledger_.totals(context_.keys.server_pass(), departures, context_.to_group(group, deadline)));
-      for (const proto::PairTotal& pair : totals.pairs()) {
-        if (pair.first() == server || pair.second() == server) count += pair.files();
+      for (const proto::HolderTotal& total : totals.totals()) {
+        if (std::ranges::count(files::places_of(total), server) > 0) count += total.files();
       }
       return {};
     }));
@@ -228,12 +234,13 @@ class HostedFiles : public FileServer, private Catalogue {
   files::Holdings holdings_{loop_, context_.disk, context_.keys, context_.self};
   files::Repairer repairer_{context_, holdings_};
   files::Audit audit_{context_, holdings_, repairer_};
+  files::Compactor compactor_{loop_, holdings_, [this] { return checked() && lacking() == 0; }};
+  files::GivingWay giving_way_{context_, holdings_, audit_, compactor_};
   files::Storage storage_{context_, holdings_, repairer_};
   files::Copies copies_{context_, holdings_, repairer_, survey_};
   files::Scrubber scrubber_{context_, holdings_, repairer_};
   files::UploadHandover handover_{context_, holdings_};
   files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};
-  Threads threads_{loop_};
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace wick {
 
 struct ShortFiles {
   uint64_t count = 0;
+  uint64_t with_two = 0;         // Other files, which lack only a third copy.
   std::vector<GroupId> groups;   // Those whose files it has counted.
   std::set<ServerId> relied_on;  // The holders whose copies it has taken to be sound. Only they can tell.
 };
@@ -20,11 +21,13 @@ struct ShortFiles {
 class FileServer : public Hosted {
  public:
   virtual Catalogue& catalogue() = 0;
-  // Files with a copy on an absent or retiring server, in the groups that this one leads, and files whose
-  // copy here is missing or damaged, and uploads here whose writers have yet to replace a lost copy. Summed
-  // over the servers, it covers the cluster. It is at least 1 from the server's start until it has checked
-  // its holdings.
+  // Files with under two copies on present, staying servers, in the groups that this one leads, and files
+  // whose copy here is missing or damaged, and uploads here whose writers have yet to replace a lost copy.
+  // Summed over the servers, it covers the cluster. It is at least 1 from the server's start until it has
+  // checked its holdings.
   virtual ShortFiles files_short_of_copies() = 0;
+  // Of the disk that has the volumes.
+  virtual Result<DiskSpace> space() = 0;
   // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
   virtual Result<uint64_t> files_placed_on(ServerId server, Instant deadline) = 0;
   // Files that are still being written, and have chunks here that their writers rely on.

@@ -40,11 +40,14 @@ void list_places(Transaction& transaction, uint64_t file, const proto::FileRecor
     const std::string key = copy_key(server, content.blob, file);
     present ? transaction.put(key, "") : transaction.erase(key);
   }
-  const auto [first, second] = std::ranges::minmax(content.places);
-  const std::string key = "s" + big_endian(first) + big_endian(second);
-  auto total = parse_record<proto::PairTotal>(transaction.get(key).value_or(""));
-  total.set_first(first);
-  total.set_second(second);
+  Places sorted = content.places;
+  std::ranges::sort(sorted);
+  std::string key = "s";
+  for (const ServerId server : sorted) append_big_endian(key, server);
+  auto total = parse_record<proto::HolderTotal>(transaction.get(key).value_or(""));
+  total.set_first(sorted[0]);
+  total.set_second(sorted[1]);
+  if (sorted.size() > kCopies) total.set_third(sorted[2]);
   total.set_files(present ? total.files() + 1 : total.files() - 1);
   total.set_bytes(present ? total.bytes() + record.size() : total.bytes() - record.size());
   total.files() > 0 ? transaction.put(key, total.SerializeAsString()) : transaction.erase(key);
@@ -131,17 +134,30 @@ bool is_for_another_blob(const std::string& named, const Content& content) {
   return !named.empty() && named != view_of(content.blob);
 }
 
+// Nothing if the move was planned for other holders than these.
+std::optional<Places> places_after(Places places, const proto::CopyMove& move) {
+  if (!move.has_to()) {
+    Places kept = without(places, move.from());
+    if (kept.size() < kCopies || !std::ranges::equal(kept, move.kept())) return std::nullopt;
+    return kept;
+  }
+  if (std::ranges::count(places, move.to().server()) > 0) return std::nullopt;
+  if (move.from() == 0 && places.size() < kMostCopies) places.push_back(0);
+  const auto place = std::ranges::find(places, move.from());
+  if (place == places.end()) return std::nullopt;
+  *place = move.to().server();
+  return places;
+}
+
 Result<void> move_copy(Transaction& transaction, const proto::CopyMove& move) {
   proto::FileRecord record = WICK_TRY(read_record(transaction, move.file()));
   Content content = WICK_TRY(Content::parse(record.content()));
-  const auto place = std::ranges::find(content.places, move.from());
-  if (is_for_another_blob(move.blob(), content) || place == content.places.end() ||
-      std::ranges::count(content.places, move.to().server()) > 0) {
+  const std::optional<Places> places = places_after(content.places, move);
+  if (is_for_another_blob(move.blob(), content) || !places)
     return fail(Code::version_conflict, "the file's copies have moved meanwhile");
-  }
-  WICK_TRY(require_fresh(transaction, move.to()));
+  if (move.has_to()) WICK_TRY(require_fresh(transaction, move.to()));
   list_places(transaction, move.file(), record, false);
-  *place = move.to().server();
+  content.places = *places;
   record.set_content(content.wire());
   list_places(transaction, move.file(), record, true);
   write_record(transaction, move.file(), record);
@@ -222,6 +238,7 @@ Result<File> FileTable::create(Transaction& transaction, const proto::UploadProo
   const uint64_t file = object_number(group_, ObjectKind::file, sequence + skipped_numbers(transaction));
   proto::FileRecord record;
   record.set_size(proof.size());
+  record.set_base(proof.base());
   if (proof.size() > 0) {
     Content content{.blob = WICK_TRY(fixed_field<BlobId>(proof.blob())),
                     .root = WICK_TRY(fixed_field<Hash>(proof.root())),
@@ -318,6 +335,13 @@ Result<std::string> FileTable::apply(Transaction& transaction, std::string_view 
     case Command::kMove:
       WICK_TRY(move_copy(transaction, command.move()));
       return "";
+    case Command::kMoves: {
+      proto::CopyMoves refused;
+      for (const proto::CopyMove& move : command.moves().moves()) {
+        if (!move_copy(transaction, move)) refused.add_moves()->set_file(move.file());
+      }
+      return refused.SerializeAsString();
+    }
     case Command::kReclaim:
       reclaim(transaction, command.reclaim());
       return "";

@@ -7,7 +7,7 @@
 
 namespace wick::files {
 
-inline constexpr uint32_t kCatalogueFormat = 1;
+inline constexpr uint32_t kCatalogueFormat = 2;
 
 // Commits the command in this release's format.
 template <typename Reply = proto::Nothing>
@@ -28,7 +28,11 @@ proto::CopiesPage list_copies(View& view, ServerId server, std::string_view from
 // Unlike `list_copies`, it has every file of a shared blob. Sets `cursor` for the next page; empty at the
 // end.
 std::vector<uint64_t> files_on(View& view, ServerId server, std::string& cursor, size_t limit);
-proto::PairTotals pair_totals(View& view);
+// Of the files after the one given, in the order in which they were made.
+using FileRecords = std::vector<std::pair<uint64_t, proto::FileRecord>>;
+FileRecords records_after(View& view, uint64_t after, size_t limit);
+proto::HolderTotals holder_totals(View& view);
+Places places_of(const proto::HolderTotal& total);
 using CarriedFiles = std::vector<std::pair<uint64_t, proto::UploadProof>>;
 CarriedFiles carried_files(View& view, uint64_t from, size_t limit);
 Bytes carried_bytes(View& view, uint64_t file);

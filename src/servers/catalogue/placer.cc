@@ -2,20 +2,16 @@
 
 #include <set>
 
-#include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/catalogue/renewal.h"
-#include "servers/common/shared_settings.h"
 
 namespace wick::files {
 namespace {
 
 constexpr Duration kRest = 2s;
 constexpr int kRestFactor = 10;
-// A file that is larger than the room there is may be mostly holes, so a lost copy is worth a try.
-constexpr uint64_t kSparseRoom = 1 << 30;
 constexpr size_t kPage = 512;
 constexpr size_t kMoveWidth = 16;
 
@@ -23,10 +19,6 @@ constexpr size_t kMoveWidth = 16;
 constexpr double kEvenShare = 0.04;
 
 }  // namespace
-
-double Placer::Target::fill(int64_t more) const {
-  return (static_cast<double>(bytes) + static_cast<double>(more)) / static_cast<double>(disk.total());
-}
 
 void Placer::run() {
   while (true) {
@@ -37,71 +29,24 @@ void Placer::run() {
   }
 }
 
-bool Placer::must_leave(ServerId server) const {
-  const proto::ServerRecord* record = find_server(*map_, server);
-  if (record == nullptr) return false;
-  return record->state() != proto::ServerRecord::ACTIVE ||
-         context_.replicas.absence(server) > known_settings(context_).repair_after;
-}
-
-bool Placer::share_machine(ServerId one, ServerId other) const {
-  const proto::ServerRecord* first = find_server(*map_, one);
-  const proto::ServerRecord* second = find_server(*map_, other);
-  return first != nullptr && second != nullptr && first->machine() == second->machine();
-}
-
-Placer::Target* Placer::target_for(const Places& places, ServerId from, uint64_t size) {
-  const ServerId staying = places[0] == from ? places[1] : places[0];
-  const auto drawbacks = [&](const Target& target) {
-    return std::tuple(target.disk.free() <= size, share_machine(target.server.id(), staying), target.fill());
-  };
-  Target* best = nullptr;
-  for (auto& [server, target] : targets_) {
-    if (std::ranges::count(places, server) > 0 || target.disk.free() <= std::min(size, kSparseRoom) ||
-        is_absent(context_, *map_, server))
-      continue;
-    if (best == nullptr || drawbacks(target) < drawbacks(*best)) best = &target;
-  }
-  return best;
-}
-
-ServerId Placer::misplaced(const Places& places) {
-  const auto absent = [&](ServerId server) { return is_absent(context_, *map_, server); };
-  if (std::ranges::all_of(places, absent)) return 0;
-  for (const ServerId server : absent(places[1]) ? Places{places[1], places[0]} : places) {
-    if (must_leave(server) && target_for(places, server, 0) != nullptr) return server;
-  }
-  if (!share_machine(places[0], places[1]) || std::ranges::any_of(places, absent)) return 0;
-  const Target* apart = target_for(places, places[0], 0);
-  return apart != nullptr && !share_machine(apart->server.id(), places[1]) ? places[0] : 0;
-}
-
 // Returns whether it moved anything.
 Result<bool> Placer::round() {
   const auto totals =
-      WICK_TRY(group_.query([](View& view) -> Result<proto::PairTotals> { return pair_totals(view); }));
+      WICK_TRY(group_.query([](View& view) -> Result<proto::HolderTotals> { return holder_totals(view); }));
 
-  map_ = context_.session.locator().known();
-  WICK_TRY(learn_departures(group_, departures_in(*map_)));
-  targets_.clear();
-  for (const auto& [server, disk] : survey_.usage(*map_)) {
-    const proto::ServerRecord* record = find_server(*map_, server);
-    if (record != nullptr && !must_leave(server)) targets_[server] = {*record, disk};
-  }
+  WICK_TRY(learn_departures(group_, departures_in(*context_.session.locator().known())));
+  placement_.emplace(context_, survey_, totals);
   std::set<ServerId> to_scan;
-  for (const proto::PairTotal& pair : totals.pairs()) {
-    for (const ServerId server : {pair.first(), pair.second()}) {
-      if (targets_.contains(server)) targets_[server].bytes += pair.bytes();
-    }
-    if (const ServerId server = misplaced({pair.first(), pair.second()})) to_scan.insert(server);
+  for (const proto::HolderTotal& total : totals.totals()) {
+    if (const ServerId server = placement_->misplaced(places_of(total))) to_scan.insert(server);
   }
 
   size_t moved = 0;
   for (const ServerId server : to_scan) {
     std::string cursor;
     do {
-      moved += WICK_TRY(
-          move_page(server, cursor, [&](const Places& places, uint64_t) { return misplaced(places); }));
+      moved += WICK_TRY(move_page(
+          server, cursor, [&](const Places& places, uint64_t) { return placement_->misplaced(places); }));
     } while (!cursor.empty());
   }
   if (moved == 0 && (evening_ || survey_.is_uneven())) moved = WICK_TRY(even_out());
@@ -111,22 +56,23 @@ Result<bool> Placer::round() {
 
 // Each group evens out its own files, which evens out the cluster without the groups having to agree.
 Result<size_t> Placer::even_out() {
-  if (targets_.empty()) return 0;
+  const auto& targets = placement_->targets();
+  if (targets.empty()) return 0;
   const auto fullest =
-      std::ranges::max_element(targets_, {}, [](const auto& entry) { return entry.second.fill(); });
+      std::ranges::max_element(targets, {}, [](const auto& entry) { return entry.second.fill(); });
   const ServerId from = fullest->first;
   std::string cursor(1, static_cast<char>(loop_.random_below(256)));
   // A copy that went to a server with more than its share would only have to move again.
   double mean_fill = 0;
-  for (const auto& [server, target] : targets_)
-    mean_fill += target.fill() / static_cast<double>(targets_.size());
+  for (const auto& [server, target] : targets)
+    mean_fill += target.fill() / static_cast<double>(targets.size());
   const Judge helps = [&](const Places& places, uint64_t size) -> ServerId {
-    const Target* to = target_for(places, from, size);
-    const ServerId staying = places[0] == from ? places[1] : places[0];
-    if (to == nullptr || to->disk.free() <= size || is_absent(context_, *map_, staying) ||
-        is_absent(context_, *map_, from))
+    const Placement::Target* to = placement_->target_for(places, from, size);
+    const Places staying = without(places, from);
+    if (to == nullptr || to->room(placement_->need_without(places, from)) <= size ||
+        std::ranges::any_of(places, [&](ServerId server) { return placement_->is_absent(server); }))
       return 0;
-    if (share_machine(to->server.id(), staying) && !share_machine(from, staying)) return 0;
+    if (placement_->neighbours(to->server.id(), staying) > placement_->neighbours(from, staying)) return 0;
     const auto bytes = static_cast<int64_t>(size);
     const bool far_apart = to->fill() < (1 - kEvenShare) * fullest->second.fill();
     return far_apart && to->fill() < mean_fill && to->fill(bytes) <= fullest->second.fill(-bytes) ? from : 0;
@@ -151,12 +97,24 @@ Result<void> Placer::move(uint64_t file, const Judge& judge) {
   const auto record = WICK_TRY(group_.query([&](View& view) { return read_record(view, file); }));
   const Content content = WICK_TRY(Content::parse(record.content()));
   const ServerId from = judge(content.places, record.size());
-  Target* to = from == 0 ? nullptr : target_for(content.places, from, record.size());
-  if (to == nullptr) return fail(Code::unavailable);
-  to->bytes += record.size();
-  if (targets_.contains(from)) targets_[from].bytes -= std::min(targets_[from].bytes, record.size());
-
-  WICK_TRY(change_holder(context_, group_, file, record, from, to->server));
+  if (from == 0) return fail(Code::unavailable);
+  Placement::Target* to = placement_->target_for(content.places, from, record.size());
+  const Need need = placement_->need_without(content.places, from);
+  Result<void> moved = fail(Code::no_space);
+  if (to != nullptr) {
+    to->bytes += record.size();
+    if (const auto old = placement_->targets().find(from); old != placement_->targets().end())
+      old->second.bytes -= std::min(old->second.bytes, record.size());
+    moved = change_holder(context_, group_, file, record, from, to->server, need);
+  }
+  if (!moved && moved.error().code == Code::no_space && need == Need::third_copy &&
+      placement_->is_departing(from)) {
+    proto::CatalogueCommand command;
+    *command.mutable_move() = WICK_TRY(plan_drop(context_, file, record, from));
+    WICK_TRY(commit_to_catalogue(group_, command));
+    return {};
+  }
+  WICK_TRY(std::move(moved));
   ++loop_.counter("file_copies_moved_total");
   return {};
 }

@@ -14,6 +14,28 @@ constexpr Duration kTakeTime = 15s;
 constexpr Duration kTakeTimePerByte = 500ns;
 constexpr Duration kSilentTakerTime = 2s;
 
+// A large file has a long deadline, which must not be waited out if the server dies.
+Result<void> call_about_copy(ServerContext& context, const proto::ServerRecord& server, uint64_t size,
+                             const std::function<Result<void>(const Via&)>& body) {
+  Loop& loop = context.loop();
+  const Via via{loop.now() + kTakeTime + static_cast<int64_t>(size) * kTakeTimePerByte,
+                WICK_TRY(Port::from_wire(server.port()))};
+  Result<void> result;
+  Threads call(loop);
+  call.spawn([&] { result = body(via); });
+  while (!call.join(loop.now() + kSilentTakerTime)) {
+    if (context.replicas.silence(server.id()) > kTakeTime / 3) return fail(Code::unavailable);
+  }
+  return result;
+}
+
+Result<proto::CopyMove> move_of(uint64_t file, const proto::FileRecord& record) {
+  proto::CopyMove move;
+  move.set_file(file);
+  move.set_blob(std::string(view_of(WICK_TRY(Content::parse(record.content())).blob)));
+  return move;
+}
+
 // Whether the receipt is from an earlier run of its server, or was stamped before the server had set its
 // clock past that run's horizon.
 Result<bool> is_outdated(Group& group, const proto::Receipt& receipt) {
@@ -30,8 +52,7 @@ Result<proto::Receipt> current_receipt(ServerContext& context, Group& group,
                                        const proto::ServerRecord& server, const proto::FileRecord& record) {
   const uint64_t known =
       WICK_TRY(group.query([&](View& view) -> Result<uint64_t> { return run_of(view, server.id()); }));
-  proto::Receipt receipt = WICK_TRY(request_copy(context, server, record));
-  receipt.clear_signature();
+  proto::Receipt receipt = WICK_TRY(request_copy(context, server, 0, record, Need::ordinary)).to();
   if (receipt.run() == known) return receipt;
   proto::CatalogueCommand command;
   command.mutable_start_run()->set_server(server.id());
@@ -73,31 +94,49 @@ Result<proto::Receipt> replacement(ServerContext& context, Group& group, const p
 
 }  // namespace
 
-Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerRecord& server,
-                                    const proto::FileRecord& record) {
-  Loop& loop = context.loop();
-  const Via via{loop.now() + kTakeTime + static_cast<int64_t>(record.size()) * kTakeTimePerByte,
-                WICK_TRY(Port::from_wire(server.port()))};
-  // A large file has a long deadline, which must not be waited out if its new holder dies.
-  std::optional<Result<proto::Receipt>> taken;
-  Threads call(loop);
-  call.spawn(
-      [&] { taken = proto::CopiesStub(context.kernel()).take(context.keys.server_pass(), record, via); });
-  while (!call.join(loop.now() + kSilentTakerTime)) {
-    if (context.replicas.silence(server.id()) > kTakeTime / 3) return fail(Code::unavailable);
-  }
-  return std::move(*taken);
+Result<proto::CopyMove> request_copy(ServerContext& context, const proto::ServerRecord& to, uint64_t file,
+                                     const proto::FileRecord& record, Need need, std::string_view lender) {
+  proto::TakeRequest request;
+  *request.mutable_file() = record;
+  request.set_is_third(need == Need::third_copy);
+  request.set_lender(std::string(lender));
+  proto::CopyMove move = WICK_TRY(move_of(file, record));
+  WICK_TRY(call_about_copy(context, to, record.size(), [&](const Via& via) -> Result<void> {
+    *move.mutable_to() =
+        WICK_TRY(proto::CopiesStub(context.kernel()).take(context.keys.server_pass(), request, via));
+    return {};
+  }));
+  move.mutable_to()->clear_signature();
+  return move;
 }
 
 Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,
-                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to) {
+                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to,
+                           Need need) {
   proto::CatalogueCommand command;
-  *command.mutable_move()->mutable_to() = WICK_TRY(request_copy(context, to, record));
-  command.mutable_move()->set_file(file);
+  *command.mutable_move() = WICK_TRY(request_copy(context, to, file, record, need));
   command.mutable_move()->set_from(from);
-  command.mutable_move()->set_blob(std::string(view_of(WICK_TRY(Content::parse(record.content())).blob)));
   WICK_TRY(commit_to_catalogue(group, command));
   return {};
+}
+
+Result<proto::CopyMove> plan_drop(ServerContext& context, uint64_t file, const proto::FileRecord& record,
+                                  ServerId from) {
+  const Places kept = without(WICK_TRY(Content::parse(record.content())).places, from);
+  const auto map = context.session.locator().known();
+  if (kept.size() < kCopies) return fail(Code::unavailable);
+  WICK_TRY(parallel_for(context.loop(), kept.size(), kept.size(), [&](size_t index) -> Result<void> {
+    const proto::ServerRecord* holder = find_server(*map, kept[index]);
+    if (holder == nullptr || is_absent(context, *map, kept[index])) return fail(Code::unavailable);
+    return call_about_copy(context, *holder, record.size(), [&](const Via& via) -> Result<void> {
+      WICK_TRY(proto::CopiesStub(context.kernel()).check(context.keys.server_pass(), record, via));
+      return {};
+    });
+  }));
+  proto::CopyMove drop = WICK_TRY(move_of(file, record));
+  drop.set_from(from);
+  drop.mutable_kept()->Add(kept.begin(), kept.end());
+  return drop;
 }
 
 Result<void> renew_receipts(ServerContext& context, Group& group, proto::UploadProof& proof) {

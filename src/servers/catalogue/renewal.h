@@ -7,17 +7,25 @@
 
 #include "replica/group.h"
 #include "servers/common/context.h"
+#include "servers/storage/chunk_store.h"
 #include "servers/storage/records.pb.h"
 
 namespace wick::files {
 
-// Has the server check or fetch the bytes. Only the record's size and content are used.
-Result<proto::Receipt> request_copy(ServerContext& context, const proto::ServerRecord& server,
-                                    const proto::FileRecord& record);
+// Has `to` check or fetch the bytes, and returns what would make it one more holder. Only the record's size
+// and content are used.
+Result<proto::CopyMove> request_copy(ServerContext& context, const proto::ServerRecord& to, uint64_t file,
+                                     const proto::FileRecord& record, Need need,
+                                     std::string_view lender = {});
 
 // On the leader: has `to` check or fetch the bytes, and makes it a holder in place of `from`.
 Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,
-                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to);
+                           const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to,
+                           Need need);
+
+// Has the two other holders read their whole copies, and returns what would then drop that of `from`.
+Result<proto::CopyMove> plan_drop(ServerContext& context, uint64_t file, const proto::FileRecord& record,
+                                  ServerId from);
 
 // On the leader: replaces the receipts of departing servers, of earlier runs, and of clocks that were set
 // back. Their signatures have been checked.

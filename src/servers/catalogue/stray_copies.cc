@@ -2,7 +2,6 @@
 
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
-#include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/file_table.h"
 #include "servers/catalogue/renewal.h"
@@ -12,8 +11,6 @@ namespace {
 
 constexpr size_t kRecordsPerPage = 256;
 constexpr size_t kFilesAtOnce = 32;
-
-using Page = std::vector<std::pair<uint64_t, proto::FileRecord>>;
 
 // A server that is retiring may not become a holder, so another fetches the copy from it.
 const proto::ServerRecord* choose_holder(const ServerContext& context, const proto::ClusterMap& map,
@@ -33,7 +30,8 @@ Result<void> adopt(ServerContext& context, Group& group, uint64_t file, const pr
   const auto map = context.session.locator().known();
   const proto::ServerRecord* server = choose_holder(context, *map, content, *holder);
   if (server == nullptr) return fail(Code::busy, "no server can take a file's last copy");
-  const Result<void> moved = change_holder(context, group, file, record, content.places[0], *server);
+  const Result<void> moved =
+      change_holder(context, group, file, record, content.places[0], *server, Need::ordinary);
   // After `corrupt`, every server has said that it lacks some part, so waiting would not help.
   if (!moved && moved.error().code != Code::not_found && moved.error().code != Code::corrupt) return moved;
   return {};
@@ -44,14 +42,8 @@ Result<void> adopt(ServerContext& context, Group& group, uint64_t file, const pr
 Result<void> adopt_stray_copies(ServerContext& context, Group& group) {
   Result<void> all;
   for (uint64_t after = 0;; context.loop().yield()) {
-    const Page page = WICK_TRY(group.query([&](View& view) -> Result<Page> {
-      Page records;
-      view.scan(record_key(after) + '\0', "p", [&](std::string_view key, std::string_view value) {
-        records.emplace_back(file_ending(key), parse_record<proto::FileRecord>(value));
-        return records.size() < kRecordsPerPage;
-      });
-      return records;
-    }));
+    const FileRecords page = WICK_TRY(group.query(
+        [&](View& view) -> Result<FileRecords> { return records_after(view, after, kRecordsPerPage); }));
     if (page.empty()) return all;
     WICK_TRY(parallel_for(context.loop(), page.size(), kFilesAtOnce, [&](size_t index) -> Result<void> {
       if (Result<void> one = adopt(context, group, page[index].first, page[index].second); !one)

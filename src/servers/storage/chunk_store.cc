@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/files/staging.h"
 #include "protocol/disk_reserve.h"
 
 namespace wick::files {
@@ -128,14 +129,21 @@ Result<void> ChunkStore::replay(VolumeId volume, uint64_t from) {
 
 Result<DiskSpace> ChunkStore::space() {
   measured_at_ = loop_.now();
-  measured_ = WICK_TRY(disk_.space());
+  measured_ = WICK_TRY(disk_.space(kVolumeFolder));
   free_ = measured_.free - std::min(measured_.free, reserve_of(measured_.total));
   return DiskSpace{measured_.total, free_};
 }
 
-Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes) {
-  if (loop_.now() >= measured_at_ + kMeasureEvery || free_ < 2 * (promised_ + bytes)) WICK_TRY(space());
-  if (free_ < promised_ + bytes) {
+uint64_t ChunkStore::kept_from_thirds() const {
+  return headroom_of(measured_.total) - std::min(headroom_of(measured_.total), reserve_of(measured_.total));
+}
+
+Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes, Need need) {
+  if (need == Need::upkeep) return nullptr;
+  const auto room = [&] { return need == Need::third_copy ? free_for_thirds() : free_; };
+  if (loop_.now() >= measured_at_ + kMeasureEvery || room() < 2 * (promised_ + bytes)) WICK_TRY(space());
+  if (room() < promised_ + bytes) {
+    if (need == Need::ordinary && making_room_) return fail(Code::unavailable, std::string(kMakingRoom));
     return fail(Code::no_space,
                 "fewer than two servers have room for the file; remove files and `wick forget` them, or add "
                 "a server");

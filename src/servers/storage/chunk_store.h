@@ -9,6 +9,10 @@
 
 namespace wick::files {
 
+// Who the room on the disk is for. Third copies leave a fifth of it free, and only mending and compaction may
+// use the reserve.
+enum class Need : uint8_t { third_copy, ordinary, upkeep };
+
 class ChunkStore {
  public:
   // Access to the index and the volumes. A rebuild waits until none is left.
@@ -50,11 +54,18 @@ class ChunkStore {
 
   // With the reserve left out of `free`.
   Result<DiskSpace> space();
-  // `no_space` if the bytes would eat into the reserve. They count as used until the result is destroyed.
-  Result<std::shared_ptr<void>> take_room(uint64_t bytes);
+  // `no_space` unless the bytes fit. They count as used until the result is destroyed.
+  Result<std::shared_ptr<void>> take_room(uint64_t bytes, Need need);
+  // These three go by the last measurement.
   bool nearly_full() const { return free_ < measured_.total / 20; }
+  uint64_t free_for_thirds() const { return free_ - std::min(free_, kept_from_thirds()); }
+  // How much would have to go for the disk to be no fuller than third copies may make it.
+  uint64_t excess() const { return kept_from_thirds() - std::min(free_, kept_from_thirds()); }
+  // While it is true, a save that does not fit is told to try again.
+  void set_making_room(bool making) { making_room_ = making; }
 
  private:
+  uint64_t kept_from_thirds() const;
   void keep_open();
   Result<void> open();
   Result<void> open_index();
@@ -74,6 +85,7 @@ class ChunkStore {
   Instant measured_at_ = Instant::min();
   uint64_t free_ = 0;  // As measured, less what has been written since.
   uint64_t promised_ = 0;
+  bool making_room_ = false;
 
   Signal changed_;
   Volumes volumes_;

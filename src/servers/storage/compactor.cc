@@ -97,22 +97,32 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
 
 }  // namespace
 
-void compact_volumes(Loop& loop, Holdings& holdings, const std::function<bool()>& is_whole) {
+Compactor::Compactor(Loop& loop, Holdings& holdings, std::function<bool()> is_whole)
+    : loop_(loop), holdings_(holdings), is_whole_(std::move(is_whole)) {
+  threads_.spawn([this] { run(); });
+}
+
+Result<size_t> Compactor::compact() {
+  const Semaphore::Held turn = turn_.acquire();
+  return compact_once(loop_, holdings_);
+}
+
+void Compactor::run() {
+  ChunkStore& chunk_store = holdings_.chunk_store();
   uint64_t garbage = 0;
-  Instant full_check = loop.now() + kFirstCheckAfter;
+  Instant full_check = loop_.now() + kFirstCheckAfter;
   while (true) {
-    loop.sleep_for(kCheckEvery);
-    if (holdings.chunk_store().in_doubt() && is_whole()) {
-      holdings.chunk_store().note_whole();
-      full_check = loop.now();
+    loop_.sleep_for(kCheckEvery);
+    if (chunk_store.in_doubt() && is_whole_()) {
+      chunk_store.note_whole();
+      full_check = loop_.now();
     }
-    garbage += holdings.take_erased_bytes();
-    const uint64_t worthwhile =
-        holdings.chunk_store().nearly_full() ? 0 : holdings.chunk_store().stored() / 100;
-    if (garbage <= worthwhile && loop.now() < full_check) continue;
+    garbage += holdings_.take_erased_bytes();
+    const uint64_t worthwhile = chunk_store.nearly_full() ? 0 : chunk_store.stored() / 100;
+    if (garbage <= worthwhile && loop_.now() < full_check) continue;
     garbage = 0;
-    const Result<size_t> removed = compact_once(loop, holdings);
-    full_check = loop.now() + (removed == 0U ? kFullCheckEvery : kCheckAgainAfter);
+    const Result<size_t> removed = compact();
+    full_check = loop_.now() + (removed == 0U ? kFullCheckEvery : kCheckAgainAfter);
   }
 }
 

@@ -1,11 +1,26 @@
-// Gives back the space of erased chunks, by copying what is still wanted out of wasteful volumes.
+// Gives the room of erased chunks back, by moving what is left of wasteful volumes to new ones.
 #pragma once
 
 #include "servers/storage/holdings.h"
 
 namespace wick::files {
 
-// Never returns. `is_whole` says whether the server is known to have all that it should.
-void compact_volumes(Loop& loop, Holdings& holdings, const std::function<bool()>& is_whole);
+class Compactor {
+ public:
+  // `is_whole` says whether this server has checked its holdings, and lacks nothing.
+  Compactor(Loop& loop, Holdings& holdings, std::function<bool()> is_whole);
+
+  // One round, after any that has begun. Returns how many volumes it removed.
+  Result<size_t> compact();
+
+ private:
+  void run();
+
+  Loop& loop_;
+  Holdings& holdings_;
+  std::function<bool()> is_whole_;
+  Semaphore turn_{loop_, 1};
+  Threads threads_{loop_};
+};
 
 }  // namespace wick::files

@@ -11,6 +11,8 @@ constexpr Duration kUploadIdleTime = 5min;
 // A writer may only be asleep, though. It cannot send an upload again that is larger than the smallest cache.
 constexpr Duration kLargeUploadIdleTime = 72h;
 constexpr size_t kChunksInALargeUpload = 64;
+// A leader commits a third copy at once. It cannot give way to saves until its receipt has expired.
+constexpr Duration kThirdReceiptLife = 5s;
 constexpr size_t kMaxUploads = 1 << 20;
 constexpr size_t kQuickLaneBytes = 64 << 10;
 constexpr Duration kAwaitCheckPeriod = 5ms;
@@ -146,7 +148,7 @@ Result<void> Holdings::append(const ChunkStore::Access& access, std::vector<Reco
                               Need need) {
   uint64_t bytes = 0;
   for (const Record& record : records) bytes += kRecordHeaderSize + record.chunk.bytes.size();
-  const std::shared_ptr<void> room = need == Need::upkeep ? nullptr : WICK_TRY(chunk_store_.take_room(bytes));
+  const std::shared_ptr<void> room = WICK_TRY(chunk_store_.take_room(bytes, need));
   return access.volumes().append(std::move(records),
                                  lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
 }
@@ -191,7 +193,7 @@ Result<void> Holdings::check_tree(ChunkIndex& index, const BlobSummary& blob, co
 }
 
 Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks,
-                                      Need need) {
+                                      Need need, Lane lane) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   const Locked locked = lock(blob);
   const BlobSummary summary{blob, size, chunks.back().hash};
@@ -202,13 +204,14 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   WICK_TRY(check_tree(access.index(), summary, chunks.back().bytes, chunks.first(chunks.size() - 1)));
 
   std::vector<Record> records = records_of(blob, chunks);
-  const uint64_t stamp = std::max(stamp_now(), earlier ? earlier->stamp : 0);
+  const Duration backdated = need == Need::third_copy ? kReceiptLife - kThirdReceiptLife : Duration();
+  const uint64_t stamp = std::max(stamp_now() - backdated.count(), earlier ? earlier->stamp : 0);
   records.back().file_size = size;
   records.back().stamp = stamp;
   // A writer that sends all the data with the seal never reads any back, so the blob is released at once.
   records.back().released = size <= (chunks.size() - 1) * kChunkSize;
   note_stamp(stamp);
-  WICK_TRY(append(access, std::move(records), Lane::quick, need));
+  WICK_TRY(append(access, std::move(records), lane, need));
   if (const auto writer = writers_.find(blob); writer != writers_.end()) writer->second.sealed = true;
   if (earlier) erased_bytes_ += earlier->root.size;
   return signer_.receipt(summary, self_, run_, stamp);
@@ -372,7 +375,7 @@ Result<void> Holdings::relocate(std::span<const Indexed> sharers) {
       WICK_TRY(index.share({{{entry.blob, entry.hash, *moved}}}));
       continue;
     }
-    WICK_TRY(append(access, {std::move(record)}, Lane::bulk, Need::upkeep));
+    WICK_TRY(append(access, {std::move(record)}, Lane::background, Need::upkeep));
     if (!entry.is_root && sharers.size() > 1) moved = WICK_TRY(index.location_of(entry.blob, entry.hash));
   }
   return {};

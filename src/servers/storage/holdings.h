@@ -15,8 +15,8 @@
 
 namespace wick::files {
 
-// Who the room on the disk is for. Mending and compaction may use the reserve.
-enum class Need : uint8_t { ordinary, upkeep };
+// How long after an upload its commit is sure to be accepted.
+inline constexpr Duration kReceiptLife = 30s;
 
 class Holdings {
  public:
@@ -32,7 +32,8 @@ class Holdings {
   // Blocks until these chunks have been put. False if the deadline comes first.
   Result<bool> await_chunks(const BlobId& blob, std::span<const Hash> hashes, Instant deadline);
   // The last chunk is the root. `corrupt` if any chunk of the tree is neither here nor among these.
-  Result<proto::Receipt> seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks, Need need);
+  Result<proto::Receipt> seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks, Need need,
+                              Lane lane = Lane::quick);
   // A new receipt for a blob that is sealed here. `corrupt` if it is not, or is no longer whole.
   Result<proto::Receipt> seal_again(const BlobId& blob);
 

@@ -8,12 +8,15 @@
 #include "client/locate/locator.h"
 #include "platform/encoding.h"
 #include "servers/storage/records.wick.h"
+#include "servers/storage/usage_survey.h"
 
 namespace wick::files {
 namespace {
 
 constexpr size_t kChunksOfOneBlob = 32;
 constexpr size_t kChunksInAll = 256;
+constexpr size_t kChunksOfThirdCopies = 32;
+constexpr size_t kChunksChecked = 8;
 constexpr Duration kPullTime = 10s;
 constexpr Duration kPullPatience = 300ms;
 constexpr size_t kMaxDamaged = 1 << 16;
@@ -48,6 +51,7 @@ Repairer::Repairer(ServerContext& context, Holdings& holdings)
       hurry_until_(loop_.now() + kHurryFor),
       reported_(loop_),
       pulls_(loop_, kChunksInAll),
+      third_pulls_(loop_, kChunksOfThirdCopies),
       threads_(loop_) {
   threads_.spawn([this] { keep_mending(); });
   threads_.spawn([this] { keep_tidying(); });
@@ -89,33 +93,54 @@ Result<Bytes> Repairer::pull(const BlobId& blob, const Hash& hash, std::vector<C
     std::rotate(sources.begin(), good, good + 1);
     return {};
   }));
-  loop_.counter("file_bytes_restored_total") += static_cast<int64_t>(found.size());
   return found;
 }
 
-Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& places, Need need) {
+Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& places, Need need,
+                                         const std::optional<BlobId>& lender) {
+  WICK_TRY(require_admitted(context_));
   std::vector<Candidate> from = WICK_TRY(sources(places));
   const Position top = TreeShape(blob.size).root();
   const auto obtain = [&](Position position, const Hash& hash) -> Result<Bytes> {
     const bool is_root = position == top;
     const bool is_data = position.level == 0 && !is_root;
-    const Semaphore::Held slot = pulls_.acquire();
+    const Semaphore::Held slot = (need == Need::third_copy ? third_pulls_ : pulls_).acquire();
     if (Result<Bytes> here = holdings_.read_verified(blob.id, hash);
         here || here.error().code != Code::corrupt)
       return here;
-    if (const auto lender = lately_pulled_.find(hash); lender != lately_pulled_.end() && is_data) {
-      WICK_TRY(holdings_.borrow(blob.id, BlobId(lender->second), {&hash, 1}));
+    if (lender && is_data && WICK_TRY(holdings_.borrow(blob.id, *lender, {&hash, 1})).front()) return Bytes();
+    // Versions that are copied at the same time take turns with a chunk, so that only the first fetches it.
+    chunk_freed_.wait_for([&] { return !being_obtained_.contains(hash); });
+    if (is_data) being_obtained_.insert(hash);
+    const Finally done([&] {
+      if (is_data && being_obtained_.erase(hash) > 0) chunk_freed_.notify_all();
+    });
+    if (const auto lately = lately_pulled_.find(hash); lately != lately_pulled_.end() && is_data) {
+      WICK_TRY(holdings_.borrow(blob.id, BlobId(lately->second), {&hash, 1}));
       if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash)) return borrowed;
     }
     const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
-    if (!is_root) WICK_TRY(holdings_.put(blob.id, {&chunk, 1}, need));
+    loop_.counter(need == Need::third_copy ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
+        static_cast<int64_t>(chunk.bytes.size());
+    if (!is_root) WICK_TRY(holdings_.put(blob.id, {&chunk, 1}, need, Lane::background));
     if (lately_pulled_.size() == kMostRemembered) lately_pulled_.erase(lately_pulled_.begin());
     if (is_data && chunk.bytes.size() == kChunkSize) lately_pulled_[hash] = blob.id;
     return chunk.bytes;
   };
   const Chunk root{blob.root, WICK_TRY(obtain(top, blob.root))};
   WICK_TRY(visit_below(loop_, top, root.bytes, kChunksOfOneBlob, obtain));
-  return holdings_.seal(blob.id, blob.size, {&root, 1}, need);
+  return holdings_.seal(blob.id, blob.size, {&root, 1}, need, Lane::background);
+}
+
+Result<void> Repairer::check(const BlobSummary& blob) {
+  if (!WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob.id)))
+    return fail(Code::corrupt, "this server has no copy of the file");
+  const auto read = [&](Position, const Hash& hash) {
+    Result<Bytes> bytes = holdings_.read_verified(blob.id, hash);
+    if (!bytes && bytes.error().code == Code::corrupt) report(blob.id);
+    return bytes;
+  };
+  return visit_below(loop_, TreeShape(blob.size).root(), WICK_TRY(read({}, blob.root)), kChunksChecked, read);
 }
 
 void Repairer::report(const BlobId& blob) {

@@ -17,7 +17,11 @@ class Repairer {
   Repairer(ServerContext& context, Holdings& holdings);
 
   // Fetches every chunk that is missing or wrong here, from `places` or any other server, and seals the blob.
-  Result<proto::Receipt> restore(const BlobSummary& blob, const Places& places, Need need);
+  // Chunks that the `lender` has here are borrowed instead.
+  Result<proto::Receipt> restore(const BlobSummary& blob, const Places& places, Need need,
+                                 const std::optional<BlobId>& lender = std::nullopt);
+  // Reads the whole blob now. `corrupt` if it is missing or damaged.
+  Result<void> check(const BlobSummary& blob);
   // Has the blob checked and mended soon. Never blocks.
   void report(const BlobId& blob);
 
@@ -64,7 +68,10 @@ class Repairer {
   // Recently fetched chunks, each with a blob that has it, so that a file's versions share chunks here as
   // they did elsewhere.
   std::map<Hash, BlobId> lately_pulled_;
+  std::set<Hash> being_obtained_;
+  Signal chunk_freed_{loop_};
   Semaphore pulls_;
+  Semaphore third_pulls_;
   Threads threads_;
 };
 

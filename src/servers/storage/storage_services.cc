@@ -112,9 +112,7 @@ Result<std::span<const Chunk>> Storage::await_others(const BlobId& blob, std::sp
 
 Result<proto::StoreReply> Storage::store(Call& call, const proto::StoreRequest& request) {
   if (request.seal_size() > kMaxFileSize) return fail(Code::too_large, "a file can be at most 1 TiB");
-  // A server that the others have given up learns that only from them, and its copies would go with it.
-  if (!context_.replicas.is_admitted())
-    return fail(Code::unavailable, "a server takes no files until the others have admitted it");
+  WICK_TRY(require_admitted(context_));
   const BlobId blob = WICK_TRY(blob_named(request.secret()));
   proto::StoreReply reply;
   if (request.seal_size() > 0 && request.sizes().empty()) {
@@ -338,12 +336,22 @@ Result<proto::Nothing> Copies::pull(Call& call, const proto::BlobChunk& request)
   return proto::Nothing();
 }
 
-Result<proto::Receipt> Copies::take(Call& /*call*/, const proto::FileRecord& record) {
-  const Content content = WICK_TRY(Content::parse(record.content()));
-  auto receipt =
-      repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary);
-  if (!receipt && receipt.error().code == Code::no_space) std::ignore = holdings_.release(content.blob);
+Result<proto::Receipt> Copies::take(Call& /*call*/, const proto::TakeRequest& request) {
+  const Content content = WICK_TRY(Content::parse(request.file().content()));
+  std::optional<BlobId> lender;
+  if (!request.lender().empty()) lender = WICK_TRY(fixed_field<BlobId>(request.lender()));
+  auto receipt = repairer_.restore({content.blob, request.file().size(), content.root}, content.places,
+                                   request.is_third() ? Need::third_copy : Need::ordinary, lender);
+  // No draft reads from a third copy, so nothing need wait for one before that gives way.
+  if (receipt ? request.is_third() : receipt.error().code == Code::no_space)
+    std::ignore = holdings_.release(content.blob);
   return receipt;
+}
+
+Result<proto::Nothing> Copies::check(Call& /*call*/, const proto::FileRecord& record) {
+  const Content content = WICK_TRY(Content::parse(record.content()));
+  WICK_TRY(repairer_.check({content.blob, record.size(), content.root}));
+  return proto::Nothing();
 }
 
 Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*request*/) {
@@ -351,6 +359,7 @@ Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*r
   proto::DiskUsage usage;
   usage.set_total(disk.total);
   usage.set_free(disk.free);
+  usage.set_free_for_thirds(holdings_.chunk_store().free_for_thirds());
   usage.set_stored(holdings_.chunk_store().stored());
   usage.set_saw_unevenness(survey_.saw_unevenness());
   return usage;

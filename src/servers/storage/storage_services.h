@@ -64,7 +64,8 @@ class Copies : public proto::CopiesService {
  private:
   Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
   Result<proto::Nothing> pull(Call& call, const proto::BlobChunk& request) override;
-  Result<proto::Receipt> take(Call& call, const proto::FileRecord& record) override;
+  Result<proto::Receipt> take(Call& call, const proto::TakeRequest& request) override;
+  Result<proto::Nothing> check(Call& call, const proto::FileRecord& record) override;
   Result<proto::DiskUsage> usage(Call& call, const proto::Nothing& request) override;
 
   const ClusterKeys& keys_;

@@ -28,6 +28,7 @@ UploadHandover::UploadHandover(ServerContext& context, Holdings& holdings)
 }
 
 Result<proto::Nothing> UploadHandover::adopt(Call& call, const proto::BlobChunk& request) {
+  WICK_TRY(require_admitted(context_));
   const Chunk chunk{WICK_TRY(fixed_field<Hash>(request.hash())), call.message.bulk};
   if (chunk.bytes.size() > kChunkSize || hash_of(context_.loop(), chunk.bytes) != chunk.hash)
     return fail(Code::invalid, "the chunk does not fit its hash");

@@ -40,6 +40,11 @@ bool is_absent(const ServerContext& context, const proto::ClusterMap& map, Serve
   return context.replicas.absence(server) > kAbsentAfter;
 }
 
+Result<void> require_admitted(const ServerContext& context) {
+  if (context.replicas.is_admitted()) return {};
+  return fail(Code::unavailable, "a server takes no files until the others have admitted it");
+}
+
 UsageSurvey::Usage UsageSurvey::usage(const proto::ClusterMap& map) {
   Loop& loop = context_.loop();
   const Semaphore::Held turn = asking_.acquire();

@@ -12,6 +12,10 @@ namespace wick::files {
 // Whether a server's copies are out of reach now.
 bool is_absent(const ServerContext& context, const proto::ClusterMap& map, ServerId server);
 
+// A server that the others have given up, or that is a copy of one, learns that only from them. Until they
+// admit it, it must store nothing, since that would go with it.
+Result<void> require_admitted(const ServerContext& context);
+
 class UsageSurvey {
  public:
   using Usage = std::map<ServerId, proto::DiskUsage>;

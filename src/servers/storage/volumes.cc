@@ -64,7 +64,7 @@ Volumes::Volumes(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self,
       threads_(loop) {
   writers_.push_back(std::make_unique<Writer>(loop, Lane::quick));
   for (size_t count = 0; count < kBulkWriters; ++count) {
-    for (const Lane lane : {Lane::bulk, Lane::stream})
+    for (const Lane lane : {Lane::bulk, Lane::stream, Lane::background})
       writers_.push_back(std::make_unique<Writer>(loop, lane));
   }
   for (const auto& writer : writers_) threads_.spawn([this, &writer = *writer] { run(writer); });
@@ -168,7 +168,7 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
   stored_ += end - start;
   WICK_TRY(file->write(start, pieces, true));
   ++loop_.counter("file_volume_syncs_total");
-  if (writer.lane == Lane::stream) file->uncache();
+  if (writer.lane == Lane::stream || writer.lane == Lane::background) file->uncache();
   return indexer_(volume, end, records);
 }
 

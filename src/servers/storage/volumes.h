@@ -70,7 +70,8 @@ struct Record {
 
 // Small saves have a volume to themselves, so that they never wait for the sync of a large one. A long
 // stream's volumes are not kept in Linux's cache, where they would push out the files that are being read.
-enum class Lane : uint8_t { quick, bulk, stream };
+// Nor are those of the copies that servers make by themselves, for which no save should wait.
+enum class Lane : uint8_t { quick, bulk, stream, background };
 
 class Volumes {
  public:

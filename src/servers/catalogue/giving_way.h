@@ -1,0 +1,34 @@
+// Makes room for saves on this server's disk once it is nearly full, by giving up copies of files that have
+// three.
+//
+// Each round erases and compacts what it can, measures the disk, and only then gives up as much as is still
+// in excess. So no more goes than must. Until a round finds nothing to give up, saves that do not fit wait.
+#pragma once
+
+#include "servers/catalogue/audit.h"
+#include "servers/storage/compactor.h"
+
+namespace wick::files {
+
+class GivingWay {
+ public:
+  GivingWay(ServerContext& context, Holdings& holdings, Audit& audit, Compactor& compactor);
+
+ private:
+  void run();
+  Result<bool> is_pressed();
+  Result<bool> round();
+  Result<bool> has_surplus(GroupId group);
+  Result<bool> give_up(GroupId group, uint64_t& bytes);
+
+  ServerContext& context_;
+  Loop& loop_ = context_.loop();
+  ChunkStore& chunk_store_;
+  Audit& audit_;
+  Compactor& compactor_;
+  proto::LedgerStub ledger_{context_.kernel()};
+  bool has_given_up_ = false;  // The last round did, so there is something to erase.
+  Threads threads_{loop_};
+};
+
+}  // namespace wick::files
