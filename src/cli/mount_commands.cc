@@ -12,6 +12,7 @@
 #include "client/connect/channels.h"
 #include "client/jobs/submitter.h"
 #include "mount/freshness/own_turn_helper.h"
+#include "mount/last_answers.h"
 #include "mount/mount.h"
 #include "mount/mount_point.h"
 #include "node/memory/usage.h"
@@ -60,6 +61,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
     const Attachment attachment =
         WICK_TRY(attach_mount(wanted.folder, mount_source(client.login.root), wanted.allow_other));
+    auto* const latest_request = WICK_TRY(arrange_last_answers(attachment.fuse_descriptor));
     Descriptor turns = WICK_TRY(mount::start_own_turn_helper(attachment.place));
     const MountOptions how = {.fuse_descriptor = attachment.fuse_descriptor,
                               .proc_descriptor = proc.get(),
@@ -67,7 +69,8 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
                               .gid = getgid(),
                               .turns_descriptor = turns.release(),
                               .for_job = false,
-                              .place = attachment.place};
+                              .place = attachment.place,
+                              .latest_request = latest_request};
     const std::unique_ptr<Mount> mount = WICK_TRY(Mount::serve(command.loop(), client, how));
     // Until Linux has asked for the root's attributes, it takes the root to be user 0's, with mode 0.
     struct stat root = {};

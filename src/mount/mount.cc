@@ -15,6 +15,7 @@ class FuseMount final : public Mount {
                                                         mount::Dispatcher::operations(), &dispatcher_));
     dispatcher_.emplace(loop, client, options, *connection_);
     name_watch_ = client.session.name_cache().watch(dispatcher_->tree.kernel_cache);
+    latest_request_ = options.latest_request;
     requests_ = &loop.counter("mount_requests_total");
     if (options.for_job) connection_->serve_job();
     connection_->listen([this](const fuse_in_header& header) { on_request(header); }, [this] { end(); });
@@ -68,6 +69,7 @@ class FuseMount final : public Mount {
  private:
   void on_request(const fuse_in_header& header) {
     ++*requests_;
+    if (latest_request_ != nullptr && header.unique > *latest_request_) *latest_request_ = header.unique;
     asked_ = true;
     written_ |= header.opcode == FUSE_CREATE || header.opcode == FUSE_WRITE;
     // Reads and writes may have been queued long ago, in the background. A listing can send a FORGET midway.
@@ -87,6 +89,7 @@ class FuseMount final : public Mount {
   std::optional<mount::Dispatcher> dispatcher_;
   std::shared_ptr<void> name_watch_;
   int64_t* requests_ = nullptr;
+  std::atomic<uint64_t>* latest_request_ = nullptr;
   bool asked_ = false;
   bool written_ = false;
   bool unmounted_ = false;

@@ -1,6 +1,7 @@
 // Serves a login's name space on one FUSE connection, from the node's loop and caches.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -37,6 +38,8 @@ struct MountOptions {
   bool for_job = true;
   // Where a workstation has mounted it. A job's has a pid namespace to itself, and does not need to know.
   std::optional<MountRecord> place = std::nullopt;
+  // For a workstation: see mount/last_answers.h.
+  std::atomic<uint64_t>* latest_request = nullptr;
 };
 
 class Mount {

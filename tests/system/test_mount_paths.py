@@ -104,7 +104,6 @@ class PathsTest(MountTest):
         self.assertEqual(bystander.wait(60), 0)
 
     @unittest.skipUnless(os.geteuid() == 0, "only root can force an unmount")
-    @known_bug("a mount that is killed while it has Linux drop a page that is being read never ends")
     def test_a_mount_that_is_killed_in_an_outage_ends(self) -> None:
         def waits_for_a_page(process: "subprocess.Popen[Any]") -> bool:
             places = [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob("*/wchan")]

@@ -12,7 +12,6 @@
 namespace wick::mount {
 namespace {
 
-constexpr size_t kMessageSize = kMaxWrite + 4096;
 // A drain reads at most this many requests, since those that are answered at once could keep coming for ever.
 constexpr int kMostDrained = 1 << 16;
 

@@ -12,6 +12,7 @@ namespace wick::mount {
 
 // The largest write that Linux is allowed to send.
 inline constexpr size_t kMaxWrite = 1 << 20;
+inline constexpr size_t kMessageSize = kMaxWrite + 4096;
 
 class Connection {
  public:
