@@ -74,7 +74,7 @@ the same inode then puts it in the saved order.
 ## `RWF_NOAPPEND`
 
 Such a write comes with `O_APPEND` in its flags like any other, so only its offset tells. A wrong reading would overwrite lines, so it counts only
-while Linux surely has the mount's size. It does not after an interrupted write, or while another descriptor that was opened with `O_TRUNC` has yet to write:
+while Linux surely has the mount's size. It does not after an interrupted write, or while another thread's descriptor that was opened with `O_TRUNC` has yet to write:
 Linux applies that truncation at an unknown moment. The write is then appended.
 
 ## `syncfs`

@@ -81,19 +81,26 @@ class WriteFlagsTest(MountTest):
             os.write(file, b"56789abc")
             os.ftruncate(file, 10)
 
+        def empty_through_another(file):
+            self.open(self.a / "f", os.O_WRONLY | os.O_TRUNC)
+            os.write(file, b"0123456789")
+
         starts = [(b"0123456789", 0, lambda file: None),
                   (b"old", os.O_TRUNC, lambda file: os.write(file, b"0123456789")),
                   (b"01234", 0, lengthen_elsewhere),
-                  (b"01234", 0, shorten)]
+                  (b"01234", 0, shorten),
+                  (b"old", 0, empty_through_another)]
         for access in (os.O_WRONLY, os.O_RDWR):
             for number, (old, flags, prepare) in enumerate(starts):
                 with self.subTest(access=access, start=number):
+                    (self.a / "f").unlink(missing_ok=True)
                     (self.a / "f").write_bytes(old)
                     with open(os.open(self.a / "f", access | os.O_APPEND | flags), "wb", buffering=0) as file:
                         prepare(file.fileno())
                         self.write_at(file.fileno(), b"AB", 0)
                         self.write_at(file.fileno(), b"Z", 11)
                         file.write(b"end")
+                        os.fsync(file.fileno())
                     self.assertEqual((self.b / "f").read_bytes(), b"AB23456789\0Zend")
 
     def test_an_append_after_anothers_truncation_overwrites_nothing(self):

@@ -188,7 +188,9 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
   write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
                                   : writing->writers.written_by(request.thread());
-  writing->truncators.erase(write.handle);
+  std::erase_if(writing->truncators, [&](const auto& open) {
+    return open.first == write.handle || (open.second != 0 && open.second == request.thread());
+  });
   if (!writing->truncators.empty()) inode.agreed_size.reset();
   // Linux starts an append at the size that it knows. Any other offset is the program's, as with
   // `RWF_NOAPPEND`.

@@ -1,9 +1,9 @@
 // A file that this mount is writing, or has written and not published.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "client/claims/pending_version.h"
 #include "mount/drafts/unheard_appends.h"
@@ -109,9 +109,9 @@ struct Writing {
   // if a save came between the parts, another machine's line would go there.
   std::optional<pid_t> appender;
   bool has_appended = false;
-  // Handles with `O_TRUNC` that have not written yet. Linux takes the size to be 0 at some time after their
-  // opens.
-  std::set<uint64_t> truncators;
+  // The handles and threads of opens with `O_TRUNC` that may not have returned. Linux takes the size to be 0
+  // at some time before they do.
+  std::map<uint64_t, pid_t> truncators;
 
   // Made at the first change. Without it, the bytes are those of the inode's entry.
   std::shared_ptr<Draft> draft;

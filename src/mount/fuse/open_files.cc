@@ -220,7 +220,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
-    if (request.see_through()) inode->writing->truncators.insert(handle.fh);
+    if (request.see_through()) inode->writing->truncators[handle.fh] = request.thread();
     inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
     tree.behind.expect_close(inode);
