@@ -32,6 +32,7 @@ class FuseMount final : public Mount {
   void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.outputs.declare(outputs, mounts);
+    tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
     if (isolated) tree.drafts.isolate(tree.behind);
   }
@@ -44,7 +45,6 @@ class FuseMount final : public Mount {
 
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
     mount::Tree& tree = dispatcher_->tree;
-    const Finally unlock([&] { tree.output_updates.give_locks_back(); });
     return mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
       const Result<void> guarded = tree.output_updates.guard();

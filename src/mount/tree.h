@@ -3,11 +3,13 @@
 #pragma once
 
 #include "mount/behind/behind.h"
+#include "mount/drafts/brackets.h"
 #include "mount/drafts/drafts.h"
 #include "mount/drafts/dropped_outputs.h"
 #include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
+#include "mount/drafts/output_claims.h"
 #include "mount/drafts/output_times.h"
 #include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
@@ -51,7 +53,7 @@ struct Tree {
   // Reads of bytes have their own patience, since a file whose two holders are cut off says nothing about the
   // name groups.
   PatientReads read_bytes{client};
-  EntryReplies replies{client.session, inodes, kernel_cache, committer, drafts};
+  EntryReplies replies{client.session, inodes, kernel_cache, committer, drafts, outputs};
   Retries retries{loop, client.timeout};
   OpenChanges open_changes{loop};
   IndexFeeder index;
@@ -64,6 +66,9 @@ struct Tree {
   Behind behind{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
+  OutputLooks output_looks{*this};
+  OutputClaims output_claims{*this, loop};
+  Brackets brackets{*this};
   OutputUpdates output_updates{*this};
   MovedInputs moved_inputs{*this};
 };

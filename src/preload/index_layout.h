@@ -67,9 +67,6 @@ struct Header {
 class ChangedNames {
  public:
   void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }
-  void add_all() {
-    for (std::atomic<uint64_t>& word : words_) word = UINT64_MAX;
-  }
   bool may_have(uint32_t mark) const { return (words_[mark / 64 % words_.size()] & bit_of(mark)) != 0; }
 
  private:
@@ -118,6 +115,9 @@ constexpr uint32_t hash_of(std::string_view name) {
 // What stands for a name in `ChangedNames`.
 constexpr uint32_t mark_of(uint64_t directory, uint32_t name_hash) { return hash_of(directory) ^ name_hash; }
 constexpr uint32_t time_mark_of(uint64_t directory) { return mark_of(directory, hash_of(".")); }
+// These two stand for a name in any directory.
+constexpr uint32_t file_mark_of(uint32_t name_hash) { return name_hash; }
+constexpr uint32_t absence_mark_of(uint32_t name_hash) { return ~name_hash; }
 inline constexpr uint32_t kRootEntryMark = 0;
 
 // Reads the heap. Whatever would lie outside it reads as zeros, so garbage never leads to a fault.

@@ -178,7 +178,11 @@ class IndexReader {
     trail_.push(name);
     ++depth_;
     arrive_at(heap_.find_name(directory.names, name, hash));
-    return found_at_ == 0 && directory.complete != 0 ? Kind::absent : found_.kind;
+    const Kind kind = found_at_ == 0 && directory.complete != 0 ? Kind::absent : found_.kind;
+    if (kind == Kind::directory) return kind;
+    return changed_.may_have(kind == Kind::absent ? absence_mark_of(hash) : file_mark_of(hash))
+               ? Kind::unknown
+               : kind;
   }
 
   const Header& header_;

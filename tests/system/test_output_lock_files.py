@@ -22,44 +22,45 @@ class LockFilesTest(RaceTest):
             for update in ("[ -s list ] || printf ours > list",
                            "[ -s list ] || printf head >> list; printf ours >> list",
                            "printf ours > t; ([ -s list ] || exec cp t list)",
+                           "ls | grep -q list || printf ours > list; printf + >> list",
+                           python('f = open("list", "a"); print(f.tell(), file=f)'),
                            "touch list; wc -l < list >> list",
                            python('os.path.exists("list"); open("list", "w").write("ours")'),
                            python('f = open("list", "a+"); f.seek(0); print(len(f.read()), file=f)')):
                 with self.subTest(old=old, update=update):
                     # The listing and the first look fill the caches.
                     script = f"ls -l > /dev/null; [ ! -s list ]; mkdir .Lock; {update}; rmdir .Lock"
-                    self.assertEqual(self.replace_after(old, script), (125, "theirs"))
+                    self.assertEqual(self.replace_after(old, script, ".Lock"), (125, "theirs"))
 
     def test_so_does_having_it_open_for_reading_and_appending_before_the_lock(self) -> None:
         script = python('with open("list", "a+") as f:\n'
                         '  os.mkdir("lock"); f.seek(0); print(len(f.read()), file=f, flush=True)\n'
                         '  os.rmdir("lock")')
         for old in (MISSING, EMPTY):
-            self.assertEqual(self.replace_after(old, script), (125, "theirs"), old)
+            self.assertEqual(self.replace_after(old, script, "lock"), (125, "theirs"), old)
 
     def test_even_if_anothers_version_appears_before_the_write(self) -> None:
         task = self.start_task("mkdir lock; [ ! -e list ]; echo; until [ -e later ]; do sleep 0.05; done; "
                                "ls -l > /dev/null; printf ours > list; rmdir lock", "list")
-        shell("printf theirs > list; touch later go", self.a)
+        shell("printf theirs > list; touch later; until mkdir lock; do sleep 0.01; done; "
+              "rmdir lock; touch go", self.a)
         self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
 
     def test_or_if_it_is_declared_through_a_symlink(self) -> None:
         shell("mkdir real; ln -s real link", self.a)
         script = "mkdir lock; [ -e link/list ] || printf ours > link/list; rmdir lock"
         task = self.start_task(script, "link/list")
-        shell("printf theirs > real/list; touch go", self.a)
+        shell("mkdir lock; printf theirs > real/list; rmdir lock; touch go", self.a)
         self.assertEqual((task.wait(), (self.b / "real/list").read_text()), (125, "theirs"))
 
-    @known_bug("a lock file that is not called one does not guard an output that is missing or empty")
     def test_so_it_does_whatever_the_lock_is_called(self) -> None:
         script = "mkdir busy; [ -s list ] || printf ours > list; rmdir busy"
-        self.assertEqual(self.replace_after(MISSING, script), (125, "theirs"))
+        self.assertEqual(self.replace_after(MISSING, script, "busy"), (125, "theirs"))
 
-    @known_bug("a named lock does not guard an output whose folder is missing too")
     def test_or_if_its_folder_is_missing_too(self) -> None:
         script = "mkdir lock; [ -e d/list ] || { mkdir -p d; printf ours > d/list; }; rmdir lock"
         task = self.start_task(script, "d/list")
-        shell("printf theirs > d/list; touch go", self.a)
+        shell("mkdir lock; printf theirs > d/list; rmdir lock; touch go", self.a)
         self.assertEqual(task.wait(), 125)
 
     def test_writing_it_without_a_look_does_not(self) -> None:
@@ -92,7 +93,7 @@ class LockFilesTest(RaceTest):
                            "echo ours >> list; (rm list; cat > list) < list",
                            "echo ours >> list; mkdir lock; n=$(wc -l < list); echo $n >> list; rmdir lock"):
                 with self.subTest(old=old, script=script):
-                    self.assertEqual(self.replace_after(old, script), (125, "theirs"))
+                    self.assertEqual(self.replace_after(old, script, "lock"), (125, "theirs"))
                     shell(f"rm list; {old}", self.a)
                     self.job(script, "--output=list")
 
@@ -112,14 +113,14 @@ class LockFilesTest(RaceTest):
         shell("printf theirs > list; touch later go", self.a)
         self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
 
-    def update_beside_a_holder(self, lock: str, old: str, then: str, seconds: int = 2) -> tuple[int, str]:
+    def update_beside_a_holder(self, lock: str, old: str, then: str) -> tuple[int, str]:
         """A workstation takes the lock after the task, and still has it when the task's command ends."""
         shell(f"rm -rf ./*; {old}", self.a)
         script = f"mkdir {lock}; t=$(cat list || true); printf $t+ > list; rmdir {lock}"
         task = self.start_task(script, "list")
         text = shell(f"mkdir {lock}; cat list || true; touch go", self.a)
         with contextlib.suppress(subprocess.TimeoutExpired):
-            task.wait(seconds)
+            task.wait(2)
         shell(f"{then}; rmdir {lock}", self.a, text)
         return task.wait(), (self.b / "list").read_text()
 
@@ -133,7 +134,7 @@ class LockFilesTest(RaceTest):
         (self.a / "list").write_text("old")
         task = self.start_task("mkdir lock; sed -i s/old/new/ list; rmdir lock", "list")
         job = self.cluster.json("jobs", "--unfinished")["jobs"][0]["id"]
-        shell("mkdir lock; touch go", self.a)
+        shell("mkdir lock; cat list; touch go", self.a)
         with self.assertRaises(subprocess.TimeoutExpired):
             task.wait(2)
         # Left alone, it would fail only after 30 s.
@@ -147,7 +148,7 @@ class LockFilesTest(RaceTest):
         job = self.cluster.json("jobs", "--unfinished")["jobs"][0]["id"]
         with open(self.a / "lk") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            (self.a / "go").write_text("go")
+            shell("cat list; touch go", self.a)
             with self.assertRaises(subprocess.TimeoutExpired):
                 task.wait(2)
             self.cluster.run("kill", job, "--timeout", "20s")
@@ -159,16 +160,15 @@ class LockFilesTest(RaceTest):
             shell("rm -f go; printf old > list", self.a)
             edit = inner % "sed -i s/old/new/ list"
             task = self.start_task(f"mkdir b.lock; {edit}; rmdir b.lock", "list")
-            shell("mkdir b.lock; touch go", self.a)
+            shell("mkdir b.lock; cat list; touch go", self.a)
             with self.assertRaises(subprocess.TimeoutExpired):
                 task.wait(2)
             shell(f"{inner % ':'}; rmdir b.lock", self.a)
             self.assertEqual((task.wait(), (self.b / "list").read_text()), (0, "new"), inner)
 
-    @known_bug("an output appears while a workstation holds a lock file that is not called one")
     def test_so_it_does_whatever_that_lock_is_called(self) -> None:
-        found = self.update_beside_a_holder("busy", "printf old > list", "printf $1- > list", 20)
-        self.assertIn(found, [(125, "old-"), (0, "old+-")])
+        found = self.update_beside_a_holder("busy", "printf old > list", "printf $1- > list")
+        self.assertEqual(found, (125, "old-"))
 
     def test_a_task_does_not_wait_for_a_lock_that_it_has_itself_or_that_has_no_folder(self) -> None:
         for last in ("mkdir d/lock", "touch d/lock", "rmdir d", "mkdir d/lock; rmdir d/lock"):
@@ -200,14 +200,12 @@ class LockFilesTest(RaceTest):
             self.assertEqual(self.replace_after("printf old > list", script), (0, "theirs+"), script)
         for lock in ("tmp", "tmp.guard", "tmp.table.lock"):
             script = f"mkdir -m 700 {lock}; {update}; rmdir {lock}"
-            self.assertEqual(self.replace_after("printf old > list", script), (125, "theirs"), lock)
+            self.assertEqual(self.replace_after("printf old > list", script, lock), (125, "theirs"), lock)
 
-    @known_bug("a scratch folder with a name of the task's own choice counts as a lock file")
     def test_or_beside_any_other_scratch_folder(self) -> None:
         script = "mkdir work.$$; grep -q old list; printf + >> list; rmdir work.$$"
         self.assertEqual(self.replace_after("printf old > list", script), (0, "theirs+"))
 
-    @known_bug("under a named lock, a mere stat of an empty log keeps an append from being merged")
     def test_or_if_the_task_examines_the_log_under_a_lock_of_its_own(self) -> None:
         script = "mkdir own.lock; exec 3>> list; stat list > /dev/null; printf + >&3; rmdir own.lock"
         self.assertEqual(self.replace_after(MISSING, script), (0, "theirs+"))

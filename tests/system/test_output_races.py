@@ -1,15 +1,10 @@
 """Declared outputs that several processes or machines work on at once."""
 
-import os
-import re
 import subprocess
-import unittest
 
 from cluster import known_bug
 from mounts import MountTest, shell
 from test_mount_locks import Holder
-
-LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 class RaceTest(MountTest):
@@ -26,11 +21,15 @@ class RaceTest(MountTest):
         self.assertEqual(task.stdout.readline(), b"\n")
         return task
 
-    def replace_after(self, old: str, script: str) -> tuple[int, str]:
-        """The task's status and the output's text, if a workstation saves it before the task ends."""
+    def replace_after(self, old: str, script: str, lock: str = "") -> tuple[int, str]:
+        """The task's status and the output's text, if a workstation saves it before the task ends.
+
+        With `lock`, the workstation makes that folder first, and removes it afterwards.
+        """
         shell(f"rm -rf ./*; {old}", self.a)
         task = self.start_task(script, "list")
-        shell("printf theirs > list; touch go", self.a)
+        save = f"mkdir {lock}; printf theirs > list; rmdir {lock}" if lock else "printf theirs > list"
+        shell(f"{save}; touch go", self.a)
         return task.wait(), (self.b / "list").read_text()
 
 
@@ -208,7 +207,6 @@ class OutputRacesTest(RaceTest):
             found = shell("sqlite3 db 'select count(*) from t; pragma integrity_check'", self.b)
             self.assertEqual(found, "8\nok\n")
 
-    @unittest.skipIf(LINUX < (6, 6), "an older Linux cannot map a descriptor for direct reads")
     def test_an_empty_output_can_be_mapped_once_it_has_grown(self) -> None:
         (self.a / "list").touch()
         (self.a / "map.py").write_text("""if True:
@@ -242,19 +240,16 @@ class OutputRacesTest(RaceTest):
         self.job("sed -i s/old/ours/ list", "--output=list")
         self.assertEqual(shell("cat first list", self.b), "oldours")
 
-    @known_bug("a read through a chain of symlinks does not bind an output")
     def test_or_through_two_symlinks(self) -> None:
         shell("printf old > first; ln -s first second; ln -s second list", self.a)
         task = self.start_task("sed -i s/old/ours/ list", "list")
         shell("printf theirs > t; mv t list; touch go", self.a)
         self.assertEqual((task.wait(), (self.b / "list").read_text()), (125, "theirs"))
 
-    @known_bug("an output that replaces a symlink hides what another wrote through that")
     def test_nor_may_it_hide_what_was_written_through_the_symlink(self) -> None:
         found = self.replace_after("printf old > first; ln -s first list", "sed -i s/old/ours/ list")
         self.assertEqual(found, (125, "theirs"))
 
-    @known_bug("reading a file by its own name binds a declared symlink that leads to it")
     def test_but_reading_its_target_by_name_does_not(self) -> None:
         shell("printf old > first; ln -s first list", self.a)
         task = self.start_task("cat first > /tmp/t; rm list; printf ours > list", "list")
@@ -300,7 +295,9 @@ class OutputRacesTest(RaceTest):
             with self.subTest(script):
                 shell("rm -f later; touch go; printf old > list", self.a)
                 task = self.start_task(script, "list")
-                shell("printf theirs > list; touch later", self.a)
+                # A lock counts once another has taken it too.
+                shell("printf theirs > list; rm go; touch later; until mkdir lock; do sleep 0.01; done; "
+                      "rmdir lock; touch go", self.a)
                 self.assertEqual(task.wait(), 125)
                 self.assertEqual((self.b / "list").read_text(), "theirs")
 

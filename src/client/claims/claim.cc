@@ -75,6 +75,16 @@ Instant Claim::safe_until() {
   return *safe_until_;
 }
 
+Result<bool> Claim::is_on_record() {
+  if (!group_) return false;
+  const Instant deadline = session_.loop().now() + timeout_;
+  const Port port = WICK_TRY(session_.locator().group_port(*group_, deadline));
+  proto::ClaimIds request;
+  request.set_claimant(claimant_);
+  request.add_ids(id_);
+  return WICK_TRY(proto::ClaimsStub(session_.kernel()).confirm({port}, request, {deadline})).lost().empty();
+}
+
 proto::RecallReply Claim::answer(proto::RecallReply::Answer answer) {
   proto::RecallReply reply;
   reply.set_answer(answer);

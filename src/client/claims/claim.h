@@ -49,6 +49,9 @@ class Claim {
   // the background.
   Instant safe_until();
 
+  // Asks the servers, and blocks.
+  Result<bool> is_on_record();
+
   static proto::RecallReply answer(proto::RecallReply::Answer answer);
 
  private:

@@ -46,6 +46,7 @@ void FileLock::take_new_claim() {
 }
 
 void FileLock::lose() {
+  ++recalls_;
   granted_ = {};
   client_.claimant->use_lock(claim_->id(), false);
   changed_.notify_all();
@@ -241,6 +242,7 @@ proto::RecallReply FileLock::recalled(const proto::RecallRequest& request) {
   const auto give_back = [&] {
     is_memory |= whole_ && in_use();
     wanted_elsewhere_ = true;
+    ++recalls_;
     recalled_through_ = std::max(recalled_through_, request.ticket());
     if (!(whole_ && in_use())) granted_.limit_to(held());
     return !granted_.obstacle_to(LockRange::from_wire(request.wanted()));

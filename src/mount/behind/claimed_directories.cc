@@ -284,6 +284,7 @@ void ClaimedDirectories::give_back(const ClaimedRef& directory) {
   directory->state = State::returning;
   note_refusal(directory->object());
   hooks_.commit(*directory);
+  if (directory->before_return) directory->before_return();
   std::vector<std::pair<std::string, std::shared_ptr<std::unique_ptr<Reservation>>>> names;
   for (const OwnReservation* each : directory->reservations) names.emplace_back(each->name, each->at_servers);
   // If one fails, the change that would have used it finds out whether the name is still free.

@@ -18,13 +18,15 @@ constexpr size_t kMostClaimed = 1024;
 }  // namespace
 
 Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
-                        const std::string& name, std::optional<uint64_t> if_version) {
+                        const std::string& name, std::optional<uint64_t> if_version,
+                        proto::ClaimTerms::Purpose purpose) {
   proto::ChangeRequest request;
   proto::NameEdit& edit = *request.add_edits();
   edit.set_name(name);
   edit.mutable_claim_name();
   if (if_version) edit.set_if_version(*if_version);
   *edit.mutable_claim() = claim.terms();
+  edit.mutable_claim()->set_purpose(purpose);
   claim.asked_of(group_of(directory.object));
   const Instant asked = client.session.loop().now();
   TouchedName touched{directory, name};

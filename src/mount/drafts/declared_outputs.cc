@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <ranges>
 
 #include "mount/drafts/writing.h"
@@ -32,7 +33,13 @@ void DeclaredOutputs::declare(std::span<const std::string> paths, const MountedF
       const std::string whole = path + ending;
       if (paths_.insert(whole).second) paths_by_name_[whole.substr(whole.rfind('/') + 1)].push_back(whole);
     }
+    for (const auto& name : std::filesystem::path(path).parent_path()) folder_names_.insert(name);
   }
+}
+
+void DeclaredOutputs::keep_from(IndexFeeder& index) const {
+  for (const std::string& name : paths_by_name_ | std::views::keys) index.withhold(name);
+  for (const std::string& name : folder_names_) index.withhold_absence(name);
 }
 
 Result<void> DeclaredOutputs::recognise(const Place& place) {
@@ -66,11 +73,32 @@ Result<void> DeclaredOutputs::check_not_moved(const Place& place) {
 
 // Whether the path's last name is in the directory.
 Result<bool> DeclaredOutputs::is_in(std::string_view path, const Capability& directory) {
-  const Result<FollowedPath> folder = follow_path(std::string(path.substr(0, path.rfind('/') + 1)), mounts_,
-                                                  {}, std::bind_front(&DeclaredOutputs::look_up, this));
-  if (!folder && is_outage(folder.error())) return fail(folder.error());
-  return folder && folder->entry && folder->entry->kind == EntryKind::directory &&
-         folder->entry->capability.same_object(directory);
+  const std::optional<Capability> folder =
+      WICK_TRY(folder_at(std::string(path.substr(0, path.rfind('/') + 1))));
+  return folder && folder->same_object(directory);
+}
+
+Result<std::optional<Capability>> DeclaredOutputs::folder_at(const std::string& path) {
+  const Result<FollowedPath> found =
+      follow_path(path, mounts_, {}, std::bind_front(&DeclaredOutputs::look_up, this));
+  if (!found && is_outage(found.error())) return fail(found.error());
+  if (!found || !found->entry || found->entry->kind != EntryKind::directory) return std::nullopt;
+  return found->entry->capability;
+}
+
+Result<DeclaredOutputs::Chain> DeclaredOutputs::follow(const std::string& path) {
+  Result<FollowedPath> found =
+      follow_path(path, mounts_, {}, std::bind_front(&DeclaredOutputs::look_up, this));
+  if (!found) return is_outage(found.error()) ? fail(found.error()) : Result<Chain>();
+  Chain chain;
+  found->last_links.push_back(found->path);
+  for (const std::filesystem::path each : found->last_links) {
+    const std::optional<Capability> folder = WICK_TRY(folder_at(each.parent_path()));
+    if (!folder || !each.has_filename()) return chain;
+    chain.names.push_back({*folder, {each.filename()}});
+  }
+  if (found->entry) chain.object = found->entry->capability.object;
+  return chain;
 }
 
 // As the job sees it, with its changes that are not yet committed.

@@ -14,14 +14,24 @@
 #include "client/jobs/job_paths.h"
 #include "mount/drafts/committer.h"
 #include "mount/fuse/inodes.h"
+#include "mount/prefetch/index_feeder.h"
 
 namespace wick::mount {
 
 // Whether it is a draft that differs from its name's saved version in more than its mode and time.
 bool has_new_bytes(const Inode& inode);
 
+// For a directory and one name.
+inline PlaceKey key_of(const Target& name) { return {name.start.object, name.names.front()}; }
+
 class DeclaredOutputs {
  public:
+  // The symlinks that stand for a path's last name, and then the name at which they end.
+  struct Chain {
+    std::vector<Target> names;
+    uint64_t object = 0;  // 0 if they lead nowhere.
+  };
+
   DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
 
   // The paths are from the root, in their normal form unless they have `..`. Symlinks on the way are followed
@@ -36,12 +46,24 @@ class DeclaredOutputs {
   Result<void> check_not_moved(const Place& place);
   // Whether an output has this last name, so that a declared path may lead to it now or later.
   bool may_cover(const std::string& name) const { return paths_by_name_.contains(name); }
+  // Whether a folder on a declared path has this name.
+  bool may_lead_through(const std::string& name) const { return folder_names_.contains(name); }
+  // Whether no cache may answer for the name, since that would hide a look at an output.
+  bool must_be_asked(const std::string& name, const Inode* found) const {
+    return found != nullptr ? !found->directory && may_cover(name)
+                            : may_cover(name) || may_lead_through(name);
+  }
+  // Has the shared index follow that rule.
+  void keep_from(IndexFeeder& index) const;
   bool covers(const Place& place) const {
     return paths_by_name_.contains(place.name) &&
            (recognised_.contains(place.key()) || paths_.contains(place.path()));
   }
   // The place's own path, and the declared ones that were found to lead to it.
   std::vector<std::string> paths_to(const Place& place) const;
+  // These two block, and fail only in an outage.
+  Result<Chain> follow(const std::string& path);
+  Result<std::optional<Capability>> folder_at(const std::string& path);
 
   // `directory` is the object that the entry stands for, if it is one. Blocks.
   Result<void> hide(const Place& place, std::optional<uint64_t> directory);
@@ -69,6 +91,7 @@ class DeclaredOutputs {
   MountedFolders mounts_;
   std::set<std::string> paths_;
   std::map<std::string, std::vector<std::string>> paths_by_name_;  // By their last names.
+  std::set<std::string> folder_names_;
   std::map<PlaceKey, std::vector<std::string>> recognised_;
   std::map<PlaceKey, Place> hidden_;
   std::map<PlaceKey, Entry> when_hidden_;  // What the servers had then, if it was no directory.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "mount/drafts/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {
@@ -9,7 +10,6 @@ namespace {
 
 constexpr size_t kMostTracked = 1 << 16;
 constexpr size_t kCallsAtOnce = 16;
-constexpr Duration kPatienceWithClaim = 2s;
 // Two tasks may each be waiting for the other's claim, so the wait is short.
 constexpr Duration kLongestHold = 1s;
 // Linux gives local files the time of its last tick.
@@ -37,7 +37,7 @@ void OutputTimes::claim(Watch& watch) {
     return Claim::answer(proto::RecallReply::RELEASED);
   };
   Client client = tree_.client;
-  client.timeout = kPatienceWithClaim;
+  client.timeout = kPatienceWithClaims;
   const auto claim =
       std::make_shared<Claim>(client, Claim::Handlers{recalled, [&watch] { watch.seen = true; }});
   watch.claim = claim;

@@ -6,6 +6,8 @@
 namespace wick::mount {
 
 inline constexpr Duration kPatienceWithOutputs = 10min;
+// For a claim that a running task can do without.
+inline constexpr Duration kPatienceWithClaims = 2s;
 
 // Repeats a call that only reads, while the servers are away.
 template <typename Read>

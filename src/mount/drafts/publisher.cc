@@ -261,7 +261,7 @@ Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<c
   std::optional<uint64_t> newest;
   for (const InodeRef& inode : inodes) {
     Writing& writing = *inode->writing;
-    if (has_locked_ || writing.replaces_only || !writing.can_follow_others()) continue;
+    if (writing.replaces_only || !writing.can_follow_others()) continue;
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode->target()));
     if (is_unchanged(current, *inode) ||
         (current && (current->kind != EntryKind::file || current->links > 1)))

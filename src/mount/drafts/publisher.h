@@ -38,10 +38,8 @@ class Publisher {
   // The halves of `publish`, for a draft that is named in a batch. Nothing else may touch it in between.
   Result<NameChange> change_for(Inode& inode);
   void committed(Inode& inode, Entry saved);
-  // A held draft cannot be published at an unlock, so after a lock its lines may rest on an outdated version.
-  void note_lock() { has_locked_ = true; }
   // Uploads them all, and then names them in one step. There may be `kMaxBatchSize`. Appends are added to
-  // versions that others have saved meanwhile, unless a lock has been noted.
+  // versions that others have saved meanwhile, unless they replace only one.
   Result<void> publish_together(std::span<const InodeRef> inodes);
 
   // Gives a draft that is about to take an older version's place this time, unless its program chose one.
@@ -79,7 +77,6 @@ class Publisher {
   Committer& committer_;
   KernelCache& kernel_cache_;
   bool for_job_;
-  bool has_locked_ = false;
   Savers savers_{client_.session.loop()};
 };
 

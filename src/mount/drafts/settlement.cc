@@ -11,6 +11,7 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   tree_.occupied.end();
   Result<void> saved = publish(command_succeeded, verdict);
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
+  tree_.output_claims.end();
   tree_.output_times.end();
   if (!published_ || !saved) tree_.dropped_outputs.after_failure();
   if (!published_ && (saved || saved.error().code != Code::outcome_unknown)) tree_.moved_inputs.put_back();

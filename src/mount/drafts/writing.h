@@ -151,8 +151,7 @@ struct Writing {
   std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.
   bool passed_over = false;  // Somebody has asked about that version, and was shown the one before it.
   bool hides_entry = false;  // The servers still have another entry at its name.
-  std::optional<uint64_t>
-      replaces_only;  // It is held, and was written under a lock that showed this version.
+  std::optional<uint64_t> replaces_only;  // It is held, and was made from this version.
   // It has been moved from a declared output, whose old version may stay and keep its serial.
   std::optional<uint64_t> own_serial;
   std::vector<MoveId> settles;  // As in `NameOptions`, for its next save.

@@ -13,12 +13,13 @@ constexpr size_t kFewestInodes = 1024;
 }  // namespace
 
 EntryReplies::EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel_cache, Committer& committer,
-                           const Drafts& drafts)
+                           const Drafts& drafts, const DeclaredOutputs& outputs)
     : loop_(session.loop()),
       inodes_(inodes),
       kernel_cache_(kernel_cache),
       committer_(committer),
       drafts_(drafts),
+      outputs_(outputs),
       most_inodes_(std::max(session.options().file_cache_bytes / kCacheBytesForEachInode, kFewestInodes)) {}
 
 Instant EntryReplies::name_for_linux(const Request& request, const Inode& parent, const std::string& name,
@@ -37,6 +38,7 @@ Instant EntryReplies::name_for_linux(const Request& request, const Inode& parent
   const auto is_open = [](const InodeRef& inode) { return inode->writing && inode->writing->handles > 0; };
   if (drafts_.any_open() && std::ranges::any_of(inodes_.at_name(parent, name), is_open)) return {};
   if (kernel_cache_.expects_change(parent, name, !found.inode)) return {};
+  if (outputs_.must_be_asked(name, found.inode.get())) return {};
   const Instant fresh_until = for_linux(request, found.fresh_until);
   if (!kernel_cache_.checks_search()) return fresh_until;
   // Linux does not check the directory's search bit for a name that it has cached.
@@ -50,7 +52,7 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
   Instant attributes_fresh_until = {};
   if (const InodeRef& inode = found.inode) {
     if (!inode->directory) {
-      attributes_fresh_until = kNever;
+      if (!outputs_.may_cover(name)) attributes_fresh_until = kNever;
     } else if (const auto time = committer_.known_directory_time(inode->entry.capability)) {
       inode->entry.modified = time->value;
       if (!drafts_.may_change(*inode))

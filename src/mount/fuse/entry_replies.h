@@ -22,7 +22,7 @@ struct Found {
 class EntryReplies {
  public:
   EntryReplies(Session& session, Inodes& inodes, KernelCache& kernel_cache, Committer& committer,
-               const Drafts& drafts);
+               const Drafts& drafts, const DeclaredOutputs& outputs);
 
   // Fills in the reply, which must follow without blocking. If Linux does not take it, `forget` the inode.
   std::array<TimeoutField, 2> describe(const Request& request, const InodeRef& parent,
@@ -45,6 +45,7 @@ class EntryReplies {
   KernelCache& kernel_cache_;
   Committer& committer_;
   const Drafts& drafts_;
+  const DeclaredOutputs& outputs_;
   size_t most_inodes_;
   SuspendNotice suspend_notice_;
   Twins twins_;

@@ -144,7 +144,7 @@ Found Listing::inode_for(Tree& tree, const Entry& entry) const {
   // lookup.
   if (!fresh || entry.name == "." || entry.name == ".." ||
       std::ranges::any_of(tree.inodes.at_name(*directory_, entry.name), &Inode::unpublished) ||
-      (!tree.outputs.empty() && tree.outputs.covers({directory_, entry.name})) ||
+      tree.outputs.may_cover(entry.name) ||
       tree.replies.twins().is_in_doubt(tree.index, *directory_, entry)) {
     return {};
   }
@@ -167,6 +167,7 @@ Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t
   if (place_) memory_.holders.erase(*std::exchange(place_, {}));
   const Finally count([this] { count_memory(); });
   if (plus && tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
+  tree.output_looks.listed(*directory_);
   WICK_TRY(seek(tree, offset));
   offset = asked_ = offset_;
   if (tree.processes.for_job()) look_for_end(tree, size, plus);

@@ -75,10 +75,10 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
 
 void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
   fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
+  const Instant for_file =
+      inode->follows_log || tree.outputs.may_cover(inode->entry.name) ? Instant() : kNever;
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
-                                inode->directory     ? tree.replies.for_linux(request, fresh_until)
-                                : inode->follows_log ? Instant()
-                                                     : kNever};
+                                inode->directory ? tree.replies.for_linux(request, fresh_until) : for_file};
   tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);
   request.answer_with(out, {&timeout, 1});
 }
@@ -193,10 +193,6 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
     found.claimed = true;
     if (found.inode && found.inode->unpublished()) found.fresh_until = tree.claimed.fresh_until(*own);
   }
-  if (!tree.outputs.empty() && tree.output_updates.needs_lookups({parent, name}, found.inode.get()))
-    found.fresh_until = {};
-  if (!tree.outputs.empty() && found.inode && found.inode->is(EntryKind::symlink))
-    tree.output_updates.note_symlink({parent, name}, found.inode->entry.content);
   return found;
 }
 
@@ -215,13 +211,11 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   if (const InodeRef next = tree.retries.sent_to(request, {parent, name})) found = {next};
   // The name may change while the other is looked up.
   if (found.inode && tell_from_twin(tree, *parent, *found.inode)) found = WICK_TRY(find(tree, parent, name));
+  if (!tree.outputs.empty() && !tree.inputs.is_lister(request.thread()))
+    WICK_TRY(tree.output_looks.looked_up({parent, name}, found.inode.get(), request.thread()));
   if (found.inode && found.inode->directory && std::exchange(found.inode->directory->to_be_removed, false)) {
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
-  }
-  if (tree.processes.for_job()) {
-    tree.locks.saw({parent, name}, found.inode.get(), false);
-    tree.output_updates.looked_up({parent, name}, found.inode.get(), request.thread());
   }
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);

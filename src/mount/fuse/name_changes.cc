@@ -46,7 +46,7 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   if (must_forget_absence(tree, request, place)) return tree.retries.ask_for(request, place);
   return change_names(tree, request, place, place, [&]() -> Result<bool> {
     const InodeRef inode = WICK_TRY(make());
-    tree.output_updates.made_exclusively(place, inode->entry);
+    tree.brackets.made(place, true);
     tree.kernel_cache.changed(place.parent, place.name);
     place.parent->directory->cached_names.erase(place.name);
     return tree.replies.answer(request, place.parent, place.name, {inode});
@@ -215,15 +215,14 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
 // A saved file that is moved onto or off a declared output becomes a draft, so that the output can wait.
 Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
   if (source.draft) {
-    if (tree.outputs.covers(from)) tree.output_updates.saw_draft(from.key(), *source.draft);
+    if (tree.outputs.covers(from)) tree.output_looks.moved_aside(*source.draft);
     return {};
   }
   std::optional<Entry> entry = WICK_TRY(tree.committer.current(from.target()));
   if (!entry) return fail(Code::not_found);
   if (entry->kind != EntryKind::file && entry->kind != EntryKind::symlink) return {};
-  // The job can read the old version under its new name.
-  if (tree.outputs.covers(from)) tree.output_updates.saw(from.key(), entry->capability.object);
   source.draft = tree.inodes.find_or_add(from.parent, *entry);
+  if (tree.outputs.covers(from)) tree.output_looks.moved_aside(*source.draft);
   if (std::ranges::count(source.inodes, source.draft) == 0) source.inodes.push_back(source.draft);
   tree.drafts.adopt(*source.draft);
   return {};
@@ -385,6 +384,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
     return request.refuse(refusal);
   std::optional<HardLinks> links;
   const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
+    tree.brackets.before_removal(place);
     if (tree.behind.remove(place, removal)) {
       unlink_inodes(tree, place);
     } else if (const Result<void> removed = remove_at_servers(tree, place, removal, links); !removed) {
@@ -392,7 +392,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
         WICK_TRY(tree.link_removals.failed(request.thread(), place));
       return fail(removed.error());
     }
-    tree.output_updates.removed(place);
+    tree.brackets.removed(place);
     tree.kernel_cache.changed(place.parent, place.name);
     const bool heard = request.answer();
     if (heard) place.parent->directory->cached_names.erase(place.name);
@@ -404,7 +404,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
 
 Result<void> move_name(Tree& tree, Request& request, const Place& from, const Place& to, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return request.refuse(EINVAL);
-  tree.output_updates.overwrites(to, request.thread());
+  tree.output_looks.overwrites(to, request.thread());
   const bool is_repeat = tree.retries.is_retry(request, from);
   if (!is_repeat && must_look_up_again(tree, from, to)) return tree.retries.ask_for(request, from);
   std::optional<HardLinks> links;
@@ -416,9 +416,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       request.answer();
       return false;
     }
+    tree.brackets.before_rename(from, to);
     const bool moves_input = tree.moved_inputs.is_moved_by(from, to);
     if (!moves_input && tree.behind.move(from, to, flags == 0)) {
-      tree.output_updates.renamed(from, to);
+      tree.brackets.renamed(from, to, flags != 0);
       unlink_inodes(tree, to);
       for (const InodeRef& inode : tree.inodes.at_name(*from.parent, from.name))
         tree.inodes.move(*inode, to.parent, to.name);
@@ -461,7 +462,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     } else {
       WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));
     }
-    tree.output_updates.renamed(from, to);
+    tree.brackets.renamed(from, to, flags != 0);
     replaced.unlink(links);
     for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
     tree.kernel_cache.changed(from.parent, from.name);

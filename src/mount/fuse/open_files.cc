@@ -152,7 +152,8 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   if ((flags & O_TRUNC) != 0) writing.origin = Origin::truncated;
   tree.drafts.create(*inode);
   tree.moved_inputs.note_made(*inode);
-  if ((flags & O_EXCL) != 0) tree.output_updates.made_exclusively(place, entry);
+  tree.brackets.made(place, (flags & O_EXCL) != 0);
+  if (may_read_old_bytes(flags)) tree.output_looks.watch(inode);
   tree.kernel_cache.changed(place.parent, place.name);
   place.parent->directory->cached_names.erase(place.name);
   return inode;
@@ -192,7 +193,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   const int needs = (reads ? R_OK : 0) | (access != Access::read ? W_OK : 0);
   if (const int refusal = refusal_by_mode(tree, request, *inode, needs)) return request.refuse(refusal);
   const bool needs_bytes = may_read_old_bytes(flags);
-  if (!needs_bytes) tree.output_updates.overwrites({inode->parent, inode->entry.name}, request.thread());
+  if (!needs_bytes) tree.output_looks.overwrites({inode->parent, inode->entry.name}, request.thread());
   const Result<void> readable =
       needs_bytes && !inode->emptied ? check_readable(tree, *inode) : Result<void>();
   // The name may have been given the file's new capability since Linux looked it up.
@@ -206,11 +207,9 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       return tree.retries.send_to(request, own);
   }
   WICK_TRY(readable);
-  if (tree.processes.for_job()) tree.locks.saw({inode->parent, inode->entry.name}, inode.get(), needs_bytes);
-  const bool is_watched = needs_bytes && tree.output_updates.watch(*inode, access != Access::read);
-  // Linux then drops its pages. It would never ask for those of an empty file.
+  const bool is_watched = needs_bytes && tree.output_looks.watch(inode);
+  // Linux then drops its pages.
   if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
-  if (is_watched && inode->entry.size == 0) handle.open_flags |= FOPEN_DIRECT_IO;
   if (access == Access::read) {
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
@@ -234,7 +233,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
 Result<void> create_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {
   if (const int refusal = refusal_to_change_names(tree, request, *place.parent))
     return request.refuse(refusal);
-  if (!may_read_old_bytes(flags)) tree.output_updates.overwrites(place, request.thread());
+  if (!may_read_old_bytes(flags)) tree.output_looks.overwrites(place, request.thread());
   if ((flags & O_EXCL) != 0 && must_forget_absence(tree, request, place))
     return tree.retries.ask_for(request, place);
   const InodeRef inode = WICK_TRY(new_file(tree, request, place, mode, flags));
@@ -261,13 +260,13 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
 
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size) {
   if (const InodeRef followed = inode->follows) {
-    tree.output_updates.note_read(*inode);
+    tree.output_looks.note_read(*inode);
     return read_file(tree, request, followed, offset, size);
   }
   const std::shared_ptr<Draft> draft = inode->writing ? inode->writing->draft : nullptr;
   const File file = inode->entry.file();
   Inputs::read(*inode, offset, size);
-  tree.output_updates.note_read(*inode);
+  tree.output_looks.note_read(*inode);
   const auto parts = tree.read_bytes([&](const Client& client) -> Result<std::vector<Bytes>> {
     if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
     // The file is read a chunk at a time, which saves copying the chunks together.

@@ -30,11 +30,11 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       WICK_TRY(tree.outputs.recognise(place));
     if (!tree.outputs.covers(place)) {
       changes_others = true;
-      tree.output_updates.forget(place);
+      tree.output_looks.forget(place);
       WICK_TRY(finish_removal(tree, place));
       continue;
     }
-    tree.output_updates.note_change(place);
+    tree.output_looks.note_change(place);
     outputs.push_back(place);
   }
   for (const Place& output : outputs) {

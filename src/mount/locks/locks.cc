@@ -24,8 +24,6 @@ constexpr size_t kMostKeptIdle = 256;
 constexpr Duration kCheckPeriod = 100ms;
 constexpr size_t kLogsAtOnce = 16;
 constexpr int kMostAncestors = 64;
-// The job's processes have all ended by the time that this owner takes a lock.
-constexpr FileLock::Owner kSettlement = 0;
 
 Error lock_lost(const Inode& inode) {
   return {Code::fenced, "the lock on " + quoted_name(inode.entry.name) +
@@ -67,7 +65,7 @@ Locks::Locks(Tree& tree) : tree_(tree), threads_(tree.loop) {}
 
 Locks::~Locks() { tree_.client.claimant->on_refusal(nullptr); }
 
-Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
+Locks::File Locks::file_for(uint64_t serial, FileLock::Kind kind) {
   if (files_.empty()) {
     threads_.spawn([this] { release_idle(); });
     tree_.client.claimant->on_refusal([this] { check_all(); });
@@ -75,10 +73,9 @@ Locks::File Locks::file_for(const Inode& inode, FileLock::Kind kind) {
   const auto is_idle = [](const auto& each) {
     return each.second.use_count() == 1 && each.second->holders.empty();
   };
-  if (!files_.contains({inode.serial, kind}) && files_.size() % kMostKeptIdle == 0)
-    std::erase_if(files_, is_idle);
-  File& file = files_[{inode.serial, kind}];
-  if (!file) file = std::make_shared<LockedFile>(*this, inode.serial, kind);
+  if (!files_.contains({serial, kind}) && files_.size() % kMostKeptIdle == 0) std::erase_if(files_, is_idle);
+  File& file = files_[{serial, kind}];
+  if (!file) file = std::make_shared<LockedFile>(*this, serial, kind);
   file->last_used = tree_.loop.now();
   return file;
 }
@@ -119,7 +116,7 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
 Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall& call) {
   const pid_t process = tree_.processes.process_of(request.thread());
   WICK_TRY(give_stored_number(tree_, *inode));
-  const File file = file_for(*inode, call.kind);
+  const File file = file_for(inode->serial, call.kind);
   const LockRanges before = file->lock.held_by(call.owner);
 
   Result<std::optional<FileLock::Obstacle>> outcome = fail(Code::io);
@@ -129,8 +126,6 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
         access_in(call.handle) == Access::write && inode->writing && inode->writing->writers.is_mappable();
     outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0);
     if (!outcome || *outcome) return;
-    if (std::ranges::all_of(files_, [](const auto& each) { return each.second->holders.empty(); }))
-      seen_.begin_turn();
     file->holders.try_emplace(call.owner, inode, process).first->second.handles.insert(call.handle);
   };
   if (!call.waits) {
@@ -155,7 +150,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   for (const InodeRef& other : read_under_locks(process)) {
     if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other, takers);
   }
-  see_open_outputs(inode);
+  tree_.brackets.locked(file->lock, call.owner, *inode);
   share_drafts(*inode, process);
   if (inode->writing) inode->writing->may_be_named_late = false;
   if (inode->writing && call.kind == kFcntl && !inode->unpublished()) inode->writing->edits.emplace();
@@ -170,7 +165,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
 
 Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall& call) {
   WICK_TRY(give_stored_number(tree_, *inode));
-  const File file = file_for(*inode, call.kind);
+  const File file = file_for(inode->serial, call.kind);
   const auto obstacle = WICK_TRY(file->lock.test(call.owner, call.range));
   fuse_lk_out out = {.lk = {.type = F_UNLCK}};
   if (obstacle) {
@@ -215,7 +210,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
     return was_writer ? publish_logs(open) : Result<void>();
   };
   Result<void> published = publish();
-  if (was_writer) note_guarded_outputs(holder.inode, file->kind);
+  tree_.brackets.before_unlock({file, &file->lock}, owner, kept);
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
     published = fail(*inode.writing->failure);
@@ -229,79 +224,17 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   return published;
 }
 
-void Locks::saw(const Place& place, const Inode* found, bool reads) {
-  if (!place.parent || !tree_.outputs.covers(place) || tree_.outputs.hides(*place.parent, place.name)) return;
-  if (found != nullptr && found->unpublished() && !found->writing->builds_on_name()) return;
-  seen_.saw(place, found != nullptr ? found->entry.version : 0, reads);
-  if (found == nullptr) tree_.output_updates.saw(place.key(), 0);
+std::shared_ptr<FileLock> Locks::lock_of(uint64_t serial, FileLock::Kind kind) {
+  const File file = file_for(serial, kind);
+  return {file, &file->lock};
 }
 
-// An output that was opened before the lock is read under it with no further lookup.
-void Locks::see_open_outputs(const InodeRef& locked) {
-  if (!tree_.processes.for_job()) return;
-  std::vector<InodeRef> files = tree_.drafts.open_files();
-  std::erase_if(files, [](const InodeRef& each) { return !each->writing->writers.is_mappable(); });
-  files.push_back(locked);
-  for (const InodeRef& each : files) {
-    const Place place = {each->parent, each->entry.name};
-    if (!place.parent || !tree_.outputs.covers(place) || (each->unpublished() && each->writing->replaces()))
-      continue;
-    seen_.saw(place, each->entry.version, true);
-    tree_.output_updates.saw(place.key(), each->entry.capability.object);
-  }
-}
-
-void Locks::note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind) {
-  if (!tree_.processes.for_job()) return;
-  for (const std::vector<InodeRef>& drafts : {tree_.drafts.open_files(), tree_.drafts.held_files()}) {
-    for (const InodeRef& each : drafts) {
-      if (!each->unpublished() || !each->parent || !tree_.outputs.covers({each->parent, each->entry.name}))
-        continue;
-      if (seen_.bind(*each) || each->serial == locked->serial) guards_[{locked->serial, kind}] = locked;
-    }
-  }
-}
-
-Result<void> Locks::take_for_outputs(const File& file, const InodeRef& inode) {
-  std::optional<Result<std::optional<FileLock::Obstacle>>> outcome;
-  Signal ended(tree_.loop);
-  Threads taking(tree_.loop);
-  taking.spawn([&] {
-    outcome = file->lock.lock(kSettlement, {.mode = LockMode::exclusive}, true);
-    if (*outcome) file->holders.try_emplace(kSettlement, inode);
-    ended.notify_all();
-  });
-  const Instant deadline = tree_.client.deadline();
-  while (!ended.wait_for([&] { return outcome.has_value(); }, tree_.loop.now() + kCheckPeriod)) {
-    WICK_TRY(tree_.output_updates.check_may_wait(inode->entry.name));
-    if (tree_.loop.now() < deadline) continue;
-    return fail(Code::version_conflict, "its outputs were written under the lock on " +
-                                            quoted_name(inode->entry.name) +
-                                            ", which another machine has kept since");
-  }
-  WICK_TRY(*outcome);
-  return {};
-}
-
-Result<void> Locks::guard_outputs() {
+void Locks::finish_unlocks() {
   std::vector<File> files;
   std::ranges::copy(files_ | std::views::values, std::back_inserter(files));
   for (const File& file : files) {
     file->unlocks.collect();
     file->unlocks.wait();
-  }
-  // All tasks take them in one order.
-  for (const auto& [key, inode] : std::map(guards_))
-    WICK_TRY(take_for_outputs(file_for(*inode, key.second), inode));
-  for (const InodeRef& output : tree_.drafts.held_files()) {
-    if (output->parent) output->writing->replaces_only = seen_.bound_version(*output);
-  }
-  return {};
-}
-
-void Locks::end_guard() {
-  for (const File& file : files_ | std::views::values) {
-    if (file->holders.erase(kSettlement) > 0) file->lock.limit(kSettlement, {});
   }
 }
 

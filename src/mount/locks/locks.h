@@ -12,7 +12,6 @@
 #include "mount/drafts/releases.h"
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
-#include "mount/locks/seen_outputs.h"
 
 namespace wick::mount {
 
@@ -40,12 +39,10 @@ class Locks {
   Result<void> flush(const Inode& inode, FileLock::Owner owner, const std::function<Result<void>()>& rest);
   Result<void> release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest);
 
-  // For each lookup or open, with what it has found.
-  void saw(const Place& place, const Inode* found, bool reads);
-  // Call them around the step that publishes a job's outputs. Those that were updated under locks get those
-  // locks again, or they would change under another holder. The first blocks.
-  Result<void> guard_outputs();
-  void end_guard();
+  // What has been granted of it is kept for as long as the result lives.
+  std::shared_ptr<FileLock> lock_of(uint64_t serial, FileLock::Kind kind);
+  // Blocks until the unlocks that Linux has asked for are done.
+  void finish_unlocks();
 
   // Whether a process holds an `fcntl` lock that it took through this inode.
   bool is_range_locked(const Inode& inode) const;
@@ -87,13 +84,10 @@ class Locks {
   // Whether Linux may have pages that were written through a mapping, and that it has not sent yet.
   enum class Pages : uint8_t { sent, unsent };
 
-  File file_for(const Inode& inode, FileLock::Kind kind);
+  File file_for(uint64_t serial, FileLock::Kind kind);
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
                        const OpenDrafts& open, Pages pages);
-  void see_open_outputs(const InodeRef& locked);
-  void note_guarded_outputs(const InodeRef& locked, FileLock::Kind kind);
-  Result<void> take_for_outputs(const File& file, const InodeRef& inode);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   static bool is_memory_of(const LockedFile& file, const Holder& holder);
   void share_drafts(const Inode& locked, pid_t process) const;
@@ -113,8 +107,6 @@ class Locks {
   Tree& tree_;
   std::map<Key, File> files_;
   std::multimap<uint64_t, pid_t> fenced_;  // By handle, until that is released.
-  SeenOutputs seen_;
-  std::map<Key, InodeRef> guards_;  // The locks under which held outputs were updated.
   Instant next_check_ = {};
   Threads threads_;
 };

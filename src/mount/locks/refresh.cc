@@ -153,7 +153,6 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
 
 Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers) {
   inode.was_locked = true;
-  tree.publisher.note_lock();
   WICK_TRY(notice_displacement(tree, inode));
   return bring_up_to_date(tree, inode, takers);
 }

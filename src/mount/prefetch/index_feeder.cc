@@ -39,8 +39,13 @@ void IndexFeeder::mark(uint32_t mark) {
   if (index_) index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize).add(mark);
 }
 
-void IndexFeeder::bypass() {
-  if (index_) index_->file().at<preload::ChangedNames>(job_page_ * preload::kPageSize).add_all();
+void IndexFeeder::withhold(std::string_view name) {
+  mark(preload::file_mark_of(preload::hash_of(name)));
+  withhold_absence(name);
+}
+
+void IndexFeeder::withhold_absence(std::string_view name) {
+  mark(preload::absence_mark_of(preload::hash_of(name)));
 }
 
 void IndexFeeder::will_change(const Inode& parent, std::string_view name) {

@@ -40,8 +40,10 @@ class IndexFeeder {
   // tells this job of that name, or of the time of the directory that it is in.
   void will_change(const Inode& parent, std::string_view name);
   void will_change(const Inode& inode);
-  // From now on the job asks the mount about every name.
-  void bypass();
+  // From now on the job asks the mount about this name in every directory, unless it is a directory's.
+  void withhold(std::string_view name);
+  // The same, but only where the name is absent.
+  void withhold_absence(std::string_view name);
 
  private:
   using Directory = IndexWriter::Directory;

@@ -64,7 +64,7 @@ Result<void> Steps::check_claims(const Step& step) {
     if (occupies(step) && claim->kind() == stored::Claim::DIRECTORY) names_.recalls().contest(claim->id());
     if (occupies(step)) continue;
     if (claim->kind() == stored::Claim::DIRECTORY ||
-        (claim->kind() == stored::Claim::NAME && changes_names)) {
+        ((claim->kind() == stored::Claim::NAME || is_guard(*claim)) && changes_names)) {
       names_.recalls().contest(claim->id());
       return held_up();
     }
@@ -135,6 +135,7 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   if (!closed_edits_before(names_.claims(), step).empty()) return held_up();
 
   if (step.has_put()) return check_put(step, subject);
+  if (only_observes(step)) return {};
   if (claims_name(step)) {
     const bool is_directory = subject.entry && kind_of(*subject.entry) == EntryKind::directory;
     return is_directory ? already_exists(step.name()) : Result<void>();

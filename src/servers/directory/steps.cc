@@ -165,6 +165,7 @@ void Steps::finish(const Step& step, bool commit) {
 Result<void> Steps::perform(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
   if (!step.has_reserve() && !(step.has_take() && !hides_names(step.claim()))) invalidate(step, subject);
+  end_watches(names_, transaction_, step);
   switch (step.action_case()) {
     case Step::kPut:
       WICK_TRY(put(step, subject));

@@ -320,12 +320,15 @@ Ending Process::run() {
 std::string Process::judge_files(Ending& ending) {
   Result<void> found;
   Result<void> ready;
+  // The outputs may have to wait for a lock.
+  Timer time_limit(loop_, [&] { kill(Ending::TIME_LIMIT, "its outputs waited past its time limit"); });
   const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
     if (killed_ || terminated_) return false;
     found = check_outputs(held);
     if (found && !held.empty() && before_publishing_) ready = before_publishing_();
     const bool succeeded = found && ready && !killed_;
     publishes_outputs_ = succeeded && !held.empty();
+    if (publishes_outputs_ && order_.time_limit > 0s) time_limit.start(born_ + order_.time_limit);
     return succeeded;
   });
   *ending.mutable_waits() = files.waits;

@@ -83,6 +83,14 @@ void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored:
   }
 }
 
+void end_watches(NameGroup& names, Transaction& transaction, const stored::Step& change) {
+  if (change.name().empty() || change.put().unfinished()) return;
+  for (const stored::Claim* claim : names.claims().in_directory(change.object(), change.name())) {
+    if (is_watch(*claim) && claim->claimant() != change.claimant())
+      names.claims().erase(transaction, claim->id());
+  }
+}
+
 void fence_locks(Transaction& transaction, const proto::ClaimIds& locks) {
   for (const uint64_t id : locks.ids()) transaction.put(key::revoked_lock(id), {});
 }

@@ -15,6 +15,8 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
 
 // For a step that gives a name another entry, or none. No earlier version may be named after it.
 void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change);
+// Ends others' watches of the name that the step changes or claims.
+void end_watches(NameGroup& names, Transaction& transaction, const stored::Step& change);
 void fence_locks(Transaction& transaction, const proto::ClaimIds& locks);
 // `fenced` if the lock has been revoked.
 Result<void> check_lock(View& view, uint64_t id);

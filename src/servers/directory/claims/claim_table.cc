@@ -21,6 +21,8 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   stored::Claim claim;
   claim.set_id(terms.id());
   claim.set_kind(kind);
+  if (kind == stored::Claim::NAME && terms.purpose() != proto::ClaimTerms::CHANGE)
+    claim.set_kind(terms.purpose() == proto::ClaimTerms::GUARD ? stored::Claim::GUARD : stored::Claim::WATCH);
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
   claim.set_port(WICK_TRY(Port::from_wire(terms.port())).wire());
   claim.set_address(call.from.packed());

@@ -54,10 +54,17 @@ inline bool is_lock(const stored::Claim& claim) {
   return claim.kind() == stored::Claim::FCNTL_LOCK || claim.kind() == stored::Claim::FLOCK_LOCK;
 }
 
+inline bool is_guard(const stored::Claim& claim) { return claim.kind() == stored::Claim::GUARD; }
+inline bool is_watch(const stored::Claim& claim) { return claim.kind() == stored::Claim::WATCH; }
+
+// Whether changes in any group may rest on it.
+inline bool is_fenced_everywhere(const stored::Claim& claim) { return is_lock(claim) || is_guard(claim); }
+
 // Whether lookups must recall the claim. They need not for a plain reservation, which they do not see.
 inline bool hides_names(const stored::Claim& claim) {
   return claim.kind() == stored::Claim::DIRECTORY || claim.kind() == stored::Claim::NAME ||
-         (claim.kind() == stored::Claim::PENDING_VERSION && !claim.lapsed()) || claim.hides();
+         (claim.kind() == stored::Claim::PENDING_VERSION && !claim.lapsed()) || claim.hides() ||
+         is_guard(claim);
 }
 
 // Whether granting the claim sets its directory's time, as creating the file would on a local disk. A reader
@@ -68,6 +75,12 @@ inline bool sets_time_when_granted(const stored::Claim& claim) {
 
 inline bool claims_name(const stored::Step& step) {
   return step.has_take() && step.claim().kind() == stored::Claim::NAME;
+}
+
+// Whether it takes a claim for which the name may exist or be reserved.
+inline bool only_observes(const stored::Step& step) {
+  return step.has_take() && (is_guard(step.claim()) || is_watch(step.claim())) &&
+         !(step.has_if_version() && step.if_version() == 0);
 }
 
 // Occupancies are filed under a name that no entry can have, so that no lookup has to pass over them.

@@ -41,7 +41,7 @@ class ClaimWatch final : public View {
     view_.observe(topic);
     asker_.ended_at_whole_object = topic.name.empty();
     for (const stored::Claim* claim : claims_.in_directory(topic.object, topic.name)) {
-      if (asker_.wants_only_time && sets_time_when_granted(*claim)) continue;
+      if (asker_.wants_only_time && (sets_time_when_granted(*claim) || is_guard(*claim))) continue;
       if (!hides_names(*claim)) continue;
       // The claim's holder may change the name at any time, without the group.
       forbid_reuse();

@@ -34,8 +34,8 @@ Result<void> Recalls::make_way(const stored::Step& step) {
   if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step)) return {};
   // A claim on a whole directory or on a name is only an optimization, so it recalls nobody else's.
   if ((step.has_take() && step.name().empty()) || claims_name(step)) return {};
-  const bool needs_absence = step.has_take() || step.has_retire() || step.has_destroy() ||
-                             step.put().uses_claim() != 0 ||
+  const bool needs_absence = (step.has_take() && !only_observes(step)) || step.has_retire() ||
+                             step.has_destroy() || step.put().uses_claim() != 0 ||
                              (step.has_if_version() && step.if_version() == 0);
   std::vector<uint64_t> ids;
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
@@ -58,7 +58,7 @@ Result<void> Recalls::recall_all(std::span<const uint64_t> ids) {
                       [&](size_t index) { return recall(ids[index]); });
 }
 
-Result<void> Recalls::recall(uint64_t id) {
+Result<void> Recalls::recall(uint64_t id, bool is_contested) {
   const uint64_t came = questions_;
   Turn& turn = turns_.try_emplace(id, names_.loop()).first->second;
   ++turn.askers;
@@ -77,7 +77,9 @@ Result<void> Recalls::recall(uint64_t id) {
   };
   note_contention();
   const uint64_t question = ++questions_;
-  const RecallReply reply = WICK_TRY(ask(claim, {}));
+  proto::RecallRequest request;
+  request.set_for_change(is_contested && is_guard(claim));
+  const RecallReply reply = WICK_TRY(ask(claim, request));
   note_contention();
   if (reply.answer() != RecallReply::KEPT && names_.claims().find(id) != nullptr) {
     stored::DirectoryCommand command;
@@ -110,7 +112,8 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
     const Finally answered([&] { unanswered_.erase(waiting); });
     std::optional<RecallReply> reply = WICK_TRY(call_until_silent(claim, request));
     if (reply && reply->answer() == RecallReply::WORKING) continue;
-    if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_lock(claim))) return *std::move(reply);
+    if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_fenced_everywhere(claim)))
+      return *std::move(reply);
 
     // Claims that hide names go together, or every look at one would wait for the same silent holder. So do
     // occupancies, once one is wanted. A lock or a plain reservation goes only when it is wanted itself.
@@ -166,9 +169,8 @@ Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
   for (const uint64_t id : ids) {
     command.mutable_revoke_claims()->add_ids(id);
     const stored::Claim& claim = *names_.claims().find(id);
-    if (!is_lock(claim)) continue;
-    locks.add_ids(id);
-    revoked_[claim.object() % kRevokedSlots] = {claim.object(), id};
+    if (is_fenced_everywhere(claim)) locks.add_ids(id);
+    if (is_lock(claim)) revoked_[claim.object() % kRevokedSlots] = {claim.object(), id};
   }
   // A lock guards changes in any directory, so every group must refuse those before it goes to another.
   if (!locks.ids().empty()) WICK_TRY(fence_everywhere(locks));
@@ -214,7 +216,7 @@ void Recalls::recall_contested() {
     for (const uint64_t id : std::exchange(contested_, {})) {
       // If this recall fails, the step contests the claim again when it is retried.
       if (!turns_.contains(id) && threads.size() < kMostContested)
-        threads.spawn([this, id] { std::ignore = recall(id); });
+        threads.spawn([this, id] { std::ignore = recall(id, true); });
     }
   }
 }

@@ -56,7 +56,7 @@ class Recalls {
     size_t askers = 0;
   };
 
-  Result<void> recall(uint64_t id);
+  Result<void> recall(uint64_t id, bool is_contested = false);
   Result<std::optional<proto::RecallReply>> call_until_silent(const stored::Claim& claim,
                                                               const proto::RecallRequest& request);
   Address address_of(const stored::Claim& claim) const;
