@@ -13,6 +13,9 @@ process was dropped before it trimmed its segments.
 memory by its mappings. A destroyed process is kept until it has ended. Memory that no process holds where `/proc` shows
 it, such as a `memfd` in flight on a socket, is still counted only by a cgroup.
 
+Refusing `memfd_create` would not close that. A shared anonymous mapping keeps its pages after `MADV_DONTNEED`: with 499 MiB held that way, the
+process showed no shared memory and 7 MiB in all. Sockets' buffers are unseen too. So `wick pool` says which processors have a cgroup.
+
 **Cost.** Descriptors are listed five times a second, and mappings are read while a job seems to be over its limit.
 
 **Test.** tests/system/test_memory_meter.py. `test_it_counts_while_it_waits_in_a_socket` is expected to fail.

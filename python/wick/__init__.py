@@ -9,9 +9,9 @@ Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 
 from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
                     Processor, Result, Task, __version__)
+from .administering import recover, rekey, renew_user
 from .connecting import connect
 from .errors import Error, OutcomeUnknown
-from .recovering import recover
 from .service import Service
 
 __all__ = [
@@ -33,4 +33,6 @@ __all__ = [
     "__version__",
     "connect",
     "recover",
+    "rekey",
+    "renew_user",
 ]

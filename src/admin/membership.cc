@@ -19,7 +19,7 @@ std::unexpected<Error> name_taken(const std::string& name) {
       fmt::format("the cluster has a node {0}; choose another name, or `wick node expel {0}` first", name));
 }
 
-Result<Admin> admin_by_secret(Session& session, const Secret& secret, Duration timeout) {
+Result<Admin> admin_by_secret(Session& session, const ClusterSecret& secret, Duration timeout) {
   const Instant deadline = session.loop().now() + timeout;
   const Capability pass =
       WICK_TRY(present_founder_pass(session, ClusterKeys(secret), ObjectKind::admin_pass, deadline));
@@ -50,8 +50,14 @@ Result<void> enter_roster(Session& session, const Folder& folder, NodeConfig& co
   const ServerRecord* listed = present_server(roster, config.name);
   const auto earlier = read_toml<Identity>(folder.identity(config.name));
   if (listed != nullptr) {
-    if (!earlier || listed->port() != PortKey::from_secret(earlier->secret).port.wire())
-      return name_taken(config.name);
+    // Once the secret has changed, the roster does not show the port with which a server joined.
+    const bool is_own =
+        earlier && (config.cluster_secret.is_changed()
+                        ? listed->address() == config.address.packed() &&
+                              earlier->cluster_secret == config.cluster_secret &&
+                              !is_present(folder.expelled_mark(config.name))
+                        : listed->port() == PortKey::from_secret(earlier->secret).port.wire());
+    if (!is_own) return name_taken(config.name);
     config.secret = earlier->secret;
     config.id = listed->id();
   } else {
@@ -93,7 +99,7 @@ void describe(Fields& fields, Ticket& ticket) {
   fields.optional("settings", ticket.settings);
 }
 
-Result<Secret> read_cluster_secret(const Folder& folder) {
+Result<ClusterSecret> read_cluster_secret(const Folder& folder) {
   const auto nodes = WICK_TRY(list_nodes(folder));
   if (nodes.empty() || nodes.front().role != Role::server) {
     return fail(Code::denied,

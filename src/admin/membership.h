@@ -19,7 +19,7 @@ struct Ticket {
   Port cluster;
   std::vector<std::string> seeds;
   std::optional<Capability> pool_pass;  // Only what is exchanged for it, until `redeem_ticket`.
-  std::optional<Secret> cluster_secret;
+  std::optional<ClusterSecret> cluster_secret;
   // A server takes the running cluster's settings, unless its issuer's had been changed and not yet put to
   // use.
   std::optional<std::string> settings;  // As lines of wick.toml.
@@ -33,7 +33,7 @@ Result<bool> has_processor(Admin& admin, const std::string& name);
 const proto::ServerRecord* present_server(const proto::ClusterMap& roster, const std::string& name);
 
 // `denied` unless the folder holds a server.
-Result<Secret> read_cluster_secret(const Folder& folder);
+Result<ClusterSecret> read_cluster_secret(const Folder& folder);
 
 // Leaves `seeds` to the caller. A server's ticket can be made only where `read_cluster_secret` works.
 Result<Ticket> issue_ticket(const Client& admin, const Folder& folder, Role role, const std::string& name);

@@ -3,6 +3,7 @@
 
 #include "admin/departure.h"
 #include "admin/membership.h"
+#include "admin/rekey.h"
 #include "admin/supervise.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -68,7 +69,8 @@ Result<Ticket> read_ticket(const std::string& path) {
 Result<void> check_cluster(const Folder& folder, const Ticket& ticket) {
   if (!is_present(folder.settings()) || WICK_TRY(read_settings(folder)).cluster == ticket.cluster) return {};
   return fail(Code::exists,
-              folder.path.string() + " belongs to another cluster; name an empty folder with --dir");
+              folder.path.string() +
+                  " belongs to another cluster; name an empty folder with --dir, or give --rekeyed");
 }
 
 Result<void> prepare_settings(const Folder& folder, const Ticket& ticket) {
@@ -171,12 +173,16 @@ Result<void> ticket_command(Command& command) {
 Result<void> join_command(Command& command) {
   std::string path;
   command.argument("TICKET", path, "the ticket's file, or - for stdin");
+  bool rekeyed = false;
+  command.flag("--rekeyed", rekeyed,
+               "forget this folder's nodes, which are from before `wick cluster rekey`");
   const Arrival arrival(command);
   command.parse();
   const Ticket ticket = WICK_TRY(read_ticket(path));
   if (ticket.role == Role::processor) WICK_TRY(process::check_sandbox());
   WICK_TRY(require_owner(command.folder()));
   const Descriptor turn = WICK_TRY(lock_folder(command.folder()));
+  if (rekeyed) WICK_TRY(move_folder_to(command.folder(), ticket.cluster));
   WICK_TRY(check_cluster(command.folder(), ticket));
   const ClusterAddress cluster{ticket.cluster, WICK_TRY(resolve_seeds(ticket.seeds))};
 

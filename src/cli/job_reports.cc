@@ -226,9 +226,9 @@ Result<void> trace_command(Command& command) {
 Result<void> pool_command(Command& command) {
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
-    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:>9} {:>7}  {}\n";
-    std::string text =
-        fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "SUCCEEDED", "FAILED", "TAGS");
+    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:<6} {:>9} {:>7}  {}\n";
+    std::string text = fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "CGROUP", "SUCCEEDED",
+                                   "FAILED", "TAGS");
     Json processors = Json::array();
     const proto::PoolStatus pool = WICK_TRY(Jobs(client).pool());
     for (const proto::ProcessorStatus& each : pool.processors()) {
@@ -236,8 +236,9 @@ Result<void> pool_command(Command& command) {
       text +=
           fmt::format(kRow, printable(each.name()), state, fmt::format("{}/{}", each.running(), each.slots()),
                       fmt::format("{}/{}", each.cores_reserved(), each.cores()),
-                      size_text(each.memory_reserved()) + "/" + size_text(each.memory()), each.succeeded(),
-                      each.failed(), printable(fmt::to_string(fmt::join(each.tags(), ","))));
+                      size_text(each.memory_reserved()) + "/" + size_text(each.memory()),
+                      each.has_cgroup() ? "yes" : "no", each.succeeded(), each.failed(),
+                      printable(fmt::to_string(fmt::join(each.tags(), ","))));
       processors.push_back({{"name", each.name()},
                             {"state", state},
                             {"address", Address::unpack(each.address()).text()},
@@ -247,6 +248,7 @@ Result<void> pool_command(Command& command) {
                             {"cores_reserved", each.cores_reserved()},
                             {"memory", each.memory()},
                             {"memory_reserved", each.memory_reserved()},
+                            {"cgroup", each.has_cgroup()},
                             {"succeeded", each.succeeded()},
                             {"failed", each.failed()},
                             {"services", each.services()},

@@ -3,6 +3,11 @@
 #include <fmt/format.h>
 
 namespace wick {
+namespace {
+
+constexpr std::string_view kClusterPort = "cluster port";
+
+}  // namespace
 
 std::string group_name(GroupId group) {
   if (group == kLocateGroup) return "locate";
@@ -10,12 +15,16 @@ std::string group_name(GroupId group) {
   return fmt::format("names-{}", group - kFirstNameGroup);
 }
 
-ClusterKeys::ClusterKeys(const Secret& secret)
-    : secret_(secret), mint_(derive("mint")), cluster_key_(PortKey::from_secret(derive("cluster port"))) {
+ClusterKeys::ClusterKeys(const ClusterSecret& secret)
+    : secret_(secret), mint_(derive("mint")), cluster_key_(PortKey::from_secret(derive(kClusterPort))) {
   for (GroupId group = 0; group < kMostGroups; ++group) {
-    group_keys_[group] = PortKey::from_secret(derive_secret(secret, "group port", group));
+    group_keys_[group] = PortKey::from_secret(derive_secret(secret.present, "group port", group));
   }
   server_pass_ = make(object_number(kLocateGroup, ObjectKind::server_pass, 0), 0);
+}
+
+Port ClusterKeys::first_cluster_port() const {
+  return PortKey::from_secret(derive_lasting(kClusterPort)).port;
 }
 
 Capability ClusterKeys::make(uint64_t object, uint64_t generation, Rights rights) const {

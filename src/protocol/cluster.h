@@ -61,16 +61,35 @@ inline constexpr uint64_t kFounderAccount = 1;
 // Exists from founding with generation 0, as do the founder's passes.
 inline constexpr uint64_t kRootDirectory = object_number(kFirstNameGroup, ObjectKind::directory, 1);
 
+// Keys that the servers' disks depend on come from the first secret, and all authority from the present one.
+struct ClusterSecret {
+  ClusterSecret() = default;
+  ClusterSecret(const Secret& secret)
+      : present(secret), first(secret) {}  // NOLINT(google-explicit-constructor)
+  ClusterSecret(const Secret& now, const Secret& at_founding) : present(now), first(at_founding) {}
+
+  bool is_changed() const { return present != first; }
+  bool operator==(const ClusterSecret&) const = default;
+
+  Secret present{};
+  Secret first{};
+};
+
 // Everything that follows from the cluster's secret, which only servers hold.
 class ClusterKeys {
  public:
-  explicit ClusterKeys(const Secret& secret);
+  explicit ClusterKeys(const ClusterSecret& secret);
 
   // The port on which any server answers locate queries. It names the cluster.
   const PortKey& cluster_key() const { return cluster_key_; }
   const PortKey& group_key(GroupId group) const { return group_keys_.at(group); }
+  const ClusterSecret& secret() const { return secret_; }
   const Mint& mint() const { return mint_; }
-  Secret derive(std::string_view purpose) const { return derive_secret(secret_, purpose); }
+  Secret derive(std::string_view purpose) const { return derive_secret(secret_.present, purpose); }
+
+  // These two outlast a change of the secret, so a thief may have them too.
+  Secret derive_lasting(std::string_view purpose) const { return derive_secret(secret_.first, purpose); }
+  Port first_cluster_port() const;
 
   // A capability for a system object, on its group's port.
   Capability make(uint64_t object, uint64_t generation, Rights rights = kAllRights) const;
@@ -80,7 +99,7 @@ class ClusterKeys {
   Result<void> require_server(const Capability& capability) const;
 
  private:
-  Secret secret_;
+  ClusterSecret secret_;
   Mint mint_;
   PortKey cluster_key_;
   std::array<PortKey, kMostGroups> group_keys_;

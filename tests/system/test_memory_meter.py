@@ -64,6 +64,9 @@ for _ in range(20):
 time.sleep(2)
 """), "memory_limit")
 
+    def test_the_pool_says_that_there_is_no_cgroup(self):
+        self.assertEqual({each["cgroup"] for each in self.cluster.json("pool")["processors"]}, {False})
+
     def test_a_mapped_file_in_memory_counts_once(self):
         for file in ("os.open('/dev/shm/a', os.O_RDWR | os.O_CREAT)", "os.memfd_create('m')"):
             self.assertEqual(self.ending(f"file = {file}; os.ftruncate(file, 60 * MIB)\n"

@@ -3,6 +3,7 @@
 //   wick.toml                  the settings
 //   login.toml                 the user's login; private
 //   servers.toml               where the servers were last seen
+//   rekeying.toml              the new secret, while `wick cluster rekey` has not finished here; private
 //   faults                     the built-in faults, in a cluster made by `wick up`
 //   nodes/NAME/node.toml       the node's role, address and port
 //   nodes/NAME/identity.toml   its keys; private
@@ -28,6 +29,7 @@ struct Folder {
   Path settings() const { return path / "wick.toml"; }
   Path login() const { return path / "login.toml"; }
   Path known_servers() const { return path / "servers.toml"; }
+  Path rekey_note() const { return path / "rekeying.toml"; }
   Path faults() const { return path / "faults"; }
   Path stopped_mark() const { return path / "stopped"; }
   Path nodes() const { return path / "nodes"; }

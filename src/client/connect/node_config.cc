@@ -1,6 +1,8 @@
 // Names of roles, and a server's entry in the roster.
 #include "client/connect/node_config.h"
 
+#include "protocol/server_ports.h"
+
 namespace wick {
 
 std::string_view role_name(Role role) {
@@ -13,6 +15,11 @@ std::optional<Role> parse_role(std::string_view name) {
     if (role_name(role) == name) return role;
   }
   return std::nullopt;
+}
+
+PortKey NodeConfig::key() const {
+  return id != 0 && cluster_secret.is_changed() ? rekeyed_server_key(cluster_secret, id)
+                                                : PortKey::from_secret(secret);
 }
 
 proto::ServerRecord NodeConfig::server_record() const {

@@ -31,7 +31,7 @@ struct NodeConfig {
 
   // These fields apply only to a server.
   ServerId id = 0;
-  Secret cluster_secret{};
+  ClusterSecret cluster_secret;
   std::string machine;
   uint32_t cores = 1;                      // How many cores it spreads its work over.
   std::vector<proto::ServerRecord> peers;  // Where the servers were last known to be. May include this one.
@@ -42,7 +42,7 @@ struct NodeConfig {
   size_t file_cache_ceiling = 0;  // Its cache grows to this while the machine has memory to spare.
   std::vector<std::string> jobs_see;
 
-  PortKey key() const { return PortKey::from_secret(secret); }
+  PortKey key() const;
   proto::ServerRecord server_record() const;
 };
 

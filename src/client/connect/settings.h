@@ -52,7 +52,7 @@ struct NodeFile {
 // nodes/NAME/identity.toml
 struct Identity {
   Secret secret{};
-  std::optional<Secret> cluster_secret;  // These three are a server's.
+  std::optional<ClusterSecret> cluster_secret;  // These three are a server's.
   std::optional<std::string> machine;
   std::vector<std::string> peers;  // See `peer_text`.
   std::optional<Capability> pool_pass;

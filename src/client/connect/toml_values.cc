@@ -78,6 +78,22 @@ struct Spelling<Secret> {
   static std::string write(const Secret& secret) { return to_hex(view_of(secret)); }
 };
 
+// The first secret follows the present one, if they differ.
+template <>
+struct Spelling<ClusterSecret> {
+  static constexpr auto kForm = "64 or 128 hex digits in quotes";
+  static constexpr size_t kDigits = 2 * sizeof(Secret);
+  static std::optional<ClusterSecret> read(const std::string& text) {
+    const auto present = Spelling<Secret>::read(text.substr(0, kDigits));
+    const auto first = text.size() > kDigits ? Spelling<Secret>::read(text.substr(kDigits)) : present;
+    return present && first ? std::optional(ClusterSecret(*present, *first)) : std::nullopt;
+  }
+  static std::string write(const ClusterSecret& secret) {
+    return Spelling<Secret>::write(secret.present) +
+           (secret.is_changed() ? Spelling<Secret>::write(secret.first) : "");
+  }
+};
+
 template <typename T>
 Result<T> expect(const TomlValue& value, std::string_view form) {
   if (const T* held = std::get_if<T>(&value)) return *held;
@@ -132,5 +148,6 @@ WICK_FIELD_TYPE(Role);
 WICK_FIELD_TYPE(Port);
 WICK_FIELD_TYPE(Capability);
 WICK_FIELD_TYPE(Secret);
+WICK_FIELD_TYPE(ClusterSecret);
 
 }  // namespace wick

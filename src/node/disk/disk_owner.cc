@@ -128,7 +128,7 @@ std::unexpected<Error> refuse(const NodeConfig& config, const Foreign& foreign) 
 Result<std::unique_ptr<Disk>> claim_disk(Loop& loop, Disk& disk, const NodeConfig& config) {
   const ClusterKeys keys(config.cluster_secret);
   stored::Owner self;
-  self.set_cluster(keys.cluster_key().port.wire());
+  self.set_cluster(keys.first_cluster_port().wire());
   self.set_server(config.id);
   self.set_name(config.name);
 

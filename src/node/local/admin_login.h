@@ -7,7 +7,8 @@
 
 namespace wick {
 
-// The founder's pass of that kind as it is now, however often it has been revoked.
+// The pass as it is now, however often it has been revoked. `bad_capability` if it has gone.
+Result<Capability> present_pass(Session& session, const ClusterKeys& keys, uint64_t pass, Instant deadline);
 Result<Capability> present_founder_pass(Session& session, const ClusterKeys& keys, ObjectKind kind,
                                         Instant deadline);
 

@@ -14,6 +14,7 @@
 #include "node/founding.h"
 #include "node/memory/cache_sizing.h"
 #include "platform/linux/disk.h"
+#include "protocol/server_ports.h"
 #include "replica/host/replicas.h"
 
 namespace wick {
@@ -111,12 +112,6 @@ Result<NodeConfig> read_node_config(const Folder& folder, const std::string& nam
   const auto identity = WICK_TRY(read_toml<Identity>(folder.identity(name)));
   const bool complete = file.role == Role::server ? file.id && identity.cluster_secret
                                                   : file.role == Role::workstation || identity.pool_pass;
-  if (!complete || PortKey::from_secret(identity.secret).port != file.port) {
-    return fail(Code::invalid,
-                fmt::format("{} is not the identity of the {} in {}", folder.identity(name).string(),
-                            role_name(file.role), folder.node_file(name).string()));
-  }
-
   NodeConfig config{
       .name = name,
       .role = file.role,
@@ -135,12 +130,19 @@ Result<NodeConfig> read_node_config(const Folder& folder, const std::string& nam
                                 ? settings.file_cache->bytes
                                 : usual_cache_ceiling(read_memory_supply().total, count_nodes(folder)),
       .jobs_see = settings.jobs_see};
-  for (const std::string& peer : identity.peers) config.peers.push_back(WICK_TRY(parse_peer(peer)));
+  const std::string advice = is_present(folder.rekey_note()) ? "; finish `wick cluster rekey`" : "";
+  if (!complete || config.key().port != file.port) {
+    return fail(Code::invalid,
+                fmt::format("{} is not the identity of the {} in {}{}", folder.identity(name).string(),
+                            role_name(file.role), folder.node_file(name).string(), advice));
+  }
+  for (const std::string& peer : identity.peers)
+    put_port_in_force(config.cluster_secret, config.peers.emplace_back(WICK_TRY(parse_peer(peer))));
   config.cores = settings.server_cores.value_or(share_of_cores(config));
   if (file.role == Role::server &&
       ClusterKeys(config.cluster_secret).cluster_key().port != settings.cluster) {
-    return fail(Code::invalid, fmt::format("{} belongs to another cluster than the one that {} names", name,
-                                           folder.settings().string()));
+    return fail(Code::invalid, fmt::format("{} belongs to another cluster than the one that {} names{}", name,
+                                           folder.settings().string(), advice));
   }
   return config;
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/group_counts.h"
+#include "protocol/server_ports.h"
 
 namespace wick::replica {
 namespace {
@@ -38,6 +39,7 @@ void Eras::load() {
   const std::optional<std::string> bytes = store_.get(HashedKey(kEraKey));
   if (bytes && !record.ParseFromString(*bytes)) store_.report_damage("the era's record is malformed");
   era_ = record.era();
+  for (proto::ServerRecord& heir : *era_.mutable_heirs()) put_port_in_force(peers_.keys().secret(), heir);
 }
 
 void Eras::write(const Era& era) {

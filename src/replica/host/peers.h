@@ -59,6 +59,7 @@ class Peers {
   Duration absence(ServerId server) const;
   bool has_heard(ServerId server) const;
   // Whether it can be reached only through another server, if at all.
+  const ClusterKeys& keys() const { return keys_; }
   bool is_cut_off(ServerId server) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/locate/cluster_map.h"
+#include "protocol/server_ports.h"
 #include "replica/skipped_numbers.h"
 #include "servers/locate/table.h"
 
@@ -41,6 +42,16 @@ ServerRecord* present_server(proto::ClusterMap& map, std::string_view name) {
 
 proto::ClusterMap roster(View& view) {
   return get_record<proto::ClusterMap>(view, kRosterKey).value_or(proto::ClusterMap());
+}
+
+proto::ClusterMap roster_in_force(View& view, const ClusterKeys& keys) {
+  proto::ClusterMap map = roster(view);
+  if (!keys.secret().is_changed()) return map;
+  for (ServerRecord& server : *map.mutable_servers()) put_port_in_force(keys.secret(), server);
+  for (int group = 0; group < std::min<int>(map.group_ports_size(), kMostGroups); ++group)
+    map.set_group_ports(group, keys.group_key(group).port.wire());
+  map.set_locate_key(std::string(view_of(keys.group_key(kLocateGroup).public_key)));
+  return map;
 }
 
 void record_addresses(Transaction& transaction, const proto::ClusterMap& news) {

@@ -80,7 +80,7 @@ Result<std::string> Table::change_roster(Transaction& transaction, const Command
     WICK_CHECK(command.has_record_addresses());
     record_addresses(transaction, command.record_addresses());
   }
-  on_roster_(roster(transaction));
+  on_roster_(roster_in_force(transaction, keys_));
   return reply;
 }
 

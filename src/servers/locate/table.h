@@ -67,7 +67,10 @@ uint64_t next_abandoned_root(View& view);
 void note_root_revoked(Transaction& transaction, uint64_t root);
 
 // Servers.
+// As it is stored. Only `roster_in_force` may be used to reach a server.
 proto::ClusterMap roster(View& view);
+// Has no port that dates from an earlier secret.
+proto::ClusterMap roster_in_force(View& view, const ClusterKeys& keys);
 void record_addresses(Transaction& transaction, const proto::ClusterMap& news);
 Result<proto::ServerRecord> add_server(Transaction& transaction, proto::ServerRecord server);
 Result<proto::ServerRecord> set_server_state(Transaction& transaction, const proto::ServerRecord& change);
@@ -84,7 +87,7 @@ class Table final : public StateMachine {
       : keys_(keys), on_roster_(std::move(on_roster)) {}
 
   Result<std::string> apply(Transaction& transaction, std::string_view bytes) override;
-  void reload(View& view) override { on_roster_(roster(view)); }
+  void reload(View& view) override { on_roster_(roster_in_force(view, keys_)); }
 
  private:
   Result<std::string> change_roster(Transaction& transaction, const Command& command);

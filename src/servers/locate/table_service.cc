@@ -223,7 +223,8 @@ Result<proto::Nothing> TableService::finish_removals(Call& call, const proto::No
 }
 
 Result<proto::ClusterMap> TableService::read_roster() {
-  return group_.query([](View& view) -> Result<proto::ClusterMap> { return roster(view); });
+  return group_.query(
+      [&](View& view) -> Result<proto::ClusterMap> { return roster_in_force(view, context_.keys); });
 }
 
 Result<void> TableService::tell_groups_of_removals() {

@@ -64,6 +64,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     boot.set_slots(options.slots);
     boot.set_cores(sandboxes.cores());
     boot.set_memory(sandboxes.memory());
+    boot.set_has_cgroup(sandboxes.has_cgroup());
     return boot;
   }
 

@@ -216,7 +216,7 @@ Result<proto::EndState> JobService::await_end(Call& call, const proto::Patience&
 
 Result<proto::LogPiecePage> JobService::list_log_pieces(Call& call, const proto::LogPieceQuery& query) {
   const auto [farm, job] = WICK_TRY(subject(call));
-  return list_pieces(farm->journal, *job, query);
+  return list_pieces(context_.keys, farm->journal, *job, query);
 }
 
 Result<proto::TaskCount> JobService::change(Call& call, const proto::JobChange& change) {

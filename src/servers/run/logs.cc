@@ -21,6 +21,17 @@ std::optional<Capability> file_of(const proto::Log& log) {
   return *file;
 }
 
+bool is_of_earlier_secret(const ClusterKeys& keys, const Capability& file) {
+  const GroupId group = group_of(file.object);
+  return keys.secret().is_changed() && group < kMostGroups && file.port != keys.group_key(group).port;
+}
+
+// A log outlasts a change of the cluster's secret. Nobody can revoke it, since its readers have only `r`.
+std::optional<Capability> stored_file_of(const ClusterKeys& keys, const proto::Log& log) {
+  const std::optional<Capability> file = file_of(log);
+  return file && is_of_earlier_secret(keys, *file) ? keys.make(file->object, 0) : file;
+}
+
 bool is_gone(const Error& error) {
   return error.code == Code::not_found || error.code == Code::bad_capability || error.code == Code::denied;
 }
@@ -32,12 +43,13 @@ proto::Attempt record_of(const proto::Ending& ending) {
   return record;
 }
 
-Result<void> keep_files(Kernel& kernel, Journal& journal, const std::string& noted_at,
+Result<void> keep_files(const ServerContext& context, Journal& journal, const std::string& noted_at,
                         proto::Ending& ending) {
   // An oversized log is cut and not refused, or the processor would send it for ever.
   for (proto::Log* log : logs_of(ending)) {
     for (std::string* text : {log->mutable_text(), log->mutable_file()})
       text->resize(std::min(text->size(), kInlineLog));
+    if (const auto file = file_of(*log); file && is_of_earlier_secret(context.keys, *file)) log->clear_file();
   }
   if (ending.out().file().empty() && ending.err().file().empty()) return {};
   proto::Attempt files = record_of(ending);
@@ -49,7 +61,8 @@ Result<void> keep_files(Kernel& kernel, Journal& journal, const std::string& not
   for (proto::Log* log : logs_of(ending)) {
     const std::optional<Capability> file = file_of(*log);
     if (!file || log->text().empty()) continue;
-    const auto kept = proto::FileCatalogueStub(kernel).keep(*file, {}, {kernel.loop().now() + kKeepTimeout});
+    const auto kept =
+        proto::FileCatalogueStub(context.kernel()).keep(*file, {}, {context.loop().now() + kKeepTimeout});
     if (!kept && !is_gone(kept.error())) return fail(Code::unavailable, kept.error().message);
     kept ? log->clear_text() : log->clear_file();
   }
@@ -58,11 +71,13 @@ Result<void> keep_files(Kernel& kernel, Journal& journal, const std::string& not
 
 }  // namespace
 
-Result<void> keep_logs(Kernel& kernel, Journal& journal, const Placement& attempt, proto::Ending& ending) {
-  return keep_files(kernel, journal, key(Table::logs, attempt.job->id(), attempt.epoch()), ending);
+Result<void> keep_logs(const ServerContext& context, Journal& journal, const Placement& attempt,
+                       proto::Ending& ending) {
+  return keep_files(context, journal, key(Table::logs, attempt.job->id(), attempt.epoch()), ending);
 }
 
-Result<void> keep_piece(Kernel& kernel, Journal& journal, Placement& attempt, const proto::LogPiece& piece) {
+Result<void> keep_piece(const ServerContext& context, Journal& journal, Placement& attempt,
+                        const proto::LogPiece& piece) {
   proto::Ending logs;
   *logs.mutable_out() = piece.out();
   *logs.mutable_err() = piece.err();
@@ -70,7 +85,7 @@ Result<void> keep_piece(Kernel& kernel, Journal& journal, Placement& attempt, co
   const std::string stored_at =
       key(Table::piece, job, attempt.epoch(), piece.out().size() + piece.err().size());
   attempt.may_have_pieces = true;
-  WICK_TRY(keep_files(kernel, journal, stored_at, logs));
+  WICK_TRY(keep_files(context, journal, stored_at, logs));
   journal.put(stored_at, record_of(logs));
   // The sweeper may have erased this attempt's pieces while the files were being kept, so they are marked
   // again.
@@ -79,11 +94,12 @@ Result<void> keep_piece(Kernel& kernel, Journal& journal, Placement& attempt, co
   return {};
 }
 
-Result<proto::LogPiecePage> list_pieces(Journal& journal, const Job& job, const proto::LogPieceQuery& query) {
+Result<proto::LogPiecePage> list_pieces(const ClusterKeys& keys, Journal& journal, const Job& job,
+                                        const proto::LogPieceQuery& query) {
   proto::LogPiecePage page;
   const auto add = [&](std::string_view, std::string_view bytes) {
     proto::Ending logs = parse_record<proto::Attempt>(bytes).ending();
-    restrict_logs(logs);
+    restrict_logs(keys, logs);
     proto::LogPiece& piece = *page.add_pieces();
     *piece.mutable_out() = logs.out();
     *piece.mutable_err() = logs.err();
@@ -94,19 +110,20 @@ Result<proto::LogPiecePage> list_pieces(Journal& journal, const Job& job, const 
   return page;
 }
 
-void restrict_logs(proto::Ending& ending) {
+void restrict_logs(const ClusterKeys& keys, proto::Ending& ending) {
   for (proto::Log* log : logs_of(ending)) {
-    const Result<Capability> file = Capability::from_wire(log->file());
+    const std::optional<Capability> file = stored_file_of(keys, *log);
     const std::optional<Capability> readable = file ? file->restricted(kRead) : std::nullopt;
     log->set_file(readable ? readable->wire() : "");
   }
 }
 
-Result<void> destroy_logs(Kernel& kernel, const proto::Ending& ending) {
+Result<void> destroy_logs(const ServerContext& context, const proto::Ending& ending) {
   for (const proto::Log* log : {&ending.out(), &ending.err()}) {
-    const std::optional<Capability> file = file_of(*log);
+    const std::optional<Capability> file = stored_file_of(context.keys, *log);
     if (!file) continue;
-    const Result<void> destroyed = object::destroy(kernel, *file, kernel.loop().now() + kDestroyTimeout);
+    const Result<void> destroyed =
+        object::destroy(context.kernel(), *file, context.loop().now() + kDestroyTimeout);
     if (!destroyed && !is_gone(destroyed.error())) return destroyed;
   }
   return {};

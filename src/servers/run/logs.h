@@ -11,13 +11,16 @@ namespace wick::run {
 
 // Makes the log files of a reported ending last as long as the job. A log whose file has gone is left with
 // only its end. May block.
-Result<void> keep_logs(Kernel& kernel, Journal& journal, const Placement& attempt, proto::Ending& ending);
+Result<void> keep_logs(const ServerContext& context, Journal& journal, const Placement& attempt,
+                       proto::Ending& ending);
 // Stages the piece. It blocks only if the piece has files.
-Result<void> keep_piece(Kernel& kernel, Journal& journal, Placement& attempt, const proto::LogPiece& piece);
-Result<proto::LogPiecePage> list_pieces(Journal& journal, const Job& job, const proto::LogPieceQuery& query);
+Result<void> keep_piece(const ServerContext& context, Journal& journal, Placement& attempt,
+                        const proto::LogPiece& piece);
+Result<proto::LogPiecePage> list_pieces(const ClusterKeys& keys, Journal& journal, const Job& job,
+                                        const proto::LogPieceQuery& query);
 
 // What a job's readers may see: the files become read-only.
-void restrict_logs(proto::Ending& ending);
-Result<void> destroy_logs(Kernel& kernel, const proto::Ending& ending);
+void restrict_logs(const ClusterKeys& keys, proto::Ending& ending);
+Result<void> destroy_logs(const ServerContext& context, const proto::Ending& ending);
 
 }  // namespace wick::run

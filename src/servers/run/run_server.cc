@@ -48,7 +48,7 @@ class PoolService : public proto::PoolService {
       proto::Ending ending = finished.ending();
       ending.mutable_unfinished()->resize(std::min(ending.unfinished().size(), kInlineLog));
       ending.mutable_reason()->resize(std::min(ending.reason().size(), kInlineLog));
-      WICK_TRY(keep_logs(context_.kernel(), farm->journal, *attempt, ending));
+      WICK_TRY(keep_logs(context_, farm->journal, *attempt, ending));
       if (ending.cause() == proto::Ending::EXITED && !(is_saved(ending.out()) && is_saved(ending.err()))) {
         ending.set_cause(proto::Ending::NOT_SAVED);
         ending.set_reason("what it printed could not be saved; see `wick status` for full or silent servers");
@@ -69,7 +69,7 @@ class PoolService : public proto::PoolService {
     for (const proto::LogPiece& piece : pieces.pieces()) {
       const std::shared_ptr<Placement> attempt = farm->attempts.find(piece.epoch());
       if (attempt && farm->membership.is_from(*attempt, pieces.boot()))
-        WICK_TRY(keep_piece(context_.kernel(), farm->journal, *attempt, piece));
+        WICK_TRY(keep_piece(context_, farm->journal, *attempt, piece));
     }
     WICK_TRY(farm->journal.sync_at_leisure());
     return proto::Nothing{};

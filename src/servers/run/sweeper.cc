@@ -22,7 +22,7 @@ Result<void> erase_all(ServerContext& context, Journal& journal, const std::stri
         [&](std::string_view key, std::string_view value) { records.emplace_back(key, value); }));
     for (auto& [key, value] : records) {
       if (table == Table::attempt || table == Table::logs || table == Table::piece)
-        WICK_TRY(destroy_logs(context.kernel(), parse_record<proto::Attempt>(value).ending()));
+        WICK_TRY(destroy_logs(context, parse_record<proto::Attempt>(value).ending()));
       journal.erase(std::move(key));
     }
   }

@@ -89,8 +89,8 @@ bool matches(const Job& job, const proto::JobQuery& query) {
          (query.name().empty() || !std::ranges::search(job.record.name(), query.name(), same_letter).empty());
 }
 
-proto::Attempt for_readers(proto::Attempt attempt) {
-  restrict_logs(*attempt.mutable_ending());
+proto::Attempt for_readers(const Farm& farm, proto::Attempt attempt) {
+  restrict_logs(farm.context.keys, *attempt.mutable_ending());
   return attempt;
 }
 
@@ -184,12 +184,12 @@ Result<proto::JobNews> job_news(Farm& farm, const Job& job) {
   const uint32_t number = job.tasks[task].attempts;
   *news.mutable_deciding_task() = task_status(job, task);
   if (job.last_attempt && job.last_attempt->task() == task && job.last_attempt->number() == number) {
-    *news.mutable_deciding() = for_readers(*job.last_attempt);
+    *news.mutable_deciding() = for_readers(farm, *job.last_attempt);
   } else if (number > 0) {
     const auto attempt =
         WICK_TRY(farm.journal.get<proto::Attempt>(key(Table::attempt, job.id(), task, number)));
     if (!attempt) return fail(Code::not_found, "the job has been forgotten");
-    *news.mutable_deciding() = for_readers(*attempt);
+    *news.mutable_deciding() = for_readers(farm, *attempt);
   }
   return news;
 }
@@ -241,7 +241,7 @@ Result<proto::TaskPage> task_page(Farm& farm, const Job& job, const proto::TaskR
   WICK_TRY(farm.journal.scan(key(Table::attempt, job.id(), first, oldest), key(Table::attempt, job.id(), end),
                              2 * kAttemptsPerPage, [&](std::string_view, std::string_view bytes) {
                                const auto attempt = parse_record<proto::Attempt>(bytes);
-                               found[{attempt.task(), attempt.number()}] = for_readers(attempt);
+                               found[{attempt.task(), attempt.number()}] = for_readers(farm, attempt);
                              }));
   for (auto& [order, attempt] : found) {
     if (range.outcomes()) add_outcome(*page.mutable_tasks(static_cast<int>(attempt.task() - first)), attempt);
@@ -289,6 +289,7 @@ proto::PoolStatus pool_status(Farm& farm) {
     status.set_cores(processor.boot().cores());
     status.set_cores_reserved(processor.reserved.cores);
     status.set_memory(processor.boot().memory());
+    status.set_has_cgroup(processor.boot().has_cgroup());
     status.set_memory_reserved(processor.reserved.memory);
     status.set_succeeded(processor.succeeded);
     status.set_failed(processor.failed);

@@ -11,14 +11,14 @@ bool equal_in_constant_time(std::string_view one, std::string_view other) {
   return one.size() == other.size() && sodium_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
-}  // namespace
-
-Tag Signer::sign(std::string_view message) const {
+Tag sign(const Secret& key, std::string_view message) {
   Tag signature;
   crypto_generichash(signature.data(), signature.size(), as_octets(message).data(), message.size(),
-                     key_.data(), key_.size());
+                     key.data(), key.size());
   return signature;
 }
+
+}  // namespace
 
 proto::Receipt Signer::receipt(const BlobSummary& blob, ServerId server, uint64_t run, uint64_t stamp) const {
   std::string message = "receipt";
@@ -31,7 +31,7 @@ proto::Receipt Signer::receipt(const BlobSummary& blob, ServerId server, uint64_
   receipt.set_server(server);
   receipt.set_run(run);
   receipt.set_stamp(stamp);
-  receipt.set_signature(std::string(view_of(sign(message))));
+  receipt.set_signature(std::string(view_of(sign(receipt_key_, message))));
   return receipt;
 }
 
@@ -41,7 +41,7 @@ bool Signer::is_genuine(const BlobSummary& blob, const proto::Receipt& receipt) 
 }
 
 Tag Signer::tag(const BlobId& blob, uint64_t file) const {
-  return sign(std::string("tag").append(view_of(blob)).append(big_endian(file)));
+  return sign(tag_key_, std::string("tag").append(view_of(blob)).append(big_endian(file)));
 }
 
 bool Signer::is_genuine(const BlobId& blob, uint64_t file, std::string_view tag) const {

@@ -15,7 +15,8 @@ struct BlobSummary {
 
 class Signer {
  public:
-  explicit Signer(const ClusterKeys& keys) : key_(keys.derive("file signatures")) {}
+  explicit Signer(const ClusterKeys& keys)
+      : receipt_key_(keys.derive(kPurpose)), tag_key_(keys.derive_lasting(kPurpose)) {}
 
   proto::Receipt receipt(const BlobSummary& blob, ServerId server, uint64_t run, uint64_t stamp) const;
   bool is_genuine(const BlobSummary& blob, const proto::Receipt& receipt) const;
@@ -24,9 +25,10 @@ class Signer {
   bool is_genuine(const BlobId& blob, uint64_t file, std::string_view tag) const;
 
  private:
-  Tag sign(std::string_view message) const;
+  static constexpr std::string_view kPurpose = "file signatures";
 
-  Secret key_;
+  Secret receipt_key_;
+  Secret tag_key_;  // Every entry for a file stores its tag.
 };
 
 // `invalid` unless the bytes are exactly one blob id, hash or the like.

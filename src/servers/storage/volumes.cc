@@ -57,7 +57,7 @@ struct Volumes::Batch {
 Volumes::Volumes(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self, Indexer indexer)
     : loop_(loop),
       disk_(disk),
-      key_(keys.derive("volume headers")),
+      key_(keys.derive_lasting("volume headers")),
       ids_(keys, self),
       indexer_(std::move(indexer)),
       written_(loop),

@@ -39,7 +39,8 @@ std::optional<VolumeId> volume_id(std::string_view file_name);
 // Makes and recognises the ids of one server's volumes.
 class VolumeIds {
  public:
-  VolumeIds(const ClusterKeys& keys, ServerId server) : key_(keys.derive("volume ids")), server_(server) {}
+  VolumeIds(const ClusterKeys& keys, ServerId server)
+      : key_(keys.derive_lasting("volume ids")), server_(server) {}
 
   VolumeId make(uint64_t random) const;
   bool is_own(VolumeId volume) const { return make(volume) == volume; }

@@ -85,6 +85,7 @@ class LinuxSandboxes final : public Sandboxes {
   }
 
   uint32_t cores() const override { return context_.cores.size(); }
+  bool has_cgroup() const override { return context_.cgroups != nullptr; }
   uint64_t memory() const override {
     const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
     return context_.cgroups == nullptr ? installed

@@ -1,0 +1,40 @@
+"""What an operator does in a cluster's folder. Only the `wick` program can start servers, so these run it."""
+
+import json
+import os
+import subprocess
+from collections.abc import Sequence
+from typing import Any
+
+from .errors import Error, OutcomeUnknown
+
+_Path = str | os.PathLike[str]
+
+
+def _report(command: Sequence[str], arguments: Sequence[_Path], **options: _Path | float | None) -> Any:
+    given = [f"--{name}={value}" for name, value in options.items() if value is not None]
+    words = ["wick", "--json", *command, *given, *(["--", *arguments] if arguments else [])]
+    done = subprocess.run(words, capture_output=True, check=False)
+    if not done.stdout:
+        raise Error("invalid", os.fsdecode(done.stderr).strip())
+    report = json.loads(done.stdout)
+    if done.returncode == 0:
+        return report
+    if report["error"] == "outcome_unknown":
+        raise OutcomeUnknown(report["message"])
+    raise Error(report["error"], report["message"])
+
+
+def recover(servers: Sequence[str], dir: _Path | None = None, timeout: float = 30.0) -> dict[str, Any]:
+    """Does `wick --json recover SERVERS --yes`, in the folder of a server, and returns its report."""
+    return dict(_report(["recover", "--yes"], servers, dir=dir, timeout=timeout))
+
+
+def rekey(ticket: _Path | None = None, dir: _Path | None = None) -> dict[str, Any]:
+    """Does `wick --json cluster rekey [TICKET] --yes`, in the folder of a server, and returns its report."""
+    return dict(_report(["cluster", "rekey", "--yes"], [] if ticket is None else [ticket], dir=dir))
+
+
+def renew_user(name: str, login: _Path | None = None, dir: _Path | None = None) -> str:
+    """Does `wick user renew NAME`, and returns the path of the new login."""
+    return str(_report(["user", "renew"], [name], login=login, dir=dir)["login"])
