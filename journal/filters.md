@@ -25,5 +25,9 @@ That the pipe has no writer at the `dup2` looked like a simpler sign, but a quic
 
 **What it costs.** `echo word | server &` holds and has done exactly what `render | xz > out &` has. Both are now waited for, so the first fails
 its task after 30 s unless the script ends it. Keeping it a background process, by whether the writer was started first, would cut off the `xz`.
-A watchdog's `sleep` that has inherited a pipe with unread input is waited for too. And a filter that forks and exits leaves a child that has only
-inherited the pipe. That child is a filter until it has read all its input, and a background process afterwards, like `: | setsid -f server`.
+A watchdog's `sleep` that has inherited a pipe with unread input is waited for too.
+
+**A launcher's child.** The independent check found that `echo x | launcher` lost its output with status 0 when the launcher left the pipe to a
+child and exited. That child had only inherited the pipe. So the library also records who reads its standard input, and that one's parent.
+Counting every child that started before the pipe was spent would need no wrapper of `read`, but it takes the watchdogs of a `while read` loop for filters.
+The C library's own reads cannot be wrapped, so such a child that reads only through `stdio` is a background process once it has read everything.

@@ -22,38 +22,59 @@ class InputRecorder {
   }
 
   // For when a program starts, and whenever its standard input has been replaced.
-  void has_input() const {
+  void has_input() {
     const int saved = errno;
-    if (struct statx file; identify(STDIN_FILENO, "", file, STATX_TYPE | STATX_INO | STATX_MNT_ID) &&
-                           (S_ISFIFO(file.stx_mode) || S_ISSOCK(file.stx_mode))) {
-      record(file);
+    last_reader_ = 0;
+    if (struct statx pipe; input_is_pipe(pipe)) {
+      const long process = syscall(SYS_getpid);
+      timespec now = {};
+      syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
+      const long taker = process == its_maker_ && pipe.stx_ino == last_made_ ? kNobody : process;
+      record({pipe.stx_mnt_id, pipe.stx_ino},
+             {static_cast<uint64_t>(taker), static_cast<uint64_t>(now.tv_sec * 1'000'000'000 + now.tv_nsec)});
+    }
+    errno = saved;
+  }
+
+  // The parent counts too, since a script reads through the commands that it starts.
+  void has_read_input() {
+    const long process = syscall(SYS_getpid);
+    if (last_reader_.exchange(process) == process) return;
+    const int saved = errno;
+    if (struct statx pipe; input_is_pipe(pipe)) {
+      for (const uint64_t reader : {process, syscall(SYS_getppid)})
+        record({pipe.stx_mnt_id, pipe.stx_ino, reader}, {});
     }
     errno = saved;
   }
 
  private:
-  using Text = std::array<char, 64>;
+  using Numbers = std::initializer_list<uint64_t>;
+  using Text = std::array<char, 96>;
 
-  static void write_pair(char* at, Text& text, uint64_t first, uint64_t second) {
-    at = std::to_chars(at, text.end() - 2, first).ptr;
-    *at = ' ';
-    *std::to_chars(at + 1, text.end() - 1, second).ptr = '\0';
+  static bool input_is_pipe(struct statx& file) {
+    return identify(STDIN_FILENO, "", file, STATX_TYPE | STATX_INO | STATX_MNT_ID) &&
+           (S_ISFIFO(file.stx_mode) || S_ISSOCK(file.stx_mode));
   }
 
-  void record(const struct statx& pipe) const {
-    Text path;
-    char* name = std::ranges::copy(std::string_view(kInputRecordsPath), path.data()).out;
-    *name = '/';
-    write_pair(name + 1, path, pipe.stx_mnt_id, pipe.stx_ino);
-    const long process = syscall(SYS_getpid);
-    timespec now = {};
-    syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &now);
-    Text text;
-    write_pair(text.data(), text, process == its_maker_ && pipe.stx_ino == last_made_ ? kNobody : process,
-               now.tv_sec * 1'000'000'000 + now.tv_nsec);
+  static void write_numbers(char* at, Text& text, Numbers numbers) {
+    for (const uint64_t number : numbers) {
+      at = std::to_chars(at, text.end() - 2, number).ptr;
+      *at++ = ' ';
+    }
+  }
+
+  static void record(Numbers name, Numbers contents) {
+    Text path = {};
+    char* end = std::ranges::copy(std::string_view(kInputRecordsPath), path.data()).out;
+    *end = '/';
+    write_numbers(end + 1, path, name);
+    Text text = {' '};
+    write_numbers(text.data(), text, contents);
     syscall(SYS_symlinkat, text.data(), AT_FDCWD, path.data());
   }
 
+  std::atomic<long> last_reader_ = 0;
   std::atomic<uint64_t> last_made_ = 0;
   std::atomic<long> its_maker_ = 0;
 };

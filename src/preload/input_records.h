@@ -16,4 +16,7 @@ inline constexpr unsigned kMostInputRecords = 32768;
 // it. The record then has this in place of its id.
 inline constexpr int kNobody = 0;
 
+// A launcher may leave its pipe to a child. So one that is seen to read the pipe has a record too, with the
+// name "MOUNT INODE PROCESS" and a blank text.
+
 }  // namespace wick::preload

@@ -244,6 +244,13 @@ void sync() noexcept {
   syscall(SYS_close, root);
 }
 
+ssize_t read(int descriptor, void* bytes, size_t size) {
+  WICK_NEXT(read);
+  if (descriptor != STDIN_FILENO) return (*next)(descriptor, bytes, size);
+  const ssize_t taken = (*next)(descriptor, bytes, size);
+  if (taken > 0) input_recorder.has_read_input();
+  return taken;
+}
 int dup(int from) noexcept {
   WICK_NEXT(dup);
   return after_duplicating((*next)(from));

@@ -56,6 +56,12 @@ class Filters(MountTest):
                     f"./static sh -c '{LATE}' & wait", "./static ./static & wait",
                     "./static sh -c 'read line; exec <&-; sleep 1; echo $line' & wait")
 
+    def test_a_launcher_may_leave_its_pipe_to_a_child(self):
+        launcher = "python3 -c 'import subprocess, sys; subprocess.Popen(sys.argv[1:])'"
+        self.expect(b"whole\n", "echo whole | perl -e 'fork and exit; $line = <STDIN>; sleep 1; print $line'",
+                    f"echo whole | {launcher} sh -c '{LATE}'", f"echo whole | setsid -f sh -c '{LATE}'",
+                    f"echo whole | {launcher} sh -c 'all=$(cat); sleep 1; echo $all'")
+
     def test_a_helper_that_has_inherited_a_spent_pipe_is_not_waited_for(self):
         self.expect(b"", f"python3 - <<EOF\n{HELPER}\nEOF", f"echo '{HELPER}' | python3; :",
                     f"sh -c 'python3 -; :' <<< '{HELPER}'",

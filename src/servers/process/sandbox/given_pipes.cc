@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <sstream>
+#include <vector>
 
 #include "preload/input_records.h"
 #include "servers/process/sandbox/system.h"
@@ -18,15 +19,26 @@ Result<void> GivenPipes::mount_folder() {
 
 GivenPipes::GivenPipes() {
   const uint64_t tick = 1'000'000'000 / sysconf(_SC_CLK_TCK);
+  std::vector<std::pair<FileId, pid_t>> readers;
   for (const std::filesystem::directory_entry& entry : entries_of(preload::kInputRecordsPath)) {
     std::error_code error;
     std::istringstream words(entry.path().filename().string() + ' ' + read_symlink(entry, error).string());
     FileId pipe;
     pid_t process = 0;
     uint64_t time = 0;
-    if (!(words >> pipe.mount >> pipe.inode >> process >> time)) continue;
-    first_.emplace(pipe, ProcessStart(time / tick, process));
-    takers_.insert(process);
+    if (!(words >> pipe.mount >> pipe.inode >> process)) continue;
+    if (words >> time) {
+      first_.emplace(pipe, ProcessStart(time / tick, process));
+      takers_.insert(process);
+    } else {
+      readers.emplace_back(pipe, process);
+    }
+  }
+  for (const auto& [pipe, process] : readers) {
+    const auto first = first_.find(pipe);
+    // The reader's parent had the pipe only if it started after the pipe was given.
+    if (first != first_.end() && first->second.second != preload::kNobody && first->second.second < process)
+      takers_.insert(process);
   }
   struct statvfs room{};
   are_complete_ = statvfs(preload::kInputRecordsPath, &room) == 0 && room.f_ffree > 0;

@@ -27,6 +27,7 @@ class GivenPipes {
 
   GivenPipes();
 
+  // Reading a pipe that it has inherited counts too.
   bool was_given_any(pid_t process) const { return takers_.contains(process); }
   // Whether an earlier process has had the pipe as its input, or its maker has kept it.
   bool has_inherited(const ProcessStart& process, const FileId& pipe) const;
