@@ -71,6 +71,15 @@ TEST(Peers, AFewReadersWhoOverlapAreNoCrowd) {
   SimCluster cluster(7, {.workstations = 5});
   cluster.run([&] {
     const Saved saved = save(cluster.client(), 1, 3 * kSize);
+    // Otherwise the first readers would wait together for a holder's key exchanges and verdicts, and so
+    // arrive as a crowd does.
+    const Saved other = save(cluster.client(), 2, kSize);
+    ASSERT_TRUE(gets_third_copies(cluster));
+    for (const std::string& name : cluster.names(Role::workstation)) {
+      read_together(cluster, other, {name});
+      EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
+      cluster.loop().sleep_for(200ms);
+    }
     cluster.world().network().delay = 10ms;
     Threads readers(cluster.loop());
     for (const std::string& name : cluster.names(Role::workstation)) {
