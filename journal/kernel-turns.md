@@ -37,6 +37,18 @@ a turn, which is asked for at once.
 `shown_size` was to go too, and has stayed. Linux takes the new size before it drops the old last page, so a reader would get that page's zeros.
 The turn therefore drops the page first, and others are told the old size meanwhile.
 
+## What it costs
+
+Medians of three alternating runs, on one very busy machine, against the last release.
+
+| | Before | After |
+| --- | --- | --- |
+| An append of 300 bytes | 22, 26, 24 µs | 16, 12, 15 µs |
+| A lock on a file that another machine has just changed | 4.3, 4.2, 4.5 ms | 5.0, 4.5, 4.7 ms |
+| A job that appends a line and writes a file | 53, 52, 54 ms | 48, 53, 51 ms |
+
+The later build had other changes too. A job that takes no lock, and whose logs are closed by their writers within a second, takes no turn.
+
 ## Reaching the file
 
 | Way | Why not, or when |
@@ -64,12 +76,14 @@ A follower must never see bytes move. A lock's taker must see the saved order. O
 | Every log's readers get their own inode, in the saved order | Deletes `others_lines`. But each `cat` of an open log costs a commit, and misses lines while the disks are full or after the log is unlinked |
 | Followers bypass the pages, with a view for each handle | Before Linux 6.6 they could not be mapped |
 | The taker gets the order of arrival | A wrong answer under a lock |
-| Own inodes only beside a writer that can read the log, and has appended | Chosen. `>>` beside `tail -f` costs what it did |
+| Own inodes only beside a writer that can read the log | Chosen. `>>` beside `tail -f` costs what it did |
 
 A follower's own inode grows without a turn, because a seek may be holding its lock. Nobody writes it and it only grows, so storing its last byte is enough.
 
-A follower still shares the writer's inode if it came before that writer's first append but after its open, or joined a `>>` writer. A lock by a process that reads
-the same inode then puts it in the saved order.
+Such a follower would have shared the draft before, so it must still see its writer truncate the log, or go on after removing it. It takes any version that
+this draft saves, and reads the draft itself once that has no name. A writer that has mapped the file or changed it in place is not keeping a log, and shares as before.
+
+A follower that has joined a `>>` writer shares its inode. If a process that reads the same inode then takes a lock, that still puts it in the saved order.
 
 ## `RWF_NOAPPEND`
 

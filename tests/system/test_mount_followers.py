@@ -1,6 +1,7 @@
 """Readers of a shared log, on a machine whose own writer can read it too."""
 
 import fcntl
+import mmap
 import os
 import subprocess
 import threading
@@ -19,22 +20,52 @@ class FollowersTest(MountTest):
         (self.b / "log").write_bytes(b"first\n")
         followers = [self.open("rb")]
         own = self.open("a+b")
+        followers.append(self.open("rb"))
         own.write(b"second\n")
         followers.append(self.open("rb"))
-        seen = [b"", b""]
+        seen = [b""] * 3
         for turn in range(3):
             fcntl.flock(own, fcntl.LOCK_EX)
             self.assertEqual(os.pread(own.fileno(), 999, 0), (self.b / "log").read_bytes())
             shell(f"echo other-{turn} >> log", self.b)
             own.write(b"own\n")
             seen = [before + follower.read(999) for before, follower in zip(seen, followers)]
-            self.assertEqual(seen, [(self.b / "log").read_bytes()] * 2)
+            self.assertEqual(seen, [(self.b / "log").read_bytes()] * 3)
             fcntl.flock(own, fcntl.LOCK_UN)
         self.assertEqual(seen[0], b"first\nsecond\nother-0\nown\nother-1\nown\nother-2\nown\n")
         own.write(b"last\n")
         self.assertEqual(followers[1].seek(0, os.SEEK_END), len(seen[1]) + 5)
 
-    def test_so_they_do_in_a_job(self):
+    def test_a_follower_sees_its_writer_empty_the_log_or_go_on_after_removing_it(self):
+        own = self.open("a+b")
+        own.write(b"first lines\n")
+        follower = self.open("rb")
+
+        def check(expected):
+            self.assertEqual(os.fstat(follower.fileno()).st_size, len(expected))
+            self.assertEqual(os.pread(follower.fileno(), 999, 0), expected)
+
+        check(b"first lines\n")
+        for change in (lambda: None, (self.a / "log").unlink):
+            change()
+            for text in (b"short\n", b"a line that is longer than the first\n", b""):
+                own.truncate(0)
+                own.write(text)
+                check(text)
+                own.write(b"more\n")
+                check(text + b"more\n")
+        own.write(b"last\n")
+        own.close()
+        check(b"more\nlast\n")
+
+    def test_a_reader_shares_the_memory_of_a_writer_that_has_mapped_it(self):
+        (self.a / "log").write_bytes(b"old")
+        with mmap.mmap(self.open("a+b").fileno(), 0) as written:
+            with mmap.mmap(self.open("rb").fileno(), 0, prot=mmap.PROT_READ) as read:
+                written[:] = b"new"
+                self.assertEqual(read[:], b"new")
+
+    def test_a_follower_in_a_job_gets_each_line_at_once(self):
         self.job("""python3 -c '
 own = open("log", "a+b", buffering=0)
 own.write(b"one")

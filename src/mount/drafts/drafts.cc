@@ -144,6 +144,7 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (held_.erase(inode.id) > 0 && !writing.spoiled()) writing.become(DraftState::changed);
   open_.emplace(inode.id, inode.shared_from_this());
   writing.writers.opened_by(thread, flags);
+  writing.has_reading_appender |= (flags & (O_ACCMODE | O_APPEND)) == (O_RDWR | O_APPEND);
   logs_.watch();
   if ((flags & O_APPEND) != 0) kernel_turns_.prepare();
   return writing;
@@ -227,7 +228,6 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   WICK_TRY(end_change(inode, std::move(written)));
   if (undone) return std::nullopt;
   if (appends) writing->appender = request.thread();
-  writing->has_appended |= appends;
   if (agreed && request.see_through() && writing->truncators.empty()) inode.agreed_size = inode.entry.size;
   if (writing->edits) writing->edits->set({offset, offset + write.data.size(), LockMode::exclusive});
   if (writing->edits && writing->edits->size() > LockRanges::kMost) writing->edits.reset();
@@ -519,6 +519,7 @@ Result<void> Drafts::release(Inode& inode) {
   if (inode.unpublished() && inode.parent && !writing->is(DraftState::queued)) hold(inode);
   writing->writers.clear();
   writing->handles = 0;
+  writing->has_reading_appender = false;
   writing->closing = writing->close_covered = false;
   inode.superseded |= inode.is_renumbered();
   drop_if_saved(inode);

@@ -20,6 +20,7 @@ void Writing::emptied(uint64_t handle) {
 }
 
 void Writing::changed_in_place(uint64_t handle) {
+  has_reading_appender = false;
   if (origin == Origin::truncated) return;
   if (edits) first_unshared = UINT64_MAX;
   const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by);

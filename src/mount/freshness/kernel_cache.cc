@@ -267,8 +267,8 @@ void KernelCache::push_pages(const Inode& inode, std::string_view bytes) {
   fuse_lowlevel_notify_store(session_.get(), inode.id, 0, &pages, FUSE_BUF_NO_SPLICE);
 }
 
-void KernelCache::lengthen(const Inode& inode, char last, Instant deadline) {
-  const auto offset = static_cast<off_t>(inode.entry.size - 1);
+void KernelCache::lengthen(const Inode& inode, uint64_t size, char last, Instant deadline) {
+  const auto offset = static_cast<off_t>(size - 1);
   run_detached(loop_, deadline, [=, session = session_, id = inode.id]() mutable {
     fuse_bufvec byte = {.count = 1, .buf = {{.size = 1, .mem = &last}}};
     fuse_lowlevel_notify_store(session.get(), id, offset, &byte, FUSE_BUF_NO_SPLICE);

@@ -70,8 +70,8 @@ class KernelCache final : public NameWatcher {
   // Gives Linux a file's first pages, to save it asking. No read of that file may be in progress.
   void push_pages(const Inode& inode, std::string_view bytes);
 
-  // Has Linux take the file's size, which is no less than it knew, by storing the last byte. Blocks.
-  void lengthen(const Inode& inode, char last, Instant deadline);
+  // Has Linux take this size if it knew a smaller one, by storing the last byte. Blocks.
+  void lengthen(const Inode& inode, uint64_t size, char last, Instant deadline);
 
   // Linux first sends those that are dirty. Blocks.
   Result<void> drop_pages(const Inode& inode, off_t offset, size_t size, Instant deadline);

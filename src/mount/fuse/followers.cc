@@ -24,7 +24,34 @@ void extend_merged_log(Tree& tree, const InodeRef& log, const Entry& newer) {
     tree.drafts.logs().show_others_lines_soon(log);
 }
 
-// Nobody writes it, so this needs no turn in Linux, whose lock a seek to the end may be holding.
+// Has Linux follow a change from this offset on. Nobody writes the inode, so that needs no turn in Linux,
+// whose lock a seek to the end may be holding. The caller has the inode's own turn.
+void show_change(Tree& tree, Inode& follower, uint64_t from, const Bytes& last_byte,
+                 const std::function<void()>& change) {
+  const uint64_t size_before = tree.inodes.attributes(follower).size;
+  change();
+  follower.superseded = true;
+  follower.shown_size = size_before;
+  from = std::min(from, size_before);
+  if (!tree.kernel_cache.drop_pages(follower, static_cast<off_t>(from), 0, tree.client.deadline())) return;
+  follower.shown_size.reset();
+  if (last_byte.empty()) return;
+  tree.kernel_cache.lengthen(follower, follower.entry.size, last_byte.view().back(), tree.client.deadline());
+}
+
+void take_version(Tree& tree, Inode& follower, const Entry& newer, uint64_t from) {
+  const Capability had = follower.entry.capability;
+  const Result<Bytes> last =
+      newer.size > 0 ? Files(tree.client).read(newer.file(), newer.size - 1, 1) : Bytes();
+  if (!last || follower.handles == 0 || follower.writing || follower.entry.capability != had ||
+      follower.entry.name != newer.name)
+    return;
+  show_change(tree, follower, from, *last, [&] {
+    follower.entry = newer;
+    follower.hold = Files(tree.client).hold(newer.file());
+  });
+}
+
 void extend_saved_file(Tree& tree, Inode& older, const Entry& newer) {
   if (!may_follow(older, newer)) return;
   const auto turn = take_turn(tree.loop, older);
@@ -32,18 +59,7 @@ void extend_saved_file(Tree& tree, Inode& older, const Entry& newer) {
   if (!may_follow(older, newer)) return;
   const Result<bool> has_grown = starts_with(tree.client, newer.file(), had);
   if (has_grown && !*has_grown) older.follows_log = false;
-  if (!has_grown.value_or(false)) return;
-  const Result<Bytes> last = Files(tree.client).read(newer.file(), newer.size - 1, 1);
-  if (!last || !may_follow(older, newer) || older.entry.capability != had.capability ||
-      older.entry.name != newer.name)
-    return;
-  older.superseded = true;
-  older.entry = newer;
-  older.hold = Files(tree.client).hold(newer.file());
-  older.shown_size = older.shown_size.value_or(had.size);
-  if (!tree.kernel_cache.drop_pages(older, *older.shown_size, 0, tree.client.deadline())) return;
-  older.shown_size.reset();
-  tree.kernel_cache.lengthen(older, last->view().back(), tree.client.deadline());
+  if (has_grown.value_or(false) && may_follow(older, newer)) take_version(tree, older, newer, had.size);
 }
 
 void extend_older_versions(Tree& tree, const Inode& opened) {
@@ -74,15 +90,42 @@ std::optional<Entry> saved_with_own_lines(Tree& tree, const Inode& log) {
   return entry;
 }
 
+// A log that has lost its name is never saved or merged again, so its draft has the only order.
+void follow_removed_log(Tree& tree, Inode& follower, const InodeRef& log) {
+  const auto turn = take_turn(tree.loop, follower);
+  const std::shared_ptr<Draft> draft = log->writing ? log->writing->draft : nullptr;
+  const Entry entry = log->entry;
+  if (follower.follows && follower.entry.size == entry.size && follower.entry.changed == entry.changed)
+    return;
+  Result<Bytes> last = Bytes();
+  if (entry.size > 0)
+    last = draft ? draft->read(entry.size - 1, 1) : Files(tree.client).read(entry.file(), entry.size - 1, 1);
+  if (!last) return;
+  show_change(tree, follower, 0, *last, [&] {
+    follower.follows = log;
+    follower.entry.size = entry.size;
+    follower.entry.changed = entry.changed;
+  });
+}
+
 void follow_log(Tree& tree, Inode& follower) {
   if (!follower.follows_log || follower.handles == 0 || follower.writing) return;
+  const InodeRef log = follower.split_from;
+  if (log && !log->parent && !log->superseded) return follow_removed_log(tree, follower, log);
   const std::optional<Entry> newer = saved_with_own_lines(tree, follower);
   if (!newer) return;
-  // A log that has changed without growing has been started afresh.
-  if (newer->version > follower.entry.version && newer->size <= follower.entry.size &&
-      !newer->capability.same_object(follower.entry.capability))
-    follower.follows_log = false;
   extend_saved_file(tree, follower, *newer);
+  const auto turn = take_turn(tree.loop, follower);
+  if (newer->version <= follower.entry.version || newer->capability.same_object(follower.entry.capability))
+    return;
+  // It has not only grown. A reader sees what is done to the draft that it has opened, and keeps any other
+  // bytes.
+  if (log && log->entry.capability.same_object(newer->capability)) {
+    follower.follows_log = true;
+    take_version(tree, follower, *newer, 0);
+  } else if (newer->size <= follower.entry.size) {
+    follower.follows_log = false;
+  }
 }
 
 // A file that is locked keeps its number, by which its programs know that they have locked the right one.
@@ -112,15 +155,20 @@ void catch_up(Tree& tree, Inode& log) {
 
 InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened) {
   const Writing* writing = opened.writing.get();
-  if (thread == 0 || writing == nullptr || writing->handles == 0 || !writing->has_appended ||
-      !writing->writers.is_mappable() || writing->mapped || writing->spoiled() || writing->lost_lock)
+  if (thread == 0 || writing == nullptr || writing->handles == 0 || !writing->has_reading_appender ||
+      writing->mapped || writing->spoiled() || writing->lost_lock)
     return nullptr;
+  // Processes that share memory must share pages.
+  const auto has_mapped = [&](pid_t process) { return tree.processes.has_mapped(process, opened.number); };
+  const std::vector<pid_t> writers = writing->writers.processes();
+  if (std::ranges::any_of(std::set(writers.begin(), writers.end()), has_mapped)) return nullptr;
   const std::optional<Entry> saved = saved_with_own_lines(tree, opened);
   if (!saved || !opened.parent || opened.entry.name != saved->name) return nullptr;
   let_follow(tree, thread, opened);
   if (!opened.parent) return nullptr;
   InodeRef own = tree.inodes.add(opened.parent, *saved);
   own->number = opened.number;
+  own->split_from = opened.shared_from_this();
   own->superseded = own->follows_log = true;
   return own;
 }

@@ -308,6 +308,7 @@ Result<void> release_file(Tree& tree, const InodeRef& inode, Access access) {
   Result<void> outcome = access != Access::read ? tree.drafts.release(*inode) : Result<void>();
   if (--inode->handles == 0) {
     inode->hold = nullptr;
+    inode->split_from = nullptr;
     // Linux may keep the inode for good, and the servers would keep the draft's bytes as long.
     if (Writing* writing = inode->writing.get();
         writing != nullptr && inode->superseded &&
