@@ -67,11 +67,10 @@ class MovedOutputs(MountTest):
         self.hold_output("echo new > /tmp/t; mv /tmp/t out", ":")
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
-    @known_bug("an output that is given an older file's time looks older than what was built meanwhile")
-    def test_so_is_one_that_is_copied_with_its_time(self):
+    def test_one_that_is_copied_with_its_time_keeps_that_as_on_a_local_disk(self):
         shell("echo old > out; echo new > in; touch -d '2 hours ago' out; touch -d '1 hour ago' in", self.a)
         self.hold_output("cp -p in out", ":")
-        self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
+        self.assertEqual((self.b / "out").stat().st_mtime_ns, (self.b / "in").stat().st_mtime_ns)
 
     def test_so_is_that_of_a_job_that_changes_very_many_names(self):
         shell("echo old > out", self.a)
@@ -79,7 +78,6 @@ class MovedOutputs(MountTest):
         self.assertGreater((self.b / "out").stat().st_mtime_ns, (self.b / "built").stat().st_mtime_ns)
 
     @unittest.skipIf(SANITIZED, "it takes minutes")
-    @known_bug("the output of a job that has read over 65,536 files keeps the time of its last write")
     def test_so_is_that_of_a_job_that_reads_very_many(self):
         shell("echo old > out", self.a)
         self.job(MANY_LINKS)

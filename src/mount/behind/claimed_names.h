@@ -29,11 +29,6 @@ struct ClaimedName {
 };
 using ClaimedNameRef = std::shared_ptr<ClaimedName>;
 
-// Asks the servers for the claim, on that name. Blocks.
-Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
-                        const std::string& name, std::optional<uint64_t> if_version,
-                        proto::ClaimTerms::Purpose purpose = proto::ClaimTerms::CHANGE);
-
 class ClaimedNames {
  public:
   // `settle` blocks until nothing that the job has done relies on the claim any more.

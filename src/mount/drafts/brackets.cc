@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/claims/name_claim.h"
 #include "mount/drafts/patience.h"
 #include "mount/tree.h"
 

@@ -4,6 +4,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/claims/claims.h"
+#include "client/claims/name_claim.h"
 #include "mount/drafts/patience.h"
 #include "mount/tree.h"
 
@@ -29,7 +30,7 @@ Result<void> OutputClaims::claim(Name& name, Duration timeout) {
   const auto recalled = [this, &name](const proto::RecallRequest& request) {
     if (!request.for_change() && !name.is_held && tree_.brackets.are_free(key_of(name.target)))
       return Claim::answer(proto::RecallReply::KEPT);
-    const bool is_free = let_go_.wait_for([&] { return !name.is_held; }, tree_.loop.now() + kLongestHold);
+    const bool is_free = changed_.wait_for([&] { return !name.is_held; }, tree_.loop.now() + kLongestHold);
     name.stands = false;
     // The servers refuse the changes that carry a claim whose holder disowns it.
     return Claim::answer(is_free ? proto::RecallReply::RELEASED : proto::RecallReply::UNKNOWN);
@@ -43,11 +44,14 @@ Result<void> OutputClaims::claim(Name& name, Duration timeout) {
                                   std::nullopt, proto::ClaimTerms::GUARD);
   name.stands &= taken.has_value();
   name.granted_at = tree_.output_looks.now();
+  changed_.notify_all();
   return taken;
 }
 
 Result<void> OutputClaims::hold(const Target& target) {
   Name& name = names_.try_emplace(key_of(target), target).first->second;
+  // A directory that is being given back may be asking for it just now.
+  changed_.wait_for([&] { return !name.claim || name.granted_at != UINT64_MAX; });
   if (name.stands)
     std::ignore = tree_.client.session.claims().confirm_held(name.claim->id(), tree_.client.deadline());
   name.is_held = true;
@@ -73,7 +77,7 @@ bool OutputClaims::rest_on_held() {
 
 void OutputClaims::let_go() {
   for (Name& name : names_ | std::views::values) name.is_held = false;
-  let_go_.notify_all();
+  changed_.notify_all();
 }
 
 void OutputClaims::end() {

@@ -20,7 +20,7 @@ inline bool cannot_be_changed(const Error& error) {
 
 class OutputClaims {
  public:
-  OutputClaims(Tree& tree, Loop& loop) : tree_(tree), let_go_(loop) {}
+  OutputClaims(Tree& tree, Loop& loop) : tree_(tree), changed_(loop) {}
 
   bool empty() const { return names_.empty(); }
   bool has(const PlaceKey& name) const { return names_.contains(name); }
@@ -50,7 +50,7 @@ class OutputClaims {
   Result<void> claim(Name& name, Duration timeout);
 
   Tree& tree_;
-  Signal let_go_;
+  Signal changed_;
   std::map<PlaceKey, Name> names_;
 };
 

@@ -2,16 +2,18 @@
 
 #include <ranges>
 
+#include "client/claims/name_claim.h"
 #include "mount/drafts/patience.h"
 #include "mount/tree.h"
 
 namespace wick::mount {
 namespace {
 
-constexpr size_t kMostTracked = 1 << 16;
+constexpr size_t kMostOwn = 1 << 16;
 constexpr size_t kCallsAtOnce = 16;
 // Two tasks may each be waiting for the other's claim, so the wait is short.
 constexpr Duration kLongestHold = 1s;
+constexpr Duration kTimeToCheckASource = 200us;
 // Linux gives local files the time of its last tick.
 constexpr Duration kLongestTick = 10ms;
 
@@ -32,7 +34,9 @@ void OutputTimes::watch(const Place& output) {
 
 void OutputTimes::claim(Watch& watch) {
   const auto recalled = [this, &watch](const proto::RecallRequest&) {
-    committed_.wait_for([&] { return !committing_; }, tree_.loop.now() + kLongestHold);
+    committed_.wait_for(
+        [&] { return !committing_; },
+        tree_.loop.now() + kLongestHold + kTimeToCheckASource * static_cast<int64_t>(sources_));
     watch.seen = true;
     return Claim::answer(proto::RecallReply::RELEASED);
   };
@@ -47,39 +51,41 @@ void OutputTimes::claim(Watch& watch) {
   claim->release_soon();
 }
 
-bool OutputTimes::has_room() {
-  lost_track_ |= sources_.size() >= kMostTracked;
-  return !lost_track_;
-}
-
 // The directories above it count too, since replacing one gives the path another file.
 void OutputTimes::note_read(const Inode& inode) {
   if (tree_.outputs.empty()) return;
-  for (const Inode* at = &inode; at->parent && has_room(); at = at->parent.get()) {
+  for (const Inode* at = &inode; at->parent; at = at->parent.get()) {
     const Place place = {at->parent, at->entry.name};
-    if (sources_.contains(place.key())) return;
     if (at->parent->entry.sealed || own_.contains(place.key()) || tree_.outputs.covers(place)) continue;
-    sources_.try_emplace(place.key(), at->parent->entry.capability, at->entry.kind,
-                         at->entry.capability.object, at->entry.modified);
+    Folder& folder = folders_.try_emplace(place.key().first, at->parent->entry.capability).first->second;
+    if (!folder.sources
+             .try_emplace(place.name, at->entry.kind, at->entry.capability.object, at->entry.modified)
+             .second)
+      return;
+    ++sources_;
   }
 }
 
 void OutputTimes::note_change(const Place& place) {
-  sources_.erase(place.key());
+  if (const auto folder = folders_.find(place.key().first); folder != folders_.end())
+    sources_ -= folder->second.sources.erase(place.name);
   // One that is left out counts as a source if the job reads it later, which does no harm.
-  if (own_.size() < kMostTracked) own_.insert(place.key());
+  if (own_.size() < kMostOwn) own_.insert(place.key());
 }
 
 int64_t OutputTimes::last_edit() {
-  if (lost_track_) return INT64_MAX;
-  const std::vector<std::pair<PlaceKey, Source>> sources(sources_.begin(), sources_.end());
+  const std::map<uint64_t, Folder> folders = std::exchange(folders_, {});
+  std::vector<std::pair<const Capability*, const std::pair<const std::string, Source>*>> sources;
+  for (const Folder& folder : folders | std::views::values) {
+    for (const auto& each : folder.sources) sources.emplace_back(&folder.capability, &each);
+  }
   int64_t latest = INT64_MIN;
   const Result<void> known =
       parallel_for(tree_.loop, sources.size(), kCallsAtOnce, [&](size_t index) -> Result<void> {
         tree_.loop.yield();  // A cached answer does not block.
-        const auto& [key, source] = sources[index];
+        const auto& [name, source] = *sources[index].second;
         const std::optional<Entry> now =
-            WICK_TRY(tree_.committer.lookup(tree_.client, source.directory, key.second)).value;
+            WICK_TRY(tree_.committer.lookup(tree_.client, *sources[index].first, name)).value;
         const bool is_same_kind = now && now->kind == source.kind;
         if (is_same_kind && now->capability.object == source.object &&
             (source.kind == EntryKind::directory || now->modified == source.modified))

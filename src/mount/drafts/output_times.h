@@ -41,14 +41,17 @@ class OutputTimes {
     bool seen = false;  // Somebody may have been shown the old version.
   };
   struct Source {
-    Capability directory;
     EntryKind kind = EntryKind::file;
     uint64_t object = 0;
     int64_t modified = 0;
   };
 
+  struct Folder {
+    Capability capability;
+    std::map<std::string, Source> sources = {};
+  };
+
   void claim(Watch& watch);
-  bool has_room();
   bool has_chosen_time(const Inode& inode) const;
   // The latest time of a source that has changed since it was read.
   int64_t last_edit();
@@ -58,9 +61,10 @@ class OutputTimes {
   bool committing_ = false;
   Signal committed_;
   std::map<PlaceKey, Watch> watches_;
-  std::map<PlaceKey, Source> sources_;
+  // By object number. It has no limit, since any source that was left out could have been edited.
+  std::map<uint64_t, Folder> folders_;
+  size_t sources_ = 0;
   std::set<PlaceKey> own_;
-  bool lost_track_ = false;
 };
 
 }  // namespace wick::mount

@@ -1,0 +1,16 @@
+// Claims on single names, other than reservations and pending versions. `ClaimTerms` has their purposes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/claims/claim.h"
+
+namespace wick {
+
+// Asks the servers for the claim, on that name. Blocks.
+Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
+                        const std::string& name, std::optional<uint64_t> if_version,
+                        proto::ClaimTerms::Purpose purpose = proto::ClaimTerms::CHANGE);
+
+}  // namespace wick
