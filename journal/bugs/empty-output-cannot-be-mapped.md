@@ -8,8 +8,8 @@
 
 **Fix.** A job's mount allows such descriptors to be mapped, which Linux offers since 6.6.
 
-**Still open** on an older Linux.
-
 **Cost.** None.
 
 **Test.** `test_an_empty_output_can_be_mapped_once_it_has_grown` in `tests/system/test_output_races.py`.
+
+**Ended** on every Linux. An output's attributes are never cached, so a read of an empty one asks for its size, and needs no direct descriptor.

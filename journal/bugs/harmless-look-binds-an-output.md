@@ -10,10 +10,9 @@ Both passed before those fixes.
 **Cause.** That handler calls `stat` before each record, just as a program does that writes a header only into an empty
 log. And Linux follows a symlink from its cache, so the mount cannot see by which name a file was reached.
 
-**Open.** Nothing tells these from the cases that lose an update in silence. The fixes were kept, since a task that
-fails can be retried.
-
 **Cost.** Such tasks need `--retries`.
 
 **Test.** `test_or_if_the_task_examines_the_log_under_a_lock_of_its_own` in tests/system/test_output_lock_files.py and
-`test_but_reading_its_target_by_name_does_not` in test_output_races.py, which are expected to fail.
+`test_but_reading_its_target_by_name_does_not` in test_output_races.py.
+
+**Ended** by [the rule for outputs and locks](../outputs-and-locks.md), except under a lock that another takes too. There an idle look equals one that matters.

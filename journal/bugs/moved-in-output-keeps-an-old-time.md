@@ -9,10 +9,8 @@ shared one limit with the sources that it reads.
 
 **Fix.** A time that lies within the task's run counts as that of a write. The changed names have a limit of their own, and passing it does no harm.
 
-**Still open** for an earlier time, as from `cp -p`. Replacing any time that is later than the old version's would mend that, but `rsync -a` and
-`tar` would then lose their times whenever somebody looked at the folder. On a local disk such a copy misleads `make` too. It is also open for a
-task that reads over 65,536 files, since a new time could hide the edit of a source that was not tracked.
-
 **Cost.** A time within the run that was chosen on purpose changes too, if somebody has looked at the old version.
 
-**Test.** `tests/system/test_moved_outputs.py`, with an expected failure for each open case.
+**Test.** `tests/system/test_moved_outputs.py`.
+
+**Since then** all sources are tracked, however many. An earlier time, as from `cp -p`, is kept: on a local disk such a copy misleads `make` too.

@@ -12,15 +12,14 @@ the last one's version stood. With `a+`, all took it for empty.
 those of `cp`, `mv` and `rm`. So that every look reaches the mount, Linux does not cache a missing or empty output, and a task that has taken
 such a lock stops using the shared index. An open for reading and writing counts as a look.
 
-**Still open** for a lock with another name, which no call tells from a scratch folder. The name's history could show that others use it too, but
-only afterwards, when the looks have gone unseen, and a lock file that is removed before its close leaves none. A listing is not counted either,
-nor is the size of a descriptor that only writes, nor a lookup that stops at a missing folder on the way, which has an expected failure too.
-
 **Cost.** A task that declares outputs and takes such a lock, as Git does, asks the mount for every name from then on. One that examines a missing
 or empty output under it for no reason, or opens it with `a+` only to append, fails if another's version comes first.
 
-**Test.** `tests/system/test_output_lock_files.py`, with an expected failure for another name, and
+**Test.** `tests/system/test_output_lock_files.py`, and
 `test_so_it_does_if_the_output_is_new` in `tests/system/test_output_races.py`.
 
 **Wrong guesses.** Taking off one lookup for each open took off a real look, if the output had bytes by the time of the open. Taking off
 the latest lookup, whoever made it, failed pipelines that only append. And a shell's test was taken for `cp`'s if the shell then became `cp`.
+
+**Ended** by [the rule for outputs and locks](../outputs-and-locks.md), which replaced that fix. A name is a lock if another takes it too.
+`tests/system/test_output_brackets.py` tries each kind of lock.

@@ -16,7 +16,7 @@ whatever was built from the old version.
 
 **Cost.** A mount's first write asks for the time, and it is asked again once a minute. A rewritten file's time changes at its close.
 A task waits for one commit when it first changes an output that exists, and the first look at that name asks its processor, which
-takes 2 s if that has died. A task that has read over 65,536 files keeps its times.
+takes 2 s if that has died.
 
 **Test.** `tests/system/test_mount_saves.py`.
 

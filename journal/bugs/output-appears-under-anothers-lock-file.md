@@ -11,13 +11,12 @@ with status 0, and the workstation's save erased its update.
 `flock` again. It waits 30 s for each holder, and 10 minutes in all, and then fails. If the output was missing it goes on instead, since frames that are rendered only if they
 are missing, under a lock on a GPU, would otherwise all fail.
 
-**Still open** for that case, for a task that did not read the output, and for a lock that is not called one. A shared scratch folder is made by the
-same calls, and reserving its name would fail others' `mkdir -p`. Also, the outputs' step does not carry the reservation, so a processor that is silent
-for 2 s just then can lose the lock unawares.
-
 **Cost.** Two commits for each such lock, and the wait. Another's attempt to take the lock fails for that moment.
 
-**Test.** `test_an_output_waits_for_the_locks_next_holder` in `tests/system/test_output_lock_files.py`, and the two after it, of which one is expected to fail.
+**Test.** `test_an_output_waits_for_the_locks_next_holder` in `tests/system/test_output_lock_files.py`, and the two after it.
 
 **Wrong guesses.** The first fix kept its other locks while it waited, and so deadlocked with programs that take them in another order, as the
 independent check of jobs showed. Now it gives all back and starts again.
+
+**Ended** by [the rule for outputs and locks](../outputs-and-locks.md), which replaced that fix. A name is a lock if another takes it too.
+`tests/system/test_output_brackets.py` tries each kind of lock.

@@ -13,11 +13,10 @@ whose task read the output only before it made the name.
 
 **Cost.** Tasks that create one output under a real lock file lose each other's updates again, [unless it is called a lock](new-output-ignores-a-lock-file.md).
 
-**Partly fixed** for a task that reads a shared log and appends to it, both while it has a scratch folder, and finds that another's lines came first.
-A private file or folder with the default name of `mktemp` or `tempfile` is no lock, and nor is what the task makes inside. Any other scratch folder
-still fails it. `tests/system/test_output_lock_files.py` has a test and an expected failure.
-
 **Test.** `test_a_scratch_folder_binds_no_output_that_was_not_read` in `tests/system/test_output_races.py`.
 
 **Wrong guesses.** No rule tells a lock from a scratch folder. Both are made and removed by the same calls, names are only a habit, and tasks that
 take turns never meet at the lock. The mount also sees the same lookup whether a missing output was to be read or created.
+
+**Ended** by [the rule for outputs and locks](../outputs-and-locks.md), which replaced that fix. A name is a lock if another takes it too.
+`tests/system/test_output_brackets.py` tries each kind of lock.

@@ -10,9 +10,9 @@ was at the symlink's name.
 
 **Fix.** A symlink is marked and asked about too. A read of its target binds the symlink's name, which must not have become a file meanwhile.
 
-**Still open,** with an expected failure each, for a read through a chain of symlinks, and if another writes through the symlink while the task replaces it. That update
-stays in the target.
-
 **Cost.** One more call for such an output that a task leaves alone.
 
 **Test.** `test_so_does_reading_through_a_symlink_that_is_then_replaced` in `tests/system/test_output_races.py`, and the test after it.
+
+**The rest is ended.** A lookup of a declared symlink follows its chain. The output must still lead to the file that was read, and every name on
+the way is guarded during the commit.

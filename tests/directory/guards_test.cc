@@ -3,6 +3,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/claims/name_claim.h"
+#include "client/names/name_cache.h"
 #include "directory/name_space.h"
 
 namespace wick::test {
@@ -61,16 +62,17 @@ TEST(Guards, ALockThatIsOnlyReservedCannotBePassed) {
 TEST(Guards, ANewOutputStillChangesItsFoldersTime) {
   with_names([](SimCluster& cluster, NameSpace&) {
     const Client task = Claimant::for_client(cluster.client());
-    Names other(Claimant::for_client(cluster.client()));
     const Capability& root = task.login.root;
-    const int64_t before = must(other.directory_time(root));
+    const Client other = cluster.client();
+    const auto time = [&] { return must(other.session.name_cache().directory_time(other, root)).value; };
+    const int64_t before = time();
     int recalls = 0;
     Claim guard(task, counting(recalls));
     EXPECT_OK(claim_name(task, guard, root, "out", std::nullopt, kGuard));
-    EXPECT_EQ(must(other.directory_time(root)), before);
+    EXPECT_EQ(time(), before);
     EXPECT_EQ(recalls, 0);
     EXPECT_OK(NameSpace(task).put("/out", "frame"));
-    EXPECT_GT(must(other.directory_time(root)), before);
+    EXPECT_GT(time(), before);
   });
 }
 

@@ -65,7 +65,9 @@ class BracketsTest(RaceTest):
             with self.subTest(take=take, release=release):
                 shell(f"rm -rf ./*; {ready}", self.a)
                 task = self.start_task(f"{take}; [ -e list ] || printf ours > list; {release}", "list")
-                shell(f"{take}; stat .; : > other; touch go", self.a)
+                shell(f"{take}; stat .; : > other", self.a)
+                self.job(":")
+                (self.a / "go").touch()
                 self.assertEqual(self.outcome(task), (0, "ours"))
 
     def test_a_task_that_ends_first_makes_the_lock_shared_for_the_next(self):

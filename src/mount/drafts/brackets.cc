@@ -235,9 +235,12 @@ bool Brackets::is_passed(const Bracket& bracket) const {
 bool Brackets::are_free(const PlaceKey& output) {
   if (early_passes_ >= kMostEarlyPasses || overflow_.outputs.contains(output)) return false;
   return std::ranges::all_of(brackets_ | std::views::values, [&](Bracket& bracket) {
-    return !bracket.outputs.contains(output) ||
-           (!bracket.is_shared && bracket.free_at != 0 && early_passes_++ < kMostEarlyPasses &&
-            pass(bracket).value_or(false));
+    if (!bracket.outputs.contains(output)) return true;
+    if (bracket.is_shared || bracket.free_at == 0 || early_passes_++ >= kMostEarlyPasses) return false;
+    // Another holder is not asked, since its answer may wait for the very look that is waiting for this.
+    const bool is_untouched = bracket.lock ? bracket.lock->recalls() == bracket.recalls
+                                           : bracket.watch && bracket.watch->is_on_record().value_or(false);
+    return is_untouched && pass(bracket).value_or(false);
   });
 }
 

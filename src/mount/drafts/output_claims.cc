@@ -30,7 +30,9 @@ Result<void> OutputClaims::claim(Name& name, Duration timeout) {
   const auto recalled = [this, &name](const proto::RecallRequest& request) {
     if (!request.for_change() && !name.is_held && tree_.brackets.are_free(key_of(name.target)))
       return Claim::answer(proto::RecallReply::KEPT);
-    const bool is_free = changed_.wait_for([&] { return !name.is_held; }, tree_.loop.now() + kLongestHold);
+    const auto is_let_go = [&] { return !name.is_held; };
+    changed_.wait_for(is_let_go, tree_.loop.now() + trial_hold_);
+    const bool is_free = !is_committing_ || changed_.wait_for(is_let_go, tree_.loop.now() + kLongestHold);
     name.stands = false;
     // The servers refuse the changes that carry a claim whose holder disowns it.
     return Claim::answer(is_free ? proto::RecallReply::RELEASED : proto::RecallReply::UNKNOWN);
@@ -69,7 +71,11 @@ Result<void> OutputClaims::hold_all() {
 }
 
 bool OutputClaims::rest_on_held() {
-  if (!std::ranges::all_of(names_ | std::views::values, &Name::stands)) return false;
+  if (!std::ranges::all_of(names_ | std::views::values, &Name::stands)) {
+    trial_hold_ = std::min(2 * trial_hold_, kLongestHold);
+    return false;
+  }
+  is_committing_ = true;
   for (const Name& name : names_ | std::views::values)
     tree_.client.claimant->use_lock(name.claim->id(), true);
   return true;

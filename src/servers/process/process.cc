@@ -1,6 +1,7 @@
 #include "servers/process/process.h"
 
 #include "client/leases/passes.h"
+#include "client/names/name_cache.h"
 #include "client/names/name_calls.h"
 #include "platform/clock_stops.h"
 #include "protocol/process_objects.h"
@@ -247,7 +248,9 @@ void Process::check_directory() {
       if (!entry || entry->kind != EntryKind::directory) return {};  // The sandbox finds that out.
       directory = entry->capability;
     }
-    WICK_TRY(Names({client_.session, client_.login, kLookupTimeout}).directory_time(directory));
+    // Unlike a description, this recalls no other task's claim on a name there.
+    WICK_TRY(client_.session.name_cache().directory_time({client_.session, client_.login, kLookupTimeout},
+                                                         directory));
     return {};
   };
   const Result<void> checked = check();
