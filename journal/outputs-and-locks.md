@@ -38,6 +38,8 @@ in the step that uses the name is atomic, and nobody who takes a lock waits for 
   is now kept if the locks are free at the recall, up to 16 times for each task.
 - Holding the guards firmly while the locks were tried stalled for seconds: a holder's unlock waited for a guard, and the try waited for that unlock.
   Until the commit is sent, a look now waits only 50 ms, which doubles at each repeat. Each task's start also recalled the guards in its working folder.
+- Under load a lookup timed out after 30 s. Jobs on one node waited for each other's fetch of a folder, and that fetch was waiting for the waiter's guard.
+  Such a wait now ends after 250 ms.
 - Watching each name of a scratch tree ran into the limit of 1,024, and the rest counted as shared. Nobody can take a lock in a claimed directory, so those
   watches wait until it is given back, and go with it if it is removed.
 - The model has no change outside a lock. A task that appends first goes on seeing that old version under a later lock, although the lock's *earlier* holder

@@ -76,6 +76,22 @@ TEST(Guards, ANewOutputStillChangesItsFoldersTime) {
   });
 }
 
+TEST(Guards, ATaskDoesNotWaitForANeighboursLookThatIsWaitingForIt) {
+  with_names([](SimCluster& cluster, NameSpace&) {
+    const Client task = Claimant::for_client(cluster.client());
+    const Capability& root = task.login.root;
+    NameCache& cache = task.session.name_cache();
+    Claim guard(task, {[&](const proto::RecallRequest&) {
+                  EXPECT_OK(cache.lookup(task, root, "turn"));
+                  return Claim::answer(proto::RecallReply::RELEASED);
+                }});
+    EXPECT_OK(claim_name(task, guard, root, "out", std::nullopt, kGuard));
+    const Instant began = cluster.loop().now();
+    EXPECT_OK(cache.lookup(Claimant::for_client(cluster.client()), root, "out"));
+    EXPECT_LT(cluster.loop().now() - began, 1s);
+  });
+}
+
 TEST(Guards, ATaskThatWasFrozenWhileAnotherLookedCommitsInNoGroup) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     for (int index = 0; index < 12; ++index) names.make("/" + std::to_string(index));

@@ -100,6 +100,25 @@ class BracketsTest(RaceTest):
         self.job(script, "--frames=1-12", "--retries=100", "--output=d/list")
         self.assertCountEqual(map(int, (self.b / "d/list").read_text().split()), range(13))
 
+    def test_tasks_and_a_workstation_lose_no_update_while_another_keeps_listing(self):
+        viewer = subprocess.Popen(["sh", "-c", "while sleep 0.02; do ls -l; done"], cwd=self.b,
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        self.enterContext(viewer)
+        self.addCleanup(viewer.kill)
+        for take, release in (("until (set -C; : > turn) 2> /dev/null; do sleep 0.02; done", "rm turn"),
+                              ("exec 8>> turn; flock 8", "exec 8>&-")):
+            shell("rm -f ./*", self.a)
+            rewrite = f"{take}; t=$(cat list || :); echo $t $1 > list; {release}"
+            append = f"{take}; echo $1 >> list; {release}"
+            jobs = [self.cluster.text("submit", "--cwd", self.name, f"--frames={frames}", "--retries=100",
+                                      "--output=list", "--", "sh", "-c", script, "sh", "{frame}")
+                    for frames, script in (("1-6", rewrite), ("7-24", append))]
+            for number in range(25, 37):
+                shell(rewrite, self.a, str(number))
+            for job in jobs:
+                self.cluster.run("wait", job)
+            self.assertCountEqual(map(int, (self.b / "list").read_text().split()), range(1, 37))
+
     def test_the_time_limit_ends_the_wait(self):
         script = "flock turn sh -c 'printf ours > list'; touch ready; until [ -e go ]; do sleep 0.05; done"
         (self.a / "list").write_text("old")

@@ -17,6 +17,8 @@ constexpr size_t kPageEntries = 1024;
 // Pages grow with each miss, so that a few lookups fetch little and many lookups need few calls.
 constexpr uint32_t kPageGrowthForEachMiss = 8;
 constexpr size_t kNamesRemembered = 4096;
+// Another job's fetch may be waiting for a claim that this job keeps until its own lookup has ended.
+constexpr Duration kPatienceWithOthersFetch = 250ms;
 
 using Answer = CachedDirectory::Answer;
 
@@ -70,7 +72,8 @@ Result<std::optional<Leased<Value>>> LeasedNames::recover(const Client& client, 
       return each.object == directory.object && each.wants_whole;
     };
     fetched_.wait_for(
-        [&] { return std::ranges::none_of(fetches_, on_its_way) || directories_.find(directory); }, deadline);
+        [&] { return std::ranges::none_of(fetches_, on_its_way) || directories_.find(directory); },
+        std::min(deadline, asked + kPatienceWithOthersFetch));
   } else if (read(*cached)) {
     WICK_TRY(leases_.catch_up(group_of(directory.object), deadline));
   }
