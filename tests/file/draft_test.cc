@@ -112,6 +112,8 @@ TEST(Draft, ManyIdleDraftsDoNotStarveAnother) {
     for (uint64_t index = 0; index < 40; ++index) {
       EXPECT_OK(drafts.emplace_back(writer.files().draft())->write(0, random_bytes(index, 100'000)));
     }
+    // The last few that were pushed out are still on their way.
+    cluster.loop().sleep_for(10ms);
     EXPECT_GT(cluster.world().total("file_bytes_received_total"), 2 * 30 * 100'000);
     for (uint64_t index = 0; index < drafts.size(); ++index) {
       EXPECT_TRUE(has_two_good_copies(cluster,

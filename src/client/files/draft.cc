@@ -2,10 +2,11 @@
 //
 // A written chunk starts as a buffer. It is frozen when it is sent, and its memory is given up once two
 // servers have it. Writing to it again starts from a copy. Any chunk may be stored shorter than the file's
-// size now makes it: the rest is zeros.
+// size now makes it: the rest is zeros. A chunk that is not being filled may have patches, which lie over it.
 #include <map>
 #include <set>
 
+#include "client/files/draft_patches.h"
 #include "client/files/draft_piece.h"
 #include "client/files/file_cache.h"
 #include "client/files/staging.h"
@@ -24,6 +25,7 @@ using files::Staging;
 constexpr size_t kChunksWithSeal = 8;
 constexpr size_t kMostAwaited = 16;
 constexpr size_t kMostKept = 64 << 20;
+constexpr uint64_t kLeastPatchedSize = 4 << 20;
 constexpr int kMaxCarriedAtOnce = 4;
 constexpr size_t kUploadWidth = 32;
 constexpr uint64_t kMostChunksUncounted = 1 << 12;
@@ -52,7 +54,8 @@ class ChunkedDraft : public Draft {
       const uint64_t index = offset / kChunkSize;
       const size_t start = offset % kChunkSize;
       const std::string_view part = data.substr(0, kChunkSize - start);
-      WICK_TRY(writable(index, part.size() == kChunkSize))->write(start, part);
+      if (!patch(index, start, part))
+        WICK_TRY(writable(index, part.size() == kChunkSize))->write(start, part);
       offset += part.size();
       size_ = std::max(size_, offset);
       data.remove_prefix(part.size());
@@ -82,10 +85,13 @@ class ChunkedDraft : public Draft {
     const Semaphore::Held turn = lock_.acquire();
     if (size == size_) return {};
     const auto last = pieces_.find(size / kChunkSize);
-    if (const size_t kept = size % kChunkSize;
-        kept > 0 && last != pieces_.end() && last->second->size() > kept) {
-      WICK_TRY(writable(size / kChunkSize, false))->shorten(kept);
+    const size_t kept = size % kChunkSize;
+    if (kept > 0 &&
+        (patches_.has(size / kChunkSize) || (last != pieces_.end() && last->second->size() > kept))) {
+      Piece& piece = *WICK_TRY(writable(size / kChunkSize, false));
+      piece.shorten(std::min(kept, piece.size()));
     }
+    patches_.erase(files::TreeShape(size).count(0));
     pieces_.erase(pieces_.lower_bound(files::TreeShape(size).count(0)), pieces_.end());
     base_size_ = std::min(base_size_, size);
     size_ = size;
@@ -141,7 +147,7 @@ class ChunkedDraft : public Draft {
     const Semaphore::Held turn = lock_.acquire(1, loop_.now());
     if (!turn || !file.capability.allows(kRead)) return;
     for (const auto& [index, piece] : pieces_) {
-      if (piece->size() != saved->shape().size_at({0, index})) continue;
+      if (piece->size() != saved->shape().size_at({0, index}) || patches_.has(index)) continue;
       const auto bytes =
           piece->in_memory() ? piece->bytes() : cache_.chunks.take(ChunkKey::unsaved(piece->hash()));
       if (bytes) cache_.chunks.put(saved->key({0, index}), *bytes);
@@ -160,6 +166,7 @@ class ChunkedDraft : public Draft {
     }
     spills_.cancel();
     pieces_.clear();
+    patches_.erase(0);
     staging_.reset();
     rebase(file);
   }
@@ -213,11 +220,13 @@ class ChunkedDraft : public Draft {
 
   // Whether it is a full chunk that the base has too. A file of one chunk is its root, which is not shared.
   bool is_unchanged(uint64_t index) const {
-    return !pieces_.contains(index) && (index + 1) * kChunkSize <= base_size_ &&
+    return !pieces_.contains(index) && !patches_.has(index) && (index + 1) * kChunkSize <= base_size_ &&
            std::min(base_.size, size_) > kChunkSize;
   }
 
-  Result<Bytes> load(uint64_t index) {
+  Result<Bytes> load(uint64_t index) { return patches_.apply(index, WICK_TRY(load_unpatched(index))); }
+
+  Result<Bytes> load_unpatched(uint64_t index) {
     if (const auto found = pieces_.find(index); found != pieces_.end()) {
       const std::shared_ptr<Piece> piece = found->second;
       return piece->in_memory() ? piece->bytes() : piece->staging()->get(piece->hash());
@@ -225,6 +234,17 @@ class ChunkedDraft : public Draft {
     const uint64_t offset = index * kChunkSize;
     if (offset >= base_size_) return Bytes();
     return Files(client_).read(base_, offset, std::min<uint64_t>(kChunkSize, base_size_ - offset));
+  }
+
+  // False if the write must go into a piece instead. One that makes the file longer is likely to be
+  // continued.
+  bool patch(uint64_t index, size_t start, std::string_view part) {
+    const auto found = pieces_.find(index);
+    if (size_ < kLeastPatchedSize || index * kChunkSize + start + part.size() > size_ ||
+        (found != pieces_.end() && found->second->filling()) || !patches_.add(index, start, part))
+      return false;
+    uploaded_.reset();
+    return true;
   }
 
   // The result is good until the caller next blocks.
@@ -236,6 +256,7 @@ class ChunkedDraft : public Draft {
     const Bytes old = overwritten ? Bytes() : WICK_TRY(load(index));
     auto piece = std::make_shared<Piece>(cache_.draft_memory, old.view(), index > 0 ? kChunkSize : 0);
     unsent_.insert(index);
+    patches_.erase(index, index + 1);
     return (pieces_[index] = std::move(piece)).get();
   }
 
@@ -331,6 +352,10 @@ class ChunkedDraft : public Draft {
     for (uint64_t index = 0; index < hashes.size(); ++index) {
       const auto found = pieces_.find(index);
       const size_t size = shape.size_at({0, index});
+      if (patches_.has(index)) {
+        loose.push_back(index);
+        continue;
+      }
       if (found != pieces_.end()) {
         Piece& piece = *found->second;
         piece.freeze();
@@ -395,6 +420,7 @@ class ChunkedDraft : public Draft {
   uint64_t base_size_ = 0;  // How much of the base has not been truncated away.
   std::shared_ptr<void> base_hold_;
   std::map<uint64_t, std::shared_ptr<Piece>> pieces_;
+  files::Patches patches_{cache_.draft_memory};
   std::set<uint64_t> unsent_;  // Pieces that are in memory and are not being sent.
 
   std::shared_ptr<Staging> staging_;

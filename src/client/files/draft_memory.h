@@ -16,7 +16,7 @@ namespace wick::files {
 
 class DraftMemory {
  public:
-  enum class Use : uint8_t { filling, sending };
+  enum class Use : uint8_t { filling, sending, patching };
 
   // Counts as used until it is destroyed.
   class Charge {
@@ -53,6 +53,10 @@ class DraftMemory {
   }
 
   bool full() const { return overfilled() || used_[std::to_underlying(Use::sending)] > half_; }
+  // Patches are never shed. A write that finds no room for one takes its chunk's patches into a piece.
+  bool has_room_for_patch(size_t bytes) const {
+    return used_[std::to_underlying(Use::patching)] + bytes <= half_;
+  }
   // Blocks until something has been freed or has failed to be, or until the deadline.
   void shed_and_wait(Instant deadline) {
     // The oldest first, since those may have been idle for long. No more is shed than must be.
@@ -72,7 +76,7 @@ class DraftMemory {
 
   size_t half_;
   size_t allowance_;
-  std::array<size_t, 2> used_ = {};
+  std::array<size_t, 3> used_ = {};
   std::list<std::function<void()>> drafts_;
   Signal changed_;
 };
