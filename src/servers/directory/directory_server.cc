@@ -10,6 +10,7 @@
 #include "servers/directory/mending_service.h"
 #include "servers/directory/peer_service.h"
 #include "servers/directory/search_service.h"
+#include "servers/directory/space_service.h"
 #include "servers/directory/sweeper.h"
 
 namespace wick {
@@ -25,6 +26,7 @@ struct HostedGroup {
     group.add_service(cache);
     group.add_service(claims);
     group.add_service(search);
+    group.add_service(space);
     group.add_service(mending);
     group.add_service(custody);
     group.while_leading([this] { names.recalls().recall_contested(); });
@@ -43,6 +45,7 @@ struct HostedGroup {
   CacheService cache{names};
   ClaimService claims{names};
   SearchService search{names};
+  SpaceService space{names};
   MendingService mending{names, coordinator};
   CustodyService custody{names, coordinator};
 };
