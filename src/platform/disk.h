@@ -16,16 +16,21 @@
 
 namespace wick {
 
-// Errors are `no_space`, `not_found`, `corrupt` or `io`. After a failed sync, what was written is unknown.
+// The order in which requests get a busy device. The first is for anything that is small and cannot wait.
+enum class DiskPriority : uint8_t { log, read, write, repair, scrub };
+
+// Errors are `no_space`, `not_found`, `corrupt` or `io`, or `unavailable` if too many requests of a later
+// priority are waiting. After a failed sync, what was written is unknown.
 class DiskFile {
  public:
   virtual ~DiskFile() = default;
 
   virtual uint64_t size() const = 0;
   // Shorter than asked only at the end of the file.
-  virtual Result<Bytes> read(uint64_t offset, size_t size) = 0;
+  virtual Result<Bytes> read(uint64_t offset, size_t size, DiskPriority priority = DiskPriority::log) = 0;
   // Writes the pieces one after another. With `sync`, also syncs, in the same trip off the loop.
-  virtual Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync) = 0;
+  virtual Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
+                             DiskPriority priority = DiskPriority::log) = 0;
   virtual Result<void> sync() = 0;
   virtual Result<void> truncate(uint64_t size) = 0;
   // Frees the memory in which the system keeps what has been synced.

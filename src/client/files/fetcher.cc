@@ -116,7 +116,7 @@ Places Fetcher::places_of(const OpenFile& file) const {
 Result<std::vector<Candidate>> Fetcher::holders_at(const Places& places, uint64_t turn, Instant deadline) {
   std::vector<Candidate> found;
   for (size_t copy = 0; copy < places.size(); ++copy) {
-    const ServerId server = places[copy < kCopies ? (turn + copy) % kCopies : copy];
+    const ServerId server = places[copy < kCopies ? (turn + copy) % std::min(kCopies, places.size()) : copy];
     const auto holder = WICK_TRY(holders_.find(server, deadline));
     if (holder) found.push_back(*holder);
   }
@@ -163,6 +163,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
       stub_for(holder, copy + kCopies * stripe, wanted.size()).read({holder.port}, wanted.request, via));
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
+  if (reply.has_queue()) holders_.note_queue(holder.port);
   if (reply.has_company()) crowd_.note_company(wanted.file);
   if (reply.peers_size() > 0 && !wanted.request.peer_port().empty()) {
     holders_.learn_round_trip(loop_.now() - started);
@@ -214,12 +215,26 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   if (!carried.empty()) return accept(wanted, carried);
   if (WICK_TRY(holders_at(places, 0, deadline_of(wanted))).empty())
     return fail(Code::corrupt, "the servers that held the file have gone");
+  const auto remember = [&] {
+    if (moved_.size() >= kMaxMovedFiles) moved_.clear();
+    moved_[capability.object] = places;
+  };
+  Places others = places;
+  for (const ServerId server : tried) others = without(others, server);
   // A carried file may have reached its holders since they were asked.
-  if (places == tried && wanted.file.size > kMaxCarriedSize)
-    return fail(Code::io, "the servers that held the file have gone");
-  if (moved_.size() >= kMaxMovedFiles) moved_.clear();
-  moved_[capability.object] = places;
-  return race_holders(wanted, places, false);
+  if (places.size() < tried.size() + others.size() || wanted.file.size <= kMaxCarriedSize) {
+    remember();
+    return race_holders(wanted, places, false);
+  }
+  if (others.empty()) return fail(Code::io, "the servers that held the file have gone");
+  // The other holders may only be slow. Then they must not be asked again, nor all their readers be taken for
+  // a crowd.
+  Wanted alone = wanted;
+  alone.request.clear_peer_port();
+  WICK_TRY(race_holders(alone, others, false));
+  remember();
+  wanted.bytes = std::move(alone.bytes);
+  return {};
 }
 
 // Reads the chunk while offering to pass it on. The holder may then refer this node to peers that have

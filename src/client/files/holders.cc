@@ -22,6 +22,8 @@ constexpr int kRoundTripsBeforeAProbe = 2;
 constexpr int kRoundTripsForAProbe = 3;
 // Waking a busy machine's process can take this long, however short the path is.
 constexpr Duration kLeastRoundTrip = 2ms;
+constexpr Duration kQueueBelievedFor = 250ms;
+constexpr Duration kLongestQueue = 5s;
 constexpr Duration kShunTime = 10s;
 constexpr size_t kMaxRemembered = 4096;
 
@@ -111,8 +113,12 @@ class Holders::Running {
       Runner& runner = runners_[index];
       if (runner.state != State::running) continue;
       const Candidate& candidate = runners_[index].candidate;
-      const Instant heard = std::max(runner.started, holders_.last_heard(candidate.port));
-      Instant due = std::min(heard + race_.patience, runner.started + race_.limit);
+      const Instant queued = race_.silence == Race::Silence::probed
+                                 ? holders_.health_of(candidate.port).queued_until
+                                 : Instant();
+      const Instant heard = std::max({runner.started, queued, holders_.last_heard(candidate.port)});
+      const Duration limit = queued > runner.started ? std::max(race_.limit, kLongestQueue) : race_.limit;
+      Instant due = std::min(heard + race_.patience, runner.started + limit);
       if (race_.silence == Race::Silence::probed && candidate.kind != Candidate::Kind::last_resort)
         due = std::min(due, holders_.check_silence(candidate, runner.started));
       if (due <= loop_.now()) {
@@ -140,8 +146,8 @@ class Holders::Running {
     for (size_t index = 0; index < runners_.size(); ++index) {
       if (runners_[index].state != State::waiting) continue;
       const Candidate& candidate = runners_[index].candidate;
-      const int drawback =
-          (holders_.suspected(candidate) ? 2 : 0) + (machine_taken(candidate.machine) ? 1 : 0);
+      const int drawback = (holders_.suspected(candidate) && !candidate.has_head_start ? 2 : 0) +
+                           (machine_taken(candidate.machine) ? 1 : 0);
       if (drawback == 0) return index;
       if (!best || drawback < best->first) best = {drawback, index};
     }
@@ -218,6 +224,10 @@ void Holders::suspect(const Port& port) {
   ++session_.loop().counter("file_holders_suspected_total");
 }
 
+void Holders::note_queue(const Port& port) {
+  health_of(port).queued_until = session_.loop().now() + kQueueBelievedFor;
+}
+
 void Holders::shun(const Port& port) { health_of(port).shunned_until = session_.loop().now() + kShunTime; }
 
 void Holders::learn_round_trip(Duration took) {
@@ -235,7 +245,7 @@ Instant Holders::check_silence(const Candidate& candidate, Instant asked) {
   const Instant now = session_.loop().now();
   const Duration round_trip = std::max(round_trip_.at(now), kLeastRoundTrip);
   const Health& health = health_of(candidate.port);
-  const Instant alive = std::max({asked, health.heard, health.answered_probe});
+  const Instant alive = std::max({asked, health.heard, health.answered_probe, health.queued_until});
   if (const Instant quiet = alive + kRoundTripsBeforeAProbe * round_trip; now < quiet) return quiet;
   probe_soon(candidate);
   return std::max(alive, *health.probing_since) + kRoundTripsForAProbe * round_trip;
@@ -252,11 +262,16 @@ void Holders::probe(const Candidate& candidate) {
   Loop& loop = session_.loop();
   const Instant sent = loop.now();
   const Via via{sent + kProbeTime};
-  const auto answer = candidate.kind == Candidate::Kind::peer
-                          ? proto::PeerCacheStub(session_.kernel()).probe({candidate.port}, {}, via)
-                          : proto::StorageStub(session_.kernel()).probe({candidate.port}, {}, via);
+  const auto ask = [&]() -> Result<proto::ProbeReply> {
+    if (candidate.kind != Candidate::Kind::peer)
+      return proto::StorageStub(session_.kernel()).probe({candidate.port}, {}, via);
+    WICK_TRY(proto::PeerCacheStub(session_.kernel()).probe({candidate.port}, {}, via));
+    return proto::ProbeReply();
+  };
+  const Result<proto::ProbeReply> answer = ask();
   if (answer) {
     learn_round_trip(loop.now() - sent);
+    if (answer->has_queue()) note_queue(candidate.port);
     Health& health = health_of(candidate.port);
     health.suspected = false;
     health.answered_probe = loop.now();

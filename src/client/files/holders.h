@@ -25,6 +25,8 @@ struct Candidate {
   ServerId server = 0;  // 0 for anything but a server's storage.
   size_t machine = 0;   // Equal for servers that share hardware.
   Kind kind = Kind::holder;
+  bool has_head_start =
+      false;  // It has so much of an upload that it is worth asking even if it is suspected.
 };
 
 // How long to wait for one kind of call before trying elsewhere too.
@@ -78,6 +80,10 @@ class Holders {
   Instant last_heard(const Port& port) { return health_of(port).heard; }
   void heard_from(const Port& port) { health_of(port).heard = session_.loop().now(); }
 
+  // Its disk has a queue that is moving. For a while, reads wait for it in place of lengthening another's
+  // too.
+  void note_queue(const Port& port);
+
   Patience& read_patience() { return read_patience_; }
   Patience& save_patience() { return save_patience_; }
 
@@ -88,6 +94,7 @@ class Holders {
     Instant answered_probe{};
     std::optional<Instant> probing_since;
     Instant shunned_until{};
+    Instant queued_until{};
     bool suspected = false;
   };
 

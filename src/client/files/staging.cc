@@ -14,6 +14,8 @@ constexpr Duration kStreamPatience = 500ms;
 constexpr Duration kStreamLimit = 5s;
 constexpr Duration kRelayPause = 2s;
 constexpr uint64_t kChunksBeforeCouriers = 16;
+// Sending fewer chunks again costs less than waiting for a server that may be dead.
+constexpr size_t kHeadStart = 32;
 constexpr size_t kCompleteWidth = 32;
 constexpr size_t kBorrowWidth = 4;
 constexpr Duration kRosterCheckPeriod = 1s;
@@ -93,16 +95,23 @@ Result<std::vector<Candidate>> Staging::candidates() {
   for (size_t index = 0; index < copies_.size(); ++index) {
     if (copies_[index].takes_chunks()) order.push_back(index);
   }
-  std::ranges::sort(order, std::greater(), [&](size_t index) {
+  const auto held = [&](size_t index) {
     const Copy& copy = copies_[index];
     const bool lends = lender_ && std::ranges::count(lender_->content.places, copy.holder.server) > 0;
-    return std::tuple(!copy.refused, copy.sealed,
-                      copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0),
+    return copy.chunks.size() + copy.arriving.size() + (lends ? shared_.size() : 0);
+  };
+  // A chunk can go anywhere, but a seal makes its server fetch all that it lacks.
+  std::ranges::sort(order, std::greater(), held);
+  const size_t others_have = order.size() > kCopies ? held(order[kCopies]) : 0;
+  const auto has_head_start = [&](size_t index) { return sealed_ && held(index) > others_have + kHeadStart; };
+  std::ranges::sort(order, std::greater(), [&](size_t index) {
+    return std::tuple(has_head_start(index) || !copies_[index].refused, copies_[index].sealed, held(index),
                       copies_.size() - index);
   });
   std::vector<Candidate> best_first;
   best_first.reserve(order.size());
-  for (const size_t index : order) best_first.push_back(copies_[index].holder);
+  for (const size_t index : order)
+    best_first.emplace_back(copies_[index].holder).has_head_start = has_head_start(index);
   return best_first;
 }
 

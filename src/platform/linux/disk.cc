@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "platform/linux/disk_file.h"
@@ -36,8 +37,9 @@ class LinuxDisk final : public Disk {
       const fs::path path = root_ / name;
       WICK_TRY(make_folders(path.parent_path(), S_IRWXU));
       Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-      if (!file) return failure("open", path);
-      auto opened = WICK_TRY(make_disk_file(loop_, std::move(file), path));
+      struct stat status{};
+      if (!file || fstat(file.get(), &status) != 0) return failure("open", path);
+      auto opened = WICK_TRY(make_disk_file(loop_, std::move(file), path, queue_of(status.st_dev)));
       // The folder is synced for any empty file, which may be new, or may have been created just before a
       // crash.
       if (opened->size() == 0) WICK_TRY(sync_folder_of(path));
@@ -104,6 +106,13 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  std::shared_ptr<DiskQueue> queue_of(dev_t device) {
+    const std::scoped_lock lock(queues_mutex_);
+    std::shared_ptr<DiskQueue>& queue = queues_[device];
+    if (!queue) queue = std::make_shared<DiskQueue>(loop_);
+    return queue;
+  }
+
   // An earlier run may have crashed while it was removing something.
   void empty_bin_once() {
     std::error_code error;
@@ -139,6 +148,8 @@ class LinuxDisk final : public Disk {
   RocksStores stores_;
   std::atomic<uint64_t> next_name_ = 0;
   std::once_flag bin_emptied_;
+  std::mutex queues_mutex_;  // Files are opened off the loop.
+  std::map<dev_t, std::shared_ptr<DiskQueue>> queues_;
 };
 
 }  // namespace

@@ -1,8 +1,12 @@
 #include "platform/linux/disk_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <climits>
 
 #include "platform/linux/offloaded.h"
@@ -15,16 +19,52 @@ namespace {
 constexpr size_t kLargestReadOnLoop = 64 << 10;
 constexpr size_t kLargestReadInSpareTime = 256 << 10;
 
+// Tells what Linux has cached of a file. Trying a read with `RWF_NOWAIT` would not do, since that starts the
+// disk.
+class Residency {
+ public:
+  Residency() = default;
+  Residency(const Residency&) = delete;
+  Residency& operator=(const Residency&) = delete;
+  ~Residency() { unmap(); }
+
+  bool has(int file, uint64_t offset, size_t size) {
+    static const auto kPage = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+    if (offset + size > mapped_) {
+      unmap();
+      mapped_ = std::bit_ceil(offset + size);
+      map_ = mmap(nullptr, mapped_, PROT_NONE, MAP_SHARED, file, 0);
+    }
+    const uint64_t first = offset / kPage * kPage;
+    pages_.resize((offset + size - first + kPage - 1) / kPage);
+    return map_ != MAP_FAILED &&
+           mincore(static_cast<char*>(map_) + first, offset + size - first, pages_.data()) == 0 &&
+           std::ranges::all_of(pages_, [](uint8_t page) { return (page & 1) != 0; });
+  }
+
+ private:
+  void unmap() {
+    if (map_ != MAP_FAILED) munmap(map_, mapped_);
+  }
+
+  void* map_ = MAP_FAILED;
+  size_t mapped_ = 0;
+  std::vector<uint8_t> pages_;
+};
+
 class LinuxFile final : public DiskFile {
  public:
-  LinuxFile(Loop& loop, Descriptor file, std::string name, uint64_t size)
-      : loop_(loop), file_(std::move(file)), name_(std::move(name)), size_(size) {}
+  LinuxFile(Loop& loop, Descriptor file, std::string name, uint64_t size, std::shared_ptr<DiskQueue> queue)
+      : loop_(loop), file_(std::move(file)), name_(std::move(name)), size_(size), queue_(std::move(queue)) {}
 
   uint64_t size() const override { return size_; }
 
-  Result<Bytes> read(uint64_t offset, size_t size) override {
+  Result<Bytes> read(uint64_t offset, size_t size, DiskPriority priority) override {
     size = std::min(size, size_ - std::min(offset, size_));
     if (size == 0) return Bytes();
+    DiskQueue::Turn turn;
+    if (priority != DiskPriority::log && !residency_.has(file_.get(), offset, size))
+      turn = WICK_TRY(queue_->enter(priority, size));
     const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
     const iovec whole{buffer.get(), size};
     bool cached = false;
@@ -41,21 +81,30 @@ class LinuxFile final : public DiskFile {
     return Bytes(buffer, {buffer.get(), size});
   }
 
-  Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync) override {
-    std::vector<iovec> vectors;
-    uint64_t end = offset;
-    for (const Bytes& piece : pieces) {
-      if (!piece.empty()) vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
-      end += piece.size();
-    }
-    if (end > offset) size_ = std::max(size_, end);
-    return change([&]() -> Result<void> {
-      WICK_TRY(write_fully(offset, vectors));
-      return sync ? sync_now() : Result<void>();
-    });
+  Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool sync,
+                     DiskPriority priority) override {
+    const size_t longest = priority == DiskPriority::log ? SIZE_MAX : DiskQueue::kLongestRequest;
+    do {
+      std::vector<iovec> vectors;
+      size_t bytes = 0;
+      // A short tail is not worth a sync of its own.
+      for (; !pieces.empty() && (bytes < longest || pieces.size() == 1); pieces = pieces.subspan(1)) {
+        if (!pieces[0].empty()) vectors.push_back({const_cast<char*>(pieces[0].data()), pieces[0].size()});
+        bytes += pieces[0].size();
+      }
+      const DiskQueue::Turn turn = WICK_TRY(queue_->enter(priority, bytes));
+      if (bytes > 0) size_ = std::max(size_, offset + bytes);
+      WICK_TRY(change([&]() -> Result<void> {
+        WICK_TRY(write_fully(offset, vectors));
+        return sync ? sync_now() : Result<void>();
+      }));
+      offset += bytes;
+    } while (!pieces.empty());
+    return {};
   }
 
   Result<void> sync() override {
+    const DiskQueue::Turn turn = WICK_TRY(queue_->enter(DiskPriority::log, 0));
     return offloaded(loop_, [this] { return sync_now(); });
   }
 
@@ -115,14 +164,17 @@ class LinuxFile final : public DiskFile {
   Descriptor file_;
   std::string name_;
   uint64_t size_;
+  std::shared_ptr<DiskQueue> queue_;
+  Residency residency_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<DiskFile>> make_disk_file(Loop& loop, Descriptor file, std::string name) {
+Result<std::unique_ptr<DiskFile>> make_disk_file(Loop& loop, Descriptor file, std::string name,
+                                                 std::shared_ptr<DiskQueue> queue) {
   const off_t size = lseek(file.get(), 0, SEEK_END);
   if (size < 0) return system_error("cannot measure " + name);
-  return std::make_unique<LinuxFile>(loop, std::move(file), std::move(name), size);
+  return std::make_unique<LinuxFile>(loop, std::move(file), std::move(name), size, std::move(queue));
 }
 
 }  // namespace wick

@@ -30,13 +30,14 @@ class MemoryDisk::OpenFile final : public DiskFile {
 
   uint64_t size() const override { return image_->bytes().size(); }
 
-  Result<Bytes> read(uint64_t offset, size_t count) override {
+  Result<Bytes> read(uint64_t offset, size_t count, DiskPriority /*priority*/) override {
     Bytes bytes(image_->bytes().substr(std::min(offset, size()), count));
     disk_.take_time(kAccessTime + time_to_move(bytes.size()));
     return bytes;
   }
 
-  Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool then_sync) override {
+  Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool then_sync,
+                     DiskPriority /*priority*/) override {
     std::string data;
     for (const Bytes& piece : pieces) data += piece.view();
     const uint64_t count = data.size();

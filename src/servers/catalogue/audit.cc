@@ -11,6 +11,7 @@ namespace wick::files {
 namespace {
 
 constexpr Duration kCallTime = 5s;
+constexpr Duration kAdmissionCheckEvery = 20ms;
 constexpr Duration kRest = 10s;
 constexpr Duration kRestAfterTrouble = 1s;
 // Once the first survey is over, the audit sleeps this many times as long as it works.
@@ -159,7 +160,8 @@ Result<std::string> Audit::compare_page(const std::string& from, std::vector<uin
 
 Result<std::vector<uint64_t>> Audit::survey() {
   // The only server has nobody to admit it.
-  if (context_.session.locator().known()->servers_size() != 1) WICK_TRY(require_admitted(context_));
+  while (!require_admitted(context_) && context_.session.locator().known()->servers_size() != 1)
+    loop_.sleep_for(kAdmissionCheckEvery);
   WICK_TRY(holdings_.chunk_store().access());
   const uint64_t opening = holdings_.chunk_store().openings();
   std::vector<uint64_t> lacking;

@@ -45,6 +45,7 @@ class ChunkStore {
   void flush_index_soon();
   bool is_open() const { return open_; }
   bool stalled() const;
+  bool has_queue() const { return volumes_.has_queue(); }
   // Whether the index may lack wanted chunks that lie in a gap. Until it is known not to, nothing may be
   // erased for being unlisted or unsealed.
   bool in_doubt() const { return !volumes_.gaps().empty() && whole_at_ != openings_; }

@@ -230,14 +230,14 @@ Result<std::vector<bool>> Holdings::borrow(const BlobId& blob, const BlobId& len
   return shared_chunks_.borrow(blob, lender, hashes);
 }
 
-Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash) {
+Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority priority) {
   const bool recovered = shared_chunks_.recovered();
-  Result<Bytes> bytes = read_indexed(blob, hash);
+  Result<Bytes> bytes = read_indexed(blob, hash, priority);
   if (bytes || bytes.error().code != Code::corrupt || (recovered && shared_chunks_.recovered())) return bytes;
   return fail(Code::unavailable, "a server is still reading its volumes");
 }
 
-Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash) {
+Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   std::optional<Location> tried;
   while (true) {
@@ -245,14 +245,15 @@ Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash) {
     const std::optional<Location> location =
         seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
     if (!location || location == tried) return lacking();
-    if (Result<Bytes> bytes = access.volumes().read(*location)) return bytes;
+    Result<Bytes> bytes = access.volumes().read(*location, priority);
+    if (bytes || bytes.error().code == Code::unavailable) return bytes;
     // Compaction may have just moved it.
     tried = location;
   }
 }
 
-Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash) {
-  Result<Bytes> bytes = read(blob, hash);
+Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
+  Result<Bytes> bytes = read(blob, hash, priority);
   if (bytes && hash_of(loop_, *bytes) != hash) bytes = lacking();
   if (!bytes && bytes.error().code == Code::corrupt) shared_chunks_.note_damage(blob, hash);
   return bytes;
@@ -331,7 +332,7 @@ Result<void> Holdings::tidy_one(const BlobId& blob) {
 
 Result<std::vector<BlobId>> Holdings::tidy() {
   WICK_TRY(shared_chunks_.recover([this](const BlobId& blob, const Hash& hash) -> Result<Bytes> {
-    Bytes node = WICK_TRY(read_indexed(blob, hash));
+    Bytes node = WICK_TRY(read_indexed(blob, hash, DiskPriority::read));
     if (hash_of(loop_, node) != hash) return lacking();
     return node;
   }));
@@ -356,7 +357,8 @@ Result<std::vector<BlobId>> Holdings::tidy() {
 Result<void> Holdings::relocate(std::span<const Indexed> sharers) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   ChunkIndex& index = access.index();
-  const Chunk chunk{sharers.front().hash, WICK_TRY(access.volumes().read(sharers.front().location))};
+  const Chunk chunk{sharers.front().hash,
+                    WICK_TRY(access.volumes().read(sharers.front().location, DiskPriority::repair))};
   // Damage is not carried over: the old volume stays until the chunk has been mended or erased.
   if (hash_of(loop_, chunk.bytes) != chunk.hash) return lacking();
   std::optional<Location> moved;

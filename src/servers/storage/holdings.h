@@ -41,8 +41,9 @@ class Holdings {
   Result<std::vector<bool>> borrow(const BlobId& blob, const BlobId& lender, std::span<const Hash> hashes);
 
   // Unverified. `corrupt` if it is not here.
-  Result<Bytes> read(const BlobId& blob, const Hash& hash);
-  Result<Bytes> read_verified(const BlobId& blob, const Hash& hash);
+  Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority = DiskPriority::read);
+  Result<Bytes> read_verified(const BlobId& blob, const Hash& hash,
+                              DiskPriority priority = DiskPriority::read);
 
   // Its writer is still there, or has gone.
   Result<void> keep(const BlobId& blob);
@@ -98,7 +99,7 @@ class Holdings {
                           std::span<const Chunk> arriving, Hashes* below = nullptr);
   Result<void> erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
                             const std::optional<Seal>& seal);
-  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash);
+  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority);
   Result<bool> awaits_writer(ChunkIndex& index, const BlobId& blob);
   Result<void> tidy_one(const BlobId& blob);
 

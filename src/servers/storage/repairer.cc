@@ -18,7 +18,10 @@ constexpr size_t kChunksInAll = 256;
 constexpr size_t kChunksOfThirdCopies = 32;
 constexpr size_t kChunksChecked = 8;
 constexpr Duration kPullTime = 10s;
-constexpr Duration kPullPatience = 300ms;
+// A pull waits behind its source's own clients, and asking a second source would only lengthen a second
+// queue.
+constexpr Duration kPullPatience = 1s;
+constexpr Duration kPullLimit = 5s;
 constexpr size_t kMaxDamaged = 1 << 16;
 constexpr size_t kMostRemembered = 1 << 18;
 constexpr size_t kMendWidth = 16;
@@ -70,7 +73,7 @@ Result<std::vector<Candidate>> Repairer::sources(const Places& places) {
     if (source) found.push_back(*source);
   }
   std::ranges::sort(found, {}, [&](const Candidate& source) {
-    return std::pair(context_.replicas.silence(source.server) > 1s,
+    return std::pair(context_.replicas.absence(source.server) > 1s,
                      std::ranges::count(places, source.server) == 0);
   });
   return found;
@@ -80,7 +83,7 @@ Result<Bytes> Repairer::pull(const BlobId& blob, const Hash& hash, std::vector<C
   proto::BlobChunk request;
   request.set_blob(std::string(view_of(blob)));
   request.set_hash(std::string(view_of(hash)));
-  const Race race{.candidates = sources, .patience = kPullPatience, .limit = 2s, .retry_until = {}};
+  const Race race{.candidates = sources, .patience = kPullPatience, .limit = kPullLimit, .retry_until = {}};
   Bytes found;
   WICK_TRY(context_.session.file_cache().holders.race(race, [&](const Candidate& source) -> Result<void> {
     Bytes bytes;
@@ -105,7 +108,7 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
     const bool is_root = position == top;
     const bool is_data = position.level == 0 && !is_root;
     const Semaphore::Held slot = (need == Need::third_copy ? third_pulls_ : pulls_).acquire();
-    if (Result<Bytes> here = holdings_.read_verified(blob.id, hash);
+    if (Result<Bytes> here = holdings_.read_verified(blob.id, hash, DiskPriority::repair);
         here || here.error().code != Code::corrupt)
       return here;
     if (lender && is_data && WICK_TRY(holdings_.borrow(blob.id, *lender, {&hash, 1})).front()) return Bytes();
@@ -117,7 +120,8 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
     });
     if (const auto lately = lately_pulled_.find(hash); lately != lately_pulled_.end() && is_data) {
       WICK_TRY(holdings_.borrow(blob.id, BlobId(lately->second), {&hash, 1}));
-      if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash)) return borrowed;
+      if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash, DiskPriority::repair))
+        return borrowed;
     }
     const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
     loop_.counter(need == Need::third_copy ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
@@ -136,7 +140,7 @@ Result<void> Repairer::check(const BlobSummary& blob) {
   if (!WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob.id)))
     return fail(Code::corrupt, "this server has no copy of the file");
   const auto read = [&](Position, const Hash& hash) {
-    Result<Bytes> bytes = holdings_.read_verified(blob.id, hash);
+    Result<Bytes> bytes = holdings_.read_verified(blob.id, hash, DiskPriority::repair);
     if (!bytes && bytes.error().code == Code::corrupt) report(blob.id);
     return bytes;
   };
@@ -206,7 +210,7 @@ void Repairer::keep_tidying() {
 
 Result<void> Repairer::verify(const BlobSummary& blob) {
   const auto read = [&](Position, const Hash& hash) -> Result<Bytes> {
-    Bytes bytes = WICK_TRY(holdings_.read_verified(blob.id, hash));
+    Bytes bytes = WICK_TRY(holdings_.read_verified(blob.id, hash, DiskPriority::scrub));
     const Duration pace =
         std::max(kScrubTimePerChunk, static_cast<int64_t>(bytes.size()) * kScrubTimePerByte);
     scrubbed_until_ =

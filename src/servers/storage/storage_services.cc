@@ -218,10 +218,12 @@ Result<proto::StorageSpace> Storage::space(Call& /*call*/, const proto::Nothing&
   return space;
 }
 
-Result<proto::Nothing> Storage::probe(Call& /*call*/, const proto::Nothing& /*request*/) {
+Result<proto::ProbeReply> Storage::probe(Call& /*call*/, const proto::Nothing& /*request*/) {
   if (holdings_.chunk_store().stalled())
     return fail(Code::unavailable, "the server's disk is not keeping up");
-  return proto::Nothing();
+  proto::ProbeReply reply;
+  reply.set_has_queue(holdings_.chunk_store().has_queue());
+  return reply;
 }
 
 // Checks the capability, and that the blob is that file's.
@@ -276,14 +278,15 @@ std::vector<Result<Storage::ChunkId>> Storage::identify_all(const proto::ReadReq
 }
 
 Result<proto::ReadReply> Storage::referral(const Call& call, const proto::ReadRequest& request,
-                                           const ChunkId& chunk) {
+                                           const ChunkId& chunk, Instant called) {
   const auto& [blob, hash] = chunk;
   proto::ReadReply reply;
   // The IP address is the caller's own, so nobody can point a crowd at a stranger.
   const Tracker::Advice advice =
       tracker_.refer(blob, hash,
                      {WICK_TRY(Port::from_wire(request.peer_port())),
-                      {call.from.ip, static_cast<uint16_t>(request.peer_udp_port())}});
+                      {call.from.ip, static_cast<uint16_t>(request.peer_udp_port())}},
+                     called);
   reply.set_has_company(advice.has_company);
   for (const Tracker::Peer& earlier : advice.peers) {
     proto::Peer& peer = *reply.add_peers();
@@ -296,12 +299,13 @@ Result<proto::ReadReply> Storage::referral(const Call& call, const proto::ReadRe
 Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& request) {
   if (request.chunks_size() > kMaxChunksRead)
     return fail(Code::too_large, "one call reads at most 256 chunks");
+  const Instant called = context_.loop().now();
   const std::vector<Result<ChunkId>> chunks = identify_all(request);
   // Checking the files has brought this server up to date on removed accounts.
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
   if (chunks.size() == 1 && chunks[0] && !request.peer_port().empty() && !request.complaint()) {
-    reply = WICK_TRY(referral(call, request, *chunks[0]));
+    reply = WICK_TRY(referral(call, request, *chunks[0], called));
     if (reply.peers_size() > 0) return reply;
   }
 
@@ -326,13 +330,15 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
     return {};
   }));
   call.reply_bulk = join(found);
+  reply.set_has_queue(holdings_.chunk_store().has_queue());
   context_.loop().counter("file_bytes_served_total") += static_cast<int64_t>(bytes_found);
   return reply;
 }
 
 Result<proto::Nothing> Copies::pull(Call& call, const proto::BlobChunk& request) {
   const BlobId blob = WICK_TRY(fixed_field<BlobId>(request.blob()));
-  call.reply_bulk = WICK_TRY(holdings_.read(blob, WICK_TRY(fixed_field<Hash>(request.hash()))));
+  call.reply_bulk =
+      WICK_TRY(holdings_.read(blob, WICK_TRY(fixed_field<Hash>(request.hash())), DiskPriority::repair));
   return proto::Nothing();
 }
 

@@ -29,7 +29,7 @@ class Storage : public proto::StorageService {
   Result<proto::Nothing> release(Call& call, const proto::UploadChunk& request) override;
   Result<proto::StorageSpace> space(Call& call, const proto::Nothing& request) override;
   Result<proto::ReadReply> read(Call& call, const proto::ReadRequest& request) override;
-  Result<proto::Nothing> probe(Call& call, const proto::Nothing& request) override;
+  Result<proto::ProbeReply> probe(Call& call, const proto::Nothing& request) override;
   Result<proto::Nothing> expect(Call& call, const proto::ExpectRequest& request) override;
 
   Result<void> relay(proto::StoreRequest request, const Bytes& bulk);
@@ -38,8 +38,8 @@ class Storage : public proto::StorageService {
   Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
   Result<ChunkId> identify(const proto::ChunkRequest& request);
   std::vector<Result<ChunkId>> identify_all(const proto::ReadRequest& request);
-  Result<proto::ReadReply> referral(const Call& call, const proto::ReadRequest& request,
-                                    const ChunkId& chunk);
+  Result<proto::ReadReply> referral(const Call& call, const proto::ReadRequest& request, const ChunkId& chunk,
+                                    Instant called);
   void await_turn();
   Result<Bytes> read_chunk(const ChunkId& chunk, bool complaint);
 

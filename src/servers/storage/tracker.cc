@@ -42,16 +42,17 @@ Table::mapped_type& renew(Table& recent, Table& older, const typename Table::key
 
 }  // namespace
 
-void Tracker::Readers::add(const Port& port, Instant now) {
+void Tracker::Readers::add(const Port& port, Instant called, Instant now) {
   std::erase_if(latest, [&](const Reader& reader) { return reader.asked + kReading <= now; });
   const auto own = std::ranges::find(latest, port, &Reader::port);
-  const Instant arrived = own == latest.end() ? now : own->arrived;
+  const Instant arrived = own == latest.end() ? called : own->arrived;
   if (own != latest.end() || latest.size() == kCrowd.readers)
     latest.erase(own != latest.end() ? own : latest.begin());
   latest.push_back({port, arrived, now});
 
-  const auto newcomers = static_cast<size_t>(
-      std::ranges::count_if(latest, [&](const Reader& reader) { return now < reader.arrived + kTogether; }));
+  const auto newcomers = static_cast<size_t>(std::ranges::count_if(latest, [&](const Reader& reader) {
+    return reader.arrived <= called && called < reader.arrived + kTogether;
+  }));
   const auto judge = [&](const Gathering& rule, Instant& until) {
     const bool begins = newcomers >= rule.newcomers || latest.size() >= rule.readers;
     if (begins || (now < until && latest.size() >= rule.remaining)) until = now + rule.outlasts;
@@ -60,7 +61,7 @@ void Tracker::Readers::add(const Port& port, Instant now) {
   judge(kCrowd, crowded_until);
 }
 
-Tracker::Advice Tracker::refer(const BlobId& blob, const Hash& chunk, const Peer& peer) {
+Tracker::Advice Tracker::refer(const BlobId& blob, const Hash& chunk, const Peer& peer, Instant called) {
   const Instant now = loop_.now();
   if (now > period_began_ + kReferralLife || recent_cost_ > kMaxCost) {
     older_ = std::exchange(recent_, {});
@@ -68,7 +69,7 @@ Tracker::Advice Tracker::refer(const BlobId& blob, const Hash& chunk, const Peer
     period_began_ = now;
   }
   Readers& readers = renew(recent_.readers, older_.readers, blob, recent_cost_);
-  readers.add(peer.port, now);
+  readers.add(peer.port, called, now);
   const bool crowded = now < readers.crowded_until;
   Advice advice{.has_company = now < readers.company_until};
 

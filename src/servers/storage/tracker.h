@@ -23,8 +23,9 @@ class Tracker {
 
   explicit Tracker(Loop& loop) : loop_(loop) {}
 
-  // Records the asker.
-  Advice refer(const BlobId& blob, const Hash& chunk, const Peer& peer);
+  // Records the asker. Its call began at `called`, and may since have waited for a verdict together with
+  // others.
+  Advice refer(const BlobId& blob, const Hash& chunk, const Peer& peer, Instant called);
 
  private:
   struct Asker {
@@ -43,7 +44,7 @@ class Tracker {
     Instant company_until{};
     Instant crowded_until{};
 
-    void add(const Port& port, Instant now);
+    void add(const Port& port, Instant called, Instant now);
   };
   struct Period {
     std::map<BlobId, Readers> readers;

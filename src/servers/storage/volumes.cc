@@ -19,9 +19,19 @@ constexpr size_t kReplayWindow = 4 << 20;
 // A drive can take seconds over each, so the rest of such a volume is left to the other copies.
 constexpr int kMostBadBlocks = 64;
 constexpr size_t kSampleSize = 1 << 20;
+// A read that takes longer than this was not served from memory.
+constexpr Duration kSlowRead = 20ms;
+constexpr size_t kReadsInAQueue = 4;
+constexpr Duration kQueueMovesWithin = 300ms;
 constexpr uint64_t kOwnerBits = (1 << 24) - 1;
 
 size_t rest_of_sector(uint64_t offset) { return (kSectorSize - offset % kSectorSize) % kSectorSize; }
+
+// The quick lane has one short write at a time, for which a save is waiting as it does for the log.
+DiskPriority priority_of(Lane lane) {
+  if (lane == Lane::quick) return DiskPriority::log;
+  return lane == Lane::background ? DiskPriority::repair : DiskPriority::write;
+}
 
 uint64_t short_hash(const std::string& input, const Secret& key) {
   std::array<uint8_t, crypto_shorthash_BYTES> sum{};
@@ -166,7 +176,7 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
     pieces.push_back(zeros_);
   sizes_[volume] = end;
   stored_ += end - start;
-  WICK_TRY(file->write(start, pieces, true));
+  WICK_TRY(file->write(start, pieces, true, priority_of(writer.lane)));
   ++loop_.counter("file_volume_syncs_total");
   if (writer.lane == Lane::stream || writer.lane == Lane::background) file->uncache();
   return indexer_(volume, end, records);
@@ -176,10 +186,18 @@ Duration Volumes::stalled_for() const {
   return loop_.now() - std::min(loop_.now(), writers_.front()->busy_since);
 }
 
-Result<Bytes> Volumes::read(const Location& location) {
-  Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size));
+Result<Bytes> Volumes::read(const Location& location, DiskPriority priority) {
+  const Instant started = loop_.now();
+  ++reads_;
+  const Finally ended([&] { --reads_; });
+  Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size, priority));
+  if (loop_.now() > started + kSlowRead) slow_read_ended_ = loop_.now();
   if (bytes.size() != location.size) return fail(Code::corrupt, "a volume has been cut short");
   return bytes;
+}
+
+bool Volumes::has_queue() const {
+  return reads_ >= kReadsInAQueue && loop_.now() < slow_read_ended_ + kQueueMovesWithin;
 }
 
 void Volumes::uncache() {
@@ -256,7 +274,7 @@ Result<Volumes::Sample> Volumes::sample(VolumeId volume) {
 
 // What cannot be read comes as zeros.
 Bytes Volumes::salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks) {
-  if (Result<Bytes> whole = file.read(offset, size)) return *whole;
+  if (Result<Bytes> whole = file.read(offset, size, DiskPriority::read)) return *whole;
   std::string bytes;
   const uint64_t end = std::min(offset + size, file.size());
   for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {

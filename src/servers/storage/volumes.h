@@ -91,7 +91,9 @@ class Volumes {
   // How long the oldest append has waited.
   Duration stalled_for() const;
 
-  Result<Bytes> read(const Location& location);
+  Result<Bytes> read(const Location& location, DiskPriority priority);
+  // Whether many reads are waiting, and the disk is getting through them.
+  bool has_queue() const;
   // Makes the next reads come from the device, and not from Linux's cache.
   void uncache();
   // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
@@ -140,6 +142,8 @@ class Volumes {
   Indexer indexer_;
   uint64_t volume_limit_ = 0;
   uint64_t stored_ = 0;
+  size_t reads_ = 0;
+  Instant slow_read_ended_ = Instant::min();
   Bytes zeros_;
   Bytes padding_{std::string(kSectorSize, '\0')};
   std::map<VolumeId, uint64_t> sizes_;

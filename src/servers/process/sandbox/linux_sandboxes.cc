@@ -50,7 +50,7 @@ class SegmentFile final : public SegmentMemory {
  private:
   Result<std::unique_ptr<DiskFile>> open() {
     Descriptor file = WICK_TRY(must_open(folder_, name_, O_RDWR | O_NONBLOCK));
-    return make_disk_file(loop_, std::move(file), "a segment");
+    return make_disk_file(loop_, std::move(file), "a segment", std::make_shared<DiskQueue>(loop_));
   }
 
   Loop& loop_;
