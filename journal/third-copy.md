@@ -36,3 +36,22 @@ A copy cannot be erased until its receipt has expired, which takes 30 s, as long
 straight to a leader, so it is stamped to last 5 s.
 
 Fullness is as `df` reports it. The first disk that this ran on had 252 GB, 33 used and 64 available, and by capacity less available it was 75% full.
+
+## What it costs a save
+
+One writer on five servers that share a disk and a badly overloaded machine, in turns with the last release, three runs each. Times are in ms.
+
+| Size | p50 before | p50 now | p99 before | p99 now |
+| --- | --- | --- | --- | --- |
+| 4 KiB, 1,500 saves | 2.3, 2.2, 2.4 | 2.3, 2.0, 2.3 | 10.4, 7.3, 7.1 | 9.9, 9.2, 10.2 |
+| 1 MiB, 150 saves | 11.9, 11.3, 10.3 | 13.2, 9.9, 11.4 | 31, 23, 19 | 37, 29, 21 |
+| 32 MiB, 8 saves | 199, 197, 175 | 204, 159, 165 | 231, 241, 251 | 291, 199, 205 |
+
+The median is unchanged. The p99 of small and middling saves is up to 3 and 6 ms higher, probably for those that meet each second's burst of copies.
+The last third copy came at most 1.2 s after the last save. A writer that saturates the disks was not measured, and must lose up to a third
+while the copies keep pace.
+
+When two servers of twelve were destroyed together under load, none of 2,382 files was lost.
+
+**Not built.** A tree of scratch data cannot yet opt for two copies. The mark must be inherited by every way of making a directory, and come off a file
+that is renamed out, whose record may be in another group. Without the second, moving a finished frame into place would leave it weaker in silence.

@@ -61,6 +61,7 @@ struct Sample {
 
   std::vector<Server> servers;
   std::vector<Survey::Group> groups;
+  std::optional<uint64_t> files_short_of_third_copy;
   std::vector<Workstation> workstations;  // Only those in this machine's folder: the cluster keeps no list.
 
   // From the run service. If that did not answer, these are empty and `queue_error` says why.

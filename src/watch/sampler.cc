@@ -90,6 +90,7 @@ void Sampler::ask_servers(Sample& sample) {
   beside.join();
 
   sample.groups = std::move(survey.groups);
+  sample.files_short_of_third_copy = survey.files_short_of_third_copy;
   if (survey.files_short_of_copies)
     sample.figures[Figure::short_of_copies] = static_cast<double>(*survey.files_short_of_copies);
   for (size_t index = 0; index < servers.size(); ++index) {

@@ -97,7 +97,9 @@ std::string metrics_text(const watch::Sample& sample) {
     out.add("group_has_leader", "Whether a server leads the group.", label("group", group.name),
             int{group.leader.has_value()});
   if (const double files = sample.figures[watch::Figure::short_of_copies]; !std::isnan(files))
-    out.add("files_short_of_copies", "Files that have fewer copies than they should.", {}, files);
+    out.add("files_short_of_copies", "Files that lack a second good copy.", {}, files);
+  if (const std::optional<uint64_t> files = sample.files_short_of_third_copy)
+    out.add("files_short_of_third_copy", "Files that could not bear two failures.", {}, *files);
   out.add("queue_up", "Whether the run service answers.", {}, int{!sample.queue_error});
   if (!sample.queue_error) add_pool(out, sample.pool);
   return out.text();

@@ -25,7 +25,7 @@ class Ordeal {
     clients.join();
 
     loop_.sleep_for(1min);
-    ASSERT_TRUE(becomes_whole(cluster_));
+    ASSERT_TRUE(gets_third_copies(cluster_));
     EXPECT_GT(saves_, 10);
     for (const auto& [number, saved] : saved_) {
       EXPECT_TRUE(has_two_good_copies(cluster_, *saved));

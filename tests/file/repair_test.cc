@@ -303,20 +303,22 @@ TEST(Repair, AServerThatMissedManySavesGetsItsShare) {
   });
 }
 
-TEST(Repair, CopiesAreOnTwoMachinesWhereThereIsAChoice) {
-  SimCluster cluster(8, {.servers = 4, .settings = {.repair_after = 5s}});
-  for (const std::string name : {"s0", "s1"}) cluster.config(name).machine = "left";
-  for (const std::string name : {"s2", "s3"}) cluster.config(name).machine = "right";
+TEST(Repair, CopiesAreOnDifferentMachinesWhereThereIsAChoice) {
+  SimCluster cluster(8, {.servers = 6, .settings = {.repair_after = 5s}});
+  for (int index = 0; index < 6; ++index)
+    cluster.config("s" + std::to_string(index)).machine = std::to_string(index / 2);
   cluster.run([&] {
     const std::vector<Saved> saved = save_mixture(cluster.client(), 30);
     const auto expect_apart = [&] {
       for (const Saved& one : saved) {
         std::set<std::string> machines;
-        for (const std::string& holder : holders_of(cluster, one.file))
-          machines.insert(cluster.config(holder).machine);
-        EXPECT_EQ(machines.size(), 2);
+        const std::vector<std::string> holders = holders_of(cluster, one.file);
+        for (const std::string& holder : holders) machines.insert(cluster.config(holder).machine);
+        EXPECT_EQ(machines.size(), holders.size());
       }
     };
+    expect_apart();
+    ASSERT_TRUE(gets_third_copies(cluster));
     expect_apart();
     cluster.kill("s3");
     EXPECT_TRUE(becomes(cluster, [&] { return files_on(cluster, "s3") == 0; }));

@@ -66,6 +66,7 @@ TEST(Sharing, ChunksStaySharedThroughErasingCompactionAndARebuiltIndex) {
       filler.spawn([&, seed] { garbage.push_back(save(cluster.client(), seed, kSize)); });
     std::vector<Saved> all = versions(cluster, 6);
     filler.join();
+    ASSERT_TRUE(gets_third_copies(cluster));
     garbage.push_back(all.front());
     all.erase(all.begin());
     for (const Saved& saved : garbage) destroy(cluster, saved);

@@ -31,6 +31,7 @@ TEST(Space, DestroyedFilesAreCompactedAwayAndTheRestStay) {
   cluster.run([&] {
     std::vector<Saved> kept;
     const std::vector<Saved> saved = save_mixture(cluster.client(), 60);
+    ASSERT_TRUE(gets_third_copies(cluster));
     for (size_t index = 0; index < saved.size(); ++index) {
       index % 3 == 0 ? kept.push_back(saved[index]) : destroy(cluster.client(), saved[index].file);
     }

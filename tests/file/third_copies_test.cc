@@ -93,22 +93,6 @@ TEST(ThirdCopies, SmallFilesShareTheirCommits) {
   });
 }
 
-TEST(ThirdCopies, TheyAreOnAThirdMachineWhereThereIsOne) {
-  SimCluster cluster(4, {.servers = 6});
-  for (int index = 0; index < 6; ++index)
-    cluster.config("s" + std::to_string(index)).machine = std::to_string(index / 2);
-  cluster.run([&] {
-    const std::vector<Saved> saved = save_mixture(cluster.client(), 30);
-    ASSERT_TRUE(gets_third_copies(cluster));
-    for (const Saved& one : saved) {
-      std::set<std::string> machines;
-      for (const std::string& holder : holders_of(cluster, one.file))
-        machines.insert(cluster.config(holder).machine);
-      EXPECT_EQ(machines.size(), 3);
-    }
-  });
-}
-
 TEST(ThirdCopies, AnEditCostsTheThirdHolderOnlyWhatChangedEvenAfterItsRestart) {
   SimCluster cluster(5, {.servers = 5});
   cluster.run([&] {

@@ -101,7 +101,8 @@ def main() -> int:
     time.sleep(LOAD_SECONDS)
     crew.stop()
     crew.inspect_cluster()
-    wait_until(lambda: json.loads(shell("wick", "status", "--json"))["files_short_of_copies"] == 0, "repair")
+    wait_until(lambda: json.loads(shell("wick", "status", "--json"))["files_short_of_third_copy"] == 0,
+               "repair")
 
     # The old clients were killed, so only their calls count, and not how they ended.
     events = before + (after := load(folder / "new"))

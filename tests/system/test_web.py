@@ -200,6 +200,7 @@ class Trouble(WebTest):
         self.assertEqual(web.states("workstations"), {"w0": "down"})
         self.assertIsNone(web.json("state")["figures"]["short_of_copies"])
         self.assertNotIn("wick_files_short_of_copies", web.metrics())
+        self.assertNotIn("wick_files_short_of_third_copy", web.metrics())
         self.assertEqual(web.metrics()['wick_server_up{node="s1"}'], 0)
         self.check_metrics(cluster, web)
 

@@ -103,6 +103,7 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
                                          const std::optional<BlobId>& lender) {
   WICK_TRY(require_admitted(context_));
   std::vector<Candidate> from = WICK_TRY(sources(places));
+  const bool is_first_third = need == Need::third_copy && places.size() == kCopies;
   const Position top = TreeShape(blob.size).root();
   const auto obtain = [&](Position position, const Hash& hash) -> Result<Bytes> {
     const bool is_root = position == top;
@@ -124,7 +125,7 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
         return borrowed;
     }
     const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
-    loop_.counter(need == Need::third_copy ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
+    loop_.counter(is_first_third ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
         static_cast<int64_t>(chunk.bytes.size());
     if (!is_root) WICK_TRY(holdings_.put(blob.id, {&chunk, 1}, need, Lane::background));
     if (lately_pulled_.size() == kMostRemembered) lately_pulled_.erase(lately_pulled_.begin());
