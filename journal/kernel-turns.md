@@ -80,8 +80,9 @@ A follower must never see bytes move. A lock's taker must see the saved order. O
 
 A follower's own inode grows without a turn, because a seek may be holding its lock. Nobody writes it and it only grows, so storing its last byte is enough.
 
-Such a follower would have shared the draft before, so it must still see its writer truncate the log, or go on after removing it. It takes any version that
-this draft saves, and reads the draft itself once that has no name. A writer that has mapped the file or changed it in place is not keeping a log, and shares as before.
+Such a follower would have shared the draft before, so it must still see its writer truncate the log, or go on after removing it. So any change but an append
+makes it read the draft itself, with its pages dropped before the writer is answered, until that draft has been saved. A first version looked for such changes
+only when Linux asked for the size, but a read inside the known size asks nothing, and got old bytes. A writer that has mapped the file or changed it in place is not keeping a log, and shares as before.
 
 A follower that has joined a `>>` writer shares its inode. If a process that reads the same inode then takes a lock, that still puts it in the saved order.
 

@@ -58,6 +58,28 @@ class FollowersTest(MountTest):
         own.close()
         check(b"more\nlast\n")
 
+    def test_it_does_so_without_asking_for_the_size(self):
+        own = self.open("a+b")
+        own.write(b"first lines")
+        follower = self.open("rb").fileno()
+        for text in (b"second", b"third"):
+            os.pread(follower, 2, 0)
+            own.truncate(0)
+            own.write(text)
+            self.assertEqual(os.pread(follower, 2, 0), text[:2])
+            self.assertEqual(os.lseek(follower, 0, os.SEEK_END), len(text))
+        own.truncate(1)
+        self.assertEqual(os.lseek(follower, 0, os.SEEK_END), 1)
+
+    def test_a_follower_and_its_writer_see_each_others_chmod(self):
+        own = self.open("a+b")
+        own.write(b"line")
+        files = [own.fileno(), self.open("rb").fileno()]
+        for changer, mode in zip(files * 2, (0o600, 0o640, 0o604, 0o660)):
+            os.fchmod(changer, mode)
+            self.assertEqual([os.fstat(file).st_mode & 0o777 for file in files], [mode] * 2)
+            own.write(b"line")
+
     def test_a_reader_shares_the_memory_of_a_writer_that_has_mapped_it(self):
         (self.a / "log").write_bytes(b"old")
         with mmap.mmap(self.open("a+b").fileno(), 0) as written:

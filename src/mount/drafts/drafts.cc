@@ -180,6 +180,7 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
   inode.time_set = false;
   inode.entry.changed = publisher_.wall_time();
   inode.entry.modified = inode.entry.changed;
+  on_changed(inode);
   return {};
 }
 

@@ -123,6 +123,9 @@ class Drafts {
   void stop() { stopped_ = true; }
   void connection_ended();
 
+  // Called after each write or truncation, in the inode's turn. It may block.
+  std::function<void(Inode&)> on_changed = [](Inode&) {};
+
  private:
   Result<void> wait_for_append(Inode& inode, Instant deadline);
   Result<Draft*> begin_change(Inode& inode, pid_t thread);

@@ -187,7 +187,15 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
   const auto change = [values = *values, which, handle = file != nullptr ? file->fh : 0](
                           Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
     if ((which & FUSE_SET_ATTR_MTIME) != 0) inode->only_touched = (which & FUSE_SET_ATTR_MTIME_NOW) != 0;
-    if ((which & FUSE_SET_ATTR_SIZE) == 0) return set_attributes(tree, request, inode, values, which);
+    if ((which & FUSE_SET_ATTR_SIZE) == 0) {
+      const InodeRef owner = owner_of_attributes(tree, inode);
+      const Finally tell([&] {
+        if (owner == inode) return;
+        tree.kernel_cache.drop_attributes(*owner);
+        tree.kernel_cache.drop_attributes(*inode);
+      });
+      return set_attributes(tree, request, owner, values, which);
+    }
     if (handle != 0 && inode->writing) {
       WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
     } else if (!WICK_TRY(truncate_closed_file(tree, request, inode, values.st_size))) {

@@ -7,7 +7,7 @@ namespace wick::mount {
 namespace {
 
 bool may_follow(const Inode& older, const Entry& newer) {
-  return older.handles > 0 && !older.writing && older.entry.serial == newer.serial &&
+  return older.handles > 0 && !older.writing && !older.follows && older.entry.serial == newer.serial &&
          older.entry.version < newer.version && older.entry.size < newer.size;
 }
 
@@ -28,7 +28,7 @@ void extend_merged_log(Tree& tree, const InodeRef& log, const Entry& newer) {
 // whose lock a seek to the end may be holding. The caller has the inode's own turn.
 void show_change(Tree& tree, Inode& follower, uint64_t from, const Bytes& last_byte,
                  const std::function<void()>& change) {
-  const uint64_t size_before = tree.inodes.attributes(follower).size;
+  const uint64_t size_before = follower.entry.size;
   change();
   follower.superseded = true;
   follower.shown_size = size_before;
@@ -47,6 +47,7 @@ void take_version(Tree& tree, Inode& follower, const Entry& newer, uint64_t from
       follower.entry.name != newer.name)
     return;
   show_change(tree, follower, from, *last, [&] {
+    follower.follows = nullptr;
     follower.entry = newer;
     follower.hold = Files(tree.client).hold(newer.file());
   });
@@ -90,40 +91,58 @@ std::optional<Entry> saved_with_own_lines(Tree& tree, const Inode& log) {
   return entry;
 }
 
-// A log that has lost its name is never saved or merged again, so its draft has the only order.
-void follow_removed_log(Tree& tree, Inode& follower, const InodeRef& log) {
+// From now on the follower reads the log's draft, and its pages go at each change of that.
+void mirror(Tree& tree, Inode& follower, const InodeRef& log, const Bytes& last_byte = {}) {
+  show_change(tree, follower, 0, last_byte, [&] {
+    follower.follows = log;
+    follower.entry.size = log->entry.size;
+  });
+}
+
+// A log that has no name, or a declared one, is not saved or merged, so its draft has the only order.
+bool has_one_order(Tree& tree, const Inode& log) {
+  return !log.superseded && (!log.parent || tree.outputs.covers({log.parent, log.entry.name}));
+}
+
+void start_mirroring(Tree& tree, Inode& follower, const InodeRef& log) {
   const auto turn = take_turn(tree.loop, follower);
   const std::shared_ptr<Draft> draft = log->writing ? log->writing->draft : nullptr;
-  const Entry entry = log->entry;
-  if (follower.follows && follower.entry.size == entry.size && follower.entry.changed == entry.changed)
-    return;
-  Result<Bytes> last = Bytes();
-  if (entry.size > 0)
-    last = draft ? draft->read(entry.size - 1, 1) : Files(tree.client).read(entry.file(), entry.size - 1, 1);
-  if (!last) return;
-  show_change(tree, follower, 0, *last, [&] {
-    follower.follows = log;
-    follower.entry.size = entry.size;
-    follower.entry.changed = entry.changed;
-  });
+  const File file = log->entry.file();
+  if (follower.follows || file.size == 0) return;
+  const Result<Bytes> last =
+      draft ? draft->read(file.size - 1, 1) : Files(tree.client).read(file, file.size - 1, 1);
+  if (last) mirror(tree, follower, log, log->entry.size == file.size ? *last : Bytes());
+}
+
+// If the draft is what has been saved, Linux's pages are right. A notice would make it discard the size.
+void stop_mirroring(Tree& tree, Inode& follower, const Inode& log, const Entry& saved) {
+  const auto turn = take_turn(tree.loop, follower);
+  if (!follower.follows || log.unpublished() || log.entry.version > saved.version) return;
+  if (log.writing && (log.writing->origin == Origin::merged || log.writing->spoiled()))
+    return take_version(tree, follower, saved, 0);
+  follower.follows = nullptr;
+  follower.entry = log.entry;
+  follower.hold = Files(tree.client).hold(log.entry.file());
 }
 
 void follow_log(Tree& tree, Inode& follower) {
   if (!follower.follows_log || follower.handles == 0 || follower.writing) return;
   const InodeRef log = follower.split_from;
-  if (log && !log->parent && !log->superseded) return follow_removed_log(tree, follower, log);
+  if (log && has_one_order(tree, *log)) {
+    start_mirroring(tree, follower, log);
+    follower.entry.mode = log->entry.mode;
+    follower.entry.modified = log->entry.modified;
+    return;
+  }
   const std::optional<Entry> newer = saved_with_own_lines(tree, follower);
   if (!newer) return;
+  if (log && follower.follows) stop_mirroring(tree, follower, *log, *newer);
   extend_saved_file(tree, follower, *newer);
-  const auto turn = take_turn(tree.loop, follower);
-  if (newer->version <= follower.entry.version || newer->capability.same_object(follower.entry.capability))
-    return;
-  // It has not only grown. A reader sees what is done to the draft that it has opened, and keeps any other
-  // bytes.
-  if (log && log->entry.capability.same_object(newer->capability)) {
-    follower.follows_log = true;
-    take_version(tree, follower, *newer, 0);
+  if (follower.follows || newer->version <= follower.entry.version) return;
+  if (newer->capability.same_object(follower.entry.capability)) {
+    if (newer->name == follower.entry.name) follower.entry = *newer;
   } else if (newer->size <= follower.entry.size) {
+    // It has been started afresh, through another draft than the one that the reader opened.
     follower.follows_log = false;
   }
 }
@@ -169,8 +188,32 @@ InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened) {
   InodeRef own = tree.inodes.add(opened.parent, *saved);
   own->number = opened.number;
   own->split_from = opened.shared_from_this();
+  std::erase_if(opened.split_off, [](const auto& each) { return each.expired(); });
+  opened.split_off.push_back(own);
   own->superseded = own->follows_log = true;
+  // It may have been changed in place since that save.
+  if (opened.unpublished() && !opened.writing->only_appended()) own->follows = own->split_from;
   return own;
+}
+
+void tell_followers(Tree& tree, Inode& log) {
+  for (const std::weak_ptr<Inode>& each : std::vector(log.split_off)) {
+    const InodeRef follower = each.lock();
+    if (!follower || !follower->split_from) continue;
+    if (!follower->follows && log.writing->only_appended() && !has_one_order(tree, log)) continue;
+    const auto turn = take_turn(tree.loop, *follower);
+    follower->follows_log = true;
+    mirror(tree, *follower, log.shared_from_this());
+  }
+}
+
+InodeRef owner_of_attributes(Tree& tree, const InodeRef& inode) {
+  InodeRef log = inode->split_from;
+  if (!log || log->superseded || !log->being_written()) return inode;
+  // Linux takes the answer's size for the follower's.
+  const auto turn = take_turn(tree.loop, *inode);
+  mirror(tree, *inode, log);
+  return log;
 }
 
 void let_follow(Tree& tree, pid_t thread, Inode& opened) {

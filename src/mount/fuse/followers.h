@@ -17,6 +17,11 @@ namespace wick::mount {
 void catch_up(Tree& tree, Inode& log);
 // The inode that the thread should read instead of this one, if any. Blocks.
 InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened);
+// For each change of a draft, before Linux is answered. Readers that were sent to inodes of their own must
+// see at once any change but an append. Blocks.
+void tell_followers(Tree& tree, Inode& log);
+// The inode that takes a change of mode or time which is made through this one. Blocks.
+InodeRef owner_of_attributes(Tree& tree, const InodeRef& inode);
 // For a file that the thread is opening to read. Blocks.
 void let_follow(Tree& tree, pid_t thread, Inode& opened);
 

@@ -89,13 +89,14 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::optional<uint64_t> shown_size;  // Its size before `KernelTurns::change_bytes`, while that runs.
   // The size on which Linux and the mount last agreed. Unless it is the present one, Linux may have any.
   std::optional<uint64_t> agreed_size;
-  bool follows_log = false;   // Its readers are given what this mount appends through other inodes.
-  InodeRef split_from;        // The log that they were opening, if they were sent here.
-  bool mode_set = false;      // A program has set its draft's mode.
-  bool time_set = false;      // A program has set its draft's time, and not written since.
-  bool only_touched = false;  // The time that was last set was the present one.
-  bool emptied = false;       // Its draft equals no saved file, and has been let go with the last handle.
-  InodeRef follows;  // A draft that cannot be saved now, and whose bytes this inode's readers are given.
+  bool follows_log = false;  // Its readers are given what this mount appends through other inodes.
+  InodeRef split_from;       // The log that they were opening, if they were sent here.
+  std::vector<std::weak_ptr<Inode>> split_off;  // The inodes that were split from this one.
+  bool mode_set = false;                        // A program has set its draft's mode.
+  bool time_set = false;                        // A program has set its draft's time, and not written since.
+  bool only_touched = false;                    // The time that was last set was the present one.
+  bool emptied = false;  // Its draft equals no saved file, and has been let go with the last handle.
+  InodeRef follows;      // A draft that cannot be saved now, and whose bytes this inode's readers are given.
   std::shared_ptr<void> hold;
   std::shared_ptr<ChunkSet> chunks_read;  // Of a large file, by a job.
   std::shared_ptr<Writing> writing;
