@@ -39,6 +39,8 @@ A mark is now a record on the name, with a digest of the command, and a save say
 `SHOT=1 ./log.sh` would clear the mark of `SHOT=2 ./log.sh`. With it, a run from another shell clears nothing, which gives an error and no wrong answer. A success clears
 another run's mark only once that run has been fenced, since it may yet fail.
 
+At first the record replaced the bit in the entry. `mv out x; mv x out` then cleared it, since the move back looked like a new version. So the entry keeps its bit as well.
+
 A missing output is marked ahead of a stamp only if the task appends to it. Marking all would cost each new frame a commit. After a failure all are marked.
 
 ## What cannot be decided

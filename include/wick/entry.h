@@ -40,6 +40,8 @@ struct Entry {
   int64_t changed = 0;   // When it last changed in any way, in nanoseconds since 1970.
   // The link count of a file that a mount has hard-linked, and otherwise 0. See docs/internals/drafts.md.
   uint32_t links = 0;
+  // Linux did not show how its writer ended, so that may have been killed halfway.
+  bool end_unseen = false;
 
   File file() const { return {capability, size, content}; }
 };

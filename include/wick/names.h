@@ -93,6 +93,7 @@ struct NameOptions {
   bool builds_on = false;  // It adds to or edits what the name has, so it lacks whatever that lacks.
   std::vector<MoveId> settles = {};  // These files' old names stay away once this has taken effect.
   bool puts_back = false;            // It fails with `exists` if they have been settled before.
+  bool end_unseen = false;           // As in `Entry`.
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.

@@ -10,16 +10,17 @@
 shared `fcntl` lock.
 
 **If the whole machine dies,** its memory is lost. A waiter went on from the older version, since LMDB sets the memory up afresh only if its
-first try, for an exclusive lock, succeeds. Now each reply to a lock request names the last lock that the leader has revoked on the file. If
-that changes between an owner's failed try and the grant of its shared lock, and the file is known to be memory, the owner gets `EIO`.
+first try, for an exclusive lock, succeeds. Now the group stores the last lock that it has revoked on each file, and each reply to a lock request names it. If
+that changes between an owner's failed try and the grant of its shared lock, the owner gets `EIO`.
 Other waiters are not refused, because for most programs the last published version is the right one.
 
-**Still open.** A program that makes no such try gets the older version. So does LMDB if the leader changes between the revocation and its
-own grant, or if the holder died before it had told the waiter that the file is memory. Closing those gaps needs both facts in the stored
-claim, and a record that outlives it.
+At first only the leader remembered that lock, so a failover let the waiter through. And the file had to be known as memory, which a holder that dies early has told nobody.
+Storing that fact too would not have covered a file's first use, so the condition was dropped.
+
+**Same as a local disk.** A program that makes no such try gets the last version that was synced, as after a power cut. The leader logs the revocation.
 
 **Cost.** A commit at that unlock. `LockReply` has one more field, without which a mount refuses nobody. A waiting LMDB program fails to
 open its database when the holder's machine dies, even if the memory was sound.
 
-**Test.** `test_memory_that_is_written_under_a_shared_lock_is_published_at_the_unlock` in `tests/system/test_mount_locks.py`, and the four
-after it, of which the last is expected to fail.
+**Test.** `test_memory_that_is_written_under_a_shared_lock_is_published_at_the_unlock` in `tests/system/test_mount_locks.py`, the three
+after it, and `tests/system/test_silent_writers.py`.

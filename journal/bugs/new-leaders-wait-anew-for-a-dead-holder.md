@@ -6,8 +6,10 @@
 
 **Cause.** A claim is revoked after 2 s of silence. Confirmations are not committed, so a new leader must count from the start.
 
-**Partly fixed.** A stand-in no longer hands the group back before its count is up. Leaders that keep failing less than 2 s apart still never
-finish it. No fix for that has been tried.
+**Fix.** The leader commits the silence in the claim every half second, with the log index at which the recall began, and a new leader goes on from there.
+A confirmation promises only what is left of the 2 s, so no holder relies on time that has been counted. An answer clears the count, and so does a confirmation while no recall waits.
+A stand-in also keeps the group until its count is up.
 
-**Test.** `Claims.AReturningLeaderDoesNotMakeTheWaitForADeadHolderStartAgain` in tests/directory. `NorDoLeadersThatAreKilledOneAfterAnother` is
-expected to fail.
+**Cost.** Three commits for each revocation.
+
+**Test.** `Claims.AReturningLeaderDoesNotMakeTheWaitForADeadHolderStartAgain` and `NorDoLeadersThatAreKilledOneAfterAnother` in tests/directory.

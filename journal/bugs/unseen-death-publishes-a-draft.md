@@ -7,8 +7,22 @@
 **Cause.** The mount learns how a writer ended by looking at it as it closes the file. One that kept only a mapping closes nothing as it dies, one
 outside the mount's pid namespace has no number there, and Linux hides a threaded program that is unreadable or another user's.
 
-**Open.** Tracing writers covered the mapping, but blocked debuggers and set-user-id programs, and [the five rules](../five-rules.md) dropped it.
-Holding back every such file would lose the work of writers that end well. In a job, the task's outcome decides for a mapped file.
+**Fix, for a mapping.** The claim that Linux shows nothing was wrong here. A dying process has its changed pages written back, and waits for that. So the mount
+looks at the file's writers at each write from a mapping, and one that is exiting still has its exit code in `/proc`. A zombie does not count, since it may have unmapped the file long before.
 
-**Test.** `test_a_killed_writer_with_only_a_mapping_leaves_the_old_version` and `test_so_does_one_outside_the_mounts_pid_namespace` in
-`tests/system/test_mount_known_issues.py`, which are expected to fail. The threaded case has none.
+Its test also found that others could read the old version just after such a writer had ended well. The release withdrew the version of the last close before
+it saved the mapping's pages. It now replaces that version.
+
+**What cannot be seen.**
+
+- A mapping with no changed pages left sends only the release, for which nobody waits. An exit code that is found then, as through a pidfd, cannot tell a death with the mapping from one
+  just after `munmap`. A kernel that does not wait for the pages is the same, and a child that has only inherited the mapping is not known to the mount at all.
+- A request from outside the mount's pid namespace has the process id 0.
+- For a threaded program that the mount may not inspect, a crash and an `exit` leave the same flags.
+
+Holding back every such file would lose the work of writers that end well, and tracing writers blocked debuggers and set-user-id programs, so [the five rules](../five-rules.md) dropped it.
+These files are published, as a local disk keeps them, and their entries say *end unseen*. In a job, the task's outcome decides for a mapped file.
+
+**Cost.** One look in `/proc` for each writer, up to eight, at each write from a mapping.
+
+**Test.** `tests/system/test_silent_writers.py`.

@@ -194,6 +194,7 @@ void bind_entry(py::module_& module) {
       .def_readonly("mode", &Entry::mode)
       .def_readonly("modified_ns", &Entry::modified)
       .def_readonly("sealed", &Entry::sealed)
+      .def_readonly("end_unseen", &Entry::end_unseen)
       .def_property_readonly("points_to",
                              [=](const Entry& self) {
                                return is_symlink(self) ? py::object(str_from(self.content)) : py::none();

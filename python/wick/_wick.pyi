@@ -32,6 +32,7 @@ class Entry:
     mode: int
     modified_ns: int
     sealed: bool
+    end_unseen: bool
     points_to: str | None
 
 class PastEntry(Entry):

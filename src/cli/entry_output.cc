@@ -33,6 +33,7 @@ Json entry_json(const Entry& entry) {
   } else {
     json["capability"] = entry.capability.text();
   }
+  if (entry.end_unseen) json["end_unseen"] = true;
   if (entry.kind == EntryKind::directory && entry.version != 0) json["home"] = entry.home;
   return json;
 }
@@ -42,6 +43,7 @@ std::string entry_line(const Entry& entry) {
       "{} {:4} {:>12} {:>7} {} {}", mode_text(entry), rights_text(entry.capability.rights), entry.size,
       fmt::format("v{}", entry.version), time_text(entry.modified), printable(entry.name));
   if (entry.kind == EntryKind::symlink) line += " -> " + printable(entry.content);
+  if (entry.end_unseen) line += "  (end unseen)";
   return line;
 }
 

@@ -110,7 +110,7 @@ TEST(Claims, NorDoLeadersThatAreKilledOneAfterAnother) {
       cluster.world().heal();
     });
   });
-  if (!answered) GTEST_SKIP() << "expected failure: each new leader waits anew for a dead holder of a claim";
+  EXPECT_TRUE(answered);
 }
 
 TEST(Claims, AReaderWaitsForAFinishedPendingVersionAndPassesAnUnfinishedOne) {
@@ -149,7 +149,33 @@ TEST(Claims, AReaderWaitsForAFinishedPendingVersionAndPassesAnUnfinishedOne) {
   });
 }
 
-TEST(Claims, TheServersNameASilentHoldersPendingVersionUnlessItIsEmptyOrOutdated) {
+// As a mount that finds the empty file still open after its close.
+void outlive_close(Client& client, PendingVersion& version) {
+  must(version.note_empty_close([] { return true; }));
+  client.session.loop().sleep_for(kClaimSilence);
+}
+
+TEST(Claims, AnEmptyFileThatOutlivedOneCloseIsNamedAfterItsNext) {
+  with_names([&](SimCluster& cluster, NameSpace& names) {
+    const Target list{names.make("/top"), {"list"}};
+    must(names.write(list, "old"));
+    const auto holder = [&](Client& client, const auto& let_other_run) {
+      PendingVersion pending(client, list, [] {});
+      must(pending.save(upload_of(client, ""), {}));
+      outlive_close(client, pending);
+      must(pending.note_empty_close([] { return false; }));
+      let_other_run();
+      EXPECT_OK(pending.publish({}));
+    };
+    interleave(cluster, holder, [&] {
+      cluster.partition({"w0"});
+      EXPECT_EQ(must(names.read(list)), "");
+      cluster.world().heal();
+    });
+  });
+}
+
+TEST(Claims, TheServersNameASilentHoldersPendingVersionUnlessItLapsesOrIsOutdated) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");
     for (const char* name : {"full", "empty"}) must(names.write({top, {name}}, "old"));
@@ -161,6 +187,7 @@ TEST(Claims, TheServersNameASilentHoldersPendingVersionUnlessItIsEmptyOrOutdated
       must(full.save(upload_of(client, "new"), {}));
       must(empty.save(upload_of(client, ""), {}));
       must(outdated.save(upload_of(client, "mine"), {.if_version = edited}));
+      outlive_close(client, empty);
       let_other_run();
       EXPECT_OK(full.publish({}));
       EXPECT_OK(empty.publish({}));
@@ -199,7 +226,7 @@ TEST(Claims, NothingOvertakesTheCloseOfAnEmptyFile) {
       cluster.world().heal();
     });
   });
-  if (!seen.empty()) GTEST_SKIP() << "expected failure: a silent workstation's emptied file shows as it was";
+  EXPECT_EQ(seen, "");
 }
 
 TEST(Claims, ASilentHoldersEmptyVersionIsNeverNamedAfterALaterChange) {
@@ -210,6 +237,7 @@ TEST(Claims, ASilentHoldersEmptyVersionIsNeverNamedAfterALaterChange) {
       std::list<PendingVersion> versions;
       for (const char* name : {"replaced", "removed", "visited"})
         must(versions.emplace_back(client, Target{top, {name}}, [] {}).save(upload_of(client, ""), {}));
+      for (PendingVersion& version : versions) outlive_close(client, version);
       let_other_run();
       for (PendingVersion& version : versions) EXPECT_OK(version.publish({}));
     };

@@ -81,6 +81,20 @@ class LostAttempts(MountTest):
                 shell("touch logs/log", self.a)
                 self.job(":", "--output=logs/log")
 
+    def test_an_outdated_file_stays_so_wherever_it_goes(self):
+        for change, name in (("mv out x; mv x out", "out"), ("mv out final", "final"),
+                             ("echo more >> out; mv out x; mv x out", "out"),
+                             ("mv out final; echo more >> final", "final"), ("rm out", "out")):
+            with self.subTest(change):
+                shell("rm -f ./*; echo old > out", self.a)
+                self.job("echo new > out; touch stamp; exit 1", "--output=out", status=1)
+                shell(change, self.a)
+                if not (self.a / name).exists():
+                    self.cluster.run("restore", f"{self.name}/out")
+                self.assertIn(b"an attempt that failed", self.job(":", f"--output={name}", status=125).stderr)
+                shell(f"touch {name}", self.a)
+                self.job(":", f"--output={name}")
+
     def test_a_commands_success_clears_only_its_own_mark(self):
         script = "echo $WHO >> log; touch $WHO; [ -e go ]"
         for who in "ab":

@@ -2,12 +2,10 @@
 
 import os
 import subprocess
-import unittest
 
-from cluster import eventually, known_bug
-from mounts import MountTest, shell
+from cluster import known_bug
+from mounts import MountTest
 from test_mount_locks import Holder
-from test_mount_writers import MAPPER
 
 
 class HolderInAJob(Holder):
@@ -24,27 +22,6 @@ class HolderInAJob(Holder):
 
 class KnownIssuesTest(MountTest):
     shape = {"workstations": 2, "processors": 1}
-
-    def assert_old_frame_stays(self):
-        def history():
-            return self.cluster.text("history", f"{self.name}/frame")
-
-        eventually(lambda: (self.b / "frame").read_text() != "old" or "unfinished" in history())
-        self.assertEqual((self.b / "frame").read_text()[:4], "old")
-
-    @known_bug("the mount cannot see the death of a writer that has kept only a mapping")
-    def test_a_killed_writer_with_only_a_mapping_leaves_the_old_version(self):
-        (self.a / "frame").write_text("old")
-        shell(MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
-        self.assert_old_frame_stays()
-
-    @unittest.skipUnless(os.geteuid() == 0, "only root can make a pid namespace whose mounts this one sees")
-    @known_bug("the mount cannot see the death of a writer outside its pid namespace")
-    def test_so_does_one_outside_the_mounts_pid_namespace(self):
-        (self.a / "frame").write_text("old")
-        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
-        shell("bash -c 'exec > frame; printf half; kill -9 $$' || true", folder)
-        self.assert_old_frame_stays()
 
     @known_bug("in a job, stat and fstat disagree on a locked file that another machine has renamed")
     def test_a_locked_file_that_is_renamed_keeps_one_inode_number(self):

@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, failing_with, shell
 
 INSERTER = """
@@ -163,18 +163,6 @@ class BetweenWorkstations(MountTest):
         second.begin("fcntl.lockf(f, fcntl.LOCK_SH, 1); print(os.pread(f, 4, 0).decode(), end=' ')")
         self.assertEqual(first("fcntl.lockf(f, fcntl.LOCK_UN)"), "ok")
         self.assertEqual(second.answer(), "anew ok")
-
-    @known_bug("shared memory that a dead machine has not published is replaced by its older version")
-    def test_memory_does_not_go_back_when_its_machine_dies(self):
-        (self.a / "memory").write_text("....")
-        mount, folder = self.new_mount("w0")
-        first, second = Holder(self, folder), Holder(self, self.b)
-        self.assertEqual(first("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_SH, 1)"), "ok")
-        self.assertEqual(first("memory = mmap.mmap(f, 4); memory[:] = b'last'"), "ok")
-        mount.process.kill()
-        mount.process.wait()
-        said = second("f = os.open('memory', os.O_RDWR); fcntl.lockf(f, fcntl.LOCK_SH, 1)")
-        self.assertTrue(said != "ok" or (self.b / "memory").read_text() == "last")
 
     def test_two_versions_of_shared_memory_on_one_mount_are_not_locked_at_once(self):
         first, older, newer = self.share_memory(), Holder(self, self.b), Holder(self, self.b)

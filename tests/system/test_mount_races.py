@@ -108,7 +108,7 @@ class RacesTest(MountTest):
         self.freeze_after_closing("first", seen=["first"])
 
     def test_nor_does_it_after_closing_an_empty_file(self) -> None:
-        self.freeze_after_closing("", seen=["old", ""])
+        self.freeze_after_closing("", seen=[""])
 
     def test_a_file_that_the_servers_named_while_it_was_open_can_be_edited_removed_and_renamed(self) -> None:
         mount, folder = self.new_mount("w0")

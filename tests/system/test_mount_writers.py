@@ -143,8 +143,6 @@ os.write(os.open("frame", os.O_WRONLY | os.O_TRUNC), b"half")
             (self.a / "frame").write_text("old")
             self.assertIn(b"wick restore", self.job(MAPPER.format(program) + "; exit 137", status=137).stderr)
             self.assertEqual((self.b / "frame").read_text(), "old", program)
-        shell(MAPPER.format('fill(mapped("frame"), 4096); die()') + " || true", self.a)
-        eventually(lambda: (self.b / "frame").read_text()[0] == "x", what="publishing on a workstation")
 
     def test_a_writer_that_has_only_a_mapping_runs_as_usual(self) -> None:
         program = MAPPER.format("""first, second = mapped("first"), mapped("second")

@@ -7,6 +7,7 @@ import subprocess
 import unittest
 
 from cluster import eventually
+from dashboard import Dashboard
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 from test_mount_writers import MAPPER
@@ -20,24 +21,28 @@ class SilentWriters(MountTest):
         return self.cluster.json("stat", f"{self.name}/frame")
 
     def test_an_empty_file_whose_writer_has_not_begun_replaces_nothing(self):
+        web = Dashboard(self.cluster)
+        self.addCleanup(web.close)
+
+        def lapses_told():
+            return sum(count for name, count in web.metrics().items() if "claims_amended_total" in name)
+
         for last_close in (False, True):
             (self.b / "frame").write_text("old")
+            before = lapses_told()
             mount, folder = self.new_mount("w0")
             with open(folder / "frame", "w") as frame:
                 child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=frame)
             self.addCleanup(child.wait)
             self.addCleanup(child.stdin.close)
             self.addCleanup(mount.process.send_signal, signal.SIGCONT)
-            eventually(lambda: self.lapses_told() > last_close)
+            eventually(lambda: lapses_told() > before)
             if last_close:
                 self.cluster.run("fault", "net", "--delay", "50ms")
                 self.addCleanup(self.cluster.run, "fault", "heal")
                 child.communicate()
             mount.process.send_signal(signal.SIGSTOP)
             self.assertEqual((self.b / "frame").read_text(), "" if last_close else "old")
-
-    def lapses_told(self):
-        return self.cluster.counter("claims_amended_total")
 
     @unittest.skipUnless(WAITS_FOR_PAGES, "this kernel does not show the death")
     def test_a_killed_writer_with_only_a_mapping_leaves_the_old_version(self):
@@ -55,7 +60,7 @@ class SilentWriters(MountTest):
         for ending in ("pass", "libc.munmap(at, 8192); die()"):
             (self.a / "frame").write_text("old")
             shell(MAPPER.format(f'at = mapped("frame"); fill(at, 8192); {ending}') + " || true", self.a)
-            self.assertEqual((self.b / "frame").read_text(), "x" * 8192)
+            self.assertEqual((self.b / "frame").read_text(), "x" * 8192, ending)
             if ending == "pass" and WAITS_FOR_PAGES:
                 self.assertNotIn("end_unseen", self.frame())
 

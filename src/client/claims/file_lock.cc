@@ -153,8 +153,8 @@ Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const Lock
     } else if (!just_granted && claim_->safe_until() <= loop.now()) {
       WICK_TRY(client_.session.claims().confirm_held(claim_->id(), client_.deadline()));
       just_granted = true;
-    } else if (whole_ && trusts_since && *trusts_since != last_revoked_) {
-      return fail(Code::io, "the machine that had the file as memory was lost");
+    } else if (trusts_since && *trusts_since != last_revoked_) {
+      return fail(Code::io, "the machine that had the file locked was lost");
     } else {
       if (held().size() >= LockRanges::kMost) return fail(Code::no_space, "the file has too many locks");
       owners_[owner].set(range);

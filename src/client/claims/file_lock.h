@@ -40,8 +40,9 @@ class FileLock {
   // and may be cancelled. `copy` says which copy of the file the owner could write as memory, and is 0 for
   // none.
   //
-  // An owner that fails to get an exclusive lock on shared memory, and then waits for a shared one, trusts
-  // the holder to have kept that memory valid, as LMDB does. So it fails if a holder is revoked in between.
+  // An owner that fails to get an exclusive lock on a file that it could map, and then waits for a shared
+  // one, trusts the holder to have kept the file valid, as LMDB does. So it fails if a holder is revoked in
+  // between.
   Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0);
   // Returns what would be in the way of that lock, without taking it.
   Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range);
@@ -49,6 +50,8 @@ class FileLock {
   LockRanges held_by(Owner owner) const;
   // Cuts the owner's locks down to these ranges. Never blocks.
   void limit(Owner owner, const LockRanges& ranges);
+  // Whether an owner's next call may still rest on a try that has failed.
+  bool has_turned_away() const { return !turned_away_.empty(); }
   bool in_use() const { return !owners_.empty(); }
   uint64_t serial() const { return serial_; }
   Kind kind() const { return kind_; }

@@ -7,6 +7,12 @@
 #include "protocol/safety_times.h"
 
 namespace wick {
+namespace {
+
+constexpr Duration kFirstLook = 100ms;
+constexpr Duration kLongestBetweenLooks = 2s;
+
+}  // namespace
 
 PendingVersion::PendingVersion(const Client& client, const Target& target, std::function<void()> on_recall)
     : client_(client),
@@ -26,7 +32,7 @@ Result<Entry> PendingVersion::send(const NameChange& change, proto::NameEdit edi
         *request.mutable_origin() = origin;
         if (!names_it) {
           saved_under_ = origin.locks();
-        } else if (saved_->size == 0) {
+        } else if (saved_->size == 0) {  // It may have lapsed.
           *request.mutable_origin()->mutable_locks() = saved_under_;
         } else {
           // The locks were checked when it was saved, and the servers would name it without them.
@@ -66,6 +72,9 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   *edit.mutable_claim() = claim_->terms();
   edit.mutable_claim()->set_staged(!on_recall_);
   edit.mutable_claim()->set_lapses(lapses_);
+  edit.mutable_claim()->set_number(++number_);
+  watch_ = nullptr;
+  outlived_close_ = false;
   saved_.reset();
   saved_with_ = options;
   may_go_first_ = options.rewrite && options.rewrite->goes_first;
@@ -73,8 +82,40 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   return saved_->file();
 }
 
+Result<void> PendingVersion::amend(bool lapses) {
+  if (!claim_) return {};
+  proto::ClaimTerms terms = claim_->terms();
+  terms.set_lapses(lapses);
+  terms.set_number(++number_);
+  WICK_TRY(proto::ClaimsStub(client_.session.kernel()).amend({directory_.port}, terms, {client_.deadline()}));
+  return {};
+}
+
+Result<void> PendingVersion::note_outlived_close() {
+  watch_ = nullptr;
+  if (lapses_ || std::exchange(outlived_close_, true)) return {};
+  return amend(true);
+}
+
+Result<void> PendingVersion::note_empty_close(std::function<bool()> is_still_open) {
+  if (lapses_ || !saved_ || saved_->size > 0) return {};
+  watch_ = nullptr;
+  if (outlived_close_) WICK_TRY(amend(false));
+  outlived_close_ = false;
+  watch_ = std::make_unique<Threads>(client_.session.loop());
+  watch_->spawn([this, is_still_open = std::move(is_still_open)] {
+    for (Duration pause = kFirstLook;; pause = std::min(2 * pause, kLongestBetweenLooks)) {
+      client_.session.loop().sleep_for(pause);
+      if (!is_still_open()) continue;
+      outlived_close_ = true;
+      if (amend(true)) return;
+    }
+  });
+  return {};
+}
+
 Result<std::optional<Entry>> PendingVersion::named_by_servers() {
-  if (!saved_ || saved_->size == 0 || client_.session.loop().now() < safe_until_) return std::nullopt;
+  if (!saved_ || client_.session.loop().now() < safe_until_) return std::nullopt;
   Result<Entry> current = Names(client_).lookup({directory_, {name_}});
   if (!current && current.error().code != Code::not_found) return fail(current.error());
   return current && is_ours(*current) ? std::optional(*std::move(current)) : std::nullopt;
@@ -103,7 +144,7 @@ Result<Entry> PendingVersion::find_fate() {
     if (past.unfinished) return fail(Code::version_conflict, "another machine changed it meanwhile");
     return past.entry;
   }
-  // It was renamed, or its history has been erased, or it was empty and a later change took its place.
+  // It was renamed, or its history has been erased, or it lapsed and a later change took its place.
   return *saved_;
 }
 

@@ -1,7 +1,7 @@
 // A version of a name that is saved, but not named yet because its writer may not have finished.
 //
 // Whoever else reads or changes the name asks this node first. If this node is silent, the servers name the
-// version themselves. An empty one they leave to this node, but only until the name next changes.
+// version themselves. One that *lapses* they leave to this node, but only until the name next changes.
 #pragma once
 
 #include <functional>
@@ -23,9 +23,15 @@ class PendingVersion {
   // One that is *staged* for `publish_together`. Nobody asks about it, and the servers never name it.
   PendingVersion(const Client& client, const Target& target) : PendingVersion(client, target, nullptr) {}
 
-  // For a holder that tells nobody of a close before the version is named. The servers then leave it to the
-  // holder as they do an empty one, since its writer may not have finished.
+  // For a holder that tells nobody of a close before the version is named. The version then lapses, since its
+  // writer may not have finished.
   void leave_to_holder() { lapses_ = true; }
+  // Call it at each close that may have been the last of an empty file, whose writer may not have begun. The
+  // version lapses once `is_still_open` says so, which is asked now and then on a thread of its own, and may
+  // block. This blocks only if that has happened since the last close.
+  Result<void> note_empty_close(std::function<bool()> is_still_open);
+  // For a close of an empty file that is known not to be the last. The version lapses at once. Blocks.
+  Result<void> note_outlived_close();
 
   // `is_closed` runs after `on_recall` if the asker is about to change the name, and may block. If it says
   // so, the servers name the version before that change.
@@ -53,6 +59,7 @@ class PendingVersion {
   Result<Entry> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk);
   proto::NameEdit naming(const NameOptions& options) const;
   void end_named(const NameOptions& options);
+  Result<void> amend(bool lapses);
   Result<Entry> find_fate();
   bool is_ours(const Entry& entry) const { return entry.capability.same_object(saved_->capability); }
 
@@ -63,11 +70,14 @@ class PendingVersion {
   std::function<bool()> is_closed_;
   bool may_go_first_ = false;
   bool lapses_ = false;
+  bool outlived_close_ = false;  // The servers may have been told that it lapses for that reason.
+  uint64_t number_ = 0;          // As in `ClaimTerms`.
   std::optional<Entry> saved_;
   NameOptions saved_with_;
   Instant safe_until_ = {};  // The servers do not name the version before this time or a recall.
   google::protobuf::RepeatedField<uint64_t> saved_under_;  // The locks that were in use.
   std::unique_ptr<Claim> claim_;  // From the first save until it is published or withdrawn.
+  std::unique_ptr<Threads> watch_;
 };
 
 }  // namespace wick

@@ -31,6 +31,7 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
               .serial = wire.serial(),
               .changed = wire.changed(),
               .links = wire.links()};
+  entry.end_unseen = wire.end_unseen();
   // The name is checked because anyone can serve a port, and programs join these names to local paths.
   WICK_TRY(check_name(entry.name));
   if (entry.kind != EntryKind::symlink) entry.capability = WICK_TRY(Capability::from_wire(wire.capability()));

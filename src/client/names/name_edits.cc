@@ -76,6 +76,7 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     wire.set_group(move.group);
     wire.set_id(move.id);
   }
+  edit.set_end_unseen(options.end_unseen);
   edit.set_puts_back(options.puts_back);
   std::visit(ActionWriter{edit, bulk}, change.action);
 }

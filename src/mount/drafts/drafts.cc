@@ -388,6 +388,31 @@ bool Drafts::start_over(Inode& inode) {
 std::vector<InodeRef> Drafts::open_files() const { return values_of(open_); }
 
 Result<void> Drafts::flush(Inode& inode, pid_t thread) {
+  WICK_TRY(save_at_close(inode, thread));
+  const auto is_empty_and_pending = [&] {
+    return behind_ == nullptr && inode.writing && inode.writing->is(DraftState::pending) &&
+           inode.entry.size == 0;
+  };
+  if (!is_empty_and_pending()) return {};
+  const auto turn = take_turn(loop_, inode);
+  const bool keeps_copy = thread != 0 && processes_.any_writes_to({thread}, inode.number);
+  if (!is_empty_and_pending()) return {};
+  if (keeps_copy) return inode.writing->pending_version->note_outlived_close();
+  return inode.writing->pending_version->note_empty_close(
+      [this, file = inode.weak_from_this(), thread] { return has_outlived_close(file, thread); });
+}
+
+// A close that was the last queues the release before it returns. It has returned once its thread is at rest.
+bool Drafts::has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer) {
+  const bool has_returned = closer != 0 && processes_.at_rest(closer) && !processes_.waits_for_fuse(closer);
+  releases_.collect();
+  const InodeRef inode = file.lock();
+  const Writing* writing = inode ? inode->writing.get() : nullptr;
+  return writing != nullptr && writing->handles > 0 && !writing->closing &&
+         (has_returned || writing->is(DraftState::changed));
+}
+
+Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   using Close = Writers::Close;
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return {};
@@ -487,7 +512,8 @@ Result<void> Drafts::release(Inode& inode) {
   }
   writing->closing = true;
   const Releases::Ticket ticket(releases_);
-  const Writers& writers = writing->writers;
+  Writers& writers = writing->writers;
+  writers.released();
   if (for_job_ && inode.unpublished() && !writers.is_log() && writers.outlived_by_mapping() &&
       writers.any_has_ended())
     writing->undecided = true;
@@ -514,6 +540,9 @@ Result<void> Drafts::release(Inode& inode) {
     failures_.spoil(inode, DraftState::failed, {earlier->code, "the servers did not answer"});
   if (behind_ != nullptr && (may_publish(inode) ? !behind_->queued().save(inode) : writing->spoiled()))
     behind_->queue().flush();
+  // Withdrawing the version of its last close would show the old file until the mapping's pages were saved.
+  if (behind_ == nullptr && writing->pending_version && writers.outlived_by_mapping() && may_publish(inode))
+    std::ignore = save_closed(inode);
   const Result<void> outcome = finish(inode);
   if (acknowledged && !outcome) failures_.lose_change(outcome.error());
   if (writing->spoiled()) failures_.keep(inode);
@@ -557,7 +586,7 @@ void Drafts::judge(Inode& inode, bool in_time) {
   if (!inode.unpublished() || !inode.parent || writers.is_log()) return;
   if (!in_time) {
     failures_.spoil(inode, DraftState::unfinished, {Code::io, "the job was stopped"});
-  } else if (writers.interrupted()) {
+  } else if (writers.interrupted() || (inode.writing->closing && !for_job_ && writers.mapper_was_killed())) {
     failures_.spoil(inode, DraftState::unfinished, writer_killed());
   }
 }

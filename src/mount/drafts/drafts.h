@@ -135,6 +135,8 @@ class Drafts {
   void recall_others(const Inode& inode);
   void recalled(const std::weak_ptr<Inode>& file);
   void judge(Inode& inode, bool in_time);
+  Result<void> save_at_close(Inode& inode, pid_t thread);
+  bool has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer);
   Result<void> save_closed(Inode& inode);
   void cover_close_again(Inode& inode);
   Result<void> finish(Inode& inode, bool outlasts_outage = false);

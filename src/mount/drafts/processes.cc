@@ -44,8 +44,8 @@ class StatColumns {
 
 // The signal that is ending an exiting thread, or 0. Linux hides the exit code of a program that may be run
 // but not read, or that is another user's. What anybody may read still tells, except between the crash of a
-// program with threads and an `exit` from one of them.
-int death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) {
+// program with threads and an `exit` from one of them. Then this gives nothing.
+std::optional<int> death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) {
   const StatColumns own(proc.read(thread, fmt::format("task/{}/stat", thread)));
   if (!own.was_signalled() || own.death_signal() != 0) return own.death_signal();
   if (proc.may_inspect(thread)) return 0;
@@ -56,7 +56,7 @@ int death_signal(const ProcFolder& proc, pid_t thread, std::string_view status) 
     if ((pending >> (signal - 1) & 1) != 0) return signal;
   }
   const bool had_no_threads = StatColumns(proc.read(thread, "stat")).page_faults() == own.page_faults();
-  return had_no_threads ? SIGABRT : 0;
+  return had_no_threads ? std::optional(SIGABRT) : std::nullopt;
 }
 
 bool writes_through(const ProcFolder& proc, pid_t thread, int descriptor, uint64_t inode_number) {
@@ -86,9 +86,16 @@ Closer Processes::closer(pid_t thread) const {
   Closer closer = {.process = static_cast<pid_t>(field(status, "Tgid")),
                    .has_descriptors = !is_exiting(status) && !is_in_execve(status)};
   if (status.empty() || !is_exiting(status)) return closer;
-  if (const int signal = death_signal(*folder_, thread, status); signal != 0)
-    closer.death = {signal, static_cast<pid_t>(field(status, "PPid"))};
+  const std::optional<int> signal = death_signal(*folder_, thread, status);
+  closer.end_is_hidden = !signal;
+  if (signal.value_or(0) != 0) closer.death = {*signal, static_cast<pid_t>(field(status, "PPid"))};
   return closer;
+}
+
+bool Processes::is_in_exit(pid_t process) const {
+  const std::string status = folder_->read(process, "status");
+  const bool is_over = status.contains("\nState:\tZ") && field(status, "Threads") <= 1;
+  return !status.empty() && is_exiting(status) && !is_over;
 }
 
 bool Processes::has_ended(pid_t process) const { return is_exiting(folder_->read(process, "status")); }
@@ -99,10 +106,6 @@ bool Processes::is_named(pid_t thread, std::string_view program) const {
 
 bool Processes::copies_regardless(pid_t thread) const {
   return (is_named(thread, "cp") || is_named(thread, "install")) && spares_no_target(thread);
-}
-
-bool Processes::moves_regardless(pid_t thread) const {
-  return is_named(thread, "mv") && spares_no_target(thread);
 }
 
 bool Processes::spares_no_target(pid_t thread) const {
@@ -169,6 +172,10 @@ std::optional<Duration> Processes::run_time(pid_t thread) const {
   const auto look = [=, proc = folder_] { *stat = proc->read(thread, fmt::format("task/{}/stat", thread)); };
   if (!run_detached(loop_, loop_.now() + kPatienceWithProc, look) || stat->empty()) return std::nullopt;
   return StatColumns(*stat).run_time();
+}
+
+bool Processes::waits_for_fuse(pid_t thread) const {
+  return folder_->read(thread, "wchan").contains("request_wait");
 }
 
 }  // namespace wick::mount

@@ -29,6 +29,7 @@ struct Closer {
   pid_t process = 0;
   bool has_descriptors = false;  // It is neither exiting nor in `execve`, so they can be looked at.
   std::optional<Death> death = std::nullopt;
+  bool end_is_hidden = false;  // It is exiting, and Linux does not say why.
 };
 
 class Processes {
@@ -41,12 +42,12 @@ class Processes {
   pid_t parent_of(pid_t process) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
+  // It has begun to exit, and one of its threads has yet to finish that.
+  bool is_in_exit(pid_t process) const;
   bool is_named(pid_t thread, std::string_view program) const;
   // Whether it is a `cp` or `install` that would have overwritten its target, had it found one. It must be
   // waiting for the mount.
   bool copies_regardless(pid_t thread) const;
-  // The same for `mv`.
-  bool moves_regardless(pid_t thread) const;
   bool for_job() const { return for_job_; }
   bool is_sandbox_keeper(pid_t process) const { return for_job_ && process == 1; }
 
@@ -65,6 +66,8 @@ class Processes {
   bool told_to_end(pid_t thread) const;
   // Asleep, stopped or gone, so not in the middle of acting on an answer.
   bool at_rest(pid_t thread) const;
+  // Whether it waits for the answer of any FUSE mount.
+  bool waits_for_fuse(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.
   std::optional<Duration> run_time(pid_t thread) const;
 

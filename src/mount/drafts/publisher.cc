@@ -54,7 +54,8 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
                          .changed = inode.entry.changed,
                          .outgrows = writing.interim_version,
                          .builds_on = writing.builds_on_name(),
-                         .settles = writing.settles};
+                         .settles = writing.settles,
+                         .end_unseen = writing.writers.is_end_unseen()};
   // A reservation that the servers have is condition enough. Its holder has made the file, as `>` does.
   const bool is_reserved = writing.reservation && writing.reservation->token() != 0;
   if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())

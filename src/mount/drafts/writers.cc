@@ -1,16 +1,19 @@
 #include "mount/drafts/writers.h"
 
 #include <fcntl.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <ranges>
 
 namespace wick::mount {
 namespace {
 
 constexpr size_t kMostThreads = 1024;
+constexpr size_t kMostMappersChecked = 8;
 constexpr uint64_t kFirstWritesChecked = 4;
 constexpr Duration kCheckPeriod = 10ms;
 
@@ -19,6 +22,15 @@ bool is_violent(int signal) {
   constexpr std::array kViolent = {SIGKILL, SIGINT, SIGQUIT, SIGILL,  SIGTRAP, SIGABRT,
                                    SIGBUS,  SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
   return std::ranges::count(kViolent, signal) > 0;
+}
+
+// Before 6.16 it copies them instead, so they may arrive while their writer is dying long after a `munmap`.
+bool linux_waits_for_pages() {
+  static const bool kWaits = [] {
+    utsname system = {};
+    return uname(&system) == 0 && strverscmp(system.release, "6.16") >= 0;
+  }();
+  return kWaits;
 }
 
 }  // namespace
@@ -34,6 +46,7 @@ void Writers::opened_by(pid_t thread, int flags) {
 
 void Writers::written_by(pid_t thread) {
   written_ = true;
+  end_unseen_ = false;
   all_known_ = all_known_ && thread != 0;
   last_ = Event::other;
   if (thread == 0) return;
@@ -55,6 +68,24 @@ void Writers::written_through_mapping() {
   all_known_ = false;
   written_ = true;
   last_ = Event::mapped;
+  mappers_end_ = look_for_ending_writer();
+}
+
+// A process that ends has its changed pages written back, and waits for that.
+Writers::End Writers::look_for_ending_writer() const {
+  End end = End::unknown;
+  if (!linux_waits_for_pages()) return end;
+  for (const Thread& thread : threads_ | std::views::values | std::views::take(kMostMappersChecked)) {
+    if (!processes_.is_in_exit(thread.process)) continue;
+    const Closer ending = processes_.closer(thread.process);
+    if (ending.death && ending.death->signal != SIGPIPE) return End::killed;
+    if (!ending.end_is_hidden) end = End::clean;
+  }
+  return end;
+}
+
+void Writers::released() {
+  if (outlived_by_mapping()) end_unseen_ = mappers_end_ != End::clean && any_has_ended();
 }
 
 void Writers::changed_by(pid_t thread) {
@@ -76,11 +107,13 @@ std::set<pid_t> Writers::changers() const {
 
 Writers::Close Writers::closed_by(pid_t thread, bool empty) {
   if (last_ == Event::mapped) last_ = Event::other;
+  end_unseen_ |= thread == 0;
   if (thread == 0) return Close::by_writer;
   // Every child of a program that keeps a log closes it, and need not wait for lines that are not its own.
   if (is_log_ && written_) return may_have_logged(thread) ? Close::by_writer : Close::not_last;
   const Closer closer = processes_.closer(thread);
   const bool is_writer = threads_.contains(thread) || includes(closer.process);
+  if (is_writer) end_unseen_ = closer.end_is_hidden;
   if (closer.death && closer.death->signal != SIGPIPE && !is_log_ && !outlives_deaths_) {
     if (is_writer) return Close::writer_killed;
     if (heirs_death_counts(*closer.death, empty)) last_ = Event::heir_killed;
@@ -142,6 +175,7 @@ void Writers::clear() {
   all_known_ = true;
   is_log_ = outlives_deaths_ = false;
   last_ = Event::other;
+  mappers_end_ = End::unknown;
 }
 
 bool Writers::any_has_ended() const {

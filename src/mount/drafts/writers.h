@@ -43,7 +43,8 @@ class Writers {
   // Its writers share it through locks, and mend what a killed one leaves. So no death counts.
   void outlive_deaths() { outlives_deaths_ = true; }
   void renumber(uint64_t inode_number) { number_ = inode_number; }
-  // For when Linux has released the file.
+  // For when Linux has released the file, and for when that has been dealt with.
+  void released();
   void clear();
 
   bool is_log() const { return is_log_; }
@@ -51,6 +52,12 @@ class Writers {
   bool interrupted() const { return last_ == Event::heir_killed; }
   // It was still mapped after the last close, so no close will tell how its writer ends.
   bool outlived_by_mapping() const { return last_ == Event::mapped; }
+  // The last pages came from that mapping as a writer was dying.
+  bool mapper_was_killed() const {
+    return outlived_by_mapping() && mappers_end_ == End::killed && !outlives_deaths_;
+  }
+  // Whether the last writer may have been killed without the mount's seeing it.
+  bool is_end_unseen() const { return end_unseen_ && !is_log_; }
   bool any_has_ended() const;
   // Whether a writer is seen to have it open or mapped still. Blocks.
   bool any_keeps_it() const;
@@ -62,6 +69,7 @@ class Writers {
 
  private:
   enum class Event : uint8_t { other, mapped, heir_killed };
+  enum class End : uint8_t { unknown, clean, killed };
   struct Thread {
     pid_t process = 0;
     uint64_t writes = 0;
@@ -70,6 +78,7 @@ class Writers {
   };
 
   Thread& note(pid_t thread);
+  End look_for_ending_writer() const;
   bool may_have_logged(pid_t thread) const;
   void watch_for_standard_error(pid_t process);
   bool heirs_death_counts(const Death& death, bool empty);
@@ -86,6 +95,8 @@ class Writers {
   bool is_log_ = false;
   bool outlives_deaths_ = false;
   Event last_ = Event::other;
+  End mappers_end_ = End::unknown;
+  bool end_unseen_ = false;         // It outlasts `clear`, since the draft may be saved later.
   std::unique_ptr<Threads> watch_;  // Once it is made, this object must not move.
 };
 

@@ -19,6 +19,7 @@ constexpr auto kFcntl = proto::LockRequest::FCNTL;
 constexpr auto kFlock = proto::LockRequest::FLOCK;
 // A lock that nobody holds is kept this long, in case it is wanted again.
 constexpr Duration kKeptIdle = 10s;
+constexpr Duration kFailedTryRemembered = 1h;
 constexpr Duration kUpkeepPeriod = 2s;
 constexpr size_t kMostKeptIdle = 256;
 constexpr Duration kCheckPeriod = 100ms;
@@ -85,7 +86,8 @@ void Locks::release_idle() {
     tree_.loop.sleep_for(kUpkeepPeriod);
     std::erase_if(files_, [&](const auto& each) {
       const File& file = each.second;
-      return file.use_count() == 1 && file->holders.empty() && file->last_used + kKeptIdle < tree_.loop.now();
+      const Duration kept = file->lock.has_turned_away() ? kFailedTryRemembered : kKeptIdle;
+      return file.use_count() == 1 && file->holders.empty() && file->last_used + kept < tree_.loop.now();
     });
   }
 }

@@ -26,6 +26,7 @@ inline constexpr std::string_view kLastSaves = "l";
 inline constexpr std::string_view kMoveLock = "m";
 inline constexpr std::string_view kMovedFiles = "M";
 inline constexpr std::string_view kMarks = "O";
+inline constexpr std::string_view kLastRevokedLocks = "R";
 
 // A letter and a directory.
 inline constexpr size_t kPrefixSize = 6;
@@ -62,6 +63,9 @@ inline std::string history_of(uint64_t object, std::string_view name) {
 
 inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }
 inline std::string revoked_lock(uint64_t id) { return std::string(kRevokedLocks) + big_endian(id); }
+inline std::string last_revoked_lock(uint64_t file) {
+  return std::string(kLastRevokedLocks) + big_endian(file);
+}
 inline std::string moved_file(uint64_t id) { return std::string(kMovedFiles) + big_endian(id); }
 inline std::string transaction(uint64_t id) { return std::string(kTransactions) + big_endian(id); }
 inline std::string part(const stored::PartId& id) {

@@ -93,7 +93,16 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
       for (const uint64_t id : command.release_claims().ids()) release_claim(names_, transaction, id);
       break;
     case DirectoryCommand::kRevokeClaims:
-      WICK_TRY(revoke_claims(names_, transaction, command.revoke_claims(), command.format()));
+      WICK_TRY(revoke_claims(names_, transaction, command.revoke_claims(), command.format(), false));
+      break;
+    case DirectoryCommand::kRevokeSilent:
+      WICK_TRY(revoke_claims(names_, transaction, command.revoke_silent(), command.format(), true));
+      break;
+    case DirectoryCommand::kAmendClaim:
+      amend_claim(names_.claims(), transaction, command.amend_claim());
+      break;
+    case DirectoryCommand::kNoteSilence:
+      note_silence(names_.claims(), transaction, command.note_silence());
       break;
     case DirectoryCommand::kFenceLocks:
       fence_locks(transaction, command.fence_locks());

@@ -36,7 +36,8 @@ stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& dir
   return get_record<stored::Marks>(view, key::marks(object, name)).value_or(stored::Marks());
 }
 
-void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory) {
+void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+              bool was_outdated) {
   stored::Marks marks = marks_on(transaction, step.object(), directory, step.name());
   const bool is_known = std::ranges::any_of(marks.marks(), [&](const stored::Marks::Mark& mark) {
     return mark.command() == step.put().command() &&
@@ -46,7 +47,9 @@ void add_mark(Transaction& transaction, const stored::Step& step, stored::Direct
   if (is_known) return;
   if (marks.marks().empty()) directory.set_marked_names(directory.marked_names() + 1);
   if (marks.marks_size() > kMostMarks) return;
-  // One that does not fit names no command, so no command clears it.
+  // A mark that has come with the entry names no command, so no command clears it. Nor does one that does not
+  // fit.
+  if (marks.marks().empty() && was_outdated) marks.add_marks();
   if (stored::Marks::Mark& mark = *marks.add_marks(); marks.marks_size() <= kMostMarks) {
     mark.set_command(step.put().command());
     mark.set_claimant(step.claimant());
@@ -55,20 +58,26 @@ void add_mark(Transaction& transaction, const stored::Step& step, stored::Direct
   transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
 }
 
-void clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory) {
+bool clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+                 bool was_outdated) {
   const stored::Step::Put& put = step.put();
+  if (put.amends() || (put.set_attributes() && !put.has_modified())) return was_outdated;
   // A name that is moved away may be moved back, or be started again by an append.
-  if (put.amends() || (put.set_attributes() && !put.has_modified()) || step.remove().moves()) return;
+  if (step.remove().moves() || put.entry().outdated()) return true;
   const stored::Marks before = marks_on(transaction, step.object(), directory, step.name());
+  if (before.marks().empty()) return put.builds_on() && was_outdated;
   stored::Marks left;
   for (const stored::Marks::Mark& mark : before.marks()) {
     if (put.builds_on() && !is_made_good_by(transaction, mark, step)) *left.add_marks() = mark;
   }
-  if (left.marks_size() == before.marks_size()) return;
   const std::string key = key::marks(step.object(), step.name());
-  if (!left.marks().empty()) return transaction.put(key, left.SerializeAsString());
-  transaction.erase(key);
-  directory.set_marked_names(directory.marked_names() - 1);
+  if (left.marks().empty()) {
+    transaction.erase(key);
+    directory.set_marked_names(directory.marked_names() - 1);
+  } else if (left.marks_size() < before.marks_size()) {
+    transaction.put(key, left.SerializeAsString());
+  }
+  return !left.marks().empty();
 }
 
 bool erase_page_of_marks(Transaction& transaction, uint64_t object, stored::Directory& directory) {

@@ -2,7 +2,8 @@
 // marks the output's name as *outdated*, whether or not that has an entry.
 //
 // A version that builds on the last one still lacks those changes, so it clears only the marks of its own
-// command. Anything else that replaces the entry, removes it or sets its time clears them all.
+// command. A marked name's entry says so too, and takes that along when it is renamed, or removed and
+// restored. Anything else that replaces the entry, removes it or sets its time clears all the marks.
 #pragma once
 
 #include "replica/group.h"
@@ -10,7 +11,7 @@
 
 namespace wick::directory {
 
-// Earlier commands set a bit in the entry, which goes with that entry.
+// Earlier commands mark only the entry.
 inline constexpr uint32_t kFirstFormatWithMarks = 4;
 
 inline bool marks_outdated(const stored::Step& step) {
@@ -24,9 +25,11 @@ stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& dir
 bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant);
 
 // For these three, the caller stores the directory.
-void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory);
-// For a step that has changed its name.
-void clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory);
+void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+              bool was_outdated);
+// For a step that has changed its name. Returns whether the name is still outdated.
+bool clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+                 bool was_outdated);
 // For a directory that is being erased. False if there are more.
 bool erase_page_of_marks(Transaction& transaction, uint64_t object, stored::Directory& directory);
 

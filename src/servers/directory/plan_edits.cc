@@ -188,6 +188,7 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
     put.set_builds_on(edit.builds_on());
     if (edit.has_rewrite()) *put.mutable_rewrite() = edit.rewrite();
     put.mutable_entry()->set_interim(edit.interim());
+    put.mutable_entry()->set_end_unseen(edit.end_unseen());
   }
   if (edit.has_links()) put.set_links(edit.links());
   put.set_spares_directory_links(!edit.has_link());

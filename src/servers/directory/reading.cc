@@ -131,6 +131,7 @@ void export_entry(const ClusterKeys& keys, const stored::Directory& directory, R
   out.set_serial(entry.serial());
   out.set_changed(entry.changed());
   out.set_links(entry.links());
+  out.set_end_unseen(entry.end_unseen());
   out.set_outdated(entry.outdated());
 }
 

@@ -42,7 +42,8 @@ void record_history(Transaction& transaction, uint32_t format, uint64_t director
   const std::string key = key::history(directory, name, entry.version());
   stored::PastEntry past;
   *past.mutable_entry() = std::move(entry);
-  past.mutable_entry()->clear_outdated();
+  // Whoever goes back to a version that has been replaced has chosen it.
+  if (ending != Ending::removed || format < kFirstFormatWithMarks) past.mutable_entry()->clear_outdated();
   past.set_log_time(transaction.time().count());
   if (format >= kFirstFormatWithRemovals) past.set_log_index(transaction.index());
   past.set_wall_time(transaction.wall_time());
@@ -267,12 +268,11 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
 Result<void> Steps::put(const Step& step, Subject& subject) {
   const Step::Put& put = step.put();
   stored::Directory& directory = subject.directory;
+  const bool was_outdated = subject.entry && subject.entry->outdated();
   // The mark is no new version, so nobody's condition fails by it.
-  if (marks_outdated(step) && format_ >= kFirstFormatWithMarks) {
-    add_mark(transaction_, step, directory);
-    return {};
-  }
   if (marks_outdated(step)) {
+    if (format_ >= kFirstFormatWithMarks) add_mark(transaction_, step, directory, was_outdated);
+    if (!subject.entry) return {};
     subject.entry->set_outdated(true);
     transaction_.put(key::entry(step.object(), step.name()), subject.entry->SerializeAsString());
     return {};
@@ -291,7 +291,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     return {};
   }
   remember_save(transaction_, step);
-  clear_marks(transaction_, step, directory);
+  entry.set_outdated(clear_marks(transaction_, step, directory, was_outdated));
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
     // A claim on the name has set the time already.
@@ -351,7 +351,7 @@ void Steps::remove(const Step& step, Subject& subject) {
     record_history(transaction_, format_, step.object(), step.name(), *subject.entry,
                    step.remove().narrows() ? Ending::narrowed : ending);
   }
-  clear_marks(transaction_, step, directory);
+  clear_marks(transaction_, step, directory, false);
   end_lapsed_claims(names_, transaction_, step);
   transaction_.erase(key::entry(step.object(), step.name()));
   directory.set_entries(directory.entries() - 1);

@@ -44,12 +44,14 @@ void release_claim(NameGroup& names, Transaction& transaction, uint64_t id) {
 }
 
 Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const proto::ClaimIds& claims,
-                           uint32_t format) {
+                           uint32_t format, bool is_silent) {
   // Pending versions are named first, since they may use the reservations.
   for (const uint64_t id : claims.ids()) {
     const stored::Claim* claim = names.claims().find(id);
-    if (claim == nullptr || claim->lapsed() || claim->lapses() || claim->pending().put().entry().size() == 0)
-      continue;
+    if (claim != nullptr && is_silent && is_lock(*claim))
+      transaction.put(key::last_revoked_lock(claim->object()), big_endian(id));
+    if (claim == nullptr || !claim->has_pending() || claim->lapsed() || claim->lapses()) continue;
+    if (!is_silent && claim->pending().put().entry().size() == 0) continue;
     stored::Step step = claim->pending();
     names.claims().erase(transaction, id);
     Steps steps(names, transaction, format);
@@ -72,9 +74,28 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
     // Its writer may not have begun or finished, so only its holder may name it.
     stored::Claim empty = *claim;
     empty.set_lapsed(true);
+    empty.clear_silence();
     WICK_TRY(names.claims().put(transaction, std::move(empty)));
   }
   return {};
+}
+
+void amend_claim(ClaimTable& claims, Transaction& transaction, const proto::ClaimTerms& terms) {
+  const stored::Claim* found = claims.find(terms.id());
+  if (found == nullptr || !found->has_pending() || found->number() >= terms.number()) return;
+  stored::Claim claim = *found;
+  claim.set_number(terms.number());
+  claim.set_lapses(terms.lapses());
+  WICK_CHECK(claims.put(transaction, std::move(claim)).has_value());
+}
+
+void note_silence(ClaimTable& claims, Transaction& transaction, const stored::Silence& silence) {
+  const stored::Claim* found = claims.find(silence.id());
+  if (found == nullptr || found->ticket() != silence.ticket()) return;
+  stored::Claim claim = *found;
+  *claim.mutable_silence() = silence;
+  if (silence.nanoseconds() == 0) claim.clear_silence();
+  WICK_CHECK(claims.put(transaction, std::move(claim)).has_value());
 }
 
 void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change) {

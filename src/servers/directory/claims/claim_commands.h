@@ -9,9 +9,11 @@ namespace wick::directory {
 void drop_pending(NameGroup& names, Transaction& transaction, const stored::Step& pending);
 // Ends a claim, and with it any pending version.
 void release_claim(NameGroup& names, Transaction& transaction, uint64_t id);
-// Ends claims whose holder is silent, and names their pending versions.
+// Ends claims, and names their pending versions. Unless their holder is silent, an empty one is left to it.
 Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const proto::ClaimIds& claims,
-                           uint32_t format);
+                           uint32_t format, bool is_silent);
+void amend_claim(ClaimTable& claims, Transaction& transaction, const proto::ClaimTerms& terms);
+void note_silence(ClaimTable& claims, Transaction& transaction, const stored::Silence& silence);
 
 // For a step that gives a name another entry, or none. No earlier version may be named after it.
 void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/leases/permits.h"
+#include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -39,7 +40,9 @@ Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& reque
                                        : try_lock(claim, request, is_memory);
   if (!reply) return reply;
   reply->set_is_memory(is_memory);
-  reply->set_last_revoked(names_.recalls().last_revoked_lock(request.file()));
+  reply->set_last_revoked(WICK_TRY(names_.group().query([&](View& view) -> Result<uint64_t> {
+    return number_at(view, key::last_revoked_lock(request.file()));
+  })));
   return reply;
 }
 
@@ -142,6 +145,7 @@ Result<proto::Nothing> ClaimService::release(Call& /*call*/, const proto::ClaimI
 
 Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::ClaimIds& request) {
   if (request.ids_size() > kMostIds) return fail(Code::too_large, "too many claims are confirmed at once");
+  WICK_TRY(names_.recalls().end_silence(request.claimant()));
   return names_.group().query([&](View& /*view*/) -> Result<proto::Confirmation> {
     proto::Confirmation reply;
     for (const uint64_t id : request.ids()) {
@@ -151,6 +155,19 @@ Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::Claim
     reply.set_good_for(names_.recalls().good_for(request.claimant()).count());
     return reply;
   });
+}
+
+Result<proto::Nothing> ClaimService::amend(Call& /*call*/, const proto::ClaimTerms& request) {
+  const bool exists = WICK_TRY(names_.group().query(
+      [&](View& /*view*/) -> Result<bool> { return names_.claims().find(request.id()) != nullptr; }));
+  stored::DirectoryCommand command;
+  proto::ClaimTerms& terms = *command.mutable_amend_claim();
+  terms.set_id(request.id());
+  terms.set_number(request.number());
+  terms.set_lapses(request.lapses());
+  if (exists) WICK_TRY(names_.commit(std::move(command)));
+  ++names_.loop().counter("claims_amended_total");
+  return proto::Nothing();
 }
 
 Result<proto::Nothing> ClaimService::call_off(Call& /*call*/, const proto::ClaimIds& request) {

@@ -27,6 +27,7 @@ class ClaimService : public proto::ClaimsService {
   Result<proto::LockReply> lock(Call& call, const proto::LockRequest& request) override;
   Result<proto::Nothing> release(Call& call, const proto::ClaimIds& request) override;
   Result<proto::Confirmation> confirm(Call& call, const proto::ClaimIds& request) override;
+  Result<proto::Nothing> amend(Call& call, const proto::ClaimTerms& request) override;
   Result<proto::Nothing> call_off(Call& call, const proto::ClaimIds& request) override;
 
   // These three set `is_memory` if any holder says so.

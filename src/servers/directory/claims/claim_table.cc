@@ -30,6 +30,7 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());
   claim.set_lapses(terms.lapses());
+  claim.set_number(terms.number());
   claim.set_lapsed(claim.staged());
   if (kind == stored::Claim::DIRECTORY) claim.set_spares(std::min(terms.spares(), kMostSpares));
   return claim;
@@ -71,10 +72,9 @@ ClaimTable::Claims ClaimTable::on_lock(stored::Claim::Kind kind, uint64_t file) 
   return found;
 }
 
-ClaimTable::Claims ClaimTable::of_claimant(uint64_t claimant) const {
+ClaimTable::Claims ClaimTable::of(const ByClaimant& index, uint64_t claimant) const {
   Claims found;
-  for (auto each = by_claimant_.lower_bound({claimant, 0});
-       each != by_claimant_.end() && each->first == claimant; ++each) {
+  for (auto each = index.lower_bound({claimant, 0}); each != index.end() && each->first == claimant; ++each) {
     found.push_back(&claims_.at(each->second));
   }
   return found;
@@ -95,10 +95,12 @@ std::optional<stored::Claim> ClaimTable::replace(uint64_t id, std::optional<stor
     before = std::move(old.mapped());
     by_subject_.erase(subject_of(*before));
     by_claimant_.erase({before->claimant(), id});
+    unanswered_.erase({before->claimant(), id});
   }
   if (claim) {
     by_subject_.insert(subject_of(*claim));
     by_claimant_.emplace(claim->claimant(), id);
+    if (claim->has_silence()) unanswered_.emplace(claim->claimant(), id);
     claims_.emplace(id, *std::move(claim));
   }
   return before;

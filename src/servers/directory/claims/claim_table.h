@@ -23,7 +23,9 @@ class ClaimTable {
   Claims in_directory(uint64_t directory, std::string_view name) const;
   const stored::Claim* on_directory(uint64_t directory) const;
   Claims on_lock(stored::Claim::Kind kind, uint64_t file) const;
-  Claims of_claimant(uint64_t claimant) const;
+  Claims of_claimant(uint64_t claimant) const { return of(by_claimant_, claimant); }
+  // Those of them that have a `Silence`.
+  Claims unanswered_by(uint64_t claimant) const { return of(unanswered_, claimant); }
   const std::map<uint64_t, stored::Claim>& all() const { return claims_; }
 
   // Whether a holder may know better than the servers what the name stands for, so that it cannot be cached.
@@ -40,13 +42,17 @@ class ClaimTable {
   // Locks are apart from directories, since a file's serial may equal a directory's number.
   using Subject = std::tuple<bool, uint64_t, std::string, uint64_t>;
 
+  using ByClaimant = std::set<std::pair<uint64_t, uint64_t>>;
+
+  Claims of(const ByClaimant& index, uint64_t claimant) const;
   static Subject subject_of(const stored::Claim& claim);
   std::optional<stored::Claim> replace(uint64_t id, std::optional<stored::Claim> claim);
   void gather(bool lock, uint64_t object, std::optional<std::string_view> name, Claims& found) const;
 
   std::map<uint64_t, stored::Claim> claims_;
   std::set<Subject> by_subject_;
-  std::set<std::pair<uint64_t, uint64_t>> by_claimant_;
+  ByClaimant by_claimant_;
+  ByClaimant unanswered_;
   std::vector<std::pair<uint64_t, std::optional<stored::Claim>>> undo_;
 };
 

@@ -1,5 +1,7 @@
 #include "servers/directory/claims/recalls.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -22,13 +24,14 @@ constexpr Duration kLongestRecall = 5s;
 constexpr Duration kShortestCall = 50ms;
 constexpr Duration kContendedFor = 2s;
 constexpr size_t kContendedSlots = 1021;
-constexpr size_t kRevokedSlots = 1021;
+// Silence is committed in steps of this much, so that a new leader goes on counting.
+constexpr Duration kSilenceStep = kClaimSilence / 4;
 constexpr Duration kForgottenAfter = 7 * 24h;
 
 }  // namespace
 
 Recalls::Recalls(NameGroup& names)
-    : names_(names), one_contested_(names.loop()), contended_(kContendedSlots), revoked_(kRevokedSlots) {}
+    : names_(names), one_contested_(names.loop()), contended_(kContendedSlots) {}
 
 Result<void> Recalls::make_way(const stored::Step& step) {
   if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step)) return {};
@@ -95,11 +98,6 @@ bool Recalls::contended(uint64_t directory) const {
   return which == directory && names_.loop().now() < until;
 }
 
-uint64_t Recalls::last_revoked_lock(uint64_t file) const {
-  const auto& [which, id] = revoked_[file % kRevokedSlots];
-  return which == file ? id : 0;
-}
-
 Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallRequest request) {
   ++names_.loop().counter("claim_recalls_total");
   const std::shared_ptr<void> staying = names_.group().keep_leading();
@@ -107,10 +105,17 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
   request.set_round(names_.loop().random_below(UINT64_MAX));
   for (const Instant give_up = names_.loop().now() + kLongestRecall; names_.loop().now() < give_up;) {
     // A claim that is granted from now on is safe for the whole time of silence, counted from its request.
-    const uint64_t began = WICK_TRY(names_.group().latest_index());
-    const auto waiting = unanswered_.emplace(claim.claimant(), names_.loop().now());
+    stored::Silence before;
+    before.set_id(claim.id());
+    before.set_ticket(claim.ticket());
+    before.set_since(WICK_TRY(names_.group().latest_index()));
+    if (const stored::Claim* now = names_.claims().find(claim.id()); now != nullptr && now->has_silence())
+      before = now->silence();
+    const uint64_t began = before.since();
+    const auto waiting =
+        unanswered_.emplace(claim.claimant(), names_.loop().now() - Duration(before.nanoseconds()));
     const Finally answered([&] { unanswered_.erase(waiting); });
-    std::optional<RecallReply> reply = WICK_TRY(call_until_silent(claim, request));
+    std::optional<RecallReply> reply = WICK_TRY(call_until_silent(claim, request, before));
     if (reply && reply->answer() == RecallReply::WORKING) continue;
     if (reply && (reply->answer() != RecallReply::UNKNOWN || !is_fenced_everywhere(claim)))
       return *std::move(reply);
@@ -135,27 +140,58 @@ Result<RecallReply> Recalls::ask(const stored::Claim& claim, proto::RecallReques
 // Each call counts for no more than its own time limit, so a pause of this server is not the holder's
 // silence.
 Result<std::optional<RecallReply>> Recalls::call_until_silent(const stored::Claim& claim,
-                                                              const proto::RecallRequest& request) {
+                                                              const proto::RecallRequest& request,
+                                                              stored::Silence before) {
   Loop& loop = names_.loop();
   Kernel& kernel = names_.context().kernel();
   const Port port = WICK_TRY(Port::from_wire(claim.port()));
   bool followed = false;
-  for (Duration silence = 0s; silence < kClaimSilence;) {
+  const auto note = [&](Duration silence) {
+    before.set_nanoseconds(silence.count());
+    return commit_silence(before);
+  };
+  for (Duration silence(before.nanoseconds()); silence < kClaimSilence;) {
     if (!names_.group().leading()) return held_up();
+    if (silence >= kSilenceStep) WICK_TRY(note(silence));
     if (names_.claims().find(claim.id()) == nullptr ||
         !require_not_removed(names_.context(), claim.account()))
       break;
     const Instant began = loop.now();
     const Address address = address_of(claim);
     kernel.hint(port, address);
-    if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit}))
+    if (auto reply = proto::ClaimHolderStub(kernel).recall({port}, request, {began + kRecallCallLimit})) {
+      WICK_TRY(note(0s));
       return *std::move(reply);
+    }
     loop.sleep_until(began + kShortestCall);
     silence += std::min<Duration>(loop.now() - began, kRecallCallLimit);
     // Silence at an address that the holder has left does not count. That is allowed once, so the wait ends.
     if (address_of(claim) != address && !std::exchange(followed, true)) silence = 0s;
   }
   return std::nullopt;
+}
+
+// Several recalls of one lock may be waiting, and only the one that is furthest commits.
+Result<void> Recalls::commit_silence(const stored::Silence& silence) {
+  const stored::Claim* claim = names_.claims().find(silence.id());
+  if (claim == nullptr || claim->ticket() != silence.ticket()) return {};
+  const Duration more(silence.nanoseconds() - claim->silence().nanoseconds());
+  if (silence.nanoseconds() == 0 ? !claim->has_silence() : more < kSilenceStep) return {};
+  stored::DirectoryCommand command;
+  *command.mutable_note_silence() = silence;
+  WICK_TRY(busy_if_silent(names_.commit(std::move(command))));
+  return {};
+}
+
+Result<void> Recalls::end_silence(uint64_t claimant) {
+  while (!unanswered_.contains(claimant)) {
+    const ClaimTable::Claims unanswered = names_.claims().unanswered_by(claimant);
+    if (unanswered.empty()) break;
+    stored::Silence silence = unanswered.front()->silence();
+    silence.clear_nanoseconds();
+    WICK_TRY(commit_silence(silence));
+  }
+  return {};
 }
 
 Address Recalls::address_of(const stored::Claim& claim) const {
@@ -167,10 +203,12 @@ Result<void> Recalls::revoke(std::span<const uint64_t> ids) {
   stored::DirectoryCommand command;
   proto::ClaimIds locks;
   for (const uint64_t id : ids) {
-    command.mutable_revoke_claims()->add_ids(id);
+    command.mutable_revoke_silent()->add_ids(id);
     const stored::Claim& claim = *names_.claims().find(id);
     if (is_fenced_everywhere(claim)) locks.add_ids(id);
-    if (is_lock(claim)) revoked_[claim.object() % kRevokedSlots] = {claim.object(), id};
+    if (!is_lock(claim)) continue;
+    spdlog::warn("revoking a lock of {}, which does not answer; what it has not saved is lost",
+                 address_of(claim).text());
   }
   // A lock guards changes in any directory, so every group must refuse those before it goes to another.
   if (!locks.ids().empty()) WICK_TRY(fence_everywhere(locks));
@@ -200,6 +238,8 @@ Duration Recalls::good_for(uint64_t claimant) const {
   Instant since = now;
   const auto [first, last] = unanswered_.equal_range(claimant);
   for (const auto& [unused, began] : std::ranges::subrange(first, last)) since = std::min(since, began);
+  for (const stored::Claim* claim : names_.claims().unanswered_by(claimant))
+    since = std::min(since, now - Duration(claim->silence().nanoseconds()));
   return kClaimSilence - (now - since);
 }
 

@@ -32,6 +32,8 @@ class Recalls {
 
   // The claim's holder has called from there, so that is where it is recalled. Never blocks.
   void heard_from(const stored::Claim& claim, Address address);
+  // The claimant has been heard, so a silence that is on record counts no more, unless a recall is waiting.
+  Result<void> end_silence(uint64_t claimant);
   // For how long none of this claimant's present claims can be revoked.
   Duration good_for(uint64_t claimant) const;
 
@@ -43,8 +45,6 @@ class Recalls {
 
   // Whether a claim on the directory has been recalled lately, so that another would only be recalled too.
   bool contended(uint64_t directory) const;
-  // As in `LockReply`.
-  uint64_t last_revoked_lock(uint64_t file) const;
 
  private:
   // Askers of one claim take turns, and share any answer to a question that was put after they came.
@@ -58,7 +58,9 @@ class Recalls {
 
   Result<void> recall(uint64_t id, bool is_contested = false);
   Result<std::optional<proto::RecallReply>> call_until_silent(const stored::Claim& claim,
-                                                              const proto::RecallRequest& request);
+                                                              const proto::RecallRequest& request,
+                                                              stored::Silence before);
+  Result<void> commit_silence(const stored::Silence& silence);
   Address address_of(const stored::Claim& claim) const;
   Result<void> revoke(std::span<const uint64_t> ids);
 
@@ -70,7 +72,6 @@ class Recalls {
   std::set<uint64_t> contested_;
   Signal one_contested_;
   std::vector<std::pair<uint64_t, Instant>> contended_;  // By hash of the directory, with when that ends.
-  std::vector<std::pair<uint64_t, uint64_t>> revoked_;   // By hash of the file, with the lock's id.
 };
 
 }  // namespace wick::directory
