@@ -11,7 +11,8 @@ and a leader whose log is 600 ms late hands over.
 | A window that follows the disk's latency | Designed, and not built. Cached reads widen it, and a disk whose syncs are all slow narrows it to nothing |
 | **A fixed window of 32 MiB, in which a request also costs 1.5 MiB for its seek, and a pause while the log is late** | Chosen. That is 18 chunks, or 170 ms of one hard disk, and still fills a stripe or a flash disk |
 
-With it a scrub causes no election, and the slowest of 157 small saves beside it took 0.2 s.
+With it a scrub causes no election, and the slowest of 157 small saves beside it took 0.2 s. Four cold readers cause none either (0.24 s), and
+nor does a repair, which ran at 9.6 MB/s for each survivor where it had 5.
 
 Cached reads must not wait. `RWF_NOWAIT` cannot pick them out, since it starts the read that it fails, outside any queue. So `mincore` does.
 The writer of small files counts as the log: it has one write at a time, and a save waits for it just the same.

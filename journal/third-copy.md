@@ -35,6 +35,9 @@ measure, and ask for only what is still in excess. Any of the three copies can g
 A copy cannot be erased until its receipt has expired, which takes 30 s, as long as a save's timeout. A third copy's receipt goes
 straight to a leader, so it is stamped to last 5 s.
 
+A test with full disks found that a blank disk was given more copies while it was still fetching its own, and six
+files no longer fitted. Third copies were blamed first, but evening out did it too. So a server takes neither kind until its audit has fetched what it can, and leaves room for the rest.
+
 Fullness is as `df` reports it. The first disk that this ran on had 252 GB, 33 used and 64 available, and by capacity less available it was 75% full.
 
 ## What it costs a save

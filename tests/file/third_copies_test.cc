@@ -155,6 +155,26 @@ TEST(ThirdCopies, TheyGiveWayToSaves) {
   });
 }
 
+TEST(ThirdCopies, ABlankDiskTakesNoneBeforeItHasItsOwnCopiesAgain) {
+  SimCluster cluster(10);
+  limit_disks(cluster, 64 << 20);
+  cluster.run([&] {
+    cluster.loop().sleep_for(1min);
+    std::vector<Saved> saved = fill(cluster, 1 << 20);
+    cluster.kill("s1");
+    cluster.machine("s1").wipe_disk();
+    // The leaders then find its room long before it is full again.
+    cluster.world().network().link_bytes_per_second = 20'000'000;
+    const int64_t before = cluster.world().total("file_third_copy_bytes_total");
+    const int64_t moved_before = cluster.world().total("file_copies_moved_total");
+    cluster.start("s1");
+    ASSERT_TRUE(becomes_whole(cluster));
+    EXPECT_EQ(cluster.world().total("file_third_copy_bytes_total"), before);
+    EXPECT_EQ(cluster.world().total("file_copies_moved_total"), moved_before);
+    expect_two_good_copies(cluster, saved);
+  });
+}
+
 TEST(ThirdCopies, TheOnlyGoodCopyNeverGivesWay) {
   SimCluster cluster(8);
   cluster.run([&] {

@@ -19,6 +19,7 @@ constexpr int kIdleFactor = 20;
 constexpr Duration kLongestPause = 200ms;
 constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
+constexpr uint64_t kUnknown = UINT64_MAX;
 constexpr size_t kFetchWidth = 128;
 
 }  // namespace
@@ -40,14 +41,16 @@ void Audit::run() {
     const Result<std::vector<uint64_t>> lacking = survey();
     rounds_ended_ = rounds_begun_;
     changed_.notify_all();
+    uint64_t owed = 0;
     if (lacking && !lacking->empty()) {
       spdlog::info("fetching {} files that are missing from this server", lacking->size());
       std::ignore = parallel_for(loop_, lacking->size(), kFetchWidth, [&](size_t index) -> Result<void> {
-        const Result<void> fetched = fetch((*lacking)[index]);
+        const Result<void> fetched = fetch((*lacking)[index], owed);
         if (fetched || fetched.error().code == Code::not_found) --missing_;
         return {};
       });
     }
+    if (lacking && has_checked() && owed != kUnknown) holdings_.chunk_store().set_owed(owed);
     changed_.wait_for([&] { return is_hurried(); },
                       loop_.now() + (lacking && missing_ == 0 ? kRest : kRestAfterTrouble));
     ++rounds_begun_;
@@ -180,14 +183,20 @@ Result<std::vector<uint64_t>> Audit::survey() {
   return lacking;
 }
 
-Result<void> Audit::fetch(uint64_t file) {
+Result<void> Audit::fetch(uint64_t file, uint64_t& owed) {
   proto::FileReference request;
   request.set_file(file);
-  const auto record = WICK_TRY(ledger_.describe(context_.keys.server_pass(), request, via(group_of(file))));
+  auto described = ledger_.describe(context_.keys.server_pass(), request, via(group_of(file)));
+  if (!described && described.error().code != Code::not_found) owed = kUnknown;
+  const proto::FileRecord record = WICK_TRY(std::move(described));
   const Content content = WICK_TRY(Content::parse(record.content()));
   if (std::ranges::count(content.places, context_.self) == 0) return {};
-  WICK_TRY(repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary));
-  return {};
+  const auto restored =
+      repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary);
+  if (restored) return {};
+  // A file of which no server has a good copy will never need the room.
+  if (owed != kUnknown && restored.error().code != Code::corrupt) owed += record.size();
+  return fail(restored.error());
 }
 
 }  // namespace wick::files

@@ -39,7 +39,7 @@ class Audit {
   Result<Listing> list_from(const std::string& from);
   Result<std::string> compare_page(const std::string& from, std::vector<uint64_t>& lacking, uint64_t& count);
   Result<std::vector<uint64_t>> survey();
-  Result<void> fetch(uint64_t file);
+  Result<void> fetch(uint64_t file, uint64_t& owed);
   Via via(GroupId group) const;
 
   ServerContext& context_;

@@ -69,7 +69,7 @@ Result<size_t> Placer::even_out() {
   const Judge helps = [&](const Places& places, uint64_t size) -> ServerId {
     const Placement::Target* to = placement_->target_for(places, from, size);
     const Places staying = without(places, from);
-    if (to == nullptr || to->room(placement_->need_without(places, from)) <= size ||
+    if (to == nullptr || to->disk.owes_copies() || to->room(placement_->need_without(places, from)) <= size ||
         std::ranges::any_of(places, [&](ServerId server) { return placement_->is_absent(server); }))
       return 0;
     if (placement_->neighbours(to->server.id(), staying) > placement_->neighbours(from, staying)) return 0;

@@ -74,6 +74,7 @@ void ChunkStore::keep_open() {
 void ChunkStore::tend() {
   open_ = true;
   ++openings_;
+  owed_ = UINT64_MAX;
   changed_.notify_all();
   if (in_doubt()) spdlog::error("parts of {} volumes cannot be read", volumes_.gaps().size());
   for (int turn = 1; !index_->damaged() && (turn % kTurnsBetweenRereads != 0 || !volumes_.can_read_a_gap());
@@ -136,6 +137,11 @@ Result<DiskSpace> ChunkStore::space() {
 
 uint64_t ChunkStore::kept_from_thirds() const {
   return headroom_of(measured_.total) - std::min(headroom_of(measured_.total), reserve_of(measured_.total));
+}
+
+uint64_t ChunkStore::free_for_thirds() const {
+  const uint64_t spare = free_ - std::min(free_, kept_from_thirds());
+  return spare - std::min(spare, owed_);
 }
 
 Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes, Need need) {

@@ -59,9 +59,13 @@ class ChunkStore {
   Result<std::shared_ptr<void>> take_room(uint64_t bytes, Need need);
   // These three go by the last measurement.
   bool nearly_full() const { return free_ < measured_.total / 20; }
-  uint64_t free_for_thirds() const { return free_ - std::min(free_, kept_from_thirds()); }
+  uint64_t free_for_thirds() const;
   // How much would have to go for the disk to be no fuller than third copies may make it.
   uint64_t excess() const { return kept_from_thirds() - std::min(free_, kept_from_thirds()); }
+  // The size of the copies that this server should hold and has failed to fetch. Third copies leave room for
+  // them, and until this has been said, they get none: the disk may be a blank one.
+  void set_owed(uint64_t bytes) { owed_ = bytes; }
+  bool owes_copies() const { return owed_ > 0; }
   // While it is true, a save that does not fit is told to try again.
   void set_making_room(bool making) { making_room_ = making; }
 
@@ -86,6 +90,7 @@ class ChunkStore {
   Instant measured_at_ = Instant::min();
   uint64_t free_ = 0;  // As measured, less what has been written since.
   uint64_t promised_ = 0;
+  uint64_t owed_ = UINT64_MAX;
   bool making_room_ = false;
 
   Signal changed_;

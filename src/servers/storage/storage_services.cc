@@ -366,6 +366,7 @@ Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*r
   usage.set_total(disk.total);
   usage.set_free(disk.free);
   usage.set_free_for_thirds(holdings_.chunk_store().free_for_thirds());
+  usage.set_owes_copies(holdings_.chunk_store().owes_copies());
   usage.set_stored(holdings_.chunk_store().stored());
   usage.set_saw_unevenness(survey_.saw_unevenness());
   return usage;
