@@ -87,6 +87,13 @@ class BracketsTest(RaceTest):
             shell(f"{take}; echo theirs >> list; {release}; touch later", self.a)
             self.assertEqual(self.outcome(task), (125, "theirs\n"))
 
+    def test_nor_does_a_descriptor_from_before_it(self):
+        shell("touch go list", self.a)
+        count = "mkdir turn; n=$(wc -l <&3); echo $n >> list; rmdir turn"
+        task = self.start_task(f"exec 3< list; {LATER}; {count}", "list")
+        shell("mkdir turn; echo theirs >> list; rmdir turn; touch later", self.a)
+        self.assertIn(self.outcome(task), [(125, "theirs\n"), (0, "theirs\n1\n")])
+
     def test_frames_that_only_append_under_one_lock_all_succeed(self):
         for take, release in (("until mkdir turn 2> /dev/null; do sleep 0.01; done", "rmdir turn"),
                               ("exec 8> turn; flock 8", ":")):

@@ -182,9 +182,9 @@ Brackets::Bracket* Brackets::add(const Key& key, const Place& place, const Chang
     bracket.name = place.target();
     bracket.folder = Place{place.parent, {}}.path();
   }
-  for (const auto& [output, seen, was_draft, was_outdated] : changes) {
-    // Nothing tells who had the lock before. Were the output undeclared, the task would have seen their work.
-    bracket.is_shared |= seen && was_draft && (was_outdated || key.first != 0);
+  for (const auto& [output, seen, was_draft, may_be_misled] : changes) {
+    // Nothing tells who had the lock before.
+    bracket.is_shared |= seen && (may_be_misled || (was_draft && key.first != 0));
     const auto [at, is_new] = bracket.outputs.try_emplace(output.key());
     outputs_.try_emplace(output.key(), output.target());
     recorded_ += is_new ? 1 : 0;

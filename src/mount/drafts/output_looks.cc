@@ -136,8 +136,10 @@ void OutputLooks::look_at_open_files() {
     const InodeRef file = watched.lock();
     const Writing* writing = file->writing.get();
     if (!file->readers.empty() ||
-        (writing != nullptr && writing->handles > 0 && writing->writers.is_mappable()))
+        (writing != nullptr && writing->handles > 0 && writing->writers.is_mappable())) {
       described(*file, false);
+      outputs_[key].open_at = now();
+    }
   }
 }
 
@@ -164,7 +166,9 @@ std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const 
     std::optional<uint64_t> seen;
     if (output.looked_at > since || has_seen_folder(change.place, since))
       seen = output.other_given_at > since ? kSeveralVersions : output.version;
-    changes.emplace_back(change.place, seen, change.first_at<since, output.misled_at> since);
+    const bool was_draft = change.first_at < since;
+    changes.emplace_back(change.place, seen, was_draft,
+                         (was_draft && output.misled_at > since) || output.open_at > since);
   }
   return changes;
 }

@@ -30,7 +30,9 @@ class OutputLooks {
     std::optional<uint64_t> seen;  // Nothing if the task has not looked.
     // A draft shows the version that it began from, which may be older than the lock.
     bool was_draft = false;
-    bool was_outdated = false;  // A look by name was shown such a version, while the servers had another.
+    // It may have been shown an older version than the lock's last holder saved: by name through such a
+    // draft, or by a descriptor from before the lock.
+    bool may_be_misled = false;
   };
 
   explicit OutputLooks(Tree& tree) : tree_(tree) {}
@@ -67,6 +69,7 @@ class OutputLooks {
     Moment other_given_at = 0;  // When it was last given another version.
     Moment looked_at = 0;
     Moment misled_at = 0;
+    Moment open_at = 0;  // When a lock last found it open for reading.
     std::optional<uint64_t> read;
   };
   struct Changed {
