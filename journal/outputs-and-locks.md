@@ -45,6 +45,8 @@ in the step that uses the name is atomic, and nobody who takes a lock waits for 
 - The model has no change outside a lock. A task that appends first goes on seeing that old version under a later lock, although the lock's *earlier* holder
   has saved since, and no watch can tell of that holder. Such a look makes the bracket shared. Behind a scratch folder that is a needless failure, which only
   moving the draft onto the newer version at the look would end.
+- A descriptor from before a lock file hides the same. Counting every such descriptor failed `cp list scratch/`, so the servers are asked whether it is outdated.
+- Blind appends failed now and then, because Linux looks a name up twice in one call if it has an older inode there, as prefetching had given it.
 - Setting the folder's time when the guard is granted, as other claims on names do, would have hidden the output's later appearance from `git status`.
 - Not counting `fstat` would spare Python programs whose standard output is a shared declared log. But `f.tell() == 0` decides on a header by the same request.
 

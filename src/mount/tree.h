@@ -66,7 +66,7 @@ struct Tree {
   Behind behind{*this};
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
-  OutputLooks output_looks{*this};
+  OutputLooks output_looks{*this, loop};
   OutputClaims output_claims{*this, loop};
   Brackets brackets{*this};
   OutputUpdates output_updates{*this};

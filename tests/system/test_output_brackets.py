@@ -94,6 +94,15 @@ class BracketsTest(RaceTest):
         shell("mkdir turn; echo theirs >> list; rmdir turn; touch later", self.a)
         self.assertIn(self.outcome(task), [(125, "theirs\n"), (0, "theirs\n1\n")])
 
+    def test_a_look_before_the_lock_does_not_bind_a_blind_append_under_it(self):
+        shell("touch go; printf old > list", self.a)
+        script = f"[ -s list ]; {LATER}; mkdir turn; printf + >> list; rmdir turn; rm go"
+        task = self.start_task(script, "list")
+        shell("printf theirs > list; touch later", self.a)
+        self.assertEqual(task.stdout.readline(), b"\n")
+        shell("mkdir turn; printf - >> list; rmdir turn; touch go", self.a)
+        self.assertEqual(self.outcome(task), (0, "theirs-+"))
+
     def test_frames_that_only_append_under_one_lock_all_succeed(self):
         for take, release in (("until mkdir turn 2> /dev/null; do sleep 0.01; done", "rmdir turn"),
                               ("exec 8> turn; flock 8", ":")):

@@ -34,7 +34,7 @@ LockRanges in_mode(const LockRanges& held, LockMode mode) {
 
 Brackets::Taken Brackets::take(uint64_t mark) {
   const Taken taken = {tree_.output_looks.now(), mark};
-  tree_.output_looks.look_at_open_files();
+  tree_.output_looks.look_at_open_files(taken.at);
   return taken;
 }
 

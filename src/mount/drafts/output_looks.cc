@@ -32,26 +32,39 @@ Result<void> OutputLooks::looked_up(const Place& place, const Inode* found, pid_
     version = chain.object;
     if (version != 0) symlinks_[key_of(chain.names.back())].insert(place.key());
   }
-  bool is_outdated = false;
+  Lookup lookup = {place.key()};
   if (found != nullptr && found->unpublished() && found->writing->can_follow_others() &&
-      tree_.brackets.any_made()) {
-    const auto saved =
-        WICK_TRY(tree_.committer.lookup(tree_.client, place.parent->entry.capability, place.name));
-    is_outdated = saved.value.value_or(Entry()).capability.object != version;
-  }
+      tree_.brackets.any_made())
+    lookup.is_outdated = WICK_TRY(is_outdated(place, version));
   give(place.key(), version);
+  lookup.at = now();
+  if (const auto last = lookups_.find(thread);
+      last != lookups_.end() && last->second.will_be_repeated && last->second.key == lookup.key) {
+    last->second = lookup;
+    return {};
+  }
+  // Linux asks again within the same call if the name has come to stand for another inode.
+  const auto is_older = [&](const InodeRef& each) { return each.get() != found && each->lookups > 0; };
+  lookup.will_be_repeated = found != nullptr && found->lookups == 0 &&
+                            std::ranges::any_of(tree_.inodes.at_name(*place.parent, place.name), is_older);
   lookups_.size() < kMostThreads ? count_lookup(thread) : count_lookups();
-  lookups_[thread] = {place.key(), now(), is_outdated};
+  lookups_[thread] = lookup;
   return {};
+}
+
+Result<bool> OutputLooks::is_outdated(const Place& place, uint64_t version) {
+  const auto saved =
+      WICK_TRY(tree_.committer.lookup(tree_.client, place.parent->entry.capability, place.name));
+  return saved.value.value_or(Entry()).capability.object != version;
 }
 
 void OutputLooks::count_lookup(pid_t thread) {
   const auto lookup = lookups_.extract(thread);
   if (!lookup) return;
-  const auto& [key, at, is_outdated] = lookup.mapped();
+  const auto& [key, at, was_outdated, unused] = lookup.mapped();
   Output& output = outputs_[key];
   output.looked_at = std::max(output.looked_at, at);
-  if (is_outdated) output.misled_at = std::max(output.misled_at, at);
+  if (was_outdated) output.misled_at = std::max(output.misled_at, at);
 }
 
 void OutputLooks::count_lookups() {
@@ -130,16 +143,24 @@ void OutputLooks::read(const PlaceKey& key, const Inode& file) {
     std::ranges::for_each(links->second, note);
 }
 
-void OutputLooks::look_at_open_files() {
+void OutputLooks::look_at_open_files(Moment taken_at) {
   std::erase_if(watched_, [](const auto& each) { return each.second.second.expired(); });
-  for (const auto& [key, watched] : watched_ | std::views::values) {
-    const InodeRef file = watched.lock();
+  for (const auto& watched : watched_ | std::views::values) {
+    const InodeRef file = watched.second.lock();
     const Writing* writing = file->writing.get();
-    if (!file->readers.empty() ||
-        (writing != nullptr && writing->handles > 0 && writing->writers.is_mappable())) {
-      described(*file, false);
-      outputs_[key].open_at = now();
-    }
+    const bool can_be_read = !file->readers.empty() ||
+                             (writing != nullptr && writing->handles > 0 && writing->writers.is_mappable());
+    if (!can_be_read || !file->parent || !shows_old_version(*file)) continue;
+    described(*file, false);
+    // This lookup also tells other tasks of the look.
+    ++checking_;
+    checks_.spawn([this, taken_at, place = Place{file->parent, file->entry.name},
+                   version = file->entry.capability.object] {
+      if (is_outdated(place, version).value_or(true))
+        outputs_[place.key()].open_and_outdated_at.insert(taken_at);
+      --checking_;
+      checked_.notify_all();
+    });
   }
 }
 
@@ -153,6 +174,7 @@ void OutputLooks::forget(const Place& place) {
 }
 
 std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const Place* target) {
+  checked_.wait_for([&] { return checking_ == 0; });
   std::vector<Change> changes;
   for (const auto& [key, change] : changes_) {
     if (change.last_at < since) continue;
@@ -167,8 +189,9 @@ std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const 
     if (output.looked_at > since || has_seen_folder(change.place, since))
       seen = output.other_given_at > since ? kSeveralVersions : output.version;
     const bool was_draft = change.first_at < since;
-    changes.emplace_back(change.place, seen, was_draft,
-                         (was_draft && output.misled_at > since) || output.open_at > since);
+    changes.emplace_back(
+        change.place, seen, was_draft,
+        (was_draft && output.misled_at > since) || output.open_and_outdated_at.contains(since));
   }
   return changes;
 }

@@ -35,7 +35,7 @@ class OutputLooks {
     bool may_be_misled = false;
   };
 
-  explicit OutputLooks(Tree& tree) : tree_(tree) {}
+  OutputLooks(Tree& tree, Loop& loop) : tree_(tree), checked_(loop), checks_(loop) {}
 
   Moment now() { return ++clock_; }
 
@@ -52,13 +52,13 @@ class OutputLooks {
   // The task can read what it has moved away from an output under the new name.
   void moved_aside(const Inode& file);
   // A file that is open can be read with no request, so this counts as a look at each.
-  void look_at_open_files();
+  void look_at_open_files(Moment taken_at);
 
   void note_change(const Place& output);
   // For a name that the task changes while it is no output.
   void forget(const Place& place);
 
-  // The outputs that have got other bytes since then, or are about to as `target`.
+  // The outputs that have got other bytes since then, or are about to as `target`. Blocks.
   std::vector<Change> changes_since(Moment since, const Place* target);
   std::optional<uint64_t> last_read(const PlaceKey& output) const;
 
@@ -69,7 +69,7 @@ class OutputLooks {
     Moment other_given_at = 0;  // When it was last given another version.
     Moment looked_at = 0;
     Moment misled_at = 0;
-    Moment open_at = 0;  // When a lock last found it open for reading.
+    std::set<Moment> open_and_outdated_at;  // Each is when a lock was taken.
     std::optional<uint64_t> read;
   };
   struct Changed {
@@ -81,10 +81,12 @@ class OutputLooks {
     PlaceKey key;
     Moment at = 0;
     bool is_outdated = false;
+    bool will_be_repeated = false;
   };
 
   Output& give(const PlaceKey& key, uint64_t version);
   void read(const PlaceKey& key, const Inode& file);
+  Result<bool> is_outdated(const Place& place, uint64_t version);
   void count_lookup(pid_t thread);
   void count_lookups();
   void note_folder(PlaceKey key);
@@ -100,6 +102,9 @@ class OutputLooks {
   // When a folder was found missing, or listed if the name is empty.
   std::map<PlaceKey, Moment> folders_;
   Moment folders_dropped_at_ = 0;
+  size_t checking_ = 0;
+  Signal checked_;
+  Threads checks_;
 };
 
 }  // namespace wick::mount

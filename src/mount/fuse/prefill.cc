@@ -19,6 +19,7 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
     if (used > size) break;
     const PrefillQueue::Name next = std::move(waiting.front());
     waiting.pop_front();
+    if (tree.outputs.may_cover(next.name)) continue;
     Found found = WICK_TRY(find(tree, directory_, next.name));
     if (!found.inode || found.inode->writing) continue;
     if (tree.replies.twins().is_in_doubt(tree.index, *directory_, found.inode->entry)) continue;
