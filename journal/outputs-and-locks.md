@@ -46,9 +46,11 @@ in the step that uses the name is atomic, and nobody who takes a lock waits for 
   has saved since, and no watch can tell of that holder. Such a look makes the bracket shared. Behind a scratch folder that is a needless failure, which only
   moving the draft onto the newer version at the look would end.
 - A descriptor from before a lock file hides the same. Counting every such descriptor failed `cp list scratch/`, so the servers are asked whether it is outdated.
-- Blind appends failed now and then, because Linux looks a name up twice in one call if it has an older inode there, as prefetching had given it.
+- Linux looks a name up twice in one call if it has an older inode there, which made a look of a blind append.
 - Setting the folder's time when the guard is granted, as other claims on names do, would have hidden the output's later appearance from `git status`.
-- Not counting `fstat` would spare Python programs whose standard output is a shared declared log. But `f.tell() == 0` decides on a header by the same request.
+- Counting every `fstat` failed 2 of 40 frames that ran bash's `echo >> log` under a lock folder, since C's streams call it to size their buffer. A program that
+  decides on a header makes the same request. So under a lock file it counts only if the log is empty, and under `flock` always, where appends were never merged.
+  A program that keeps a size from `fstat` as its line's offset, under a lock file, is still misled. One that asks `lseek` is not.
 
 ## What stays
 

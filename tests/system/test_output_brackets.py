@@ -107,8 +107,14 @@ class BracketsTest(RaceTest):
         for take, release in (("until mkdir turn 2> /dev/null; do sleep 0.01; done", "rmdir turn"),
                               ("exec 8> turn; flock 8", ":")):
             shell("rm -f ./*", self.a)
-            self.job(f"{take}; echo {{frame}} >> list; {release}", "--frames=1-40", "--output=list")
+            # Unlike bash, dash writes without a look at the file's size.
+            self.job(f"{take}; dash -c 'echo {{frame}} >> list'; {release}", "--frames=1-40", "--output=list")
             self.assertCountEqual(map(int, (self.b / "list").read_text().split()), range(1, 41))
+
+    def test_a_stream_examines_a_log_under_a_lock_file_to_no_effect_unless_it_is_empty(self):
+        script = "mkdir turn; bash -c 'printf + >> list'; rmdir turn"
+        self.assertEqual(self.replace_after("printf old > list", script, "turn"), (0, "theirs+"))
+        self.assertEqual(self.replace_after(": > list", script, "turn"), (125, "theirs"))
 
     def test_frames_that_write_a_header_once_do_so(self):
         script = ("until mkdir turn 2> /dev/null; do sleep 0.01; done; [ -s d/list ] || "

@@ -162,7 +162,7 @@ void Brackets::before_unlock(const std::shared_ptr<FileLock>& lock, FileLock::Ow
     if (found == locked_.end()) continue;
     const Taken taken = found->second;
     if (in_mode(kept, mode).empty()) locked_.erase(found);
-    const Changes changes = tree_.output_looks.changes_since(taken.at, nullptr);
+    const Changes changes = tree_.output_looks.changes_since(taken.at, nullptr, /*counts_glances=*/true);
     if (changes.empty()) continue;
     const Place& place = taken.file;
     Bracket& bracket = *add({1 + lock->kind(), {lock->serial(), {}}}, place, changes);

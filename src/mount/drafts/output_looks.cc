@@ -105,7 +105,7 @@ void OutputLooks::described(const Inode& file, bool by_handle) {
       !shows_old_version(file))
     return;
   Output& output = give(Place{file.parent, file.entry.name}.key(), file.entry.capability.object);
-  output.looked_at = output.given_at;
+  (by_handle || file.entry.size == 0 ? output.looked_at : output.glanced_at) = output.given_at;
 }
 
 bool OutputLooks::watch(const InodeRef& file) {
@@ -151,7 +151,7 @@ void OutputLooks::look_at_open_files(Moment taken_at) {
     const bool can_be_read = !file->readers.empty() ||
                              (writing != nullptr && writing->handles > 0 && writing->writers.is_mappable());
     if (!can_be_read || !file->parent || !shows_old_version(*file)) continue;
-    described(*file, false);
+    give(watched.first, file->entry.capability.object).looked_at = now();
     // This lookup also tells other tasks of the look.
     ++checking_;
     checks_.spawn([this, taken_at, place = Place{file->parent, file->entry.name},
@@ -173,7 +173,8 @@ void OutputLooks::forget(const Place& place) {
   changes_.erase(place.key());
 }
 
-std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const Place* target) {
+std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const Place* target,
+                                                            bool counts_glances) {
   checked_.wait_for([&] { return checking_ == 0; });
   std::vector<Change> changes;
   for (const auto& [key, change] : changes_) {
@@ -186,7 +187,8 @@ std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const 
     count_lookups();
     const Output& output = outputs_[key];
     std::optional<uint64_t> seen;
-    if (output.looked_at > since || has_seen_folder(change.place, since))
+    if (output.looked_at > since || (counts_glances && output.glanced_at > since) ||
+        has_seen_folder(change.place, since))
       seen = output.other_given_at > since ? kSeveralVersions : output.version;
     const bool was_draft = change.first_at < since;
     changes.emplace_back(

@@ -4,6 +4,8 @@
 // The one lookup by which a call finds the name that it overwrites is none. A *read* asks for the bytes.
 // Linux and the shared index keep nothing that would hide either.
 //
+// A *glance* is an `fstat` of an output that has bytes. C's streams make one before their first write.
+//
 // A later symlink or rename may make any file with an output's last name that output, so those all count.
 #pragma once
 
@@ -59,7 +61,7 @@ class OutputLooks {
   void forget(const Place& place);
 
   // The outputs that have got other bytes since then, or are about to as `target`. Blocks.
-  std::vector<Change> changes_since(Moment since, const Place* target);
+  std::vector<Change> changes_since(Moment since, const Place* target, bool counts_glances = false);
   std::optional<uint64_t> last_read(const PlaceKey& output) const;
 
  private:
@@ -68,6 +70,7 @@ class OutputLooks {
     Moment given_at = 0;
     Moment other_given_at = 0;  // When it was last given another version.
     Moment looked_at = 0;
+    Moment glanced_at = 0;
     Moment misled_at = 0;
     std::set<Moment> open_and_outdated_at;  // Each is when a lock was taken.
     std::optional<uint64_t> read;
