@@ -16,6 +16,7 @@ struct Address {
   // Reads `A.B.C.D:PORT`.
   static std::optional<Address> parse(std::string_view text);
   std::string text() const;
+  std::string ip_text() const { return text().substr(0, text().find(':')); }
 
   // The form used in messages and as a hash key.
   uint64_t packed() const { return uint64_t{ip} << 16 | udp_port; }

@@ -28,9 +28,22 @@ struct Warrant;
 // The service's number in the high half, and the operation's within that service in the low half.
 using Operation = uint32_t;
 
+// A moment in the history of a replicated port's state. A client shows the latest that it was given, so that
+// a server which lacks it can refuse the call. The kernel only carries it.
+struct Point {
+  uint64_t era = 0;
+  uint64_t term = 0;
+  uint64_t index = 0;
+  int64_t wall_time = 0;
+  uint64_t seal = 0;  // Only the servers can make it.
+
+  bool operator==(const Point&) const = default;
+};
+
 struct Message {
   std::string body;
   Bytes bulk = {};  // Travels beside the body, so that large data is never copied into it.
+  std::optional<Point> point = std::nullopt;  // Only in a reply. It goes to the resolver, not to the caller.
 };
 
 inline constexpr size_t kMaxMessageSize = 65 << 20;
@@ -80,6 +93,7 @@ struct Request {
   Address from;
   std::optional<CallId> id;
   std::optional<Capability> pass;  // Says who is calling. Not yet verified either.
+  std::optional<Point> point;      // Nor is this.
   uint64_t reply_handle = 0;       // The kernel's own.
   // Since then, this machine's clock has kept pace with the caller's. See `Kernel::settle_clock`.
   Instant clock_level_since = {};
@@ -130,6 +144,11 @@ class Resolver {
   virtual void on_beckoned(Address /*from*/, uint64_t /*token*/) {}
   // What calls to the port show as `Request::pass`; null for nothing. It must not block.
   virtual const Capability* pass_for(const Port& /*port*/) const { return nullptr; }
+  // What calls to the port show as `Request::point`. It must not block.
+  virtual std::optional<Point> point_for(const Port& /*port*/) const { return std::nullopt; }
+  // The reply to a call that showed one point has given another. It must not block.
+  virtual void on_point(const Port& /*port*/, const std::optional<Point>& /*shown*/, const Point& /*given*/) {
+  }
   // Whether the resolver itself finds which of the port's addresses serves it, and says so by `Kernel::hint`.
   // The kernel then tries no others.
   virtual bool steers(const Port& /*port*/) const { return false; }

@@ -12,3 +12,5 @@ once every heir has answered. Meanwhile the manual has the blank servers given u
 **Cost.** Availability, until an operator acts.
 
 **Test.** `OneCopyOfThree` in `tests/system/test_accepting_old_data.py`, where the unaided case is expected to fail.
+
+**Ended** by [`wick recover`](../one-history.md). The operator vouches for every server that is named, so a blank one's answer counts.

@@ -17,3 +17,5 @@ later outage does not hand it over. It asks through a kernel of its own, since a
 **Cost.** When all servers move at once, sessions follow 0.7 s later.
 
 **Test.** tests/locate/copies_test.cc, where that last case is expected to fail.
+
+**That was wrong.** A copy lacks what the client has seen since, and [a point](../one-history.md) shows that. The last case now passes.

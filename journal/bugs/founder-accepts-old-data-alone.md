@@ -17,3 +17,5 @@ kept out unasked, as the manual has always said.
 
 **Test.** `test_it_accepts_nothing_alone_unless_the_others_are_given_up` in `tests/system/test_old_disks.py`.
 `test_nor_does_it_accept_that_alone` has the whole machine go back, and is expected to fail.
+
+**Ended** by [`wick recover`](../one-history.md), which waits for exactly the servers that it names, whatever the founder knows.

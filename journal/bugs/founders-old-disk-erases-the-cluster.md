@@ -28,3 +28,5 @@ server that is copying a group while another becomes its second voter copies it 
 
 **Test.** `OldDisks` and `Chaos.NoCallIsLostInAClusterThatOneServerFounded` in `tests/replica`, and
 `tests/system/test_old_disks.py`.
+
+**Since then.** Lineages erased what the founder had acknowledged alone. [They are gone](../one-history.md): it now stops with that data intact.

@@ -20,3 +20,5 @@ A group now takes it back once it has dropped it as a voter.
 
 **Test.** `test_servers_that_were_given_up_come_back_only_without_their_groups_data` in `tests/system/test_giving_up.py`.
 `test_they_serve_nothing_old_while_the_survivor_is_down` is expected to fail.
+
+**Since then.** [Eras and witnesses](../one-history.md) have replaced bans. Any client that has seen the survivor is refused by those that return.

@@ -48,3 +48,6 @@ blank and another is dead: the four cannot rule out that the dead one alone has 
 
 **Test.** `OldDisks` in `tests/replica`, of which two are random, and `TwoBadDisks` in `tests/system/test_two_bad_disks.py`, where the open
 case is expected to fail.
+
+**Since then.** [Clients are witnesses](../one-history.md), so the open case is caught by any machine that saw a later change.
+`test_a_command_tells_that_two_whole_machines_have_gone_back` is now an ordinary test.

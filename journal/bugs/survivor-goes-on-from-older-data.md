@@ -28,3 +28,5 @@ it is expected to fail, for the open case.
 
 **Wrong guesses.** The first test started the newer survivor first, and passed without the fix: the older one hears its
 leader and follows.
+
+**Ended** by [`wick recover`](../one-history.md). The operator names the survivors, so none need know of another, and the roster gains any that it lacks.

@@ -30,6 +30,12 @@ Result<void> start_own(LinuxLoop& loop, const Folder& folder, std::span<const st
   return {};
 }
 
+// No built-in fault touches it.
+Result<std::unique_ptr<Kernel>> open_kernel(LinuxLoop& loop, const Folder& folder) {
+  WICK_TRY(obey_faults(loop, std::nullopt));
+  return Kernel::open(loop, {is_made_by_up(folder) ? kObserverIp : 0});
+}
+
 }  // namespace
 
 Result<replica::RecoveryPlan> recover_servers(
@@ -37,13 +43,19 @@ Result<replica::RecoveryPlan> recover_servers(
     const std::function<Result<void>(const replica::RecoveryPlan&)>& approve) {
   const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
   WICK_TRY(start_own(loop, folder, names));
-  WICK_TRY(obey_faults(loop, std::nullopt));
-  const auto kernel = WICK_TRY(Kernel::open(loop, {is_made_by_up(folder) ? kObserverIp : 0}));
+  const auto kernel = WICK_TRY(open_kernel(loop, folder));
   replica::RecoveryPlanner planner(*kernel, keys, WICK_TRY(servers_in(folder)));
   replica::RecoveryPlan plan = WICK_TRY(planner.plan(names, loop.now() + patience));
   WICK_TRY(approve(plan));
   WICK_TRY(planner.carry_out(plan, loop.now() + patience));
   return plan;
+}
+
+Result<void> excuse_witness(LinuxLoop& loop, const Folder& folder, uint32_t ip, Duration patience) {
+  const ClusterKeys keys(WICK_TRY(read_cluster_secret(folder)));
+  const auto kernel = WICK_TRY(open_kernel(loop, folder));
+  return replica::RecoveryPlanner(*kernel, keys, WICK_TRY(servers_in(folder)))
+      .excuse(ip, loop.now() + patience);
 }
 
 }  // namespace wick

@@ -16,4 +16,6 @@ Result<replica::RecoveryPlan> recover_servers(
     LinuxLoop& loop, const Folder& folder, std::span<const std::string> names, Duration patience,
     const std::function<Result<void>(const replica::RecoveryPlan&)>& approve);
 
+Result<void> excuse_witness(LinuxLoop& loop, const Folder& folder, uint32_t ip, Duration patience);
+
 }  // namespace wick

@@ -17,12 +17,15 @@ using replica::RecoveryPlan;
 
 constexpr int64_t kNanosecondsInASecond = 1'000'000'000;
 
+std::string time_text(int64_t wall_time) {
+  return fmt::format("{:%F %R}", fmt::localtime(wall_time / kNanosecondsInASecond));
+}
+
 std::string fate_of(const RecoveryPlan::Group& group) {
   if (group.source.empty()) return "no copy, so it stays out of reach";
   if (group.whole) return "nothing is missing, unless whole machines have gone back";
   if (group.wall_time == 0) return "any number of changes may be lost";
-  return fmt::format("changes after {:%F %R} may be lost",
-                     fmt::localtime(group.wall_time / kNanosecondsInASecond));
+  return fmt::format("changes after {} may be lost", time_text(group.wall_time));
 }
 
 std::string plan_text(const RecoveryPlan& plan) {
@@ -38,11 +41,14 @@ std::string plan_text(const RecoveryPlan& plan) {
     text += fmt::format("{} is left out{}, and what only it has is given up\n", printable(server.name),
                         server.running ? " although it runs" : "");
   }
+  for (const auto& [ip, wall_time] : plan.witnesses)
+    text += fmt::format("{} has seen changes until {}, which are missing\n", Address{ip}.ip_text(),
+                        time_text(wall_time));
   return text;
 }
 
 Json plan_json(const RecoveryPlan& plan) {
-  Json report = {{"groups", Json::array()}, {"left_out", Json::array()}};
+  Json report = {{"groups", Json::array()}, {"left_out", Json::array()}, {"witnesses", Json::array()}};
   for (const RecoveryPlan::Group& group : plan.groups) {
     report["groups"].push_back(
         {{"name", group_name(group.id)},
@@ -51,17 +57,35 @@ Json plan_json(const RecoveryPlan& plan) {
   }
   for (const RecoveryPlan::LeftOut& server : plan.left_out)
     report["left_out"].push_back({{"name", server.name}, {"running", server.running}});
+  for (const auto& [ip, wall_time] : plan.witnesses)
+    report["witnesses"].push_back(
+        {{"address", Address{ip}.ip_text()}, {"saw_until", wall_time / kNanosecondsInASecond}});
   return report;
+}
+
+Result<void> excuse(Command& command, const std::string& witness, bool yes) {
+  const std::optional<Address> address = Address::parse(witness + ":1");
+  if (!address) command.wrong_usage("--excuse takes a machine's IP address");
+  if (!yes)
+    WICK_TRY(confirm(fmt::format("Give up any changes that {} has seen and the servers lack?", witness)));
+  WICK_TRY(command.on_loop(
+      [&] { return excuse_witness(command.loop(), command.folder(), address->ip, command.timeout()); }));
+  return command.json() ? print_json({{"excused", witness}}) : print_line("excused");
 }
 
 }  // namespace
 
 Result<void> recover_command(Command& command) {
   std::vector<std::string> names;
+  bool excusing = false;
   bool yes = false;
   command.argument("SERVER", names, "every server whose data is to be used");
+  command.flag("--excuse", excusing,
+               "instead, name the address of one machine that has seen another history");
   command.flag("--yes", yes, "do not ask");
   command.parse();
+  if (excusing && names.size() > 1) command.wrong_usage("--excuse takes one address");
+  if (excusing) return excuse(command, names.front(), yes);
   return command.on_loop([&]() -> Result<void> {
     const RecoveryPlan plan = WICK_TRY(recover_servers(
         command.loop(), command.folder(), names, command.timeout(), [&](const RecoveryPlan& proposed) {

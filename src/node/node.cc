@@ -55,7 +55,9 @@ SessionOptions session_options(const NodeConfig& config) {
 }
 
 Result<std::unique_ptr<Session>> open_node_session(Loop& loop, const NodeConfig& config) {
-  return Session::open(loop, config.cluster, session_options(config));
+  std::unique_ptr<Session> session = WICK_TRY(Session::open(loop, config.cluster, session_options(config)));
+  session->locator().bear_witness();
+  return session;
 }
 
 Result<std::unique_ptr<Node>> start_workstation(Loop& loop, const NodeConfig& config) {

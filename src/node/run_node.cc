@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "client/connect/faults.h"
+#include "client/connect/point_file.h"
 #include "client/files/file_cache.h"
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
@@ -105,6 +106,7 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
   } else {
     node = WICK_TRY(start_workstation(loop, config));
   }
+  if (config.role != Role::server) share_points(node->session(), folder);
   if (config.role != Role::workstation) {
     const size_t cores = config.role == Role::server ? config.cores : SpareCores::allowed() + 1;
     node->session().file_cache().couriers.allow(cores, linux_loop_sets(loop, prepare));

@@ -131,6 +131,8 @@ proto::ServerRecord::State ServerNode::state() {
 std::string ServerNode::waiting_for() {
   if (const std::string error = disk_trouble(); !error.empty()) return "its disk: " + error;
   if (!serving_) return "reading its disk";
+  if (const std::string dispute = replicas_->dispute(); !dispute.empty())
+    return "the operator, since " + dispute;
   if (replicas_->awaits_rival())
     return "a minute of silence from the machine that had its address, and later data";
   if (state() == proto::ServerRecord::GONE) return "its groups to let it go, since it has been expelled";

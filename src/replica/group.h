@@ -85,7 +85,8 @@ enum class MachineId : uint8_t {
   run = 4,
   removals = 9,
   profiles = 10,
-  growth = 11
+  growth = 11,
+  disputes = 17
 };
 
 class StateMachine {

@@ -65,7 +65,8 @@ const Result<Message>* ReplyCache::find(uint32_t port, Request& request, Instant
 
   const uint64_t hash = hash_of(request_);
   const auto kept = entries_.find(hash);
-  if (kept != entries_.end() && kept->second.request == request_ && kept->second.warrant->holds(now))
+  if (kept != entries_.end() && kept->second.request == request_ && kept->second.warrant->holds(now) &&
+      (!request.point || request.point->term == kept->second.warrant->term))
     return &kept->second.reply;
   if (has_seen(hash) || kept != entries_.end()) {
     request.reuse = Request::Reuse::wanted;

@@ -53,6 +53,7 @@ struct Warrant {
 
   std::shared_ptr<const shards::ChangeBoard> board;
   uint64_t last_mark = 0;  // The board's, before the handler read anything.
+  uint64_t term = 0;       // A caller whose point is of any other must be judged by the first loop.
   std::vector<shards::ChangeBoard::Cell> cells;
 };
 

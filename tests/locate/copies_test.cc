@@ -109,17 +109,51 @@ TEST_P(CopiedCluster, ClientsFollowTheServersToWhereTheCopiesWere) {
 }
 
 TEST_P(CopiedCluster, AClientThatIsCutOffMeanwhileStaysWithTheOriginal) {
-  bool stayed = false;
   run([&] {
+    expect_client_with_the_original();
     cut_copies_off_from_the_servers();
     for (const std::string& name : servers_)
       cluster_.world().cut_link(cluster_.machine("w0"), cluster_.machine(name));
     start_copies();
     cluster_.loop().sleep_for(20s);
     const auto map = cluster_.node("w0")->session().locator().known();
-    stayed = map->servers(0).address() == cluster_.config("s0").address.packed();
+    EXPECT_EQ(map->servers(0).address(), cluster_.config("s0").address.packed());
+    cluster_.world().heal();
+    cut_copies_off_from_the_servers();
+    expect_client_with_the_original();
   });
-  if (!stayed) GTEST_SKIP() << "expected failure: to a client that is cut off, a copy looks like a move";
+}
+
+TEST_P(CopiedCluster, SoDoesAnIdleOneIfTheCopyIsAMinuteOld) {
+  run([&] {
+    cluster_.loop().sleep_for(70s);
+    cut_copies_off_from_the_servers();
+    for (const std::string& name : servers_) cluster_.kill(name);
+    start_copies();
+    cluster_.loop().sleep_for(20s);
+    for (const std::string& name : servers_) cluster_.start(name);
+    cluster_.wait_until_serving();
+    expect_client_with_the_original();
+  });
+}
+
+TEST_P(CopiedCluster, AClientThatHasBeenToTheCopyIsRefusedAndStopsNobodyElse) {
+  run([&] {
+    cut_copies_off_from_the_servers();
+    start_copies();
+    Loop& loop = cluster_.loop();
+    loop.sleep_for(5s);
+    const SessionOptions options{.pass = cluster_.login().file_pass};
+    const auto trial =
+        must(Session::open(loop, {cluster_.address().port, {{copies_[0]->ip(), udp_port()}}}, options));
+    const Capability root = cluster_.login().root;
+    EXPECT_OK(object::info(trial->kernel(), root, loop.now() + 5s));
+    const auto back = must(Session::open(loop, cluster_.address(), options));
+    back->locator().points().inherit(kFirstNameGroup, *trial->locator().points().all()[kFirstNameGroup]);
+    EXPECT_CODE(object::info(back->kernel(), root, loop.now() + 5s), Code::unavailable);
+    EXPECT_EQ(cluster_.waiting_for(), "");
+    expect_client_with_the_original();
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CopiedCluster, testing::ValuesIn(seeds(3)));

@@ -39,7 +39,7 @@ class Warrant : public testing::Test {
 
   std::shared_ptr<const kernel::Warrant> read(const std::function<void(View&)>& reader) {
     Call call{{.reuse = Request::Reuse::allowed}};
-    must(warrants_->serve(call, [&](Call&) -> Result<Message> {
+    must(warrants_->serve(call, 1, [&](Call&) -> Result<Message> {
       Batch view = state_->view();
       view.footprint = warrants_->footprint();
       reader(view);

@@ -4,7 +4,7 @@ import os
 import shutil
 import tomllib
 
-from cluster import Cluster, ClusterTest, eventually, known_bug
+from cluster import Cluster, ClusterTest, eventually
 from giving_up import FOLDERS, give_up
 from machines import MachinesTest
 
@@ -69,7 +69,6 @@ class GoingBack(ClusterTest):
             eventually(lambda: all(len(group["members"]) == 3 for group in cluster.json("status")["groups"]))
             self.assertEqual(cluster.text("cat", "/file"), "kept" * 20_000)
 
-    @known_bug("servers that were given up go on from their own history while they reach no survivor")
     def test_they_serve_nothing_old_while_the_survivor_is_down(self) -> None:
         cluster = self.new_cluster().up()
         cluster.run("fault", "pause", "s0", "s1")

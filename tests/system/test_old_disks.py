@@ -30,6 +30,7 @@ class Founder(ClusterTest):
             founder.run("put", "-", f"/{folder}/file", input=b"kept")
         for machine in machines:
             machine.run("down")
+        shutil.copy(founder.dir / "points", founder.root)
         replace(founder.dir / part, founder.root / "copy")
         return machines
 
@@ -42,7 +43,7 @@ class Founder(ClusterTest):
             self.assertEqual(machines[0].text("cat", f"/{folder}/file"), "kept")
 
     def assert_stops_with_its_data(self, machines: list[Cluster], names: str) -> None:
-        """Leaves all three stopped, and the founder without the groups' data."""
+        """Then gives the founder's history up, as the manual says."""
         founder = machines[0]
         for number in (1, 2):
             machines[number].run("node", "start", f"v{number}", "--timeout", 1, status=None)
@@ -58,6 +59,9 @@ class Founder(ClusterTest):
         founder.run("down")
         shutil.rmtree(founder.data("v0") / "replica")
         founder.run("node", "start", "v0", "--timeout", 1, status=None)
+        for number in (1, 2):
+            machines[number].run("node", "start", f"v{number}", "--timeout", 1, status=None)
+        founder.run("recover", "--excuse", "127.0.14.1", "--yes")
 
     def test_it_waits_for_the_others_if_its_data_is_from_before_they_joined(self) -> None:
         machines = self.go_back("nodes/v0/data")
@@ -119,7 +123,18 @@ class Founder(ClusterTest):
         self.assertIn("copy of the roster", machines[0].error("recover", "v0", "--yes"))
         self.assert_waits_for_all_that_are_named(machines)
 
-    @known_bug("a founder whose whole machine is old serves it until it hears from another server")
+    def test_it_serves_nothing_old_to_a_machine_that_has_seen_more(self) -> None:
+        machines = self.go_back(".")
+        forget_memory(machines[0])
+        desk = self.new_cluster()
+        desk.dir.mkdir()
+        shutil.copy(machines[0].dir / "login.toml", desk.dir)
+        shutil.copy(machines[0].root / "points", desk.dir)
+        machines[0].run("node", "start", "v0")
+        for machine in (desk, machines[0]):
+            self.assertIn("has seen changes", machine.error("ls", "/", "--timeout", 2))
+
+    @known_bug("a founder whose whole machine is old serves it until it meets a witness")
     def test_it_serves_nothing_old_if_its_whole_machine_goes_back(self) -> None:
         founder = self.go_back(".")[0]
         forget_memory(founder)

@@ -138,6 +138,12 @@ class TwoBadDisks(ClusterTest):
         cluster.run("recover", "s0", "s1", "s2", "s3", "--yes")
         self.assertEqual(cluster.text("cat", "/file"), "kept")
 
-    @known_bug("two whole machines that go back to after the third was last heard look like a power cut")
-    def test_two_whole_machines_that_nothing_outlived_stall_the_groups(self) -> None:
-        self.assert_not_denied(self.put_back_two_snapshots("", reboot=True))
+    def test_a_command_tells_that_two_whole_machines_have_gone_back(self) -> None:
+        cluster = self.put_back_two_snapshots("", reboot=True)
+        self.assert_not_denied(cluster)
+        eventually(lambda: all("has seen" in cluster.nodes()[name]["waiting_for"] for name in HOLDERS))
+        # From then on the servers refuse those who have seen nothing too.
+        (cluster.dir / "points").unlink()
+        self.assertIn("has seen changes", cluster.error("ls", "/", "--timeout", 1))
+        self.assertEqual(len(cluster.json("recover", "s0", "s1", "s2", "--yes")["witnesses"]), 1)
+        self.assertEqual(cluster.text("ls", "/"), "earlier")

@@ -5,9 +5,11 @@
 
 #include "client/connect/faults.h"
 #include "client/connect/machine_memory.h"
+#include "client/connect/point_file.h"
 #include "client/connect/seeds.h"
 #include "client/connect/settings.h"
 #include "client/connect/text.h"
+#include "client/locate/locator.h"
 
 namespace wick {
 namespace {
@@ -57,6 +59,7 @@ Result<ClientSettings> read_client_settings(const Folder& folder, const std::opt
   // Only a node of a one-machine cluster must send from its own address. Any other uses whichever address it
   // has now.
   if (is_loopback(ip)) client.address.ip = ip;
+  client.folder = folder;
   client.faults = faults_file(folder, client.address);
   return client;
 }
@@ -78,7 +81,10 @@ Result<std::unique_ptr<Session>> open_session(LinuxLoop& loop, const ClientSetti
   options.address = settings.address;
   options.pass = settings.login.file_pass;
   options.name_cache_bytes = name_cache_for_this_machine();
-  return Session::open(loop, settings.cluster, options);
+  std::unique_ptr<Session> session = WICK_TRY(Session::open(loop, settings.cluster, options));
+  if (!settings.folder.path.empty()) share_points(*session, settings.folder);
+  session->locator().bear_witness();
+  return session;
 }
 
 }  // namespace wick

@@ -18,6 +18,7 @@ struct ClientSettings {
   std::string node;  // It is empty on a machine that has a login but is not a node.
   Address address;   // The address to send from.
   std::optional<Path> faults;
+  Folder folder = {};
 };
 
 // For `node`, or else $WICK_NODE, or else the folder's usual node. $WICK_LOGIN names another login file.

@@ -39,6 +39,7 @@ Session::~Session() {
 void Session::leave() {
   leases_->give_up();
   claims_->leave();
+  if (const auto& bequeath = locator_->points().bequeath) bequeath();
 }
 
 }  // namespace wick

@@ -4,6 +4,7 @@
 
 #include "client/locate/map_watch.h"
 #include "protocol/locate.wick.h"
+#include "protocol/points.h"
 
 namespace wick {
 namespace {
@@ -48,7 +49,7 @@ void Beckoners::heed(std::vector<Address> beckoners) {
   for (const Address beckoner : beckoners) {
     if (is_listed(beckoner)) continue;
     if (present.empty()) {
-      follow_(beckoner, rumours(), loop.now() + kPatienceWithBeckoner);
+      if (has_history(beckoner)) follow_(beckoner, rumours(), loop.now() + kPatienceWithBeckoner);
     } else {
       answers.spawn([this, beckoner, &present] { direct(beckoner, present); });
     }
@@ -65,6 +66,16 @@ proto::MapQuery Beckoners::rumours() const {
 
 bool Beckoners::is_listed(Address address) const {
   return find_server_at(*locator_.known(), address) != nullptr;
+}
+
+// A server that is merely behind is told of the others all the same, and beckons again once it has caught up.
+bool Beckoners::has_history(Address beckoner) {
+  proto::MapQuery query = rumours();
+  for (GroupId group = 0; group < kMostGroups; ++group) {
+    if (const std::optional<Point>& point = locator_.points().all()[group])
+      *query.add_points() = to_proto(group, *point);
+  }
+  return query.points().empty() || ask_aside(cluster_port_, beckoner, query, kPatienceWithBeckoner);
 }
 
 // A copy is not followed even when the cluster is down. But a server may really move to its address later.

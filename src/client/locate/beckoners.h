@@ -2,7 +2,8 @@
 // ports as the original, so only the original's silence tells a move from a copy.
 //
 // A session therefore follows a beckoner only if no server on its map answers. Otherwise it merely tells the
-// beckoner where those are, and hears of a real move from them.
+// beckoner where those are, and hears of a real move from them. Nor does it follow one that lacks
+// what it has seen.
 #pragma once
 
 #include <deque>
@@ -28,6 +29,7 @@ class Beckoners {
  private:
   void heed(std::vector<Address> beckoners);
   bool is_listed(Address address) const;
+  bool has_history(Address beckoner);
   bool is_known_copy(Address beckoner);
   std::set<ServerId> call_the_roll();
   proto::MapQuery rumours() const;

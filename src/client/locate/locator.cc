@@ -12,6 +12,7 @@
 #include "client/locate/presented_pass.h"
 #include "client/locate/seed_search.h"
 #include "protocol/locate.wick.h"
+#include "protocol/points.h"
 #include "wick/threads.h"
 
 namespace wick {
@@ -23,6 +24,9 @@ constexpr Duration kRefreshGap = 200ms;
 // This is longer than an election takes. After it any server's map will do, since there may be no majority.
 constexpr Duration kPatienceForFirstMap = 500ms;
 constexpr size_t kMostVacated = 64;
+// Most commands have ended before a session first shows a point for its own sake.
+constexpr Duration kShowGap = 1s;
+constexpr Duration kLongestShowGap = 1min;
 
 class MapLocator final : public Locator {
  public:
@@ -88,6 +92,20 @@ class MapLocator final : public Locator {
     return static_cast<GroupId>(found - group_ports_.begin());
   }
 
+  Points& points() override { return points_; }
+
+  std::optional<Point> point_for(const Port& port) const override {
+    return group_at(port).and_then([&](GroupId group) { return points_.all()[group]; });
+  }
+
+  void on_point(const Port& port, const std::optional<Point>& shown, const Point& given) override {
+    if (const std::optional<GroupId> group = group_at(port)) points_.note(*group, shown, given);
+  }
+
+  void bear_witness() override {
+    witnessing_.spawn([this] { keep_showing_points(); });
+  }
+
   uint64_t token() const override { return token_; }
 
   void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
@@ -127,6 +145,7 @@ class MapLocator final : public Locator {
       std::erase(vacated_, Address::unpack(server.address()));
     if (vacated_.size() > kMostVacated) vacated_.resize(kMostVacated);
     watch_.on_map_changed();
+    map_changed_.notify_all();
     if (watcher_) watcher_(*merged);
   }
 
@@ -187,6 +206,21 @@ class MapLocator final : public Locator {
   static std::unexpected<Error> no_server(const std::string& why = {}) {
     return fail(Code::unavailable, "no server of the cluster answers" +
                                        (why.empty() ? "" : " (" + why + ")") + "; see `wick status`");
+  }
+
+  // A server that has gone back has restarted, and that changes the map.
+  void keep_showing_points() {
+    for (Duration gap = kShowGap;;) {
+      loop_.sleep_for(kShowGap);
+      const uint64_t starts = summary_of(*map_).address_versions();
+      const GroupId group = points_.latest().value_or(kLocateGroup);
+      const CallOptions options{loop_.now() + kQueryPatience, Resend::harmless};
+      const bool shown = watch_.is_in_touch() && !group_ports_.empty() &&
+                         kernel_.trans({.port = group_ports_[group]}, kWitnessOperation, {}, options);
+      gap = shown ? kShowGap : std::min(2 * gap, kLongestShowGap);
+      map_changed_.wait_for([&] { return summary_of(*map_).address_versions() != starts; },
+                            loop_.now() + (shown ? kLongestShowGap : gap));
+    }
   }
 
   Result<MapPointer> ask(proto::MapQuery query, Instant deadline) {
@@ -286,10 +320,13 @@ class MapLocator final : public Locator {
   // Its first two bytes are 0, so that on a server the packet goes to the first loop.
   uint64_t token_ = 1 + loop_.random_below((uint64_t{1} << 48) - 1);
   Semaphore one_query_;
+  Points points_;
+  Signal map_changed_{loop_};
   LeaderWatch leaders_;
   SeedSearch search_;
   MapWatch watch_;
   Beckoners beckoners_;
+  Threads witnessing_{loop_};
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/locate/cluster_map.h"
+#include "client/locate/points.h"
 #include "protocol/cluster.h"
 #include "protocol/common.pb.h"
 #include "wick/kernel.h"
@@ -31,6 +32,11 @@ class Locator : public Resolver {
   virtual Result<Port> group_port(GroupId group, Instant deadline) = 0;
   // The group whose port this is; nothing for any other port, or before the first map.
   virtual std::optional<GroupId> group_at(const Port& port) const = 0;
+
+  virtual Points& points() = 0;
+  // From now on the session shows a point whenever a server restarts, and renews it now and then. So it is a
+  // witness even while it is idle.
+  virtual void bear_witness() = 0;
 
   // For `MapQuery::token`.
   virtual uint64_t token() const = 0;

@@ -41,6 +41,13 @@ class Route {
     return lookups_.resolver != nullptr ? lookups_.resolver->pass_for(port_) : nullptr;
   }
 
+  std::optional<Point> point() const {
+    return lookups_.resolver != nullptr ? lookups_.resolver->point_for(port_) : std::nullopt;
+  }
+  void on_point(const std::optional<Point>& shown, const Point& given) {
+    if (lookups_.resolver != nullptr) lookups_.resolver->on_point(port_, shown, given);
+  }
+
   std::optional<Urgency> class_of(const Capability& capability, Operation operation) const;
   // Whether the resolver has named another server, while this one has been quiet for long enough to have
   // gone.

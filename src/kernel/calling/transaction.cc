@@ -136,10 +136,11 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Insta
   }
   Copy& copy = copies_[copies_[0].exchange ? 1 : 0];
   copy.marked_resent = id_ && id_->resent;
+  copy.shown = route_.point();
   CallOptions options = options_;
   options.deadline = deadline_;
   copy.exchange.emplace(channel, operation_, urgency_,
-                        Encoded(capability_, operation_, id_, request_, route_.pass()), options,
+                        Encoded(capability_, operation_, id_, request_, route_.pass(), copy.shown), options,
                         waiter_.signal, now);
 }
 
@@ -160,6 +161,10 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
   const bool others_may_run = options_.resend != Resend::harmless && (doubt_ || has_copies());
   switch (result ? Code{} : result.error().code) {
     case Code::not_here:
+      if (result.error().elsewhere == channel->peer()) {
+        refusal_ = std::move(result.error().message);
+        result.error().elsewhere.reset();
+      }
       route_.on_refused(*channel, result.error().elsewhere);
       return std::nullopt;
     case Code::busy:
@@ -179,6 +184,7 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
       return std::nullopt;
     default:
       route_.on_served(*channel);
+      if (result && result->point) route_.on_point(copy.shown, *std::exchange(result->point, std::nullopt));
       if (!others_may_run || copy.marked_resent || (result && options_.resend == Resend::repeatable)) {
         answered_ = channel->last_heard();
         return result;
@@ -213,6 +219,7 @@ Result<Message> Transaction::give_up() {
     abandon(copy);
   }
   if (doubt_) return fail(*doubt_);
+  if (!refusal_.empty()) return fail(Code::unavailable, refusal_);
   if (slow_server) {
     return fail(Code::timeout, fmt::format("the server at {} did not answer in time", slow_server->text()));
   }

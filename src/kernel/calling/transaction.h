@@ -26,6 +26,7 @@ class Transaction {
   struct Copy {
     std::optional<Exchange> exchange;
     bool marked_resent = false;
+    std::optional<Point> shown;
   };
 
   Instant stretch_deadline(Instant now);
@@ -57,6 +58,7 @@ class Transaction {
   RouteWaiter waiter_;
   std::optional<CallId> id_;
   // Why a copy that is no longer awaited may have run. Never set for a harmless call.
+  std::string refusal_;  // Why the port's own server will not take the call for now.
   std::optional<Error> doubt_;
   unsigned backoffs_ = 0;
   Instant not_before_;

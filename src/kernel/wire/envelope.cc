@@ -9,11 +9,19 @@ namespace {
 enum class IdKind : uint8_t { none, first, resent };
 
 constexpr uint8_t kSuccess = 0;
+constexpr uint8_t kSuccessWithPoint = 255;
+constexpr uint8_t kHasPass = 1;
+constexpr uint8_t kHasPoint = 2;
 constexpr size_t kMaxErrorText = 4096;
 constexpr uint16_t kEndlessPatience = UINT16_MAX;
 constexpr Duration kGapUnit = 64us;
 
 uint16_t short_time(Duration time) { return std::min<int64_t>(time / 1us, UINT16_MAX); }
+
+Point read_point(Reader& reader) {
+  return {reader.number<uint64_t>(), reader.number<uint64_t>(), reader.number<uint64_t>(),
+          static_cast<int64_t>(reader.number<uint64_t>()), reader.number<uint64_t>()};
+}
 
 bool read_message(Reader& reader, const Bytes* owner, Message& message) {
   message.body = reader.bytes(reader.number<uint32_t>());
@@ -27,7 +35,7 @@ bool read_message(Reader& reader, const Bytes* owner, Message& message) {
 }  // namespace
 
 Encoded::Encoded(const Capability& capability, Operation operation, const std::optional<CallId>& id,
-                 const Message& request, const Capability* pass)
+                 const Message& request, const Capability* pass, const std::optional<Point>& point)
     : bulk_(&request.bulk) {
   Writer out(envelope_.data());
   out.zeros(kRequestTermsSize);
@@ -39,9 +47,9 @@ Encoded::Encoded(const Capability& capability, Operation operation, const std::o
   } else {
     out.number(std::to_underlying(IdKind::none));
   }
-  out.number(static_cast<uint8_t>(pass != nullptr));
+  out.number(static_cast<uint8_t>((pass != nullptr ? kHasPass : 0) | (point ? kHasPoint : 0)));
   if (pass != nullptr) pass->write_wire(out.skip(Capability::kWireSize));
-  finish(out, request.body);
+  finish(out, point, request.body);
 }
 
 Encoded::Encoded(const Result<Message>& reply, uint64_t stamp, TimeAtServer stay, Duration gap) {
@@ -50,11 +58,11 @@ Encoded::Encoded(const Result<Message>& reply, uint64_t stamp, TimeAtServer stay
   out.number(static_cast<uint16_t>(std::min<int64_t>(gap / kGapUnit, UINT16_MAX)));
   if (reply) {
     bulk_ = &reply->bulk;
-    finish(out.number(kSuccess), reply->body);
+    finish(out.number(reply->point ? kSuccessWithPoint : kSuccess), reply->point, reply->body);
   } else {
     const Error& error = reply.error();
     out.number(std::to_underlying(error.code)).number(error.elsewhere.value_or(Address{}).packed());
-    finish(out, std::string_view(error.message).substr(0, kMaxErrorText));
+    finish(out, std::nullopt, std::string_view(error.message).substr(0, kMaxErrorText));
   }
 }
 
@@ -65,7 +73,11 @@ void Encoded::set_terms(Urgency urgency, uint8_t demand, Instant deadline, Insta
       .number(static_cast<uint16_t>(patience));
 }
 
-void Encoded::finish(Writer& out, std::string_view body) {
+void Encoded::finish(Writer& out, const std::optional<Point>& point, std::string_view body) {
+  if (point) {
+    out.number(point->era).number(point->term).number(point->index);
+    out.number(static_cast<uint64_t>(point->wall_time)).number(point->seal);
+  }
   body_ = body;
   envelope_size_ = out.number(static_cast<uint32_t>(body.size())).position() - envelope_.data();
 }
@@ -94,9 +106,12 @@ Result<RequestTerms> decode_request(std::string_view bytes, const Bytes* owner, 
     id.stamp = reader.number<uint64_t>();
     id.resent = kind == IdKind::resent;
   }
-  const auto passes = reader.number<uint8_t>();
-  if (passes == 1) request.pass = WICK_TRY(Capability::from_wire(reader.bytes(Capability::kWireSize)));
-  if (kind > IdKind::resent || passes > 1 || !read_message(reader, owner, request.message)) {
+  const auto shown = reader.number<uint8_t>();
+  if ((shown & kHasPass) != 0)
+    request.pass = WICK_TRY(Capability::from_wire(reader.bytes(Capability::kWireSize)));
+  if ((shown & kHasPoint) != 0) request.point = read_point(reader);
+  if (kind > IdKind::resent || shown > (kHasPass | kHasPoint) ||
+      !read_message(reader, owner, request.message)) {
     return fail(Code::invalid, "the request is malformed");
   }
   return RequestTerms{patience == kEndlessPatience ? std::nullopt : std::optional<Duration>(patience * 1ms),
@@ -110,11 +125,13 @@ Reply decode_reply(std::string_view bytes, const Bytes* owner) {
   reply.stay = {reader.number<uint16_t>() * 1us, reader.number<uint16_t>() * 1us};
   reply.gap = reader.number<uint16_t>() * kGapUnit;
   const auto status = reader.number<uint8_t>();
-  const uint64_t elsewhere = status == kSuccess ? 0 : reader.number<uint64_t>();
+  const bool failed = status != kSuccess && status != kSuccessWithPoint;
+  if (status == kSuccessWithPoint) reply.result->point = read_point(reader);
+  const uint64_t elsewhere = failed ? reader.number<uint64_t>() : 0;
   if (!read_message(reader, owner, *reply.result)) {
     return {fail(Code::outcome_unknown, "the reply is malformed")};
   }
-  if (status != kSuccess) {
+  if (failed) {
     const Code code{status};
     Error error{code <= Code::forgotten ? code : Code::outcome_unknown, std::move(reply.result->body)};
     if (elsewhere != 0) error.elsewhere = Address::unpack(elsewhere);

@@ -10,7 +10,7 @@
 
 namespace wick::kernel {
 
-inline constexpr size_t kMaxEnvelopeSize = 160;
+inline constexpr size_t kMaxEnvelopeSize = 192;
 inline constexpr size_t kRequestTermsSize = 3;
 inline constexpr size_t kMaxEncodedSize = kMaxMessageSize + kMaxEnvelopeSize;
 
@@ -27,7 +27,7 @@ struct TimeAtServer {
 class Encoded {
  public:
   Encoded(const Capability& capability, Operation operation, const std::optional<CallId>& id,
-          const Message& request, const Capability* pass);
+          const Message& request, const Capability* pass, const std::optional<Point>& point);
   Encoded(const Result<Message>& reply, uint64_t stamp, TimeAtServer stay, Duration gap);
 
   // For a request, each time that it is sent: its class, and how long its caller will go on waiting.
@@ -40,7 +40,7 @@ class Encoded {
   Bytes bulk() const { return bulk_ != nullptr ? *bulk_ : Bytes(); }
 
  private:
-  void finish(Writer& out, std::string_view body);
+  void finish(Writer& out, const std::optional<Point>& point, std::string_view body);
 
   std::array<char, kMaxEnvelopeSize> envelope_;
   size_t envelope_size_ = 0;

@@ -1,5 +1,7 @@
 #include "replica/host/group_server.h"
 
+#include "protocol/points.h"
+
 namespace wick::replica {
 namespace {
 
@@ -11,11 +13,12 @@ bool is_provisional(const Result<Message>& reply) {
 }  // namespace
 
 GroupServer::GroupServer(MemberContext& host, GroupId group, const GroupState& state, Tenure& tenure,
-                         Proposals& proposals)
+                         Proposals& proposals, Disputes& disputes)
     : loop_(host.loop),
       state_(state),
       tenure_(tenure),
       proposals_(proposals),
+      disputes_(disputes),
       call_ended_(host.loop),
       server_(host.kernel, host.keys.group_key(group), std::bind_front(&GroupServer::serve, this)) {
   server_.listener().set_stamp(0);
@@ -23,11 +26,19 @@ GroupServer::GroupServer(MemberContext& host, GroupId group, const GroupState& s
 
 Result<Message> GroupServer::serve(Call& call, const Server::Proceed& proceed) {
   WICK_TRY(tenure_.await_leading());
+  WICK_TRY(disputes_.admit(call));
+  Result<Message> reply = call.operation == kWitnessOperation ? Message() : serve_admitted(call, proceed);
+  if (reply && tenure_.serving()) reply->point = disputes_.point();
+  return reply;
+}
+
+Result<Message> GroupServer::serve_admitted(Call& call, const Server::Proceed& proceed) {
   Admitted admitted;
   admitted.call = &call;
   admitted_.push_back(admitted);
   if (call.id) return serve_durable(call, proceed);
-  return call.reuse == Request::Reuse::wanted ? tenure_.warrants().serve(call, proceed) : proceed(call);
+  return call.reuse == Request::Reuse::wanted ? tenure_.warrants().serve(call, tenure_.term(), proceed)
+                                              : proceed(call);
 }
 
 Result<Message> GroupServer::serve_durable(Call& call, const Server::Proceed& proceed) {

@@ -7,14 +7,14 @@
 #include <string>
 #include <utility>
 
-#include "replica/host/proposals.h"
+#include "replica/host/disputes.h"
 
 namespace wick::replica {
 
 class GroupServer {
  public:
   GroupServer(MemberContext& host, GroupId group, const GroupState& state, Tenure& tenure,
-              Proposals& proposals);
+              Proposals& proposals, Disputes& disputes);
 
   void add(Service& service) { server_.add(service); }
   void set_gate(Server::Wrapper gate) { server_.set_gate(std::move(gate)); }
@@ -38,12 +38,14 @@ class GroupServer {
   };
 
   Result<Message> serve(Call& call, const Server::Proceed& proceed);
+  Result<Message> serve_admitted(Call& call, const Server::Proceed& proceed);
   Result<Message> serve_durable(Call& call, const Server::Proceed& proceed);
 
   Loop& loop_;
   const GroupState& state_;
   Tenure& tenure_;
   Proposals& proposals_;
+  Disputes& disputes_;
   uint64_t stamp_ = 0;
   detail::Link admitted_;
   // The durable calls in progress, each with what a resent copy has committed.

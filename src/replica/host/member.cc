@@ -11,7 +11,9 @@ Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
       raft_(id, host.self, std::move(persistent), host.loop.now(), host.loop.random_below(UINT64_MAX),
             [&loop = host.loop](std::string_view event) {
               ++loop.counter(fmt::format("replica_{}_total", event));
-            }) {}
+            }) {
+  state_.add_machine(MachineId::disputes, disputes_);
+}
 
 void Member::start() {
   const bool loaded = unless_damaged([&] {
@@ -68,6 +70,7 @@ void Member::advance() {
   tenure_.leases().set_confirmed(raft_.lease_end() - kLease);
   if (tenure_.term() != 0 && !tenure_.serving()) stop_serving();
   if (tenure_.term() != 0) tenure_.warrants().set_lease_end(raft_.lease_end());
+  if (!host_.stopped_by.empty()) tenure_.warrants().revoke_all();
   // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
   if (raft_.role() == Raft::Role::leader) wake_applier();
   snapshots_.check();
@@ -109,6 +112,7 @@ void Member::announce(Envelope& envelope) const {
   leadership.set_group(id_);
   leadership.set_term(raft_.term());
   leadership.set_applied(applied());
+  leadership.set_stopped_by(stopping_witness());
   if (raft_.log().members().index() <= applied()) *leadership.mutable_members() = raft_.log().members();
 }
 
@@ -118,6 +122,7 @@ void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
     return advance();
   if (news_.overtakes(leadership, now)) return;
   news_.on_announcement(from, leadership, now);
+  note_stop(leadership.stopped_by());
   server_.raise_stamp(leadership.applied());
   if (leadership.has_members() && !is_member(leadership.members(), host_.self)) {
     raft_.leave(from, {leadership.term(), leadership.applied()}, now);
@@ -134,7 +139,14 @@ void Member::on_applied(uint64_t first, std::vector<Outcome> outcomes) {
   } else if (raft_.role() == Raft::Role::leader && state_.applied().term() == raft_.term()) {
     start_serving();
   }
+  if (tenure_.serving()) note_stop(stopping_witness());
   tenure_.changed().notify_all();
+}
+
+void Member::note_stop(uint32_t witness_ip) {
+  const bool changed = witness_ip == 0 ? host_.stopped_by.erase(id_) > 0
+                                       : host_.stopped_by.insert_or_assign(id_, witness_ip).second;
+  if (changed) host_.peers.announce_soon();
 }
 
 void Member::start_serving() {
@@ -218,6 +230,7 @@ Holding Member::holding() const {
   *holding.mutable_voters() = raft_.log().members().voters();
   holding.set_trusted(raft_.trusted());
   holding.set_leading(leading());
+  for (const Testimony* one : disputes_.open()) *holding.add_disputes() = *one;
   holding.set_wall_time(state_.applied().wall_time());
   return holding;
 }

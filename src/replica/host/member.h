@@ -41,6 +41,7 @@ class Member final : public Group {
   void enter_era(const Heirs& heirs, bool vouched_for);
 
   Raft& raft() { return raft_; }
+  Disputes& disputes() { return disputes_; }
   // Call it after every change to `raft`.
   void advance();
   void wake_applier() { applier_.wake(); }
@@ -68,6 +69,8 @@ class Member final : public Group {
   bool is_running() const { return stage_ == Stage::running; }
   void on_applied(uint64_t first, std::vector<Outcome> outcomes);
   std::string names(const std::set<ServerId>& servers) const;
+  uint32_t stopping_witness() const { return disputes_.open().empty() ? 0 : disputes_.open().front()->ip(); }
+  void note_stop(uint32_t witness_ip);
   void start_serving();
   void stop_serving();
 
@@ -87,7 +90,8 @@ class Member final : public Group {
                    tenure_.warrants(), snapshots_, std::bind_front(&Member::on_applied, this)};
   Proposals proposals_{host_.loop, raft_, state_, retention_, tenure_, [this] { advance(); }};
   Governor governor_{host_, id_, raft_, disk_, tenure_, proposals_, [this] { advance(); }};
-  GroupServer server_{host_, id_, state_, tenure_, proposals_};
+  Disputes disputes_{host_, raft_, state_, proposals_, id_};
+  GroupServer server_{host_, id_, state_, tenure_, proposals_, disputes_};
   Threads threads_{host_.loop};
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "replica/host/peers.h"
@@ -31,6 +32,11 @@ struct MemberContext {
   std::function<void(GroupId, ServerId)> on_new_leader = nullptr;
   size_t laggards = 0;  // Groups for which `awaits_laggard` held at the last tick.
   Unheard unheard = {};
+  uint64_t era = 0;
+  // Since then this server has run, and has kept hearing from every other.
+  Instant whole_since = kNever;
+  // The groups whose leaders say that a witness has stopped the cluster, each with that one's address.
+  std::map<GroupId, uint32_t> stopped_by = {};
 };
 
 }  // namespace wick::replica

@@ -137,8 +137,11 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
     if (server.holdings) latest = std::max(latest, server.holdings->era().number());
     if (std::ranges::count(heirs, &server) > 0) {
       *plan.era.add_heirs() = server.record;
-      for (const Holding& copy : server.holdings->copies())
+      for (const Holding& copy : server.holdings->copies()) {
         groups = std::max(groups, copy.last().group() + 1);
+        for (const Testimony& one : copy.disputes())
+          plan.witnesses[one.ip()] = std::max(plan.witnesses[one.ip()], one.wall_time());
+      }
     } else if (server.record.state() != proto::ServerRecord::GONE) {
       const std::string& name = server.record.name();
       plan.left_out.push_back({name.empty() ? fmt::format("#{}", id) : name, server.holdings.has_value()});
@@ -148,6 +151,7 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
     plan.groups.push_back(
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
+    plan.groups.back().whole &= plan.witnesses.empty();
     if (!plan.groups.back().source.empty()) plan.era.add_groups(group);
   }
   if (plan.groups[kLocateGroup].source.empty()) {
@@ -182,6 +186,25 @@ Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadli
   return fail(Code::outcome_unknown,
               fmt::format("the recovery has begun, but {} has no leader yet; see `wick status`",
                           group_name(*leaderless.begin())));
+}
+
+Result<void> RecoveryPlanner::excuse(uint32_t witness_ip, Instant deadline) {
+  Testimony witness;
+  witness.set_ip(witness_ip);
+  std::set<uint32_t> groups{kLocateGroup};
+  std::set<uint32_t> done;
+  for (Loop& loop = kernel_.loop(); loop.now() < deadline; loop.sleep_for(kLookGap)) {
+    survey();
+    for (const auto& [id, server] : servers_) {
+      if (!server.holdings) continue;
+      for (const Holding& copy : server.holdings->copies()) groups.insert(copy.last().group());
+      const Excused excused =
+          ReplicaStub(kernel_).excuse(pass_, witness, {deadline, port_of(server.record)}).value_or(Excused());
+      done.insert(excused.groups().begin(), excused.groups().end());
+    }
+    if (done.size() >= kFoundedGroups && std::ranges::includes(done, groups)) return {};
+  }
+  return fail(Code::outcome_unknown, "not every group has a leader to take the excuse; see `wick status`");
 }
 
 }  // namespace wick::replica

@@ -28,6 +28,7 @@ struct RecoveryPlan {
 
   std::vector<Group> groups;
   std::vector<LeftOut> left_out;
+  std::map<uint32_t, int64_t> witnesses;  // By address: the time of a missing change that each has seen.
   Era era;
 };
 
@@ -40,6 +41,8 @@ class RecoveryPlanner {
   Result<RecoveryPlan> plan(std::span<const std::string> names, Instant deadline);
   // Blocks until every group that can go on has a leader.
   Result<void> carry_out(const RecoveryPlan& plan, Instant deadline);
+  // Blocks until every group has excused the points that this machine has so far. The servers go on running.
+  Result<void> excuse(uint32_t witness_ip, Instant deadline);
 
  private:
   struct Found {

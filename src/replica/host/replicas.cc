@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/group_counts.h"
+#include "protocol/points.h"
 #include "replica/host/eras.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
@@ -20,6 +21,8 @@ constexpr size_t kCopiesAtOnce = 2;
 constexpr Duration kLateness = 20ms;
 // A disk that takes this long over one write is as good as failed.
 constexpr Duration kLongestSync = 10s;
+// A server that is silent for this long may have restarted, or been recovered without the rest.
+constexpr Duration kLapse = 500ms;
 constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
 
 class ServerReplicas final : public Replicas, public ReplicaService {
@@ -63,6 +66,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
                   "this server's data was written by a later release of Wick: run that release");
     }
 
+    host_.era = era();
     std::array<PersistentState, kMostGroups> persistent;
     Frame frame;
     const auto replay = [&](std::string_view payload) {
@@ -169,6 +173,19 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   bool is_outrun() const override { return outrun_ || rivals_.must_stop(); }
   bool awaits_rival() const override { return rivals_.must_wait(loop_.now()); }
 
+  std::string dispute() const override {
+    return host_.stopped_by.empty() ? "" : describe_dispute(host_.stopped_by.begin()->second);
+  }
+
+  bool lacks_latest(const std::vector<proto::GroupPoint>& points, Address witness) const override {
+    const proto::GroupPoint* latest = nullptr;
+    for (const proto::GroupPoint& point : points) {
+      if (point.group() >= kMostGroups || members_[point.group()]->raft().log().blank()) continue;
+      if (latest == nullptr || point.wall_time() > latest->wall_time()) latest = &point;
+    }
+    return latest != nullptr && members_[latest->group()]->disputes().lacks(from_proto(*latest), witness.ip);
+  }
+
   std::string refusal() const override {
     for (const auto& member : in_use()) {
       if (std::string reason = member->refusal(); !reason.empty()) return reason;
@@ -250,6 +267,14 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return proto::Nothing();
   }
 
+  Result<Excused> excuse(Call& /*call*/, const Testimony& witness) override {
+    Excused excused;
+    for (const auto& member : in_use()) {
+      if (member->leading() && member->disputes().excuse(witness.ip())) excused.add_groups(member->id());
+    }
+    return excused;
+  }
+
   Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& twin) override {
     outrun_ |= twin.progress() > witness_.settled_progress();
     TwinVerdict verdict;
@@ -283,6 +308,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   void on_era_entered(bool as_heir) {
+    host_.era = era();
+    host_.stopped_by.clear();
     const auto& groups = eras_.era().groups();
     for (const uint32_t group : groups) note_group(group);
     for (const auto& member : members_)
@@ -339,6 +366,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (due < clock_due_ || !clock_.running()) clock_.start(clock_due_ = std::max(due, now));
   }
 
+  bool hears_all() const {
+    return std::ranges::all_of(roster_.servers(), [&](const proto::ServerRecord& server) {
+      return server.state() == proto::ServerRecord::GONE ||
+             (has_heard(server.id()) && silence(server.id()) < kLapse);
+    });
+  }
+
   void on_clock() {
     const Instant now = loop_.now();
     const Duration paused = now - clock_due_ > kLateness ? now - clock_due_ : Duration();
@@ -350,6 +384,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       const Duration running = std::min(now - std::exchange(last_tick_, now), kHeartbeat + kLateness);
       const Duration syncing = writer_->tick(running);
       peers_.tick(running, reserve_.trouble().empty() ? syncing > kLongestSync : !reserve_.is_only_full());
+      host_.whole_since = paused < kLapse && hears_all() ? std::min(host_.whole_since, now) : now;
       snapshots_.close_idle();
       host_.laggards =
           std::ranges::count_if(in_use(), [&](const auto& member) { return member->awaits_laggard(now); });

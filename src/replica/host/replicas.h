@@ -78,6 +78,10 @@ class Replicas {
   virtual uint64_t era() const = 0;
   // Call it before `start`. `listener` must not block.
   virtual void on_new_era(std::function<void()> listener) = 0;
+  // Why no group serves, if a witness has stopped the cluster; else empty.
+  virtual std::string dispute() const = 0;
+  // Of the points whose groups it has copies of.
+  virtual bool lacks_latest(const std::vector<proto::GroupPoint>& points, Address witness) const = 0;
   // Why this server must stop, if the cluster has gone on without its data; else empty.
   virtual std::string refusal() const = 0;
   // Whether another server has been heard since the start, and none has shown that this one must stop.

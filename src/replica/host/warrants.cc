@@ -15,12 +15,12 @@ bool is_an_answer(const Result<Message>& reply) { return reply || reply.error().
 Warrants::Warrants(Loop& loop)
     : loop_(loop), clock_stops_(loop, [this](const ClockStop& /*stop*/) { set_lease_end(lease_end_); }) {}
 
-Result<Message> Warrants::serve(Call& call, const Server::Proceed& proceed) {
+Result<Message> Warrants::serve(Call& call, uint64_t term, const Server::Proceed& proceed) {
   if (!board_) {
     board_ = std::make_shared<ChangeBoard>();
     board_->set_lease_end(lease_end_);
   }
-  kernel::Warrant warrant{board_, board_->last_mark()};
+  kernel::Warrant warrant{board_, board_->last_mark(), term};
   Footprint footprint;
   const auto noting = footprints_.emplace(&Thread::current(), &footprint).first;
   const Finally ended([&] { footprints_.erase(noting); });

@@ -19,7 +19,7 @@ class Warrants {
   explicit Warrants(Loop& loop);
 
   // Runs a call that wants a warrant, and gives it one if its handler and its reads allow that.
-  Result<Message> serve(Call& call, const Server::Proceed& proceed);
+  Result<Message> serve(Call& call, uint64_t term, const Server::Proceed& proceed);
   // Where the present thread's reads are to be noted. Null unless it is within `serve`.
   Footprint* footprint() const;
 

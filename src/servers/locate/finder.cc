@@ -145,6 +145,8 @@ Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& que
   } else {
     // A watcher has a map already, and takes only what is newer, such as the news that this server has gone.
     WICK_TRY(require_place_in_roster());
+    if (context_.replicas.lacks_latest({query.points().begin(), query.points().end()}, call.from))
+      return fail(Code::version_conflict, "this server lacks changes that the caller has seen");
     const bool lists =
         query.listing() == 0 || find_server(*context_.session.locator().known(), query.listing());
     if (!lists || (query.from_one_in_touch() && !is_in_touch())) return fail(Code::not_here);

@@ -1,0 +1,28 @@
+// Points make every client a witness of the groups' history. See docs/internals/replicas.md.
+#pragma once
+
+#include "protocol/cluster.h"
+#include "protocol/common.pb.h"
+#include "wick/kernel.h"
+
+namespace wick {
+
+// A call to a group's port that only shows a point and gets a later one. It needs no capability.
+inline constexpr Operation kWitnessOperation = 71 << 16 | 1;
+
+inline proto::GroupPoint to_proto(GroupId group, const Point& point) {
+  proto::GroupPoint written;
+  written.set_group(group);
+  written.set_era(point.era);
+  written.set_term(point.term);
+  written.set_index(point.index);
+  written.set_wall_time(point.wall_time);
+  return written;
+}
+
+// It has no seal.
+inline Point from_proto(const proto::GroupPoint& point) {
+  return {point.era(), point.term(), point.index(), point.wall_time()};
+}
+
+}  // namespace wick
