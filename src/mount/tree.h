@@ -67,8 +67,8 @@ struct Tree {
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
   OutputLooks output_looks{*this, loop};
-  OutputClaims output_claims{*this, loop};
   Brackets brackets{*this};
+  OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.
   OutputUpdates output_updates{*this};
   MovedInputs moved_inputs{*this};
 };
