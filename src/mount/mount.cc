@@ -17,7 +17,6 @@ class FuseMount final : public Mount {
     name_watch_ = client.session.name_cache().watch(dispatcher_->tree.kernel_cache);
     latest_request_ = options.latest_request;
     requests_ = &loop.counter("mount_requests_total");
-    if (options.for_job) connection_->serve_job();
     connection_->listen([this](const fuse_in_header& header) { on_request(header); }, [this] { end(); });
     return {};
   }

@@ -15,9 +15,6 @@ namespace {
 // A drain reads at most this many requests, since those that are answered at once could keep coming for ever.
 constexpr int kMostDrained = 1 << 16;
 
-// Since Linux 6.6, a descriptor for direct reads can be mapped shared if the mount allows it.
-constexpr uint32_t kInitDirectMappings = 1 << (36 - 32);
-
 // All of a loop's mounts share one buffer, and get another only while a write is holding on to it.
 Connection::Message message_buffer() {
   thread_local Connection::Message spare;
@@ -25,18 +22,14 @@ Connection::Message message_buffer() {
   return spare;
 }
 
-// Set while libfuse answers INIT, to the further flags that are wanted.
-thread_local std::optional<uint32_t> answering_init;
+// Set while libfuse answers INIT.
+thread_local bool answering_init = false;
 
-// libfuse 3.14 knows nothing of direct mappings, and leaves parallel lookups out of its reply to INIT.
+// libfuse 3.14 leaves parallel lookups out of its reply to INIT.
 // Without those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
-  if (const std::optional<uint32_t> wanted = std::exchange(answering_init, {}); wanted && count == 2) {
-    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
-    reply.flags |= FUSE_PARALLEL_DIROPS;
-    if (*wanted != 0) reply.flags |= FUSE_INIT_EXT;
-    reply.flags2 |= *wanted;
-  }
+  if (std::exchange(answering_init, false) && count == 2)
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
   const ssize_t written = writev(descriptor, parts, count);
   // After `end` the descriptor cannot be written. That is no more worth a message than an interrupted request
   // is.
@@ -87,10 +80,7 @@ bool Connection::receive() {
   }
   busy_poll_.on_request();
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
-  if (header->opcode == FUSE_INIT) {
-    const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
-    answering_init = offer.flags2 & (for_job_ ? kInitDirectMappings : 0);
-  }
+  if (header->opcode == FUSE_INIT) answering_init = true;
   on_request_(*header);
   const fuse_buf buffer = {.size = static_cast<size_t>(size), .mem = message.get()};
   message_ = std::move(message);

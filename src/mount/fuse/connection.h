@@ -34,9 +34,6 @@ class Connection {
   // The request that is being dispatched, for an operation that needs its bytes after it has returned.
   const Message& message() const { return message_; }
 
-  // Call it before `listen`, to ask for direct mappings.
-  void serve_job() { for_job_ = true; }
-
  private:
   bool receive();
 
@@ -45,7 +42,6 @@ class Connection {
   std::function<void(const fuse_in_header&)> on_request_;
   std::function<void()> on_end_;
   Message message_;
-  bool for_job_ = false;
   BusyPoll busy_poll_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };
