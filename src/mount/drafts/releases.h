@@ -1,8 +1,8 @@
 // The barrier behind rule 5: nothing overtakes a close.
 //
-// `close` does not wait for the file's RELEASE, but Linux has queued that by the time it returns. So whoever
-// reads the queue to its end, and then waits for the releases in hand, comes after every close that has
-// returned.
+// `close` does not wait for the file's RELEASE, but Linux has queued that by the time it returns, unless it
+// is still reading the file ahead. So whoever waits for those reads, reads the queue to its end, and then
+// waits for the releases in hand, comes after every close that has returned.
 #pragma once
 
 #include <set>
@@ -35,14 +35,17 @@ class Releases {
     uint64_t number_;
   };
 
-  Releases(Loop& loop, Connection& connection) : loop_(loop), connection_(connection), ended_(loop) {}
+  // `files` picks those whose releases matter.
+  Releases(Loop& loop, Connection& connection, ReadsInHand::Choice files = &Inode::unpublished)
+      : loop_(loop), connection_(connection), files_(std::move(files)), ended_(loop) {}
 
-  // Starts every release that Linux has queued. Blocks briefly.
+  // Starts the release of every file that has been closed or unmapped. Blocks.
   void collect() {
-    if (connection_.drain()) loop_.yield();
+    drain();
+    if (connection_.reads().wait(files_)) drain();
   }
   // Blocks until the releases that are in progress now have ended. A FUSE request need not `collect` first,
-  // since it came through the same queue.
+  // since it came through the same queue, and a FLUSH waits for its file's reads.
   void wait() { wait_for_those_before(next_); }
   // Blocks while many releases are in progress, so that a program cannot close files faster than they are
   // saved.
@@ -53,6 +56,9 @@ class Releases {
  private:
   static constexpr size_t kMostInHand = 64;
 
+  void drain() {
+    if (connection_.drain()) loop_.yield();
+  }
   bool none_before(uint64_t number) const { return in_hand_.empty() || *in_hand_.begin() >= number; }
   void wait_for_those_before(uint64_t number) {
     ended_.wait_for([&] { return none_before(number); });
@@ -60,6 +66,7 @@ class Releases {
 
   Loop& loop_;
   Connection& connection_;
+  ReadsInHand::Choice files_;
   uint64_t next_ = 0;
   std::set<uint64_t> in_hand_;
   Signal ended_;

@@ -6,6 +6,7 @@
 
 #include "mount/fuse/busy_poll.h"
 #include "mount/fuse/fuse.h"
+#include "mount/fuse/reads_in_hand.h"
 #include "wick/linux_loop.h"
 
 namespace wick::mount {
@@ -21,7 +22,7 @@ class Connection {
   // `descriptor` is an open /dev/fuse that has been mounted. It is closed on failure too.
   static Result<std::unique_ptr<Connection>> take_over(LinuxLoop& loop, int descriptor,
                                                        const fuse_lowlevel_ops& operations, void* owner);
-  explicit Connection(LinuxLoop& loop) : loop_(loop), busy_poll_(loop) {}
+  explicit Connection(LinuxLoop& loop) : loop_(loop), reads_(loop), busy_poll_(loop) {}
 
   const std::shared_ptr<fuse_session>& session() const { return session_; }
 
@@ -29,6 +30,7 @@ class Connection {
   void listen(std::function<void(const fuse_in_header&)> on_request, std::function<void()> on_end);
   // Dispatches the requests that Linux has queued. False if there were none. Never blocks.
   bool drain();
+  ReadsInHand& reads() { return reads_; }
   // Ends the connection, so that every call that waits for it fails.
   void end();
   // The request that is being dispatched, for an operation that needs its bytes after it has returned.
@@ -42,6 +44,7 @@ class Connection {
   std::function<void(const fuse_in_header&)> on_request_;
   std::function<void()> on_end_;
   Message message_;
+  ReadsInHand reads_;
   BusyPoll busy_poll_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };

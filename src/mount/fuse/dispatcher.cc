@@ -238,6 +238,8 @@ void on_fallocate(fuse_req_t raw, fuse_ino_t id, int mode, off_t offset, off_t s
 void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto flush = [access = access_of(file), owner = file->lock_owner](Tree& tree, Request& request,
                                                                           const InodeRef& inode) {
+    // The release must be queued by the time that `close` returns.
+    if (inode->writing) tree.connection.reads().wait([&](const Inode& each) { return &each == inode.get(); });
     // A failure bars the save.
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return tree.locks.flush(*inode, owner, [&] {
@@ -416,7 +418,11 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     start_change(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
   };
   on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
-    start(raw, read_file, inode_at(raw, id), offset, size);
+    const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) {
+      const auto in_hand = tree.connection.reads().add(inode);
+      return read_file(tree, request, inode, offset, size);
+    };
+    start(raw, read, inode_at(raw, id));
   };
   on.write = on_write;
   on.fallocate = on_fallocate;

@@ -54,7 +54,7 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
     if (!inode->directory) {
       if (!outputs_.may_cover(name)) attributes_fresh_until = kNever;
     } else if (const auto time = committer_.known_directory_time(inode->entry.capability)) {
-      inode->entry.modified = time->value;
+      Inodes::note_servers_time(*inode, time->value, drafts_.may_change(*inode));
       if (!drafts_.may_change(*inode))
         attributes_fresh_until = for_linux(request, std::min(found.fresh_until, time->fresh_until));
       kernel_cache_.record_attributes(request.thread(), inode, attributes_fresh_until);

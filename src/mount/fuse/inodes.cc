@@ -38,6 +38,11 @@ void split_time(int64_t time, uint64_t& seconds, uint32_t& nanoseconds) {
   nanoseconds = (Duration(time) - whole).count();
 }
 
+int64_t time_of(const Inode& inode) {
+  const bool has_own = inode.directory && inode.directory->own_time;
+  return has_own ? std::max(inode.entry.modified, inode.directory->own_time->modified) : inode.entry.modified;
+}
+
 template <typename Map, typename Key>
 auto values_at(Map& map, const Key& key) {
   const auto [first, last] = map.equal_range(key);
@@ -242,6 +247,21 @@ void Inodes::unlink(Inode& inode) {
   inode.parent = nullptr;
 }
 
+void Inodes::note_own_change(const Inode& directory, int64_t now) {
+  for (const Inode* each : sharing_drafts(directory))
+    each->directory->own_time = {std::max(now, time_of(*each) + 1), each->entry.modified};
+}
+
+void Inodes::note_servers_time(Inode& directory, int64_t modified, bool has_drafts) {
+  auto& own = directory.directory->own_time;
+  if (own && modified != own->servers_then && !has_drafts) own.reset();
+  directory.entry.modified = modified;
+}
+
+void Inodes::forget_own_time(const Inode& directory) {
+  for (const Inode* each : sharing_drafts(directory)) each->directory->own_time.reset();
+}
+
 fuse_attr Inodes::attributes(const Inode& inode) const {
   const Entry& entry = inode.entry;
   fuse_attr attributes = {};
@@ -256,9 +276,9 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
       count_of_names(entry) - ((inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID ? 0 : 1);
   attributes.uid = uid_;
   attributes.gid = gid_;
-  split_time(entry.modified, attributes.mtime, attributes.mtimensec);
-  split_time(entry.modified, attributes.atime, attributes.atimensec);
-  const int64_t changed = inode.directory ? std::max(entry.changed, entry.modified) : entry.changed;
+  split_time(time_of(inode), attributes.mtime, attributes.mtimensec);
+  split_time(time_of(inode), attributes.atime, attributes.atimensec);
+  const int64_t changed = inode.directory ? std::max(entry.changed, time_of(inode)) : entry.changed;
   split_time(changed, attributes.ctime, attributes.ctimensec);
   return attributes;
 }

@@ -50,6 +50,12 @@ struct Directory {
   uint64_t records = 0;  // Counts the names that have been recorded as cached.
   bool swept = false;    // It is on the list of those whose expired names get cleared away.
   uint64_t changes = 0;  // Counts changes, so that an answer from before the latest one is not cached.
+  // When this mount last made, moved or removed a name here without the servers, and their time then.
+  struct OwnTime {
+    int64_t modified = 0;
+    int64_t servers_then = 0;
+  };
+  std::optional<OwnTime> own_time;
   // How long its own mode, which its parent's entry holds, is known to be fresh.
   Instant mode_fresh_until = {};
   bool to_be_removed = false;  // The next lookup of it clears its names from Linux's cache first.
@@ -172,6 +178,12 @@ class Inodes {
   // A directory that would come to hang below itself is outdated, and loses its name instead.
   void move(Inode& inode, const InodeRef& parent, std::string name);
   static void unlink(Inode& inode);
+
+  // A draft's name changes its directory's time on this mount at once. That time is shown until the servers'
+  // has changed and no draft is left, or until a program sets one.
+  void note_own_change(const Inode& directory, int64_t now);
+  static void note_servers_time(Inode& directory, int64_t modified, bool has_drafts);
+  void forget_own_time(const Inode& directory);
 
   fuse_attr attributes(const Inode& inode) const;
   static uint64_t new_serial(Loop& loop) { return 2 + loop.random_below(INT64_MAX - 2); }

@@ -68,7 +68,7 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
     if (is_silence(time.error())) return fail(std::move(time).error());
     return Instant();
   }
-  inode.entry.modified = time->value;
+  Inodes::note_servers_time(inode, time->value, tree.drafts.may_change(inode));
   return inode.directory->changes == changes && !tree.drafts.may_change(inode) ? time->fresh_until
                                                                                : Instant();
 }
@@ -279,6 +279,7 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
                                                         : change_attributes(tree, *inode, options);
     if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());
     if (!WICK_TRY(changed)) return request.refuse(EPERM);
+    if (inode->directory && options.modified) tree.inodes.forget_own_time(*inode);
     // Linux holds the directory's lock for this call, so the names in it cannot be dropped.
     if (inode->directory && (inode->entry.mode & S_IXUSR) == 0 && tree.kernel_cache.checks_search())
       tree.loop.sleep_until(KernelCache::holds_any_until(*inode));

@@ -141,11 +141,13 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
   if (there.draft_never_saved() && !there.draft->writing->hides_entry) {
     // It is released in the background, and whoever wants the name before that is told so by a recall.
     there.draft->writing->reservation = nullptr;
+    tree.inodes.note_own_change(*place.parent, tree.committer.wall_time());
     return {};
   }
   if (removal == Removal::only_directory ? WICK_TRY(has_only_hidden_entries(tree, there))
                                          : tree.outputs.covers(place)) {
     const bool is_directory = removal == Removal::only_directory;
+    tree.inodes.note_own_change(*place.parent, tree.committer.wall_time());
     return tree.outputs.hide(
         place, is_directory ? std::optional(there.inodes.back()->entry.capability.object) : std::nullopt);
   }
@@ -209,6 +211,7 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
     source.draft->entry.links = std::min(source.draft->entry.links, 1U);
   }
   source.draft->entry.version = 0;
+  tree.inodes.note_own_change(*to.parent, tree.committer.wall_time());
   return {};
 }
 

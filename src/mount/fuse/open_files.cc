@@ -145,6 +145,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   entry.modified = entry.changed = tree.committer.wall_time();
   entry.serial = Inodes::new_serial(tree.loop);
   InodeRef inode = tree.inodes.add(place.parent, entry);
+  tree.inodes.note_own_change(*place.parent, entry.changed);
   add_handle(tree, *inode);
   Writing& writing = tree.drafts.open(*inode, request.thread(), flags);
   writing.reservation = std::move(reservation);

@@ -53,7 +53,8 @@ bool has_shared_range(const LockRanges& held) {
 
 Locks::LockedFile::LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind)
     : kind(kind),
-      unlocks(locks.tree_.loop, locks.tree_.connection),
+      unlocks(locks.tree_.loop, locks.tree_.connection,
+              [serial](const Inode& file) { return file.serial == serial; }),
       lock(locks.tree_.client, serial, kind,
            {.finish_unlocks =
                 [this] {

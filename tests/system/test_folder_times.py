@@ -1,0 +1,38 @@
+"""Programs cache listings by their folder's time, so every change of a name must change it."""
+
+import os
+
+from mounts import MountTest, shell
+
+# Each step keeps its file open, so the servers hear of none. The old times show that the new one is the present.
+STEPS = """
+    changes() { before=$(stat -c %.9Y .); eval "$1"; after=$(stat -c %.9Y .)
+                [[ $after > $before && $after > 1700000000 ]] || { echo "$1: $before, $after" >&2; false; }; }
+    touch -d @1000000000 .
+    changes 'exec 3> new'
+    changes 'exec 4> other'
+    changes 'mv new moved'
+    changes 'rm moved'
+    touch -d @1000000000 .
+    [ $(stat -c %Y .) = 1000000000 ]
+"""
+
+
+class FolderTimes(MountTest):
+    shape = {"workstations": 2, "processors": 1}
+
+    def test_the_names_of_open_files_change_it(self):
+        shell(STEPS, self.a)
+
+    def test_so_they_do_in_a_job(self):
+        self.job(STEPS)
+
+    def test_and_for_a_declared_output(self):
+        self.job(STEPS + "exec 5> new; touch -d @1000000000 .; changes 'rm new'; changes 'echo > new'",
+                 "--output", "new")
+
+    def test_a_time_that_another_machine_sets_later_is_shown(self):
+        (self.a / "new").write_text("closed")
+        self.assertEqual(os.listdir(self.b), ["new"])
+        os.utime(self.b, (5, 5))
+        self.assertEqual(self.a.stat().st_mtime, 5)
