@@ -25,6 +25,9 @@ enum class EntryKind : uint8_t { other = 0, file = 1, directory = 2, symlink = 3
 // "file", "directory", "symlink" or "other".
 std::string_view kind_name(EntryKind kind);
 
+// `Entry::links`, for a file whose names are counted.
+inline constexpr uint32_t kSeveralNames = 2;
+
 struct Entry {
   std::string name;
   Capability capability;  // All zeros for a symlink.
@@ -38,8 +41,11 @@ struct Entry {
   bool sealed = false;   // It is, or is in, a tree that never changes.
   uint64_t serial = 0;   // Chosen when the entry is made, and kept by renames: the mount's inode number.
   int64_t changed = 0;   // When it last changed in any way, in nanoseconds since 1970.
-  // The link count of a file that a mount has hard-linked, and otherwise 0. See docs/internals/drafts.md.
+  // Above 1 if a mount has given the file other names, which may have gone since. See
+  // docs/internals/drafts.md.
   uint32_t links = 0;
+  // Where the servers count those names. Without it, `links` is an earlier release's count.
+  uint64_t link_set = 0;
   // Linux did not show how its writer ended, so that may have been killed halfway.
   bool end_unseen = false;
 

@@ -73,7 +73,7 @@ struct NameOptions {
   std::optional<int64_t> modified = std::nullopt;
   const Reservation* reservation = nullptr;
   std::optional<uint64_t> serial = std::nullopt;  // Random unless given.
-  std::optional<uint32_t> links = std::nullopt;   // `Entry::links`.
+  std::optional<uint32_t> links = std::nullopt;   // Lowers `Entry::links`, once other names have gone.
   // The time of a change that a program was told had succeeded before it was sent. The servers ignore a time
   // that is far from their own.
   std::optional<int64_t> changed = std::nullopt;
@@ -160,6 +160,9 @@ class Names {
   Result<Entry> set_attributes(const Target& target, const NameOptions& options);
   // `options.if_version` is for the new name.
   Result<Entry> rename(const Target& from, const Target& to, const NameOptions& options = {});
+  // Gives a second name to the file or symlink at `from`, which must have this serial. The new name must have
+  // this version, and by default must not exist.
+  Result<Entry> hard_link(const Target& from, uint64_t serial, const Target& to, uint64_t if_version = 0);
 
   // A directory's home entry goes only when the directory is empty, and destroys it.
   Result<void> unlink(const Target& target, std::optional<uint64_t> if_version = std::nullopt,

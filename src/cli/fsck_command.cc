@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "cli/with_target.h"
 #include "client/names/name_check.h"
+#include "client/names/renumbering.h"
 
 namespace wick::cli {
 namespace {
@@ -27,16 +28,29 @@ std::string summary(const NameCensus& census) {
   return text;
 }
 
+Result<void> renumber(Command& command, const Client& client, const Capability& root) {
+  const Renumbering done = WICK_TRY(renumber_files(client, root));
+  if (command.json())
+    return print_json(
+        {{"renumbered_files", done.renumbered_files}, {"recounted_files", done.recounted_files}});
+  return print_line(fmt::format("{} files got new inode numbers, and {} had their hard links counted",
+                                done.renumbered_files, done.recounted_files));
+}
+
 }  // namespace
 
 Result<void> fsck_command(Command& command) {
   std::optional<std::string> text;
   NameCheckOptions options;
   command.flag("--read", options.read_files, "also read and verify every byte");
+  bool renumbers = false;
+  command.flag("--renumber", renumbers,
+               "instead, mend the inode numbers and link counts of earlier releases");
   command.argument("TARGET", text, "the directory to check; / by default");
   command.parse();
   return with_target(
-      command, text.value_or("/"), [&](Client& client, Names&, const Target& top) -> Result<void> {
+      command, text.value_or("/"), [&](Client& client, Names& names, const Target& top) -> Result<void> {
+        if (renumbers) return renumber(command, client, WICK_TRY(names.lookup(top)).capability);
         Json problems = Json::array();
         const NameCensus census = WICK_TRY(check_names(client, top, options, [&](const NameProblem& problem) {
           if (!command.json()) {

@@ -62,8 +62,8 @@ struct Header {
   std::array<std::atomic<int64_t>, kMostGroups> lease_ends;
 };
 
-// A job's page: a Bloom filter of the names that it has changed. The mount may show it those before the
-// servers have them.
+// A job's page: a Bloom filter of the names that it has changed, which the mount may show it before the
+// servers have them, and of the files that the mount shows under another inode number than the stored one.
 class ChangedNames {
  public:
   void add(uint32_t mark) { words_[mark / 64 % words_.size()] |= bit_of(mark); }
@@ -104,6 +104,7 @@ struct DirectoryRecord {
 };
 
 constexpr uint32_t hash_of(uint64_t number) { return (number ^ number >> 29) * 0x9e3779b97f4a7c15 >> 32; }
+constexpr uint32_t number_mark_of(uint64_t inode) { return hash_of(inode); }
 
 // FNV-1a, since the library may link nothing.
 constexpr uint32_t hash_of(std::string_view name) {

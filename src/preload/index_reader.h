@@ -99,6 +99,7 @@ class IndexReader {
       const NameRecord parent = found_;
       const Kind kind = step(name);
       if (kind == Kind::unknown || kind == Kind::absent) return kind;
+      if (kind == Kind::file && changed_.may_have(number_mark_of(found_.inode))) return Kind::unknown;
       if (kind != Kind::symlink || (last == LastLink::keep && path.empty() && rest_count == 0)) continue;
 
       if (links++ == kMostLinks) return Kind::unknown;

@@ -44,6 +44,8 @@ enum class ObjectKind : uint8_t {
   ticket = 9,
   // Only in notices to caches: the account with this sequence has been removed.
   removed_account = 32,
+  // Only in notices and steps: all of a group's link sets, each of which is one name of it.
+  link_sets = 33,
 };
 
 constexpr uint64_t object_number(GroupId group, ObjectKind kind, uint64_t sequence) {
@@ -52,6 +54,13 @@ constexpr uint64_t object_number(GroupId group, ObjectKind kind, uint64_t sequen
 constexpr GroupId group_of(uint64_t object) { return static_cast<GroupId>(object >> 48); }
 constexpr ObjectKind kind_of(uint64_t object) { return static_cast<ObjectKind>(object >> 40 & 0xff); }
 constexpr uint64_t sequence_of(uint64_t object) { return object & ((uint64_t{1} << 40) - 1); }
+
+// A link set counts a file's hard links. Its number is its group, followed by seven random bytes.
+constexpr uint64_t link_set_number(GroupId group, uint64_t random) {
+  return uint64_t{group} << 56 | random >> 8;
+}
+constexpr GroupId group_of_link_set(uint64_t set) { return static_cast<GroupId>(set >> 56); }
+constexpr uint64_t link_sets_object(GroupId group) { return object_number(group, ObjectKind::link_sets, 0); }
 
 // In a notice to caches, this name says that only the directory's time has changed. No entry can have it.
 inline constexpr std::string_view kDirectoryTime = ".";

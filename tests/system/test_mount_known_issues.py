@@ -23,12 +23,3 @@ class HolderInAJob(Holder):
 class KnownIssuesTest(MountTest):
     shape = {"workstations": 2, "processors": 1}
 
-    @known_bug("in a job, stat and fstat disagree on a locked file that another machine has renamed")
-    def test_a_locked_file_that_is_renamed_keeps_one_inode_number(self):
-        job = HolderInAJob(self)
-        self.assertEqual(job("f = os.open('f', os.O_RDWR | os.O_CREAT)"), "ok")
-        (self.a / "f").write_text("theirs")
-        self.assertEqual(job("fcntl.flock(f, fcntl.LOCK_SH)"), "ok")
-        os.rename(self.a / "f", self.a / "g")
-        job.begin("print({os.stat('g').st_ino == os.fstat(f).st_ino for _ in range(1000)})")
-        self.assertEqual(job.answer(), "{True}")

@@ -180,7 +180,6 @@ class NamesTest(MountTest):
         self.assertNotEqual((self.a / "f").stat().st_ino, number)
         self.assertEqual((self.a / "d").stat().st_ino, (self.b / "d").stat().st_ino)
 
-    @known_bug("a file stays unwritable after a mount that has not seen it removes its other name")
     def test_a_file_can_be_written_once_its_link_has_been_removed_elsewhere(self) -> None:
         shell("mkdir repo work; echo old > repo/scene; ln repo/scene work/input", self.a)
         shell("rm work/input", self.b)

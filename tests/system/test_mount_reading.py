@@ -197,11 +197,13 @@ class ReadingTest(MountTest):
             done = self.job(f"{before} > /dev/null; stat -c %i f g; ! diff -q f g > /dev/null")
             self.assertEqual(len(set(done.stdout.split())), 2)
 
-    @known_bug("two files that release 0.1.0 gave one inode number share their locks")
-    def test_they_can_both_be_locked(self):
+    def test_they_can_both_be_locked_once_they_have_been_renumbered(self):
         shell("echo one > f; echo two > g", self.b)
         self.give_number_of_f_to("g")
-        shell("flock f flock -n g true", self.a)
+        described = "stat -c '%a %y' f g; cat f g"
+        before = shell(described, self.b)
+        self.cluster.run("fsck", "--renumber")
+        self.assertEqual(shell(f"flock f flock -n g true; {described}", self.a), before)
 
     def test_a_file_that_another_machine_moves_keeps_its_number(self):
         (self.b / "f").write_text("one")

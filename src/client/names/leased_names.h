@@ -12,6 +12,7 @@
 
 #include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
+#include "client/names/link_counts.h"
 #include "client/names/name_cache.h"
 #include "protocol/directory_cache.pb.h"
 
@@ -26,6 +27,9 @@ class LeasedNames final : public NameCache, public LeasedCache {
   Result<Leased<int64_t>> directory_time(const Client& client, const Capability& directory) override;
   Result<Leased<std::vector<Entry>>> list_page(const Client& client, const Capability& directory,
                                                std::string_view after) override;
+  Result<uint32_t> count_links(const Client& client, uint64_t set) override {
+    return link_counts_.get(set, client.deadline());
+  }
   std::optional<Leased<int64_t>> known_directory_time(const Capability& directory) override;
   Result<std::optional<std::optional<Entry>>> lookup_if_popular(const Client& client,
                                                                 const Capability& directory,
@@ -102,6 +106,7 @@ class LeasedNames final : public NameCache, public LeasedCache {
   int64_t& hits_;
   int64_t& misses_;
   CachedDirectories directories_;
+  LinkCounts link_counts_{session_};
   std::list<Fetch> fetches_;
   std::list<std::shared_ptr<SharedPage>> shared_pages_;
   std::set<std::pair<uint64_t, std::string_view>> prefetching_;  // Roots, with their hints.

@@ -83,6 +83,8 @@ class NameCache {
   // As `Names::list_page`.
   virtual Result<Leased<std::vector<Entry>>> list_page(const Client& client, const Capability& directory,
                                                        std::string_view after) = 0;
+  // How many names there are with this `Entry::link_set`.
+  virtual Result<uint32_t> count_links(const Client& client, uint64_t set) = 0;
   // Never blocks.
   virtual std::optional<Leased<int64_t>> known_directory_time(const Capability& directory) = 0;
 

@@ -30,7 +30,8 @@ Result<Entry> entry_from(proto::NameEntry&& wire) {
               .sealed = wire.sealed(),
               .serial = wire.serial(),
               .changed = wire.changed(),
-              .links = wire.links()};
+              .links = wire.links(),
+              .link_set = wire.link_set()};
   entry.end_unseen = wire.end_unseen();
   // The name is checked because anyone can serve a port, and programs join these names to local paths.
   WICK_TRY(check_name(entry.name));

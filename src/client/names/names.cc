@@ -185,6 +185,28 @@ Result<Entry> Names::rename(const Target& from, const Target& to, const NameOpti
   return std::move(**touched[1].afterwards);
 }
 
+Result<Entry> Names::hard_link(const Target& from, uint64_t serial, const Target& to, uint64_t if_version) {
+  const Capability source = WICK_TRY(name_calls::resolve_parent(client_, from));
+  const Capability destination = WICK_TRY(name_calls::resolve_parent(client_, to));
+  proto::RenameRequest request;
+  request.set_from_directory(source.wire());
+  request.set_from_name(from.names.back());
+  request.set_from_serial(serial);
+  request.set_name(to.names.back());
+  request.set_if_version(if_version);
+  TouchedName touched[] = {{source, from.names.back()}, {destination, to.names.back()}};
+  WICK_TRY(name_calls::send_change(client_, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    *request.mutable_origin() = origin;
+    auto changed = WICK_TRY(
+        proto::DirectoryStub(client_.session.kernel()).hard_link(destination, request, {client_.deadline()}));
+    std::vector<Entry> entries = WICK_TRY(entries_of(changed));
+    if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
+    touched[1].afterwards = std::move(entries.front());
+    return {};
+  }));
+  return std::move(**touched[1].afterwards);
+}
+
 Result<Capability> Names::revoke(const Target& target) {
   Kernel& kernel = client_.session.kernel();
   if (target.names.empty()) return object::revoke(kernel, target.start, client_.deadline());

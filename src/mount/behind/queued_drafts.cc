@@ -284,7 +284,7 @@ InodeRef QueuedDrafts::link(Inode& inode, const Place& place, const ClaimedRef& 
       claimed->find(place.name) != nullptr || queue_.keeps_reserved(place.name)) {
     return nullptr;
   }
-  inode.entry.links = 2;
+  inode.entry.links = kSeveralNames;
   inode.entry.changed = tree_.committer.wall_time();
   tree_.inodes.linked_names().note(source, inode.entry);
   tree_.kernel_cache.drop_attributes(inode);
@@ -305,7 +305,7 @@ bool QueuedDrafts::remove_first_name(const Place& place) {
   Inode& twin = *save_at({place.parent, save.other_name}).inode;
   source->entry.links = 1;
   if (!subject_at(place).plain) {
-    source->entry.links = 2;
+    source->entry.links = kSeveralNames;
     return false;
   }
   twin.entry.links = 1;

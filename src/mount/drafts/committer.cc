@@ -75,6 +75,18 @@ Result<Entry> Committer::rename(const Target& from, const Target& to, const Name
   return entry;
 }
 
+Result<std::pair<std::optional<Entry>, Entry>> Committer::hard_link(const Target& from, uint64_t serial,
+                                                                    const Target& to) {
+  for (const Target* each : {&from, &to}) claimed_names_.give_back_soon(each->start, each->names.front());
+  const Entry second =
+      WICK_TRY(send({from.start, to.start}, [&] { return Names(client_).hard_link(from, serial, to); }));
+  claimed_.changed(to.start, to.names.front(), &second);
+  claimed_.set_time(to.start.object, second.changed);
+  const Result<Entry> first = Names(client_).lookup(from);
+  first ? claimed_.changed(from.start, from.names.front(), &*first) : claimed_.doubt(from.start.object);
+  return std::pair(first ? std::optional(*first) : std::nullopt, second);
+}
+
 Result<std::unique_ptr<Reservation>> Committer::reserve(const Target& target,
                                                         std::function<void()> on_recall) {
   return send({}, [&] { return reserve_name(client_, target, std::move(on_recall)); });

@@ -25,6 +25,9 @@ class Committer {
   Result<std::vector<Entry>> change(const Capability& directory, std::span<const NameChange> changes);
   Result<Entry> change(const Target& target, NameChange::Action action, const NameOptions& options = {});
   Result<Entry> rename(const Target& from, const Target& to, const NameOptions& options);
+  // Gives both names' entries. The first is missing if it could not be read afterwards.
+  Result<std::pair<std::optional<Entry>, Entry>> hard_link(const Target& from, uint64_t serial,
+                                                           const Target& to);
   Result<std::unique_ptr<Reservation>> reserve(const Target& target,
                                                std::function<void()> on_recall = nullptr);
   std::unique_ptr<PendingVersion> pending_version(const Target& target, std::function<void()> on_recall) {

@@ -9,6 +9,7 @@
 #include "client/claims/claimant.h"
 #include "client/files/hash_tree.h"
 #include "mount/fuse/followers.h"
+#include "mount/fuse/hard_links.h"
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
@@ -120,7 +121,13 @@ void add_place(Tree& tree, std::vector<Place>& places, const InodeRef& inode) {
   if (inode->parent && has_new_bytes(*inode)) tree.output_times.note_change(places.back());
 }
 
+Result<void> settle_links(Tree& tree, const auto& first, const auto&... /*rest*/) {
+  if constexpr (std::is_same_v<decltype(first), const InodeRef&>) return HardLinks(tree).settle(*first);
+  return {};
+}
+
 Result<void> before_change(Tree& tree, const auto&... arguments) {
+  WICK_TRY(settle_links(tree, arguments...));
   if (tree.outputs.empty()) return {};
   std::vector<Place> places;
   (add_place(tree, places, arguments), ...);

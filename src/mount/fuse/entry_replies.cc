@@ -52,7 +52,7 @@ std::array<TimeoutField, 2> EntryReplies::describe(const Request& request, const
   Instant attributes_fresh_until = {};
   if (const InodeRef& inode = found.inode) {
     if (!inode->directory) {
-      if (!outputs_.may_cover(name)) attributes_fresh_until = kNever;
+      if (!outputs_.may_cover(name) && !is_counted(inode->entry)) attributes_fresh_until = kNever;
     } else if (const auto time = committer_.known_directory_time(inode->entry.capability)) {
       Inodes::note_servers_time(*inode, time->value, drafts_.may_change(*inode));
       if (!drafts_.may_change(*inode))

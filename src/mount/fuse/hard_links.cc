@@ -8,136 +8,143 @@
 namespace wick::mount {
 namespace {
 
-// Each link changes every name's entry, so the counts of a file with more names than this are inexact.
-constexpr uint32_t kMostCounted = 256;
+// Each name costs a lookup and a change.
+constexpr uint32_t kMostChangedTogether = kMaxBatchSize;
 
-uint64_t directory_of(const Place& place) { return place.parent->entry.capability.object; }
+bool is_same_file(const Entry& one, const Entry& other) {
+  return one.kind == other.kind && one.serial == other.serial &&
+         one.capability.same_object(other.capability) && one.size == other.size;
+}
 
 }  // namespace
 
-Result<HardLinks> HardLinks::find(Inodes& inodes, Committer& committer, KernelCache& kernel_cache,
-                                  const Place& place) {
-  HardLinks links(inodes, committer, kernel_cache);
-  const std::optional<Entry> asked = WICK_TRY(committer.current(place.target()));
-  if (!asked) return fail(Code::not_found);
-  links.names_.push_back({place, *asked});
+Result<uint32_t> count_names(Tree& tree, const Entry& entry) {
+  if (!is_counted(entry)) return stored_count(entry);
+  return tree.read(
+      [&](const Client& client) { return client.session.name_cache().count_links(client, entry.link_set); });
+}
 
-  const bool counted = asked->links > 1 && asked->links <= kMostCounted;
-  for (const Place& other : counted ? inodes.linked_names().of(asked->serial) : std::vector<Place>()) {
-    if (links.names_.size() == asked->links) break;
-    if (directory_of(other) == directory_of(place) && other.name == place.name) continue;
-    const Result<std::optional<Entry>> found = committer.current(other.target());
+Result<Entry> HardLinks::add(const Inode& inode, const Place& place) {
+  const Place source = {inode.parent, inode.entry.name};
+  const auto [first, second] =
+      WICK_TRY(tree_.committer.hard_link(source.target(), inode.entry.serial, place.target()));
+  changed_.push_back(source);
+  if (first) show(source, *first);
+  return second;
+}
+
+// None unless there are so many.
+Result<std::vector<HardLinks::Name>> HardLinks::find_names(const Entry& file, uint32_t count) {
+  std::vector<Name> names;
+  if (count > kMostChangedTogether) return names;
+  const std::vector<Place> hints = tree_.inodes.linked_names().of(file.serial);
+  for (const Place& place : hints) {
+    if (names.size() == count || count > hints.size()) break;
+    const Result<std::optional<Entry>> found = tree_.committer.current(place.target());
     if (!found && is_silence(found.error())) return fail(found.error());
-    if (!found || !*found || !other.parent->entry.capability.allows(kWrite)) continue;
+    if (!found || !*found || !place.parent->entry.capability.allows(kWrite)) continue;
     const Entry& entry = **found;
-    if (entry.serial == asked->serial && entry.links == asked->links && !entry.sealed)
-      links.names_.push_back({other, entry});
+    if (entry.serial == file.serial && entry.link_set == file.link_set && entry.links == file.links && !entry.sealed)
+      names.push_back({place, entry});
   }
-  links.complete_ = links.names_.size() == std::max(asked->links, 1U);
-  return links;
+  if (names.size() != count) names.clear();
+  return names;
 }
 
-std::vector<HardLinks::Change> HardLinks::amendments(std::span<const Name> names,
-                                                     const NameOptions& options) {
-  std::vector<Change> changes;
-  for (const Name& name : names) {
-    changes.push_back({name.place, {name.place.name, NameChange::SetAttributes{}, options}});
-    changes.back().change.options.if_version = name.entry.version;
+// A new name gives an old one a new version. So the count is read again after the names, and those are amended
+// only at the versions that were read.
+Result<std::vector<HardLinks::Name>> HardLinks::find_all(const Entry& file) {
+  std::vector<Name> names = WICK_TRY(find_names(file, WICK_TRY(count_names(tree_, file))));
+  if (names.size() != WICK_TRY(count_names(tree_, file))) names.clear();
+  return names;
+}
+
+// For the names that an earlier release made, each of which has a count of its own. Only the history tells what
+// the lost one's was in the end.
+Result<std::vector<HardLinks::Name>> HardLinks::lower_old_count(const Place& lost, uint64_t serial) {
+  const std::vector<PastEntry> past = WICK_TRY(Names(tree_.client).history(lost.target()));
+  if (past.empty() || past.back().entry.serial != serial) return std::vector<Name>();
+  const uint32_t left = past.back().entry.links - 1;
+  std::vector<Name> names = WICK_TRY(find_names(past.back().entry, left));
+  WICK_TRY(amend(names, {.links = left}));
+  return names;
+}
+
+// With one commit for each run of names in one directory.
+Result<void> HardLinks::amend(std::span<Name> names, const NameOptions& options) {
+  while (!names.empty()) {
+    const InodeRef directory = names.front().place.parent;
+    std::vector<NameChange> batch;
+    for (const auto& [place, entry] : names) {
+      if (place.parent != directory) break;
+      batch.push_back({place.name, NameChange::SetAttributes{}, options});
+      batch.back().options.if_version = entry.version;
+    }
+    const std::vector<Entry> entries = WICK_TRY(tree_.committer.change(directory->entry.capability, batch));
+    if (entries.size() != batch.size()) return fail(Code::outcome_unknown, "the reply is malformed");
+    for (size_t index = 0; index < entries.size(); ++index) {
+      changed_.push_back(names[index].place);
+      show(names[index].place, names[index].entry = entries[index]);
+    }
+    names = names.subspan(batch.size());
   }
-  return changes;
-}
-
-// The counts rise before the new name exists.
-Result<Entry> HardLinks::add(const Place& place) {
-  const Entry source = entry();
-  const uint32_t links = (count_of_names(source) + 1) | (complete_ ? 0 : kInexactLinks);
-  std::vector<Change> changes =
-      amendments(std::span(names_).first(complete_ ? names_.size() : 1), {.links = links});
-  std::ranges::sort(changes, {}, [&](const Change& one) {
-    return std::pair(one.place.parent == place.parent, one.place.parent->id);
-  });
-  const NameOptions options = {.if_version = 0,
-                               .mode = source.mode,
-                               .modified = source.modified,
-                               .serial = source.serial,
-                               .links = links};
-  NameChange::Action action = source.capability;
-  if (source.kind == EntryKind::symlink) action = NameChange::Symlink{source.content};
-  changes.push_back({place, {place.name, std::move(action), options}});
-  return WICK_TRY(apply(changes)).back();
-}
-
-// The counts fall after the name has gone.
-Result<void> HardLinks::remove() {
-  const Name& name = names_.front();
-  std::vector<Change> changes = {
-      {name.place, {name.place.name, Removal::not_directory, {.if_version = name.entry.version}}}};
-  if (complete_) {
-    std::ranges::move(amendments(std::span(names_).subspan(1), {.links = entry().links - 1}),
-                      std::back_inserter(changes));
-  }
-  std::ranges::sort(changes, {}, [&](const Change& one) {
-    return std::pair(one.place.parent != name.place.parent, one.place.parent->id);
-  });
-  size_t applied = 0;
-  const auto outcome = apply(changes, &applied);
-  return applied > 0 ? Result<void>() : fail(outcome.error());
-}
-
-void HardLinks::replaced() {
-  if (complete_) std::ignore = apply(amendments(std::span(names_).subspan(1), {.links = entry().links - 1}));
-}
-
-Result<void> HardLinks::set_attributes(NameOptions options) {
-  WICK_CHECK(complete_);
-  WICK_TRY(apply(amendments(names_, options)));
   return {};
 }
 
-// In order, with one commit for each run of changes to one directory. Returns the last run's entries.
-Result<std::vector<Entry>> HardLinks::apply(std::span<const Change> changes, size_t* applied) {
-  std::vector<Entry> entries;
-  while (!changes.empty()) {
-    std::vector<NameChange> batch;
-    for (const Change& one : changes) {
-      if (one.place.parent != changes.front().place.parent) break;
-      batch.push_back(one.change);
-    }
-    entries = WICK_TRY(committer_.change(changes.front().place.parent->entry.capability, batch));
-    for (const Change& one : changes.first(batch.size())) {
-      const auto entry = std::ranges::find(entries, one.place.name, &Entry::name);
-      if (std::holds_alternative<Removal>(one.change.action)) continue;
-      if (entry == entries.end()) return fail(Code::outcome_unknown, "the reply is malformed");
-      if (std::holds_alternative<NameChange::SetAttributes>(one.change.action)) amended(one, *entry);
-    }
-    changes = changes.subspan(batch.size());
-    if (applied != nullptr) *applied += batch.size();
-  }
-  return entries;
-}
-
-void HardLinks::amended(const Change& change, const Entry& entry) {
-  changed_.push_back(change.place);
-  if (entry.links == 1) only_name_ = {change.place, entry};
-  inodes_.linked_names().note(change.place, entry);
-  for (const InodeRef& inode : inodes_.at_name(*change.place.parent, change.place.name)) {
-    if (inode->entry.version != change.change.options.if_version) continue;
+void HardLinks::show(const Place& place, const Entry& entry) {
+  tree_.inodes.linked_names().note(place, entry);
+  for (const InodeRef& inode : tree_.inodes.at_name(*place.parent, place.name)) {
+    if (!is_same_file(inode->entry, entry) || inode->entry.version >= entry.version || inode->unpublished())
+      continue;
     inode->entry = entry;
-    kernel_cache_.drop_attributes(*inode);
+    tree_.kernel_cache.drop_attributes(*inode);
   }
 }
 
-void HardLinks::pass_on(Inode& inode) {
-  if (!only_name_ || !inode.writing || inode.writing->handles == 0 || inode.entry.version != entry().version)
-    return;
-  const auto& [place, survivor] = *only_name_;
-  for (const InodeRef& other : inodes_.at_name(*place.parent, place.name)) other->superseded = true;
+Result<bool> HardLinks::set_attributes(const Inode& inode, const NameOptions& options) {
+  tree_.inodes.linked_names().note({inode.parent, inode.entry.name}, inode.entry);
+  std::vector<Name> names = WICK_TRY(find_all(Entry(inode.entry)));
+  WICK_TRY(amend(names, options));
+  return !names.empty();
+}
+
+Result<void> HardLinks::settle(const Inode& inode) {
+  if (!is_counted(inode.entry) || !inode.parent || !inode.parent->entry.capability.allows(kWrite)) return {};
+  const Place place = {inode.parent, inode.entry.name};
+  tree_.drafts.wait_for_releases();
+  for (const Instant deadline = tree_.client.deadline();;) {
+    const std::optional<Entry> entry = WICK_TRY(tree_.committer.current(place.target()));
+    if (!entry) return {};
+    show(place, *entry);
+    if (!is_counted(*entry) || WICK_TRY(count_names(tree_, *entry)) > 1) return {};
+    Name name = {place, *entry};
+    Result<void> amended = amend({&name, 1}, {.links = 1});
+    if (amended || amended.error().code != Code::version_conflict || tree_.loop.now() > deadline)
+      return amended;
+  }
+}
+
+// A failure leaves the name for its next writer to settle.
+void HardLinks::lost_name(const Place& from, Inode& inode) {
+  const Entry lost = inode.entry;
+  if (tree_.inodes.linked_names().of(lost.serial, 2).size() < 2 || tree_.outputs.covers(from)) return;
+  const auto settle_others = [&]() -> Result<std::vector<Name>> {
+    if (!is_counted(lost)) return lower_old_count(from, lost.serial);
+    if (WICK_TRY(count_names(tree_, lost)) != 1) return std::vector<Name>();
+    std::vector<Name> last = WICK_TRY(find_all(lost));
+    if (last.size() == 1) WICK_TRY(amend(last, {.links = 1}));
+    return last;
+  };
+  const Result<std::vector<Name>> left = settle_others();
+  if (!left || left->size() != 1 || !inode.writing || inode.writing->handles == 0) return;
+  const auto& [place, survivor] = left->front();
+  for (const InodeRef& other : tree_.inodes.at_name(*place.parent, place.name)) other->superseded = true;
   inode.entry = survivor;
-  inodes_.move(inode, place.parent, place.name);
+  tree_.inodes.move(inode, place.parent, place.name);
 }
 
 void HardLinks::refresh_linux() {
-  for (const Place& place : std::exchange(changed_, {})) kernel_cache_.drop(*place.parent, place.name);
+  for (const Place& place : std::exchange(changed_, {})) tree_.kernel_cache.drop(*place.parent, place.name);
 }
 
 }  // namespace wick::mount

@@ -1,40 +1,29 @@
-// Hard links. Each name is an entry of its own, with the same file, serial and count of names.
+// Hard links. Each name is an entry of its own, with the same file and serial, and the servers count them.
 //
-// The servers do not tie those entries together. So a file with a count above 1 is never written in place,
-// and its mode or time changes only if this mount can find every one of its names. A count may come to be too
-// high, but never falls to 1 while a second name exists: a link made without all the names in view marks its
-// count as inexact for good, and a count is lowered only with all of them in view.
+// Nothing leads from one name to the others. So a file with several is never written in place, and its mode
+// or time changes only if this mount has seen them all. An entry goes on saying that it has other names until
+// a mount finds that the count has fallen to 1.
 #pragma once
 
-#include "mount/drafts/committer.h"
-#include "mount/freshness/kernel_cache.h"
-#include "mount/fuse/inodes.h"
+#include "mount/tree.h"
 
 namespace wick::mount {
 
-inline constexpr uint32_t kInexactLinks = 1U << 31;
-inline uint32_t count_of_names(const Entry& entry) { return std::max(entry.links & ~kInexactLinks, 1U); }
-
-// The names of one file, as the servers had them a moment ago. Every call here blocks.
+// Changes to a file's names during one request. Every call here blocks.
 class HardLinks {
  public:
-  static Result<HardLinks> find(Inodes& inodes, Committer& committer, KernelCache& kernel_cache,
-                                const Place& place);
+  explicit HardLinks(Tree& tree) : tree_(tree) {}
 
-  // The entry of the name that was asked about.
-  const Entry& entry() const { return names_.front().entry; }
-  bool complete() const { return complete_; }
-
-  // Each fails with `version_conflict` if another machine has changed one of the names meanwhile.
-  Result<Entry> add(const Place& place);
-  Result<void> remove();
-  Result<void> set_attributes(NameOptions options);
-  // For when the name has been replaced at the version that `entry` has.
-  void replaced();
-
-  // For the inode of a name that has just been removed or replaced. If it is open for writing and one name is
-  // left, it becomes that name's, so that its writer can go on.
-  void pass_on(Inode& inode);
+  // Gives the new name's entry.
+  Result<Entry> add(const Inode& inode, const Place& place);
+  // All the names change, or else none. Fails with `version_conflict` if another machine changes one
+  // meanwhile.
+  Result<bool> set_attributes(const Inode& inode, const NameOptions& options);
+  // Makes it an ordinary file again if its other names have gone.
+  Result<void> settle(const Inode& inode);
+  // For an inode whose name has just been removed or replaced. Settles the others, if this mount knows them.
+  // An inode that is open for writing becomes the last name's, so that its writer can go on.
+  void lost_name(const Place& from, Inode& inode);
 
   // Has Linux look the changed names up again. Call it once the request has been answered.
   void refresh_linux();
@@ -44,25 +33,19 @@ class HardLinks {
     Place place;
     Entry entry;
   };
-  struct Change {
-    Place place;
-    NameChange change;
-  };
 
-  HardLinks(Inodes& inodes, Committer& committer, KernelCache& kernel_cache)
-      : inodes_(inodes), committer_(committer), kernel_cache_(kernel_cache) {}
+  // The file's present names, if this mount knows them all, and otherwise none.
+  Result<std::vector<Name>> find_all(const Entry& file);
+  Result<std::vector<Name>> find_names(const Entry& file, uint32_t count);
+  Result<std::vector<Name>> lower_old_count(const Place& lost, uint64_t serial);
+  Result<void> amend(std::span<Name> names, const NameOptions& options);
+  void show(const Place& place, const Entry& entry);
 
-  static std::vector<Change> amendments(std::span<const Name> names, const NameOptions& options);
-  Result<std::vector<Entry>> apply(std::span<const Change> changes, size_t* applied = nullptr);
-  void amended(const Change& change, const Entry& entry);
-
-  Inodes& inodes_;
-  Committer& committer_;
-  KernelCache& kernel_cache_;
-  std::vector<Name> names_;
-  bool complete_ = false;
+  Tree& tree_;
   std::vector<Place> changed_;
-  std::optional<Name> only_name_;  // Set once the count has fallen to 1.
 };
+
+// How many names the file has now. Blocks.
+Result<uint32_t> count_names(Tree& tree, const Entry& entry);
 
 }  // namespace wick::mount

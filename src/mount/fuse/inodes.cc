@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "mount/drafts/writing.h"
-#include "mount/fuse/hard_links.h"
 
 namespace wick::mount {
 namespace {
@@ -80,10 +79,10 @@ void LinkedNames::note(const Place& place, const Entry& entry) {
   oldest_first_.pop_front();
 }
 
-std::vector<Place> LinkedNames::of(uint64_t serial) const {
+std::vector<Place> LinkedNames::of(uint64_t serial, size_t most) const {
   std::vector<Place> found;
   for (auto each = places_.lower_bound({serial, 0, {}});
-       each != places_.end() && get<0>(each->first) == serial; ++each)
+       each != places_.end() && get<0>(each->first) == serial && found.size() < most; ++each)
     found.push_back(each->second);
   return found;
 }
@@ -272,8 +271,9 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   attributes.blksize = kBlockSize;
   attributes.mode = type_of(entry.kind) | (entry.mode & ALLPERMS);
   // For a directory, 1 tells `find` that the count of subdirectories is unknown.
-  attributes.nlink =
-      count_of_names(entry) - ((inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID ? 0 : 1);
+  const bool has_name = (inode.parent && !inode.displaced) || inode.id == FUSE_ROOT_ID;
+  attributes.nlink = is_counted(entry) ? std::max(inode.counted_names, has_name ? 1U : 0U)
+                                       : stored_count(entry) - (has_name ? 0 : 1);
   attributes.uid = uid_;
   attributes.gid = gid_;
   split_time(time_of(inode), attributes.mtime, attributes.mtimensec);
@@ -288,6 +288,7 @@ void Inodes::give_serial(Inode& inode, uint64_t serial) {
   if (numbers_.size() >= kMostOwnNumbers) numbers_.erase(numbers_.begin());
   inode.serial = serial;
   numbers_[serial] = inode.number;
+  on_renumbered(serial);
 }
 
 uint64_t Inodes::number_of(const Inode& parent, const Entry& entry) const {

@@ -34,6 +34,11 @@ using InodeRef = std::shared_ptr<Inode>;
 // Hints and reports are not worth a longer walk up the tree.
 inline constexpr size_t kDeepestHinted = 128;
 
+// Whether the file's link count must be asked of the servers. If not, the entry has it.
+inline bool is_counted(const Entry& entry) { return entry.links > 1 && entry.link_set != 0; }
+// Earlier releases set the top bit of a count that could not fall.
+inline uint32_t stored_count(const Entry& entry) { return std::max(entry.links & INT32_MAX, 1U); }
+
 // What Linux has been told about one name.
 struct CachedName {
   Instant until;
@@ -78,6 +83,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   Entry entry;          // Its version is 0 until it has been saved.
   InodeRef parent;      // Null for the root, and once this mount has removed its name.
   uint64_t lookups = 0;
+  uint32_t counted_names = 0;  // As the servers last said, if `is_counted`.
   Instant uncached_until = {};
 
   std::unique_ptr<Directory> directory;
@@ -128,7 +134,7 @@ class LinkedNames {
  public:
   void note(const Place& place, const Entry& entry);
   // Those of one directory come together.
-  std::vector<Place> of(uint64_t serial) const;
+  std::vector<Place> of(uint64_t serial, size_t most = SIZE_MAX) const;
 
  private:
   static constexpr size_t kMostNames = 1 << 16;
@@ -195,6 +201,8 @@ class Inodes {
 
   // Called when a file's attributes have changed without Linux asking.
   std::function<void(const Inode&)> on_amended;
+  // Called when a file's st_ino comes to differ from this stored number.
+  std::function<void(uint64_t serial)> on_renumbered;
 
   uint32_t uid() const { return uid_; }
   uint32_t gid() const { return gid_; }

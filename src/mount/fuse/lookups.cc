@@ -76,7 +76,7 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
 void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
   fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
   const Instant for_file =
-      inode->follows_log || tree.outputs.may_cover(inode->entry.name) ? Instant() : kNever;
+      inode->follows_log || is_counted(inode->entry) || tree.outputs.may_cover(inode->entry.name) ? Instant() : kNever;
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
                                 inode->directory ? tree.replies.for_linux(request, fresh_until) : for_file};
   tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);
@@ -156,13 +156,10 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
     return true;
   tree.drafts.wait_for_releases();
   if (!inode.parent || tree.outputs.covers({inode.parent, entry.name})) return false;
-  HardLinks links =
-      WICK_TRY(HardLinks::find(tree.inodes, tree.committer, tree.kernel_cache, {inode.parent, entry.name}));
-  if (!links.complete() || links.entry().serial != entry.serial) return false;
-  const Result<void> changed = links.set_attributes(options);
+  HardLinks links(tree);
+  const Result<bool> changed = links.set_attributes(inode, options);
   links.refresh_linux();
-  WICK_TRY(changed);
-  return true;
+  return changed;
 }
 
 }  // namespace
@@ -252,6 +249,7 @@ Result<void> get_attributes(Tree& tree, Request& request, const InodeRef& inode)
     if (parent && parent->directory->changes != changes) fresh_until = {};
     tree.index.described(*inode);
   }
+  if (is_counted(inode->entry)) inode->counted_names = WICK_TRY(count_names(tree, Entry(inode->entry)));
   answer_attributes(tree, request, inode, fresh_until);
   return {};
 }

@@ -53,18 +53,6 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   });
 }
 
-// Runs a change to one name of a file that may have several. It is repeated if another machine changed those
-// names meanwhile.
-template <typename Change>
-auto with_links(Tree& tree, const Place& place, std::optional<HardLinks>& links, Change change)
-    -> decltype(change()) {
-  for (const Instant deadline = tree.client.deadline();;) {
-    links.emplace(WICK_TRY(HardLinks::find(tree.inodes, tree.committer, tree.kernel_cache, place)));
-    auto result = change();
-    if (result || result.error().code != Code::version_conflict || tree.loop.now() > deadline) return result;
-  }
-}
-
 // The inodes at a name. Their changes in progress have ended, and no more start while this lives.
 struct LockedInodes {
   LockedInodes(Tree& tree, const Place& place) : inodes(tree.inodes.at_name(*place.parent, place.name)) {
@@ -88,11 +76,11 @@ struct LockedInodes {
   }
   bool has_links() const { return !draft && !inodes.empty() && inodes.back()->entry.links > 1; }
   bool draft_never_saved() const { return draft && draft->entry.version == 0; }
-  void unlink(std::optional<HardLinks>& links) const {
-    for (const InodeRef& inode : inodes) {
-      Inodes::unlink(*inode);
-      if (links) links->pass_on(*inode);
-    }
+  void unlink(const Place& place, HardLinks& links) const {
+    for (const InodeRef& inode : inodes) Inodes::unlink(*inode);
+    const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
+    if (has_links())
+      links.lost_name(place, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
     for (const InodeRef& inode : inodes) {
       if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
     }
@@ -204,9 +192,9 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
   writing.hides_entry = replace;
   // It is a whole new file, as one that `O_EXCL` has made. It may wait long, while others replace the name.
   if (!replace && tree.outputs.covers(to)) writing.origin = Origin::truncated;
-  // The old entry may stay, and its count of names does not include this one. So this becomes a file of its
-  // own.
-  if (tree.outputs.hides(*from.parent, from.name)) {
+  // The old entry may stay, or have hard links, and no count of names includes this one. So this becomes a
+  // file of its own.
+  if (tree.outputs.hides(*from.parent, from.name) || source.draft->entry.links > 1) {
     writing.own_serial = Inodes::new_serial(tree.loop);
     source.draft->entry.links = std::min(source.draft->entry.links, 1U);
   }
@@ -260,17 +248,12 @@ void unlink_inodes(Tree& tree, const Place& place) {
   for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) Inodes::unlink(*inode);
 }
 
-Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal,
-                               std::optional<HardLinks>& links) {
+Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, HardLinks& links) {
   tree.drafts.wait_for_releases();
   const LockedInodes there(tree, place);
   if (there.has_drafts_inside(tree)) return fail(Code::not_empty);
-  if (there.has_links() && !tree.outputs.covers(place)) {
-    WICK_TRY(with_links(tree, place, links, [&] { return links->remove(); }));
-  } else {
-    WICK_TRY(remove_entry(tree, place, there, removal));
-  }
-  there.unlink(links);
+  WICK_TRY(remove_entry(tree, place, there, removal));
+  there.unlink(place, links);
   return {};
 }
 
@@ -365,18 +348,16 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
   if (refusal_by_rights(*source.parent) != 0) return request.refuse(EXDEV);
   for (const Place* each : {&source, &place}) WICK_TRY(tree.outputs.recognise(*each));
   if (tree.outputs.covers(source) || tree.outputs.covers(place)) return request.refuse(EPERM);
-  std::optional<HardLinks> links;
+  HardLinks links(tree);
   const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     if (InodeRef made = tree.behind.link(*inode, place)) return made;
     WICK_TRY(tree.drafts.sync_under_lock(*inode));
     const auto turn = take_turn(tree.loop, *inode);
     if (inode->unpublished()) return fail(Code::denied, "it is being written");
-    return with_links(tree, source, links, [&]() -> Result<InodeRef> {
-      if (Inodes::serial_of(*source.parent, links->entry()) != inode->serial) return fail(Code::not_found);
-      return tree.inodes.add(place.parent, WICK_TRY(links->add(place)));
-    });
+    if (!inode->parent) return fail(Code::not_found);
+    return tree.inodes.add(place.parent, WICK_TRY(links.add(*inode, place)));
   });
-  if (links) links->refresh_linux();
+  links.refresh_linux();
   return outcome;
 }
 
@@ -385,7 +366,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
     return tree.retries.ask_for(request, place);
   if (const int refusal = WICK_TRY(tree.link_removals.refusal(request, place)))
     return request.refuse(refusal);
-  std::optional<HardLinks> links;
+  HardLinks links(tree);
   const Result<void> outcome = change_names(tree, request, place, place, [&]() -> Result<bool> {
     tree.brackets.before_removal(place);
     if (tree.behind.remove(place, removal)) {
@@ -401,7 +382,7 @@ Result<void> remove_name(Tree& tree, Request& request, const Place& place, Remov
     if (heard) place.parent->directory->cached_names.erase(place.name);
     return heard;
   });
-  if (links) links->refresh_linux();
+  links.refresh_linux();
   return outcome;
 }
 
@@ -410,7 +391,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
   tree.output_looks.overwrites(to, request.thread());
   const bool is_repeat = tree.retries.is_retry(request, from);
   if (!is_repeat && must_look_up_again(tree, from, to)) return tree.retries.ask_for(request, from);
-  std::optional<HardLinks> links;
+  HardLinks links(tree);
   const Result<void> outcome = change_names(tree, request, from, to, [&]() -> Result<bool> {
     if (is_repeat) outwait_new_timeout(tree, from);
     // Linux sends this for two paths to one directory, or if the name changed between its two lookups. It
@@ -458,15 +439,11 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       entered = WICK_TRY(tree.occupied.enter(directory_of(to)));
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input));
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
-    } else if (replaced.has_links() && flags == 0) {
-      WICK_TRY(with_links(tree, to, links,
-                          [&] { return rename_entry(tree, from, source, to, links->entry().version); }));
-      links->replaced();
     } else {
       WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));
     }
     tree.brackets.renamed(from, to, flags != 0);
-    replaced.unlink(links);
+    replaced.unlink(to, links);
     for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
     tree.kernel_cache.changed(from.parent, from.name);
     tree.kernel_cache.changed(to.parent, to.name);
@@ -475,7 +452,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       tree.behind.expect_close(source.draft);
     return request.answer();
   });
-  if (links) links->refresh_linux();
+  links.refresh_linux();
   return outcome;
 }
 

@@ -131,9 +131,10 @@ const std::shared_ptr<UnsettledChange>& LeaseTable::change_at(uint64_t index) {
 }
 
 void LeaseTable::name_changed(uint64_t index, const Topic& topic, uint64_t changer) {
-  // A changer has already dropped the names that it changes, but may not know which directories' times it has
-  // set.
-  const uint64_t informed = topic.name == kDirectoryTime ? 0 : changer;
+  // A changer has already dropped the names that it changes, but may not know which directories' times and
+  // link counts it has set.
+  const bool is_implied = topic.name == kDirectoryTime || kind_of(topic.object) == ObjectKind::link_sets;
+  const uint64_t informed = is_implied ? 0 : changer;
   const std::string whole = big_endian(topic.object);
   const std::string one = whole + topic.name;
   const std::vector<LeaseHolder*> of_whole = others_covering(whole, informed);

@@ -5,7 +5,9 @@
 #include <map>
 
 #include "protocol/request_limits.h"
+#include "replica/leases/lease_table.h"
 #include "servers/directory/leased_read.h"
+#include "servers/directory/link_sets.h"
 
 namespace wick::directory {
 namespace {
@@ -131,6 +133,18 @@ Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto:
     bytes += part.ByteSizeLong();
   }
   return reply;
+}
+
+Result<proto::LinkCount> CacheService::count_links(Call& /*call*/, const proto::LinkCountRequest& request) {
+  return names_.read([&](View& view) -> Result<proto::LinkCount> {
+    proto::LinkCount reply;
+    reply.set_names(WICK_TRY(directory::count_links(view, request.set())));
+    if (reply.names() == 0) return reply;
+    LeaseTable& leases = names_.group().leases();
+    if (LeaseHolder* holder = leases.grant(request.lease(), *reply.mutable_grant()))
+      leases.cover_names(*holder, topic_of_link_set(request.set()));
+    return reply;
+  });
 }
 
 }  // namespace wick::directory

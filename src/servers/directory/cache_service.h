@@ -18,6 +18,7 @@ class CacheService final : public proto::DirectoryCacheService {
   Result<void> verify(Call& call) override;
   Result<proto::FetchReply> fetch(Call& call, const proto::FetchRequest& request) override;
   Result<proto::PathsReply> fetch_paths(Call& call, const proto::PathsRequest& request) override;
+  Result<proto::LinkCount> count_links(Call& call, const proto::LinkCountRequest& request) override;
 
   NameGroup& names_;
   int64_t& fetches_;

@@ -4,6 +4,7 @@
 #include "replica/leases/lease_table.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -112,7 +113,11 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     perform.mutable_releases()->Assign(plan.releases.begin(), plan.releases.end());
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
     plan.steps = {};
-    return names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
+    const uint64_t departures = names_.departures();
+    auto reply = names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
+    // The caller may look at the file's other names next.
+    if (names_.departures() != departures) report_departures(names_);
+    return reply;
   };
   if (parts.empty()) return decide();
 

@@ -358,6 +358,10 @@ Result<proto::Changed> DirectoryService::rename(Call& call, const proto::RenameR
   return plan_and_commit<proto::Changed>(call, request, &Planner::rename);
 }
 
+Result<proto::Changed> DirectoryService::hard_link(Call& call, const proto::RenameRequest& request) {
+  return plan_and_commit<proto::Changed>(call, request, &Planner::hard_link);
+}
+
 Result<proto::Granted> DirectoryService::revoke_entry(Call& call, const proto::RevokeEntryRequest& request) {
   return plan_and_commit<proto::Granted>(call, request, &Planner::revoke_entry);
 }

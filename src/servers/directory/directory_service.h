@@ -28,6 +28,7 @@ class DirectoryService : public proto::DirectoryService {
   Result<proto::ClaimedDirectory> claim_directory(Call& call,
                                                   const proto::ClaimDirectoryRequest& request) override;
   Result<proto::Changed> rename(Call& call, const proto::RenameRequest& request) override;
+  Result<proto::Changed> hard_link(Call& call, const proto::RenameRequest& request) override;
   Result<proto::Granted> revoke_entry(Call& call, const proto::RevokeEntryRequest& request) override;
   Result<proto::Nothing> raise_fences(Call& call, const proto::Fences& request) override;
   Result<proto::ForgetRequest> mark_history(Call& call, const proto::HistoryRequest& request) override;

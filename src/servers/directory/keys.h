@@ -12,6 +12,8 @@
 
 namespace wick::directory::key {
 
+inline constexpr std::string_view kDepartures = "K";
+inline constexpr std::string_view kLinkSets = "L";
 inline constexpr std::string_view kCounters = "a";
 inline constexpr std::string_view kTransactions = "b";
 inline constexpr std::string_view kParts = "c";
@@ -59,6 +61,14 @@ inline std::string history(uint64_t object, std::string_view name, uint64_t vers
 // What all the name's versions begin with; with no name, all the directory's.
 inline std::string history_of(uint64_t object, std::string_view name) {
   return name.empty() ? within(kHistory, object) : within(kHistory, object, name) + '\0';
+}
+
+inline std::string link_set(uint64_t set) { return std::string(kLinkSets) + big_endian(set); }
+inline std::string link_member(const stored::Link& link) {
+  return link_set(link.set()) + big_endian(link.member());
+}
+inline std::string departure(const stored::Link& link) {
+  return std::string(kDepartures) + big_endian(link.set()) + big_endian(link.member());
 }
 
 inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }

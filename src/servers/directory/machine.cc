@@ -2,6 +2,7 @@
 
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
 #include "servers/directory/sweeper.h"
@@ -106,6 +107,9 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
       break;
     case DirectoryCommand::kFenceLocks:
       fence_locks(transaction, command.fence_locks());
+      break;
+    case DirectoryCommand::kEraseLinks:
+      erase_links(names_, transaction, command.erase_links());
       break;
     case DirectoryCommand::kChangeLock:
       return change_lock(names_.claims(), transaction, command.change_lock());

@@ -6,6 +6,7 @@
 #include "client/names/putting_back.h"
 #include "protocol/outage.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -73,6 +74,28 @@ Result<void> put_back(NameGroup& names, uint64_t id, const MovedFile& moved) {
   return {};
 }
 
+// A hard link that returns to its own name is one again. Anywhere else it becomes a file of its own.
+Result<bool> plan_return_of_link(NameGroup& names, const proto::NameEdit& edit, Plan& plan) {
+  const auto step = std::ranges::find(plan.steps, edit.name(), &stored::Step::name);
+  if (edit.links() < 2 || edit.settles_size() != 1 || step == plan.steps.end() || !step->has_put()) return false;
+  stored::Entry old;
+  WICK_TRY(names.group().read([&](View& view) -> Result<void> {
+    const auto moved = get_record<MovedFile>(view, key::moved_file(edit.settles(0).id()));
+    if (moved && moved->directory() == step->object() && moved->name() == step->name())
+      old = get_record<stored::PastEntry>(view, history_key(*moved)).value_or(stored::PastEntry()).entry();
+    return {};
+  }));
+  stored::Step::Put& put = *step->mutable_put();
+  if (edit.settles(0).group() != names.id() || old.links() < 2 || old.kind() != put.entry().kind() ||
+      old.object() != put.entry().object()) {
+    put.mutable_entry()->set_serial(names.loop().random_below(INT64_MAX) + 1);
+    return false;
+  }
+  put.set_links(old.links());
+  if (old.has_link()) *put.mutable_link() = old.link();
+  return true;
+}
+
 }  // namespace
 
 Result<void> plan_settling(NameGroup& names, const proto::ChangeRequest& request, Plan& plan) {
@@ -83,6 +106,8 @@ Result<void> plan_settling(NameGroup& names, const proto::ChangeRequest& request
       by_group[move.group()].add_ids(move.id());
       if (edit.puts_back()) by_group[move.group()].set_only_once(true);
     }
+    if (edit.puts_back() && WICK_TRY(plan_return_of_link(names, edit, plan)))
+      by_group[names.id()].set_keeps_links(true);
   }
   for (auto& [group, settle] : by_group) {
     if (group < kFirstNameGroup || group >= kMostGroups) return fail(Code::invalid, "that is no name group");
@@ -118,11 +143,13 @@ Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& se
   return {};
 }
 
-void finish_moves(Transaction& transaction, const stored::Step::Settle& settle, bool commit) {
+void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle, bool commit) {
   for (const uint64_t id : settle.ids()) {
     auto moved = get_record<MovedFile>(transaction, key::moved_file(id));
     if (!moved) continue;
     if (commit) {
+      const auto past = get_record<stored::PastEntry>(transaction, history_key(*moved));
+      if (past && !settle.keeps_links()) end_link(names, transaction, past->entry());
       set_kept(transaction, *moved, false);
       transaction.erase(key::moved_file(id));
     } else {

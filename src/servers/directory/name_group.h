@@ -43,6 +43,8 @@ class NameGroup {
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
   Searches& searches() { return searches_; }
+  // Rises with each departure from another group's link set.
+  uint64_t& departures() { return departures_; }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -151,6 +153,7 @@ class NameGroup {
   Signal sweep_signal_{loop()};
   ClaimTable claims_;
   Searches searches_;
+  uint64_t departures_ = 0;
   Courtesies courtesies_{loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};

@@ -60,6 +60,13 @@ Result<proto::Directories> PeerService::read_parents(Call& /*call*/, const proto
   return directory::read_parents(names_, request);
 }
 
+Result<proto::Nothing> PeerService::erase_links(Call& /*call*/, const stored::Links& links) {
+  stored::DirectoryCommand command;
+  *command.mutable_erase_links() = links;
+  WICK_TRY(names_.commit(std::move(command)));
+  return proto::Nothing();
+}
+
 Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::RemovedDirectory& request) {
   // The bound is taken first, since the directory may be restored and used right after it has been inspected.
   proto::ForgetRequest rest;

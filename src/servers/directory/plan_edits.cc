@@ -79,6 +79,7 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   if (request.edits_size() > 1) WICK_TRY(inspect_removed_directories(request));
   size_t bulk_used = 0;
   for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, bulk_used));
+  link_saves(request);
   WICK_TRY(admit_saves(request));
   WICK_TRY(claim_remote_files());
   if (request.edits_size() > 1) WICK_TRY(merge_directory_steps());
@@ -92,7 +93,7 @@ Result<void> Planner::merge_directory_steps() {
   if (plan_.move) return fail(Code::invalid, "a directory that was moved away must be restored on its own");
   std::map<uint64_t, Step*> kept;
   for (Step& step : plan_.steps) {
-    if (!step.name().empty() || step.has_create()) continue;
+    if (!step.name().empty() || step.has_create() || step.has_join()) continue;
     Step*& earlier = kept[step.object()];
     if (earlier == nullptr) {
       earlier = &step;
@@ -190,7 +191,8 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
     put.mutable_entry()->set_interim(edit.interim());
     put.mutable_entry()->set_end_unseen(edit.end_unseen());
   }
-  if (edit.has_links()) put.set_links(edit.links());
+  // Only the servers say that a new name is a hard link, since they must count it.
+  if (edit.has_links() && edit.has_set_attributes()) put.set_links(edit.links());
   put.set_spares_directory_links(!edit.has_link());
   return put;
 }
@@ -416,6 +418,7 @@ Result<void> Planner::restore(const NameEdit& edit) {
   if (kind_of(entry) == EntryKind::file || kind_of(entry) == EntryKind::symlink) {
     put.mutable_rewrite()->set_new_serial(edit.serial());
     put.mutable_entry()->clear_links();
+    put.mutable_entry()->clear_link();
   }
   if (kind_of(entry) == EntryKind::file) claim_file();
   return {};

@@ -32,6 +32,7 @@ class Planner {
 
   Result<Plan> change(const proto::ChangeRequest& request);
   Result<Plan> rename(const proto::RenameRequest& request);
+  Result<Plan> hard_link(const proto::RenameRequest& request);
   // This one verifies the capability itself, since the directory may be another group's.
   Result<Plan> revoke_entry(const proto::RevokeEntryRequest& request);
 
@@ -56,6 +57,7 @@ class Planner {
   // For the last step.
   void claim_file();
   Result<void> claim_remote_files();
+  void link_saves(const proto::ChangeRequest& request);
   Result<void> admit_saves(const proto::ChangeRequest& request);
   Result<void> set_attributes(const proto::NameEdit& edit);
   Result<void> inspect_removed_directories(const proto::ChangeRequest& request);

@@ -11,6 +11,7 @@
 #include "servers/directory/keys.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
 
@@ -107,7 +108,13 @@ Result<void> Steps::run(const Step& step) {
   if (step.has_create()) return create(step);
   if (step.has_settle()) {
     WICK_TRY(hold_moves(transaction_, step.settle()));
-    finish_moves(transaction_, step.settle(), true);
+    finish_moves(names_, transaction_, step.settle(), true);
+    return {};
+  }
+  if (step.has_join()) {
+    Step joining = step;
+    hold_joining(transaction_, joining);
+    finish_joining(transaction_, joining, true);
     return {};
   }
   if (wick::kind_of(step.object()) == ObjectKind::file) return revoke_file(step);
@@ -118,6 +125,10 @@ Result<void> Steps::run(const Step& step) {
 
 Result<void> Steps::hold(Step& step) {
   if (step.has_settle()) return hold_moves(transaction_, step.settle());
+  if (step.has_join()) {
+    hold_joining(transaction_, step);
+    return {};
+  }
   if (step.has_serialise()) {
     if (transaction_.get(key::kMoveLock)) return held_up();
     transaction_.put(key::kMoveLock, {});
@@ -144,7 +155,8 @@ Result<void> Steps::hold(Step& step) {
 }
 
 void Steps::finish(const Step& step, bool commit) {
-  if (step.has_settle()) return finish_moves(transaction_, step.settle(), commit);
+  if (step.has_settle()) return finish_moves(names_, transaction_, step.settle(), commit);
+  if (step.has_join()) return finish_joining(transaction_, step, commit);
   if (step.has_serialise()) return transaction_.erase(key::kMoveLock);
   if (step.has_create() && !commit) {
     if (has_claim(step, step.claim().id(), stored::Claim::DIRECTORY))
@@ -258,6 +270,7 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
   if (put.has_modified()) entry.set_modified(put.modified());
   if (put.has_modified() && put.set_attributes()) entry.clear_outdated();
   if (put.has_links()) entry.set_links(put.links());
+  if (put.has_link()) *entry.mutable_link() = put.link();
   const int64_t now = transaction_.wall_time();
   const bool is_recent =
       put.changed() > now - kFurthestOwnTime.count() && put.changed() < now + kFurthestOwnTime.count();
@@ -292,6 +305,8 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   }
   remember_save(transaction_, step);
   entry.set_outdated(clear_marks(transaction_, step, directory, was_outdated));
+  if (subject.entry && subject.entry->link().member() != entry.link().member())
+    end_link(names_, transaction_, *subject.entry);
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
     // A claim on the name has set the time already.
@@ -344,6 +359,8 @@ bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
 
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
+  // A name that may be put back stays counted until that is settled.
+  if (!step.remove().moves() && !step.remove().narrows() && !step.remove().has_moved()) end_link(names_, transaction_, *subject.entry);
   if (step.remove().moves()) {
     names_.searches().note_rename(*subject.entry);
   } else {
