@@ -8,7 +8,6 @@ then gave another inode number than `fstat`.
 **Cause.** The job's mount takes the winner's file, but keeps the number that it had made up. It hides only the old name from the shared index,
 which has the stored number.
 
-**Open.** No fix has been tried. The index also answers a job that has lost a lock, where the mount gives `EIO`. That breaks no promise, since the
-answers are true and the job fails.
+**Fix.** The job's page in the index marks the stored number, so the library leaves that file to the mount under any name.
 
-**Test.** `test_a_locked_file_that_is_renamed_keeps_one_inode_number` in `tests/system/test_mount_known_issues.py`, which is expected to fail.
+**Test.** `test_a_locked_file_that_is_renamed_keeps_one_inode_number` in `tests/system/test_hard_links.py`.

@@ -14,9 +14,9 @@ second name while the first still has it, that file gets another `st_ino` on thi
 A job's index, and the names that are handed to Linux ahead of time, went round that check. Now the index has each number at one name
 only, and that name keeps it. The second is left to a lookup.
 
-**Still open.** Locks belong to the stored number, so the two still share theirs. A number that only some machines had changed would let two
-of them hold one file's lock. The changelog says how to give one a fresh number.
+Locks belong to the stored number, and one that only some machines had changed would let two of them hold one file's lock. So
+[`wick fsck --renumber`](../link-counts.md) changes the stored numbers once, after the upgrade.
 
 **Cost.** The first lookup of a file that has been renamed also looks up its old name. A processor keeps a table of its index's files.
 
-**Test.** `tests/system/test_mount_reading.py`, with an expected failure for the locks.
+**Test.** `tests/system/test_mount_reading.py`.

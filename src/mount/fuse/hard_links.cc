@@ -44,23 +44,24 @@ Result<std::vector<HardLinks::Name>> HardLinks::find_names(const Entry& file, ui
     if (!found && is_silence(found.error())) return fail(found.error());
     if (!found || !*found || !place.parent->entry.capability.allows(kWrite)) continue;
     const Entry& entry = **found;
-    if (entry.serial == file.serial && entry.link_set == file.link_set && entry.links == file.links && !entry.sealed)
+    if (entry.serial == file.serial && entry.link_set == file.link_set && entry.links == file.links &&
+        !entry.sealed)
       names.push_back({place, entry});
   }
   if (names.size() != count) names.clear();
   return names;
 }
 
-// A new name gives an old one a new version. So the count is read again after the names, and those are amended
-// only at the versions that were read.
+// A new name gives an old one a new version. So the count is read again after the names, and those are
+// amended only at the versions that were read.
 Result<std::vector<HardLinks::Name>> HardLinks::find_all(const Entry& file) {
   std::vector<Name> names = WICK_TRY(find_names(file, WICK_TRY(count_names(tree_, file))));
   if (names.size() != WICK_TRY(count_names(tree_, file))) names.clear();
   return names;
 }
 
-// For the names that an earlier release made, each of which has a count of its own. Only the history tells what
-// the lost one's was in the end.
+// For the names that an earlier release made, each of which has a count of its own. Only the history tells
+// what the lost one's was in the end.
 Result<std::vector<HardLinks::Name>> HardLinks::lower_old_count(const Place& lost, uint64_t serial) {
   const std::vector<PastEntry> past = WICK_TRY(Names(tree_.client).history(lost.target()));
   if (past.empty() || past.back().entry.serial != serial) return std::vector<Name>();

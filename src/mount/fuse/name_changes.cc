@@ -80,7 +80,8 @@ struct LockedInodes {
     for (const InodeRef& inode : inodes) Inodes::unlink(*inode);
     const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
     if (has_links())
-      links.lost_name(place, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
+      links.lost_name(place,
+                      writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
     for (const InodeRef& inode : inodes) {
       if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
     }

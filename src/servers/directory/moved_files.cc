@@ -77,7 +77,8 @@ Result<void> put_back(NameGroup& names, uint64_t id, const MovedFile& moved) {
 // A hard link that returns to its own name is one again. Anywhere else it becomes a file of its own.
 Result<bool> plan_return_of_link(NameGroup& names, const proto::NameEdit& edit, Plan& plan) {
   const auto step = std::ranges::find(plan.steps, edit.name(), &stored::Step::name);
-  if (edit.links() < 2 || edit.settles_size() != 1 || step == plan.steps.end() || !step->has_put()) return false;
+  if (edit.links() < 2 || edit.settles_size() != 1 || step == plan.steps.end() || !step->has_put())
+    return false;
   stored::Entry old;
   WICK_TRY(names.group().read([&](View& view) -> Result<void> {
     const auto moved = get_record<MovedFile>(view, key::moved_file(edit.settles(0).id()));
@@ -143,7 +144,8 @@ Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& se
   return {};
 }
 
-void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle, bool commit) {
+void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle,
+                  bool commit) {
   for (const uint64_t id : settle.ids()) {
     auto moved = get_record<MovedFile>(transaction, key::moved_file(id));
     if (!moved) continue;

@@ -16,7 +16,8 @@ Result<void> plan_settling(NameGroup& names, const proto::ChangeRequest& request
 Result<void> record_move(Transaction& transaction, const stored::Step& step, const stored::Entry& entry);
 // As `Steps::hold` and `Steps::finish`. A step that is not held does both at once.
 Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& settle);
-void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle, bool commit);
+void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle,
+                  bool commit);
 
 // Puts back the files that fenced attempts have moved. Blocks. With `no_space`, some must wait for room.
 Result<void> put_moved_files_back(NameGroup& names);

@@ -9,9 +9,9 @@
 #include "servers/directory/claims/claim_commands.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/moved_files.h"
 #include "servers/directory/outdated_marks.h"
-#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/removals.h"
 
@@ -360,7 +360,8 @@ bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
   // A name that may be put back stays counted until that is settled.
-  if (!step.remove().moves() && !step.remove().narrows() && !step.remove().has_moved()) end_link(names_, transaction_, *subject.entry);
+  if (!step.remove().moves() && !step.remove().narrows() && !step.remove().has_moved())
+    end_link(names_, transaction_, *subject.entry);
   if (step.remove().moves()) {
     names_.searches().note_rename(*subject.entry);
   } else {
