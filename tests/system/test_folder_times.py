@@ -4,7 +4,7 @@ import os
 
 from mounts import MountTest, shell
 
-# Each step keeps its file open, so the servers hear of none. The old times show that the new one is the present.
+# Each step keeps its file open, so the servers hear of none. The new time must be the present.
 STEPS = """
     changes() { before=$(stat -c %.9Y .); eval "$1"; after=$(stat -c %.9Y .)
                 [[ $after > $before && $after > 1700000000 ]] || { echo "$1: $before, $after" >&2; false; }; }

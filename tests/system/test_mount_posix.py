@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import eventually, known_bug
+from cluster import eventually
 from mounts import MountTest, failing_with, shell
 
 

@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import BUILD, SANITIZED, eventually, known_bug
+from cluster import BUILD, SANITIZED, eventually
 from mounts import MountTest, shell
 from test_mount_locks import Holder
 

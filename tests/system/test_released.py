@@ -122,11 +122,10 @@ class Released(ClusterTest):
         cluster.run("status", "--wait", "--timeout", 120)
         cluster.run("rm", "/mounted/b/three")
         self.assertEqual([cluster.json("fsck", "--renumber")["recounted_files"] for _ in range(2)], [1, 0])
-        said = cluster.text("run", "--cwd", "/mounted/a", "--", "sh", "-ec", "test one -ef two; stat -c %h one")
-        self.assertEqual(said.split(), ["2"])
+        job = ("run", "--cwd", "/mounted/a", "--", "sh", "-ec")
+        self.assertEqual(cluster.text(*job, "test one -ef two; stat -c %h one").split(), ["2"])
         cluster.run("rm", "/mounted/a/two")
-        said = cluster.text("run", "--cwd", "/mounted/a", "--", "sh", "-ec", "echo more >> one; cat one")
-        self.assertEqual(said.split(), ["linked", "more"])
+        self.assertEqual(cluster.text(*job, "echo more >> one; cat one").split(), ["linked", "more"])
 
     def test_7bee117_after_a_clean_stop(self) -> None:
         self.check_opens_whole("7bee117-stopped")

@@ -113,11 +113,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     perform.mutable_releases()->Assign(plan.releases.begin(), plan.releases.end());
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
     plan.steps = {};
-    const uint64_t departures = names_.departures();
-    auto reply = names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
-    // The caller may look at the file's other names next.
-    if (names_.departures() != departures) report_departures(names_);
-    return reply;
+    return commit_and_report(names_, std::move(command), {.answers = &call, .changer = origin.changer()});
   };
   if (parts.empty()) return decide();
 
@@ -147,7 +143,9 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
 
   WICK_TRY(prepare_all(plan, parts, transaction, origin));
   transaction.set_state(stored::Transaction::COMMITTED);
-  return decide();
+  Result<std::string> reply = decide();
+  if (reply && plan.part_ends_link) std::ignore = settle(id);
+  return reply;
 }
 
 Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& parts,
@@ -162,6 +160,7 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     request.mutable_part()->set_coordinator(names_.id());
     const auto reply = WICK_TRY(names_.ask(group_of(step.object()), &DirectoryPeersStub::prepare, request));
     if (reply.ticket() == 0) return held_up();
+    plan.part_ends_link |= reply.ends_link();
     transaction.set_tickets(static_cast<int>(part), reply.ticket());
     if (step.has_create())
       plan.steps[parts[part] + 1].mutable_put()->mutable_entry()->set_object(reply.object());

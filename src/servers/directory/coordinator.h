@@ -35,6 +35,7 @@ struct Plan {
   std::vector<uint64_t> releases;    // Claims that end with it.
   // It changes a name that is not in the request, so the caller's cache must be told as any other is.
   bool surprises_caller = false;
+  bool part_ends_link = false;  // This is known once its parts have been prepared.
 };
 
 class Coordinator {

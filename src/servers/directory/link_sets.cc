@@ -46,6 +46,26 @@ std::vector<stored::Links> next_departures(View& view) {
   }
 }
 
+// Tells each group that answers of a page of its departures. True if there may be more.
+bool report_departures(NameGroup& names) {
+  const auto pages = names.group().query(
+      [](View& view) -> Result<std::vector<stored::Links>> { return next_departures(view); });
+  if (!pages) return false;
+  bool has_more = false;
+  std::ignore = parallel_for(names.loop(), pages->size(), kMostGroups, [&](size_t index) -> Result<void> {
+    const stored::Links& page = (*pages)[index];
+    const GroupId group = group_of_link_set(page.links(0).set());
+    if (names.seems_silent(group) || !names.ask(group, &proto::DirectoryPeersStub::erase_links, page))
+      return {};
+    stored::DirectoryCommand command;
+    *command.mutable_erase_links() = page;
+    WICK_TRY(names.commit(std::move(command)));
+    has_more |= page.links_size() == kDeparturesAtOnce;
+    return {};
+  });
+  return has_more;
+}
+
 }  // namespace
 
 Topic topic_of_link_set(uint64_t set) { return {link_sets_object(group_of_link_set(set)), big_endian(set)}; }
@@ -115,23 +135,12 @@ Result<uint32_t> count_links(View& view, uint64_t set) {
   return record.names();
 }
 
-bool report_departures(NameGroup& names) {
-  const auto pages = names.group().query(
-      [](View& view) -> Result<std::vector<stored::Links>> { return next_departures(view); });
-  if (!pages) return false;
-  bool has_more = false;
-  std::ignore = parallel_for(names.loop(), pages->size(), kMostGroups, [&](size_t index) -> Result<void> {
-    const stored::Links& page = (*pages)[index];
-    const GroupId group = group_of_link_set(page.links(0).set());
-    if (names.seems_silent(group) || !names.ask(group, &proto::DirectoryPeersStub::erase_links, page))
-      return {};
-    stored::DirectoryCommand command;
-    *command.mutable_erase_links() = page;
-    WICK_TRY(names.commit(std::move(command)));
-    has_more |= page.links_size() == kDeparturesAtOnce;
-    return {};
-  });
-  return has_more;
+Result<std::string> commit_and_report(NameGroup& names, stored::DirectoryCommand command,
+                                      const CommitOptions& options) {
+  const uint64_t departures = names.departures();
+  Result<std::string> reply = names.commit(std::move(command), options);
+  if (names.departures() != departures) report_departures(names);
+  return reply;
 }
 
 void keep_reporting_departures(NameGroup& names) {

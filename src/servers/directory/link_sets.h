@@ -27,8 +27,9 @@ void erase_links(NameGroup& names, Transaction& transaction, const stored::Links
 Result<uint32_t> count_links(View& view, uint64_t set);
 Topic topic_of_link_set(uint64_t set);
 
-// Tells each group that answers of a page of its departures. True if there may be more. Blocks.
-bool report_departures(NameGroup& names);
+// Commits, and then reports the departures, since the caller may look at the file's other names next.
+Result<std::string> commit_and_report(NameGroup& names, stored::DirectoryCommand command,
+                                      const CommitOptions& options = {});
 // The leader's duty, for those that no call has reported.
 void keep_reporting_departures(NameGroup& names);
 

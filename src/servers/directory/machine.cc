@@ -152,12 +152,15 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
     WICK_TRY(check_fence(names_.loop(), transaction, command));
     part = command.part();
     part->set_ticket(transaction.index());
-    WICK_TRY(Steps(names_, transaction, format).hold(*part->mutable_step()));
+    Steps steps(names_, transaction, format);
+    WICK_TRY(steps.hold(*part->mutable_step()));
+    part->set_ends_link(steps.ends_link());
     transaction.put(key, part->SerializeAsString());
   }
   proto::PrepareReply reply;
   reply.set_ticket(part->ticket());
   reply.set_object(part->step().object());
+  reply.set_ends_link(part->ends_link());
   return reply.SerializeAsString();
 }
 

@@ -144,6 +144,14 @@ Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& se
   return {};
 }
 
+bool moves_a_link(View& view, const stored::Step::Settle& settle) {
+  return std::ranges::any_of(settle.ids(), [&](uint64_t id) {
+    const auto moved = get_record<MovedFile>(view, key::moved_file(id));
+    const auto past = moved ? get_record<stored::PastEntry>(view, history_key(*moved)) : std::nullopt;
+    return past && past->entry().has_link();
+  });
+}
+
 void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle,
                   bool commit) {
   for (const uint64_t id : settle.ids()) {

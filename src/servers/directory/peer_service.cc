@@ -4,6 +4,7 @@
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
 
@@ -32,7 +33,7 @@ Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::Pr
 Result<proto::Nothing> PeerService::finish(Call& /*call*/, const stored::PartOutcome& outcome) {
   stored::DirectoryCommand command;
   *command.mutable_finish() = outcome;
-  WICK_TRY(names_.commit(command));
+  WICK_TRY(commit_and_report(names_, std::move(command)));
   return proto::Nothing();
 }
 

@@ -124,7 +124,10 @@ Result<void> Steps::run(const Step& step) {
 }
 
 Result<void> Steps::hold(Step& step) {
-  if (step.has_settle()) return hold_moves(transaction_, step.settle());
+  if (step.has_settle()) {
+    ends_link_ = moves_a_link(transaction_, step.settle());
+    return hold_moves(transaction_, step.settle());
+  }
   if (step.has_join()) {
     hold_joining(transaction_, step);
     return {};
@@ -144,6 +147,7 @@ Result<void> Steps::hold(Step& step) {
     invalidate(step, subject);
   }
   const bool names_version = step.put().has_pending();
+  ends_link_ = names_version && subject.entry && subject.entry->has_link();
   if (names_version && !names_.claims().find(step.put().pending())->staged())
     return fail(Code::invalid, "only a staged version can be named from another group");
   if (subject.directory.held_size() >= (names_version ? kMaxHoldsOfStaged : kMaxHolds)) return held_up();

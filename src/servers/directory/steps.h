@@ -29,6 +29,8 @@ class Steps {
   Result<void> hold(stored::Step& step);
   void finish(const stored::Step& step, bool commit);
 
+  // Whether a step that has been held will end a hard link.
+  bool ends_link() const { return ends_link_; }
   const proto::Changed& reply() const { return reply_; }
 
  private:
@@ -76,6 +78,7 @@ class Steps {
   uint32_t format_;
   Versions versions_;
   uint64_t created_ = 0;
+  bool ends_link_ = false;
   proto::Changed reply_;
 };
 
