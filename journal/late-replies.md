@@ -18,8 +18,11 @@ would free the lookup, but its repeat can win the race again. The listing's own 
 So the lookup gets that, and a listing gives no inode for a name that has no timeout, for which there would be no such answer.
 
 **Knowing that a thread has moved on.** Most send another request within microseconds. Otherwise `/proc` shows it asleep, or its run time
-grows. A thread in state D proves nothing, and may be stuck on another file system for good. Any reader of a directory can ask for a hold. For both reasons a hold
-ends after 10 s.
+grows. Any reader of a directory can ask for a hold, and everything that follows the change in its group waits too. So a hold ends after 2 s, as a silent claim does.
+
+**Wrong guess: that a thread in state D may still be applying any reply,** with a limit of 10 s. The fault tests then stalled a group for those 10 s. Most likely a thread had
+revalidated a directory's name and gone on to wait for a lock inside it, whose holder waited at the servers for the change to that name. Only a listing waits for other calls while it is
+applied, so now only a thread that may be in `getdents` counts.
 
 **What cannot be had.** A reply that has been written cannot be called back, and Linux's timeouts are relative. If the node is cut off or frozen,
 the servers must go on without it, and a thread that is starved across that very moment then enters an old name. A node that runs drops it within 10 ms.
@@ -29,4 +32,4 @@ A frozen one leaves it for at most 0.2 s.
 the thread stops between the reply and its first name for exactly as long as the test wants.
 
 A trial with real starvation had eight readers at `SCHED_IDLE` share a core with two busy loops, while another machine made 118 changes. A reader on
-another core saw 102 stale answers before, and none after. The slowest pair of changes took 0.6 s before and 10.8 s after: that is the price.
+another core saw 102 stale answers before, and none after. The slowest pair of changes took 0.6 s before and 10.8 s after, when the limit was 10 s.

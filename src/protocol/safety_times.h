@@ -38,7 +38,7 @@ inline constexpr Duration kRenewWhenLeft = 180ms;
 // runs again, which is when the timeout starts.
 inline constexpr Duration kLeastLeaseForLinux = 100ms;
 // A holder whose process is slower than that can have the leader hold a change back for this long.
-inline constexpr Duration kLongestHold = 10s;
+inline constexpr Duration kLongestHold = 2s;
 // A reply to Linux that is not written within this time loses its timeouts.
 inline constexpr Duration kReplyWrittenWithin = 20ms;
 inline constexpr Duration kLongestLinuxTick = 10ms;

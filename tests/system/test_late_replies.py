@@ -13,8 +13,8 @@ from mounts import MountTest
 from test_mount_freshness import warm
 from test_mount_locks import Holder
 
-# Longer than any lease, and than any timeout that Linux is given.
-PAST_THE_LEASE = 1.5
+# Longer than a lease and a timeout of Linux's together, and well within the longest hold.
+PAST_THE_LEASE = 0.6
 
 
 class LateReplies(MountTest):
@@ -75,6 +75,12 @@ class LateReplies(MountTest):
         finish()
         change.result()
         self.assertFalse((self.b / "folder").exists())
+
+    def test_a_listing_that_stays_stuck_does_not_hold_a_change_back_for_good(self):
+        finish = self.begin_listing()
+        self.cluster.run("mv", f"{self.name}/folder", f"{self.name}/moved", "--timeout", "8s")
+        finish()
+        eventually(lambda: not (self.b / "folder").exists())
 
     def test_a_program_that_only_computes_after_a_lookup_holds_nothing_back(self):
         eventually(lambda: time.time() > os.stat(self.a / "folder").st_ctime + 0.5)

@@ -32,6 +32,9 @@ struct Closer {
   bool end_is_hidden = false;  // It is exiting, and Linux does not say why.
 };
 
+// One that is blocked waits where no signal reaches it. One at rest is asleep otherwise, stopped or gone.
+enum class ThreadState : uint8_t { runnable, blocked, at_rest };
+
 class Processes {
  public:
   Processes(LinuxLoop& loop, int proc_descriptor, bool for_job);
@@ -64,8 +67,9 @@ class Processes {
   // Whether the thread has been told to end. Other signals never interrupt calls on a local disk, and
   // programs count on that.
   bool told_to_end(pid_t thread) const;
-  // Asleep, stopped or gone, so not in the middle of acting on an answer.
-  bool at_rest(pid_t thread) const;
+  ThreadState state_of(pid_t thread) const;
+  // Whether it is known to sleep in another call than one that lists a directory. Blocks.
+  bool sleeps_outside_listing(pid_t thread) const;
   // Whether it waits for the answer of any FUSE mount.
   bool waits_for_fuse(pid_t thread) const;
   // The time for which the thread has had a core, unless that cannot be read now. Blocks.

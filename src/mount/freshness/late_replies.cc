@@ -15,6 +15,8 @@ constexpr Duration kCheckPeriod = 10ms;
 constexpr Duration kLookAhead = 4 * kCheckPeriod;
 // Applying the largest reply takes Linux less than a millisecond.
 constexpr Duration kEnoughRunTime = 20ms;
+// A listing's thread that has slept for so long is most likely stuck in a later one.
+constexpr Duration kLongestSleep = 10s;
 // Linux rounds a timeout up.
 constexpr Duration kRounding = 2 * kLongestLinuxTick;
 
@@ -23,13 +25,14 @@ constexpr Duration kRounding = 2 * kLongestLinuxTick;
 Instant LateReplies::Reply::due() const { return fresh_until - timeout - kRounding; }
 
 Instant LateReplies::Reply::covered_until() const {
+  if (is_given_up) return {};
   Instant until = holds.empty() ? fresh_until : kNever;
   for (const Leases::Hold& hold : holds | std::views::values) until = std::min(until, *hold);
   return until;
 }
 
 bool LateReplies::Reply::has(uint64_t mark, const Inode& parent, const Choice& chosen) const {
-  return number <= mark && std::ranges::any_of(names, [&](const Name& name) {
+  return number <= mark && !is_given_up && std::ranges::any_of(names, [&](const Name& name) {
            return name.place.parent.get() == &parent && chosen(name.place.name);
          });
 }
@@ -49,6 +52,10 @@ void LateReplies::add(pid_t thread, const Place& place, const InodeRef& inode, I
   reply->fresh_until = std::min(reply->fresh_until, fresh_until);
   reply->names.push_back({place, inode});
   if (!std::exchange(watching_, true)) threads_.spawn([this] { watch(); });
+}
+
+void LateReplies::listed(pid_t thread) {
+  if (const auto found = unapplied_.find(thread); found != unapplied_.end()) found->second->is_listing = true;
 }
 
 void LateReplies::heard_from(pid_t thread) {
@@ -79,6 +86,7 @@ void LateReplies::cover(Reply& reply) {
   const Instant now = loop_.now();
   for (const auto& [place, inode, is_latest] : reply.names) {
     hooks_.prolong(place, inode.get(), std::min(reply.ends, now + reply.timeout + kRounding));
+    if (reply.is_given_up) continue;
     // A name also rests on its directory's mode, which the directory above holds.
     for (const InodeRef& directory : {place.parent, place.parent->parent}) {
       const GroupId group = group_of((directory ? directory : place.parent)->entry.capability.object);
@@ -108,24 +116,31 @@ void LateReplies::look_at_threads(const std::function<bool(const Reply&)>& is_wa
   std::vector<pid_t> moved_on;
   for (const auto& [thread, reply] : unapplied_) {
     if (!is_wanted(*reply)) continue;
-    // A thread that has been stuck for so long is most likely stuck elsewhere, and the leaders wait no
-    // longer.
-    if (reply->names.empty() || processes_.at_rest(thread) || loop_.now() >= reply->sent + kLongestHold) {
+    // Only a listing waits for other calls while it is applied. After any other reply, a thread that waits
+    // for a lock is in its next step, and that lock's holder may be waiting for the change that is being held
+    // back.
+    const ThreadState state = processes_.state_of(thread);
+    const bool may_be_applying =
+        state == ThreadState::runnable ||
+        (state == ThreadState::blocked && reply->is_listing && loop_.now() < reply->sent + kLongestSleep);
+    if (reply->names.empty() || !may_be_applying) {
       moved_on.push_back(thread);
     } else if (!std::exchange(reply->is_looked_at, true)) {
-      threads_.spawn([=, this] { look_at_run_time(thread, reply); });
+      threads_.spawn([=, this] { look_closely(thread, reply); });
     }
   }
   for (const pid_t thread : moved_on) heard_from(thread);
 }
 
-// A thread that only computes never rests.
-void LateReplies::look_at_run_time(pid_t thread, const ReplyRef& reply) {
+// A thread that only computes never rests, and nor does one that is blocked in a later call.
+void LateReplies::look_closely(pid_t thread, const ReplyRef& reply) {
   const auto is_awaited = [&] { return unapplied_.contains(thread) && unapplied_.at(thread) == reply; };
   for (std::optional<Duration> first; is_awaited(); loop_.sleep_for(kCheckPeriod)) {
     const std::optional<Duration> time = processes_.run_time(thread);
     if (!first) first = time;
-    if (time && *time >= *first + kEnoughRunTime && is_awaited()) return heard_from(thread);
+    const bool has_moved_on = (time && *time >= *first + kEnoughRunTime) ||
+                              (reply->is_listing && processes_.sleeps_outside_listing(thread));
+    if (has_moved_on && is_awaited()) return heard_from(thread);
   }
 }
 
@@ -159,11 +174,23 @@ void LateReplies::outwait(uint64_t mark, const Inode& parent, const Choice& name
   const auto lasts = [&](const ReplyRef& reply) {
     return reply->ends > loop_.now() && reply->has(mark, parent, names);
   };
-  while (std::ranges::any_of(all(), lasts)) loop_.sleep_for(kCheckPeriod);
+  const Instant deadline = loop_.now() + kLongestHold;
+  for (; std::ranges::any_of(all(), lasts); loop_.sleep_for(kCheckPeriod)) {
+    if (loop_.now() < deadline) continue;
+    // The later notices have waited as long.
+    for (const ReplyRef& reply : all()) {
+      if (loop_.now() <= reply->due()) continue;
+      reply->is_given_up = true;
+      reply->holds.clear();
+    }
+    ++loop_.counter("mount_late_replies_given_up_total");
+  }
 }
 
 void LateReplies::forget(uint64_t mark, const Inode& parent, const Choice& names) {
   for (const ReplyRef& reply : all()) {
+    // Its names are dropped again once it has been applied.
+    if (reply->is_given_up) continue;
     std::erase_if(reply->names, [&](const Name& name) {
       return reply->number <= mark && name.place.parent.get() == &parent && names(name.place.name);
     });

@@ -34,12 +34,15 @@ class LateReplies {
   // Call it before the reply. The inode is null for an absence. An empty name stands for the directory's
   // attributes.
   void add(pid_t thread, const Place& place, const InodeRef& inode, Instant fresh_until);
+  // Call it after the last `add` of a listing.
+  void listed(pid_t thread);
   // A thread that sends another request has applied the reply to its last.
   void heard_from(pid_t thread);
 
   // Calls `prolong` for the names of late replies. Gives a mark, which stands for the replies so far.
   uint64_t catch_up();
-  // Block until Linux has applied those replies, or until its timeouts from them have ended too.
+  // Block until Linux has applied those replies, or until its timeouts from them have ended too. `outwait`
+  // gives up after `kLongestHold`, as the leader does.
   bool wait_until_applied(uint64_t mark, const Inode& parent, const Choice& names, Instant deadline);
   void outwait(uint64_t mark, const Inode& parent, const Choice& names);
   // For names that Linux no longer has from those replies.
@@ -76,6 +79,8 @@ class LateReplies {
     std::vector<Name> names;
     Instant ends = kNever;  // When its timeouts have ended, which is known once it has been applied.
     std::map<GroupId, Leases::Hold> holds;
+    bool is_listing = false;
+    bool is_given_up = false;  // Changes wait for it no longer.
     bool is_looked_at = false;
     bool was_taken_back = false;
   };
@@ -88,7 +93,7 @@ class LateReplies {
   std::vector<ReplyRef> all() const;
   void watch();
   void look_at_threads(const std::function<bool(const Reply&)>& is_wanted);
-  void look_at_run_time(pid_t thread, const ReplyRef& reply);
+  void look_closely(pid_t thread, const ReplyRef& reply);
   void cover(Reply& reply);
   void answer_lookups(const Reply& reply);
 

@@ -76,7 +76,8 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
 void answer_attributes(Tree& tree, Request& request, const InodeRef& inode, Instant fresh_until) {
   fuse_attr_out out = {.attr = tree.inodes.attributes(*inode)};
   const Instant for_file =
-      inode->follows_log || is_counted(inode->entry) || tree.outputs.may_cover(inode->entry.name) ? Instant() : kNever;
+      inode->follows_log || is_counted(inode->entry) || tree.outputs.may_cover(inode->entry.name) ? Instant()
+                                                                                                  : kNever;
   const TimeoutField timeout = {&out.attr_valid, &out.attr_valid_nsec,
                                 inode->directory ? tree.replies.for_linux(request, fresh_until) : for_file};
   tree.kernel_cache.record_attributes(request.thread(), inode, timeout.fresh_until);

@@ -35,6 +35,7 @@ void ListingReply::add(const Entry& entry, uint64_t number, const Found& found, 
 }
 
 void ListingReply::send() {
+  tree_.kernel_cache.late_replies().listed(request_.thread());
   if (request_.answer({bytes_.data(), used_}, timeouts_)) return;
   for (const uint64_t id : given_) tree_.inodes.forget(id, 1);
 }
