@@ -3,8 +3,8 @@
 import fcntl
 import os
 
+from job_holder import HolderInAJob
 from mounts import MountTest
-from test_mount_known_issues import HolderInAJob
 from test_mount_locks import Holder
 
 import wick

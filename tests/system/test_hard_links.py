@@ -5,8 +5,8 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import eventually
+from job_holder import HolderInAJob
 from mounts import MountTest, failing_with, shell
-from test_mount_known_issues import HolderInAJob
 
 
 class HardLinks(MountTest):

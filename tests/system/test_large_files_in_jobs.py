@@ -6,8 +6,8 @@ import os
 import subprocess
 
 from cluster import eventually
+from job_holder import HolderInAJob
 from mounts import MountTest, failing_with, shell
-from test_mount_known_issues import HolderInAJob
 
 SIZE = 600_000
 

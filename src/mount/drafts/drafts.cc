@@ -404,7 +404,8 @@ Result<void> Drafts::flush(Inode& inode, pid_t thread) {
 
 // A close that was the last queues the release before it returns. It has returned once its thread is at rest.
 bool Drafts::has_outlived_close(const std::weak_ptr<Inode>& file, pid_t closer) {
-  const bool has_returned = closer != 0 && processes_.at_rest(closer) && !processes_.waits_for_fuse(closer);
+  const bool has_returned = closer != 0 && processes_.state_of(closer) == ThreadState::at_rest &&
+                            !processes_.waits_for_fuse(closer);
   releases_.collect();
   const InodeRef inode = file.lock();
   const Writing* writing = inode ? inode->writing.get() : nullptr;

@@ -1,10 +1,7 @@
-"""Rare ways in which a mount, or a job's view of it, breaks its rules. Each is one of the known issues."""
+"""A `Holder` that runs on the pool."""
 
-import os
 import subprocess
 
-from cluster import known_bug
-from mounts import MountTest
 from test_mount_locks import Holder
 
 
@@ -18,8 +15,3 @@ class HolderInAJob(Holder):
     def end(self):
         self.process.terminate()
         self.process.communicate()
-
-
-class KnownIssuesTest(MountTest):
-    shape = {"workstations": 2, "processors": 1}
-
