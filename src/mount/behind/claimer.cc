@@ -91,7 +91,7 @@ bool Claimer::claim_name(const Inode& inode) {
   const Writing& writing = *inode.writing;
   if (tree_.claimed.includes(directory.object) || !directory.allows(kRead)) return false;
   // Other machines add to a log too, so its name would only be recalled.
-  if (writing.writers.is_log() || writing.origin == Origin::merged) return false;
+  if (writing.writers.is_log() || writing.is_merged()) return false;
   if (writing.reservation || writing.pending_version) return false;
   // If the name is still as this mount knows it, nothing that another machine does can make the save fail.
   const auto known = writing.hides_entry ? std::nullopt : std::optional(inode.entry.version);

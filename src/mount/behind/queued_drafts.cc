@@ -93,7 +93,7 @@ void QueuedDrafts::add_save(const Place& place, const ClaimedRef& claimed, Inode
 bool QueuedDrafts::can_save(const Inode& inode) const {
   const Writing& writing = *inode.writing;
   const Capability& directory = inode.parent->entry.capability;
-  if (!inode.unpublished() || writing.origin == Origin::merged || writing.in_doubt || writing.lost_lock ||
+  if (!inode.unpublished() || writing.is_merged() || writing.in_doubt || writing.lost_lock ||
       !directory.allows(kRead | kWrite)) {
     return false;
   }

@@ -37,8 +37,7 @@ bool is_closed_by_writers(const InodeRef& inode) {
 // opened it while it was being saved.
 void drop_if_saved(Inode& inode) {
   const Writing* writing = inode.writing.get();
-  if (writing != nullptr && writing->handles == 0 && writing->is(DraftState::saved) &&
-      writing->origin != Origin::merged)
+  if (writing != nullptr && writing->handles == 0 && writing->is(DraftState::saved) && !writing->is_merged())
     inode.writing = nullptr;
 }
 
@@ -158,7 +157,7 @@ void Drafts::create(Inode& inode) {
 
 Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
   Writing& writing = *inode.writing;
-  if (writing.is(DraftState::failed)) return fail(*writing.failure);
+  if (writing.is(DraftState::failed)) return fail(writing.failure());
   if (inode.entry.links > 1)
     return fail(Code::denied, "a file with several names cannot be changed in place");
   if (!writing.draft) {
@@ -417,7 +416,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   using Close = Writers::Close;
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return {};
-  if (writing->spoiled()) return fail(*writing->failure);
+  if (writing->spoiled()) return fail(writing->failure());
   if (!inode.unpublished() || !inode.parent) return {};
   if (thread != 0 && writing->appender == thread) writing->appender.reset();
   const Close close = writing->writers.closed_by(thread, inode.entry.size == 0);
@@ -438,7 +437,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
   }
 
   const auto turn = WICK_TRY(take_turn_to_save(inode));
-  if (writing->spoiled()) return fail(*writing->failure);
+  if (writing->spoiled()) return fail(writing->failure());
   if (!inode.unpublished()) return {};
   if (close == Close::writer_killed)
     return fail(failures_.spoil(inode, DraftState::unfinished, writer_killed()));
@@ -594,7 +593,7 @@ void Drafts::judge(Inode& inode, bool in_time) {
 
 // If it `outlasts_outage`, a draft stays as it is when the servers cannot be reached.
 Result<void> Drafts::finish(Inode& inode, bool outlasts_outage) {
-  if (inode.writing->spoiled()) return fail(*inode.writing->failure);
+  if (inode.writing->spoiled()) return fail(inode.writing->failure());
   inode.writing->heed_lost_lock();
   if (inode.writing->lost_lock && inode.unpublished())
     return fail(failures_.spoil(inode, DraftState::unfinished, *inode.writing->lost_lock));

@@ -22,15 +22,13 @@ Error Failures::spoil(Inode& inode, DraftState state, Error cause) {
     // A missing directory must not make `write` or `close` say that the file is missing.
     if (cause.code == Code::not_found || cause.code == Code::exists) cause.code = Code::version_conflict;
     cause.message = fmt::format("{} could not be saved: {}", quoted_name(place.name), cause.message);
-    writing.failure = cause;
-    writing.spoiled_at = place;
     if (place.parent && !first_) first_ = cause;
   }
-  if (!writing.is(DraftState::failed)) writing.become(state);
+  writing.spoil(state, std::move(cause), place);
   inode.superseded = true;
   if (place.parent) kernel_cache_.drop(*place.parent, place.name);
   writing.let_go_of_name();
-  return *writing.failure;
+  return writing.failure();
 }
 
 void Failures::note(const Error& cause) {

@@ -76,8 +76,8 @@ void GrowingLogs::show_others_lines_soon(const InodeRef& log) {
   shows_.spawn([this, log] {
     const auto show = [&]() -> Result<std::optional<uint64_t>> {
       if (has_unshown_lines(*log)) WICK_TRY(publish_in_turn(*log));
-      const bool may_show = has_unshown_lines(*log) && log->writing->origin == Origin::merged &&
-                            log->writing->is(DraftState::saved);
+      const bool may_show =
+          has_unshown_lines(*log) && log->writing->is_merged() && log->writing->is(DraftState::saved);
       return may_show ? show_others_lines(*log) : fail(Code::busy);
     };
     while (has_unshown_lines(*log) && kernel_turns_.change_bytes(*log, client_.deadline(), show)) {

@@ -110,20 +110,20 @@ void HistoryKeeper::keep(const Inode& inode) {
   const Writing& writing = *inode.writing;
   WICK_CHECK(writing.spoiled());
   // A file that its program had removed has no history, and a symlink has no bytes.
-  if (!writing.spoiled_at.parent || !inode.is(EntryKind::file)) return;
+  if (!writing.spoiled_at().parent || !inode.is(EntryKind::file)) return;
   ++loop_.counter("mount_drafts_unfinished_total");
-  const auto one = std::make_shared<Case>(Case{writing.failure->message});
+  const auto one = std::make_shared<Case>(Case{writing.failure().message});
   if (count_++ < kMostReported) reported_.push_back(one);
   Case::Work work = {.entry = inode.entry,
                      .draft = writing.draft,
                      .hold = writing.hold,
-                     .homes = homes_of(writing.spoiled_at),
+                     .homes = homes_of(writing.spoiled_at()),
                      .in_doubt = writing.in_doubt};
-  work.entry.name = writing.spoiled_at.name;
+  work.entry.name = writing.spoiled_at().name;
   // A job may change no name after its end, and a merged draft lacks the lines of other machines.
   work.is_late_log = !for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&
-                     may_pass(*writing.failure) && writing.origin != Origin::merged && inode.parent &&
-                     inode.parent == writing.spoiled_at.parent && inode.entry.name == work.entry.name;
+                     may_pass(writing.failure()) && !writing.is_merged() && inode.parent &&
+                     inode.parent == writing.spoiled_at().parent && inode.entry.name == work.entry.name;
   client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
                                       for_job = for_job_, ended = ended_]() mutable {
     one->save(client, work, ended.use_count() < kMostWaiting);

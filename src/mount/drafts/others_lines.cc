@@ -30,7 +30,7 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
 
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole) {
   Writing& writing = *inode.writing;
-  WICK_CHECK(writing.origin == Origin::merged && writing.appended_from == inode.entry.size);
+  WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
   if (!writing.same_lines || !writing.draft || inode.readers.empty()) return false;
   const File had = writing.same_lines->file;
   if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)
@@ -50,14 +50,15 @@ bool note_others_lines(const Client& client, Inode& inode, const File& theirs, c
 
 Result<std::optional<uint64_t>> show_others_lines(Inode& inode) {
   Writing& writing = *inode.writing;
-  WICK_CHECK(writing.origin == Origin::merged && writing.appended_from == inode.entry.size);
+  WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
   const std::shared_ptr<Draft> draft = writing.draft;
   if (!draft) writing.same_lines.reset();
   if (!writing.same_lines || writing.same_lines->unshown.empty()) return std::nullopt;
   const uint64_t end = inode.entry.size;
   const std::string lines = std::exchange(writing.same_lines->unshown, {});
   if (!draft->write(end, lines)) writing.same_lines.reset();
-  inode.entry.size = writing.appended_from = draft->size();
+  inode.entry.size = draft->size();
+  writing.merge_through(inode.entry.size);
   return end;
 }
 

@@ -39,6 +39,18 @@ bool is_unchanged(const std::optional<Entry>& current, const Inode& inode) {
   return current ? same_file(current, inode.entry) && current->links <= 1 : inode.entry.version == 0;
 }
 
+// How a draft can follow what its name has now.
+enum class Footing : uint8_t { as_it_is, by_appends, by_edits, none };
+
+Footing footing_on(const std::optional<Entry>& current, const Inode& inode) {
+  const Writing& writing = *inode.writing;
+  if (writing.replaces() || (!writing.merges() && is_unchanged(current, inode))) return Footing::as_it_is;
+  if (!writing.draft || (current && (current->links > 1 || current->kind != EntryKind::file)))
+    return Footing::none;
+  if (writing.only_appended()) return Footing::by_appends;
+  return writing.edits && current && current->serial == inode.serial ? Footing::by_edits : Footing::none;
+}
+
 std::unexpected<Error> changed_elsewhere() {
   return fail(Code::version_conflict, "another machine changed it while it was being edited here");
 }
@@ -81,7 +93,7 @@ void build_on(Inode& inode, const Entry& saved) {
   inode.entry.version = saved.version;
   inode.entry.capability = saved.capability;
   inode.entry.content = saved.content;
-  inode.writing->appended_from = saved.size;
+  inode.writing->rest_on(saved.size);
   inode.writing->reservation = nullptr;
 }
 
@@ -138,10 +150,9 @@ Result<void> Publisher::resolve_unheard(Inode& inode) {
   const std::optional<uint64_t> through = WICK_TRY(writing.unheard->added_through(client_));
   if (!through) return {};
   // The name may have been moved since, and look as it did before that save.
-  writing.origin = Origin::merged;
+  writing.merge_through(*through);
   inode.superseded = true;
   writing.same_lines.reset();
-  writing.appended_from = *through;
   writing.reservation = nullptr;
   writing.unheard.reset();
   return {};
@@ -182,29 +193,31 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
   }
   if (isolated) writing.pending_version->leave_to_holder();
   WICK_TRY(notice_naming(inode));
-  for (Race race(client_);;) {
+  const auto attempt = [&]() -> Result<void> {
     const Upload upload = WICK_TRY(writing.draft->upload());
     stamp(inode, committer_.wall_time());
     NameOptions options = options_for(client_.session.loop(), inode, true);
     // Appends and edits under range locks are merged instead, and an isolated job fails if its edit is
     // refused.
     if (options.rewrite && options.rewrite->yields && !isolated)
-      options.rewrite->goes_first =
-          writing.origin == Origin::edited && !writing.edits && inode.entry.size > 0;
-    Result<File> saved = writing.pending_version->save(upload, options);
-    if (saved) {
-      writing.draft->saved_as(*saved);
-      writing.become(DraftState::pending);
-      return {};
-    }
-    if (!lost_race(saved.error()) || writing.replaces()) return fail(std::move(saved).error());
-    // Appends can only be merged by naming the result, and they do no harm to a reader who sees them early.
-    if (writing.only_appended() || writing.edits) return publish(inode);
+      options.rewrite->goes_first = writing.is_edited() && !writing.edits && inode.entry.size > 0;
+    writing.draft->saved_as(WICK_TRY(writing.pending_version->save(upload, options)));
+    writing.become(DraftState::pending);
+    return {};
+  };
+  Race race(client_);
+  const auto is_loss = [&](const Error& error) { return lost_race(error) && !writing.replaces(); };
+  const auto may_merge = [&] { return writing.only_appended() || writing.edits; };
+  const auto rebase = [&](const Error&) -> Result<uint64_t> {
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-    if (writing.reservation || !is_unchanged(current, inode) || !race.yields()) return changed_elsewhere();
-    inode.entry.version = version_of(current);
-    WICK_TRY(race.pause(inode.entry.version));
-  }
+    if (writing.reservation || footing_on(current, inode) != Footing::as_it_is || !race.yields())
+      return changed_elsewhere();
+    return inode.entry.version = version_of(current);
+  };
+  Result<void> saved =
+      race.run({attempt, [&](const Error& error) { return is_loss(error) && !may_merge(); }, rebase});
+  // Appends can only be merged by naming the result, and they do no harm to a reader who sees them early.
+  return !saved && is_loss(saved.error()) && may_merge() ? publish(inode) : saved;
 }
 
 Result<void> Publisher::wait_for_servers(const Inode& inode) {
@@ -215,7 +228,7 @@ Result<void> Publisher::wait_for_servers(const Inode& inode) {
 
 void Publisher::upload_ahead(Inode& inode) {
   const std::shared_ptr<Writing> writing = inode.writing;
-  if (!writing->draft || writing->origin == Origin::merged) return;
+  if (!writing->draft || writing->is_merged()) return;
   // A failure can be ignored here, since publishing the draft meets it again.
   const std::shared_ptr<Draft> draft = writing->draft;
   Result<Upload> upload = draft->upload();
@@ -236,19 +249,22 @@ bool Publisher::has_upload(const Inode& inode) const {
 
 Result<void> Publisher::publish_together(std::span<const InodeRef> inodes) {
   const auto is_with_first = [&](const InodeRef& inode) { return inode->parent == inodes.front()->parent; };
-  const auto name_all = [&] {
-    return std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
-                                                      : name_in_several_directories(inodes);
+  std::vector<Entry> entries;
+  const auto attempt = [&]() -> Result<void> {
+    entries = WICK_TRY(std::ranges::all_of(inodes, is_with_first) ? name_in_one_directory(inodes)
+                                                                  : name_in_several_directories(inodes));
+    return {};
   };
-  Result<std::vector<Entry>> named = name_all();
   // A version that another machine has appended to is soon reclaimed.
-  for (Race race(client_); !named && (lost_race(named.error()) || named.error().code == Code::not_found);) {
+  const auto may_try_again = [](const Error& error) {
+    return lost_race(error) || error.code == Code::not_found;
+  };
+  const auto rebase = [&](const Error& loss) -> Result<uint64_t> {
     const std::optional<uint64_t> newest = WICK_TRY(move_appends_onto_current(inodes));
-    if (!newest) break;
-    named = name_all();
-    if (!named && lost_race(named.error())) WICK_TRY(race.pause(*newest));
-  }
-  std::vector<Entry> entries = WICK_TRY(std::move(named));
+    if (!newest) return fail(loss);
+    return *newest;
+  };
+  WICK_TRY(Race(client_).run({attempt, may_try_again, rebase}));
   if (entries.size() != inodes.size()) return fail(Code::outcome_unknown, "the reply is malformed");
   for (size_t index = 0; index < inodes.size(); ++index) {
     take_entry(*inodes[index], std::move(entries[index]));
@@ -264,14 +280,12 @@ Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<c
     Writing& writing = *inode->writing;
     if (writing.replaces_only || !writing.can_follow_others()) continue;
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode->target()));
-    if (is_unchanged(current, *inode) ||
-        (current && (current->kind != EntryKind::file || current->links > 1)))
-      continue;
+    if (footing_on(current, *inode) != Footing::by_appends) continue;
     // If the log has been renamed or removed, the lines start a new file.
     const Entry base = current.value_or(Entry());
     writing.draft = WICK_TRY(with_appends(*inode, current.transform(&Entry::file)));
     writing.upload.reset();
-    writing.appended_from = base.size;
+    writing.rest_on(base.size);
     writing.go_on_from(base, inode->entry);
     if (!current) writing.own_serial = Inodes::new_serial(client_.session.loop());
     inode->entry.serial = base.serial;
@@ -285,7 +299,7 @@ Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<c
 Result<std::unique_ptr<Draft>> Publisher::with_appends(const Inode& inode, const std::optional<File>& base) {
   const Writing& writing = *inode.writing;
   std::unique_ptr<Draft> merged = Files(client_).draft(base ? &*base : nullptr);
-  for (uint64_t offset = writing.appended_from; offset < inode.entry.size; offset += kCopyStep) {
+  for (uint64_t offset = writing.appended_from(); offset < inode.entry.size; offset += kCopyStep) {
     const Bytes bytes = WICK_TRY(writing.draft->read(offset, kCopyStep));
     WICK_TRY(merged->write(merged->size(), bytes.view()));
   }
@@ -381,37 +395,34 @@ Result<Entry> Publisher::name(Inode& inode, NameOptions options) {
 Result<void> Publisher::save(Inode& inode) {
   Writing& writing = *inode.writing;
   Race race(client_);
-  if (!writing.merges() && !writing.unheard) {
-    Result<void> saved = save_whole(inode, race);
-    // A version that another machine has appended to is soon reclaimed, and a merge does not need it.
-    const bool lacks_base = !saved && saved.error().code == Code::not_found && writing.only_appended();
-    if (saved || !(lost_race(saved.error()) || lacks_base) || writing.replaces()) return saved;
-  }
-  for (;;) {
+  std::optional<Entry> current;
+  Footing footing = Footing::as_it_is;
+  const auto attempt = [&] {
+    return footing == Footing::by_appends ? save_appends(inode, current, race) : save_whole(inode, race);
+  };
+  const auto rebase = [&]() -> Result<uint64_t> {
     // The pending version is withdrawn first. Others who ask about it wait for this call, and the lookup
     // below may have to wait for them.
     writing.withdraw_pending();
     WICK_TRY(resolve_unheard(inode));
-    const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-    const bool may_merge =
-        writing.draft && (!current || (current->links <= 1 && current->kind == EntryKind::file));
-    Result<void> saved;
-    if (writing.replaces() || (!writing.merges() && is_unchanged(current, inode))) {
-      if (!writing.replaces()) inode.entry.version = version_of(current);
-      saved = save_whole(inode, race);
-    } else if (may_merge && writing.only_appended()) {
-      saved = save_appends(inode, current, race);
-    } else if (may_merge && writing.edits && current && current->serial == inode.serial) {
-      WICK_TRY(move_edits_onto(inode, *current));
-      saved = save_whole(inode, race);
-    } else {
-      return changed_elsewhere();
-    }
+    current = WICK_TRY(committer_.current(inode.target()));
+    footing = footing_on(current, inode);
+    if (footing == Footing::none) return changed_elsewhere();
+    if (footing == Footing::by_edits) WICK_TRY(move_edits_onto(inode, *current));
+    if (footing == Footing::as_it_is && !writing.replaces()) inode.entry.version = version_of(current);
+    return version_of(current);
+  };
+  const bool looks_first = writing.merges() || writing.unheard;
+  const auto may_try_again = [&](const Error& error) {
     // With a reservation, `exists` says that another machine has taken the name from this one.
-    if (saved || !lost_race(saved.error()) || (writing.reservation && saved.error().code == Code::exists))
-      return saved;
-    WICK_TRY(race.pause(version_of(current)));
-  }
+    if (looks_first || !race.is_first_attempt())
+      return lost_race(error) && !(writing.reservation && error.code == Code::exists);
+    // A version that another machine has appended to is soon reclaimed, and a merge does not need it.
+    const bool lacks_base = error.code == Code::not_found && writing.only_appended();
+    return (lost_race(error) || lacks_base) && !writing.replaces();
+  };
+  if (looks_first) WICK_TRY(rebase());
+  return race.run({attempt, may_try_again, [&](const Error&) { return rebase(); }});
 }
 
 // Runs `send`, for a save with these options, so that its appends are added only once.
@@ -446,12 +457,13 @@ Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
 
 Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race) {
   Writing& writing = *inode.writing;
-  const bool was_merged = std::exchange(writing.origin, Origin::merged) == Origin::merged;
+  const bool was_merged = writing.is_merged();
+  writing.merge_through(writing.appended_from());
   if (!was_merged)
-    writing.same_lines = {.file = {inode.entry.capability, writing.appended_from, inode.entry.content}};
+    writing.same_lines = {.file = {inode.entry.capability, writing.appended_from(), inode.entry.content}};
   inode.superseded = true;
   if (current) inode.entry.serial = current->serial;
-  if ((current || was_merged) && writing.appended_from == inode.entry.size && !inode.mode_set &&
+  if ((current || was_merged) && writing.appended_from() == inode.entry.size && !inode.mode_set &&
       !writing.reservation)
     return {};
 
@@ -474,7 +486,7 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
       append_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
   merged->saved_as(saved.file());
   inode.entry.serial = saved.serial;
-  writing.appended_from = inode.entry.size;
+  writing.merge_through(inode.entry.size);
   if (!note_others_lines(client_, inode, base.value_or(File()), saved.file())) writing.same_lines.reset();
   // A reader at the end then asks for the size, and so waits to be shown the lines.
   kernel_cache_.drop_attributes(inode);
@@ -524,20 +536,7 @@ void Publisher::mark_saved(Inode& inode) {
   inode.mode_set = false;
   // Lookups must not give the old number, which may now be another file's.
   if ((writing.handles == 0 || writing.closing) && inode.is_renumbered()) inode.superseded = true;
-  writing.unheard.reset();
-  writing.failed_close.reset();
-  writing.settles.clear();
-  writing.lost_while_pending.reset();
-  writing.hides_entry = false;
-  if (writing.origin != Origin::merged) {
-    writing.origin = Origin::appended;
-    writing.same_lines.reset();
-  }
-  writing.reservation = nullptr;
-  writing.pending_version = nullptr;
-  writing.appended_from = inode.entry.size;
-  if (writing.edits) writing.edits.emplace();
-  writing.become(DraftState::saved);
+  writing.was_saved(inode.entry.size);
   inode.uncached_until = loop.now() + kUncachedAfterChange;
   on_saved(inode);
 }
@@ -550,7 +549,7 @@ void Publisher::published(Inode& inode) {
 }
 
 Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) {
-  bool is_current = !inode.writing || inode.writing->origin != Origin::merged;
+  bool is_current = !inode.writing || !inode.writing->is_merged();
   options.if_version = is_current ? inode.entry.version : 0;
   for (int tries = 1; inode.parent; ++tries) {
     const InodeRef parent = inode.parent;

@@ -1,5 +1,8 @@
-// Paces the attempts of one save that keeps losing to other machines' saves of the same name.
+// The loop of every save: try, lose to another machine's save of the same name, move onto that, and try
+// again.
 #pragma once
+
+#include <functional>
 
 #include "protocol/retry.h"
 #include "wick/session.h"
@@ -14,8 +17,33 @@ class Race {
   // Whether it still gives way to another's pending version, whose release may be a moment away.
   bool yields() const { return loop_.now() < began_ + kPatienceWithPending; }
 
-  // Sleeps until the next attempt. `version` is the name's. While that keeps changing the servers work, and
-  // this save's turn will come, so the timeout starts again.
+  bool is_first_attempt() const { return losses_ == 0; }
+
+  struct Steps {
+    std::function<Result<void>()> attempt;
+    std::function<bool(const Error&)> may_try_again;
+    // Moves the drafts onto what their names have now, and gives the newest of those versions. Its error ends
+    // the race.
+    std::function<Result<uint64_t>(const Error&)> rebase;
+  };
+  // Blocks.
+  Result<void> run(const Steps& steps) {
+    for (uint64_t version = 0;; ++losses_) {
+      Result<void> saved = steps.attempt();
+      if (saved || !steps.may_try_again(saved.error())) return saved;
+      // The first loss may be to a save of long ago, and needs no pause.
+      if (!is_first_attempt()) WICK_TRY(pause(version));
+      version = WICK_TRY(steps.rebase(saved.error()));
+    }
+  }
+
+ private:
+  static constexpr Duration kLongestPause = 1s;
+  static constexpr Duration kPatienceWithPending = 1s;
+  static constexpr int kMostTimeouts = 20;
+
+  // While the name's version keeps changing the servers work, and this save's turn will come, so the timeout
+  // starts again.
   Result<void> pause(uint64_t version) {
     const Instant now = loop_.now();
     if (std::exchange(version_, version) != version) changed_ = now;
@@ -28,17 +56,13 @@ class Race {
     return {};
   }
 
- private:
-  static constexpr Duration kLongestPause = 1s;
-  static constexpr Duration kPatienceWithPending = 1s;
-  static constexpr int kMostTimeouts = 20;
-
   Loop& loop_;
   Duration timeout_;
   Backoff backoff_;
   Instant began_ = loop_.now();
   Instant changed_ = began_;
   uint64_t version_ = 0;
+  uint64_t losses_ = 0;
 };
 
 }  // namespace wick::mount

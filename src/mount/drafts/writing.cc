@@ -2,30 +2,87 @@
 
 namespace wick::mount {
 
-void Writing::become(DraftState next) {
-  WICK_CHECK(!spoiled() || next == DraftState::failed || next == state);
-  state = next;
-  WICK_CHECK(spoiled() == failure.has_value());
+void Writing::enter(DraftState next) {
+  state_ = next;
+  check_state();
+}
+
+void Writing::check_state() const {
+  WICK_CHECK(spoiled() == failure_.has_value());
   WICK_CHECK(!is(DraftState::pending) || (pending_version && draft));
   WICK_CHECK(!is(DraftState::held) || ((handles == 0 || closing) && !pending_version));
+  WICK_CHECK(!is(DraftState::queued) || handles == 0 || closing);
   WICK_CHECK(!is(DraftState::saved) || (!reservation && !pending_version && !hides_entry));
+  WICK_CHECK(!closing || handles == 1);
+}
+
+void Writing::check(const Entry& own) const {
+  check_state();
+  if (!draft || !(is(DraftState::changed) || is(DraftState::pending))) return;
+  WICK_CHECK(draft->size() == own.size);
+  WICK_CHECK(!only_appended() || appended_from_ <= own.size);
+}
+
+void Writing::become(DraftState next) {
+  WICK_CHECK(!spoiled());
+  WICK_CHECK(next == DraftState::changed || next == DraftState::held || next == DraftState::queued ||
+             (next == DraftState::pending && is(DraftState::changed)));
+  enter(next);
+}
+
+void Writing::spoil(DraftState next, Error cause, Place place) {
+  WICK_CHECK(next == DraftState::unfinished || next == DraftState::failed);
+  if (!spoiled()) {
+    failure_ = std::move(cause);
+    spoiled_at_ = std::move(place);
+  }
+  if (!is(DraftState::failed)) enter(next);
+}
+
+void Writing::was_saved(uint64_t size) {
+  unheard.reset();
+  failed_close.reset();
+  settles.clear();
+  lost_while_pending.reset();
+  hides_entry = false;
+  if (origin_ != Origin::merged) {
+    origin_ = Origin::appended;
+    same_lines.reset();
+  }
+  reservation = nullptr;
+  pending_version = nullptr;
+  appended_from_ = size;
+  if (edits) edits.emplace();
+  enter(DraftState::saved);
+}
+
+void Writing::forget_emptying() {
+  origin_ = Origin::appended;
+  appended_from_ = 0;
+  enter(DraftState::saved);
+}
+
+void Writing::merge_through(uint64_t offset) {
+  WICK_CHECK(only_appended());
+  origin_ = Origin::merged;
+  appended_from_ = offset;
 }
 
 void Writing::emptied(uint64_t handle) {
-  origin = Origin::truncated;
+  origin_ = Origin::truncated;
   has_saved_bytes = false;
   undecided = false;
-  emptied_by = handle;
-  if (handle != 0) first_unshared = std::min(first_unshared, handle);
+  emptied_by_ = handle;
+  if (handle != 0) first_unshared_ = std::min(first_unshared_, handle);
 }
 
 void Writing::changed_in_place(uint64_t handle) {
   has_reading_appender = false;
-  if (origin == Origin::truncated) return;
-  if (edits) first_unshared = UINT64_MAX;
-  const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by);
-  origin = has_truncated && handle >= first_unshared && origin != Origin::merged ? Origin::truncated
-                                                                                 : Origin::edited;
+  if (origin_ == Origin::truncated) return;
+  if (edits) first_unshared_ = UINT64_MAX;
+  const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by_);
+  origin_ = has_truncated && handle >= first_unshared_ && origin_ != Origin::merged ? Origin::truncated
+                                                                                    : Origin::edited;
 }
 
 void Writing::withdraw_pending() {
@@ -35,8 +92,8 @@ void Writing::withdraw_pending() {
 
 void Writing::start_from(uint64_t size) {
   WICK_CHECK(!reservation && !pending_version);
-  state = DraftState::saved;
-  failure.reset();
+  state_ = DraftState::saved;
+  failure_.reset();
   lost_lock.reset();
   lost_while_pending.reset();
   unheard.reset();
@@ -45,9 +102,10 @@ void Writing::start_from(uint64_t size) {
   upload.reset();
   edits.reset();
   has_saved_bytes = true;
-  origin = Origin::appended;
-  first_unshared = UINT64_MAX;
-  appended_from = size;
+  hides_entry = false;
+  origin_ = Origin::appended;
+  first_unshared_ = UINT64_MAX;
+  appended_from_ = size;
   interim_version = 0;
 }
 
@@ -59,8 +117,8 @@ void Writing::go_on_from(const Entry& saved, Entry& own) {
 }
 
 void Writing::take_place_of(const Writing& dropped) {
-  if (origin == Origin::appended || dropped.origin == Origin::truncated) origin = dropped.origin;
-  appended_from = dropped.appended_from;
+  if (origin_ == Origin::appended || dropped.origin_ == Origin::truncated) origin_ = dropped.origin_;
+  appended_from_ = dropped.appended_from_;
 }
 
 void Writing::let_go_of_name() {

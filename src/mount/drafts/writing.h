@@ -1,4 +1,13 @@
 // A file that this mount is writing, or has written and not published.
+//
+//   saved, changed, pending, queued, held -> changed | queued | held    `become`
+//   changed                               -> pending                    `become`
+//   changed, pending, queued, held        -> saved                      `was_saved`, `forget_emptying`
+//   any but failed                        -> unfinished | failed        `spoil`
+//   saved, unfinished                     -> saved                      `start_from`
+//
+// Each transition checks the new state, and whoever takes the inode's turn checks what the last step has
+// left.
 #pragma once
 
 #include <map>
@@ -51,15 +60,18 @@ struct Write {
 // Whether the error is temporary, so that the same save may succeed later.
 inline bool may_pass(const Error& error) { return is_outage(error) || error.code == Code::no_space; }
 
-struct Writing {
-  Writing(Writers writers, uint64_t size) : writers(std::move(writers)), appended_from(size) {}
+class Writing {
+ public:
+  Writing(Writers writers, uint64_t size) : writers(std::move(writers)), appended_from_(size) {}
 
-  bool is(DraftState wanted) const { return state == wanted; }
+  bool is(DraftState wanted) const { return state_ == wanted; }
   bool unpublished() const { return !is(DraftState::saved) && !spoiled(); }
   bool spoiled() const { return is(DraftState::unfinished) || is(DraftState::failed); }
-  bool only_appended() const { return origin == Origin::appended || origin == Origin::merged; }
-  bool merges() const { return origin == Origin::merged && !hides_entry; }
-  bool replaces() const { return origin == Origin::truncated || hides_entry; }
+  bool only_appended() const { return origin_ == Origin::appended || origin_ == Origin::merged; }
+  bool is_merged() const { return origin_ == Origin::merged; }
+  bool is_edited() const { return origin_ == Origin::edited; }
+  bool merges() const { return origin_ == Origin::merged && !hides_entry; }
+  bool replaces() const { return origin_ == Origin::truncated || hides_entry; }
   // Whether it began from whatever its name had, or would have if there had been anything.
   bool builds_on_name() const { return !replaces() && !reservation; }
   // For a held draft: whether it can be added to a version that another machine has saved meanwhile.
@@ -67,15 +79,35 @@ struct Writing {
 
   // Whether nothing is left of the version that it began from, or that had no bytes.
   bool is_all_new() const {
-    return origin == Origin::truncated || (origin != Origin::merged && appended_from == 0);
+    return origin_ == Origin::truncated || (origin_ != Origin::merged && appended_from_ == 0);
   }
+
+  // The size when it was last published, while `only_appended`.
+  uint64_t appended_from() const { return appended_from_; }
+  // These two are for a spoiled draft. The place is where it was then, since its name may be removed later.
+  const Error& failure() const { return *failure_; }
+  const Place& spoiled_at() const { return spoiled_at_; }
+
+  // Checks the invariants that hold between any two steps, given the entry of its inode.
+  void check(const Entry& own) const;
 
   // For a truncation to no bytes.
   void emptied(uint64_t handle);
   // For any other change but an append.
   void changed_in_place(uint64_t handle);
-  // Checks that the change is allowed, and the invariants of the new state.
+  // For a new file that takes its name whatever that has by then.
+  void replace_any_version() { origin_ = Origin::truncated; }
+  // Its bytes below the offset have been added to another machine's version.
+  void merge_through(uint64_t offset);
+  // Its appends now follow a saved version of this size.
+  void rest_on(uint64_t size) { appended_from_ = size; }
+
   void become(DraftState next);
+  void was_saved(uint64_t size);
+  // For a draft that was only emptied, and must not be saved after all.
+  void forget_emptying();
+  // The first cause stays.
+  void spoil(DraftState next, Error cause, Place place);
   // Gives up the reservation and the pending version. Blocks, so that the name can be used again at once.
   void let_go_of_name();
   void withdraw_pending();
@@ -90,7 +122,6 @@ struct Writing {
   void go_on_from(const Entry& saved, Entry& own);
   void take_place_of(const Writing& dropped);
 
-  DraftState state = DraftState::saved;
   uint32_t handles = 0;
   bool closing = false;  // Linux has released the last handle, and that is being dealt with.
   // A writer has closed it and nothing has been written since, so a claim must hide its name until its
@@ -120,12 +151,6 @@ struct Writing {
   bool has_saved_bytes = true;
   std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
 
-  Origin origin = Origin::appended;  // Each save starts it afresh, unless it is `merged`.
-  // Locks have shared it with other machines since the handles below this one were opened. So those machines'
-  // writes are kept, even if one of those handles once truncated it.
-  uint64_t first_unshared = 0;
-  uint64_t emptied_by = 0;        // The handle that truncated it, whose edits go on replacing other versions.
-  uint64_t appended_from;         // The size when it was last published, while `only_appended`.
   uint64_t interim_version = 0;   // The version that was last published of a growing log.
   std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
   std::optional<UnheardAppends> unheard;
@@ -161,12 +186,23 @@ struct Writing {
   std::optional<Upload> upload;
   Instant uploaded_at;
 
-  // Set if and only if it is spoiled. The place is where it was then, since its name may be removed later.
-  std::optional<Error> failure;
-  Place spoiled_at;
   // Whether a log that could not be saved may be named later. It may not if its writer was given a definite
   // error, or if it has been locked, since the lock will have gone by then.
   bool may_be_named_late = true;
+
+ private:
+  void enter(DraftState next);
+  void check_state() const;
+
+  DraftState state_ = DraftState::saved;
+  Origin origin_ = Origin::appended;  // Each save starts it afresh, unless it is `merged`.
+  // Locks have shared it with other machines since the handles below this one were opened. So those machines'
+  // writes are kept, even if one of those handles once truncated it.
+  uint64_t first_unshared_ = 0;
+  uint64_t emptied_by_ = 0;  // The handle that truncated it, whose edits go on replacing other versions.
+  uint64_t appended_from_;
+  std::optional<Error> failure_;  // Set if and only if it is spoiled.
+  Place spoiled_at_;
 };
 
 }  // namespace wick::mount

@@ -160,7 +160,7 @@ Result<void> save_everything(Tree& tree, Request& request) {
   }
   WICK_TRY(tree.drafts.publish_all([](const Inode&) { return true; }));
   for (const InodeRef& inode : tree.drafts.open_files()) {
-    if (inode->writing->spoiled() && inode->parent) return fail(*inode->writing->failure);
+    if (inode->writing->spoiled() && inode->parent) return fail(inode->writing->failure());
   }
   WICK_TRY(outcome_of_changes(tree));
   request.answer_with(fuse_ioctl_out{});

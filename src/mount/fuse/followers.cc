@@ -14,7 +14,7 @@ bool may_follow(const Inode& older, const Entry& newer) {
 void extend_merged_log(Tree& tree, const InodeRef& log, const Entry& newer) {
   const auto is_behind = [&] {
     const Writing* writing = log->writing.get();
-    return writing != nullptr && writing->origin == Origin::merged && writing->is(DraftState::saved) &&
+    return writing != nullptr && writing->is_merged() && writing->is(DraftState::saved) &&
            writing->same_lines && log->entry.serial == newer.serial &&
            writing->same_lines->file.size < newer.size;
   };
@@ -118,7 +118,7 @@ void start_mirroring(Tree& tree, Inode& follower, const InodeRef& log) {
 void stop_mirroring(Tree& tree, Inode& follower, const Inode& log, const Entry& saved) {
   const auto turn = take_turn(tree.loop, follower);
   if (!follower.follows || log.unpublished() || log.entry.version > saved.version) return;
-  if (log.writing && (log.writing->origin == Origin::merged || log.writing->spoiled()))
+  if (log.writing && (log.writing->is_merged() || log.writing->spoiled()))
     return take_version(tree, follower, saved, 0);
   follower.follows = nullptr;
   follower.entry = log.entry;
@@ -153,7 +153,7 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
   const std::vector<InodeRef> versions = tree.inodes.at_name(*opened.parent, opened.entry.name);
   const auto is_stuck = [&](const InodeRef& older) {
     const Writing* writing = older->writing.get();
-    const bool is_merged = writing != nullptr && writing->origin == Origin::merged;
+    const bool is_merged = writing != nullptr && writing->is_merged();
     const bool differs =
         opened.unpublished() ||
         (is_merged ? !writing->same_lines ||

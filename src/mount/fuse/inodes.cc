@@ -155,7 +155,7 @@ InodeRef Inodes::unpublished(const Inode& parent, std::string_view name) const {
   for (const Inode* directory : sharing_drafts(parent)) {
     for (Inode* inode : values_at(directory->directory->children, name) | std::views::reverse) {
       // A merged log lacks the lines of other machines.
-      if (inode->unpublished() && inode->writing->origin != Origin::merged) return inode->shared_from_this();
+      if (inode->unpublished() && !inode->writing->is_merged()) return inode->shared_from_this();
     }
   }
   return nullptr;
@@ -316,7 +316,9 @@ uint32_t Inodes::type_of(EntryKind kind) {
 
 Semaphore::Held take_turn(Loop& loop, Inode& inode) {
   if (!inode.turn) inode.turn = std::make_unique<Semaphore>(loop, 1);
-  return inode.turn->acquire();
+  Semaphore::Held turn = inode.turn->acquire();
+  if (inode.writing) inode.writing->check(inode.entry);
+  return turn;
 }
 
 }  // namespace wick::mount

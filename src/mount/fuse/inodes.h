@@ -28,7 +28,7 @@ namespace wick::mount {
 
 class ChunkSet;
 struct Inode;
-struct Writing;
+class Writing;
 using InodeRef = std::shared_ptr<Inode>;
 
 // Hints and reports are not worth a longer walk up the tree.

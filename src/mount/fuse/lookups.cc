@@ -27,7 +27,7 @@ Result<void> merge_shared_logs(Tree& tree, const Inode& parent, const std::strin
   const std::optional<Entry> entry = WICK_TRY(find_entry(tree, parent, name)).value;
   for (const InodeRef& log : logs) {
     if (log->entry.version != (entry ? entry->version : 0) || logs.size() > 1 ||
-        (log->writing && log->writing->origin == Origin::merged))
+        (log->writing && log->writing->is_merged()))
       WICK_TRY(tree.drafts.publish_so_far(log));
   }
   return {};

@@ -151,7 +151,7 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
 bool moves_without_entry(const Inode& draft, bool replaces) {
   const Writing& writing = *draft.writing;
   if (draft.entry.version == 0) return true;
-  return !writing.writers.is_log() && writing.is_all_new() && (replaces || writing.appended_from == 0);
+  return !writing.writers.is_log() && writing.is_all_new() && (replaces || writing.appended_from() == 0);
 }
 
 // A writer that renames its own file over another, or has `mv` do so, says that it is ready. Anybody else
@@ -192,7 +192,7 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
   writing.reservation = std::move(reservation);
   writing.hides_entry = replace;
   // It is a whole new file, as one that `O_EXCL` has made. It may wait long, while others replace the name.
-  if (!replace && tree.outputs.covers(to)) writing.origin = Origin::truncated;
+  if (!replace && tree.outputs.covers(to)) writing.replace_any_version();
   // The old entry may stay, or have hard links, and no count of names includes this one. So this becomes a
   // file of its own.
   if (tree.outputs.hides(*from.parent, from.name) || source.draft->entry.links > 1) {

@@ -150,7 +150,7 @@ Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint
   Writing& writing = tree.drafts.open(*inode, request.thread(), flags);
   writing.reservation = std::move(reservation);
   writing.hides_entry = hides_entry;
-  if ((flags & O_TRUNC) != 0) writing.origin = Origin::truncated;
+  if ((flags & O_TRUNC) != 0) writing.replace_any_version();
   tree.drafts.create(*inode);
   tree.moved_inputs.note_made(*inode);
   tree.brackets.made(place, (flags & O_EXCL) != 0);

@@ -143,7 +143,7 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   if (inode->writing && inode->writing->spoiled()) {
     for (auto& [owner, holder] : file->holders) {
       const LockRanges held = owner == call.owner ? before : file->lock.held_by(owner);
-      if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure;
+      if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure();
     }
   }
   // A shell may open the files and have another program take the lock.
@@ -216,7 +216,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   tree_.brackets.before_unlock({file, &file->lock}, owner, kept);
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
-    published = fail(*inode.writing->failure);
+    published = fail(inode.writing->failure());
   if (was_writer && published) published = check_not_spoiled(open, processes);
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
@@ -320,8 +320,8 @@ void Locks::share_drafts(const Inode& locked, pid_t process) const {
 // An unlock promises that what its holder has written is saved.
 Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid_t>& processes) const {
   for (const std::shared_ptr<Writing>& writing : open) {
-    if (writing->spoiled() && writing->spoiled_at.parent && is_written_by(*writing, processes))
-      return fail(*writing->failure);
+    if (writing->spoiled() && writing->spoiled_at().parent && is_written_by(*writing, processes))
+      return fail(writing->failure());
   }
   return {};
 }
@@ -351,7 +351,7 @@ Result<void> Locks::publish_logs(const OpenDrafts& open) {
     outcome = parallel_for(tree_.loop, logs.size(), kLogsAtOnce, [&](size_t index) -> Result<void> {
       const std::shared_ptr<Writing> writing = logs[index]->writing;
       WICK_TRY(tree_.drafts.publish_so_far(logs[index]));
-      if (writing && writing->spoiled()) return fail(*writing->failure);
+      if (writing && writing->spoiled()) return fail(writing->failure());
       return {};
     });
   });

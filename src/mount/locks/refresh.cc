@@ -40,7 +40,7 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   std::optional<Entry> entry = WICK_TRY(std::move(found)).value;
   if (!entry || entry->kind != EntryKind::file || Inodes::serial_of(*parent, *entry) != inode.serial)
     return std::nullopt;
-  const bool is_own = inode.writing == nullptr || inode.writing->origin != Origin::merged;
+  const bool is_own = inode.writing == nullptr || !inode.writing->is_merged();
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
 }
 
@@ -48,8 +48,7 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
 // in that. Unless a taker may be among them, the new lines are added at the end instead. The caller has the
 // inode's turn.
 bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
-  if (!inode.writing || inode.writing->origin != Origin::merged || inode.writing->writers.is_mappable())
-    return false;
+  if (!inode.writing || !inode.writing->is_merged() || inode.writing->writers.is_mappable()) return false;
   const auto may_be_takers = [&](uint64_t handle) {
     const pid_t opener = opener_in(handle);
     return opener == 0 || tree.processes.has_ended(opener) ||
@@ -99,9 +98,7 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
       if (Writing* writing = inode.writing.get();
           writing && writing->unpublished() && inode.entry.size == 0) {
         writing->let_go_of_name();
-        writing->origin = Origin::appended;
-        writing->appended_from = 0;
-        writing->become(DraftState::saved);
+        writing->forget_emptying();
       }
       tree.kernel_cache.drop(*place.parent, place.name);
     }
@@ -184,7 +181,7 @@ Result<void> give_stored_number(Tree& tree, Inode& inode) {
   tree.drafts.wait_for_releases();
   const auto turn = WICK_TRY(tree.drafts.take_turn_to_save(inode));
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
-  if (inode.entry.version == 0 && inode.parent && inode.writing && inode.writing->origin == Origin::merged)
+  if (inode.entry.version == 0 && inode.parent && inode.writing && inode.writing->is_merged())
     return join_merged_file(tree, inode);
   // A draft that was renamed over an entry, or is a declared output, cannot be in a race to create the name.
   if (inode.entry.version != 0 || !tree.drafts.may_publish(inode) || inode.writing->hides_entry) return {};
