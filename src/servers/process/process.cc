@@ -1,7 +1,7 @@
 #include "servers/process/process.h"
 
 #include "client/leases/passes.h"
-#include "client/names/name_cache.h"
+#include "client/leases/permits.h"
 #include "client/names/name_calls.h"
 #include "platform/clock_stops.h"
 #include "protocol/process_objects.h"
@@ -249,9 +249,7 @@ void Process::check_directory() {
       directory = entry->capability;
     }
     // Unlike a description, this recalls no other task's claim on a name there.
-    WICK_TRY(client_.session.name_cache().directory_time({client_.session, client_.login, kLookupTimeout},
-                                                         directory));
-    return {};
+    return client_.session.permits().check(directory, ObjectKind::directory, 0, loop_.now() + kLookupTimeout);
   };
   const Result<void> checked = check();
   if (!checked && (checked.error().code == Code::bad_capability || checked.error().code == Code::not_found))
