@@ -102,6 +102,7 @@ class ChunkedDraft : public Draft {
   Result<Upload> upload() override {
     const Semaphore::Held turn = lock_.acquire();
     if (size_ == 0) return Upload{};
+    if (base_size_ > 0) WICK_TRY(files::OpenFile::from(base_));
     saving_ = cache_.saves_in_progress;
     // Carrying the bytes in the commit saves a waiting writer one round of syncs, but costs the servers more.
     // So it is done only while few saves are in progress.
