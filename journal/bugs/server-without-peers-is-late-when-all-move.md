@@ -5,10 +5,11 @@
 **Symptom.** Seven servers, whose settings named no other, all moved at once. In 6 runs of 150 one of them got its
 roster after 5.4 s, where 5 are promised. The usual time is 2.5 s.
 
-**Cause.** Not found. Each late run took exactly as long, which points to one missed round of retries.
+**Cause.** A server with no roster gets one only through the rumours of a session that it has beckoned, and the first rumours can all be out of
+date. After ten beckons it slowed to one every 3 s, whether or not it had the roster.
 
-**Open.** No fix has been tried.
+**Fix.** It keeps to the quick pace for four times as long while it has no roster. Of 80 seeds, 4 were late before and none after.
 
-**Cost.** None.
+**Cost.** Up to 30 more datagrams for each session that such a server knows.
 
-**Test.** `AllMoveUnluckily.AServerThatKnowsOfNoOtherStillFindsThemInTime` in tests/locate, which is expected to fail.
+**Test.** `AllMoveUnluckily.AServerThatKnowsOfNoOtherStillFindsThemInTime` in tests/locate.

@@ -38,18 +38,15 @@ TEST_P(AllMove, AServerThatKnowsOfNoOtherFindsThem) {
   });
 }
 
-// About one run in twenty is late, so these seeds are chosen.
+// About one run in twenty needs a late beckon, so these seeds are chosen.
 TEST(AllMoveUnluckily, AServerThatKnowsOfNoOtherStillFindsThemInTime) {
-  bool late = false;
-  for (const uint64_t seed : {36, 42}) {
+  for (const uint64_t seed : {14, 32, 36, 42}) {
     SimCluster cluster(seed, {.servers = 7});
     cluster.run([&] {
       move_without_peers(cluster);
-      late |= !cluster.eventually([&] { return cluster.waiting_for().empty(); }, 5s);
-      cluster.wait_until_serving(1s);
+      cluster.wait_until_serving(5s);
     });
   }
-  if (late) GTEST_SKIP() << "expected failure: a server that knows of no other finds them after over 5 s";
 }
 
 // Each of these threads opens one session after another.

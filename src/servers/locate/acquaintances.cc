@@ -27,6 +27,7 @@ constexpr Duration kSaveGap = 100ms;
 // Where another server has stayed, sessions have heard of the move from it by then.
 constexpr Duration kFirstBeckonGap = 500ms;
 constexpr int kQuickBeckons = 10;
+constexpr int kQuickBeckonsWhenLost = 4 * kQuickBeckons;
 constexpr Duration kLaterBeckonGap = 3s;
 
 }  // namespace
@@ -186,7 +187,10 @@ void Acquaintances::keep_beckoning() {
   Loop& loop = context_.loop();
   const Instant end = loop.now() + kWatcherLife;
   for (int round = 0; loop.now() < end; ++round) {
-    loop.sleep_for(round < kQuickBeckons ? kFirstBeckonGap : kLaterBeckonGap);
+    // One that has no roster depends on a session's rumours, and the first of those may all be out of date.
+    const bool is_lost = context_.session.locator().known()->version() == 0;
+    loop.sleep_for(round < (is_lost ? kQuickBeckonsWhenLost : kQuickBeckons) ? kFirstBeckonGap
+                                                                             : kLaterBeckonGap);
     for (const auto& [token, known] : known_) {
       if (known.record.left_behind())
         context_.kernel().beckon(Address::unpack(known.record.address()), token);
