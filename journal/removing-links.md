@@ -20,5 +20,8 @@ removes the link. The second condition is needed because `rm` never gets to the 
 **A wrong guess.** At first a refusal excused the whole top-level name above it. In a share with one top folder, a single failed `unlink` then undid all that an
 application had removed. The test now follows the refusals down.
 
+**Open files.** The independent check found that the repair lost files that were still being written there, since the history cannot give a file back
+to its writer. So a process that is listing a directory behind a link may not remove a file that this mount has open for writing.
+
 **What remains.** This repairs, so others see the names missing meanwhile, and a program that is killed midway, or stops at its first error, leaves them in the history, as does one
 that starts a process for each name. With `--allow-other`, Linux refuses by mode without telling the mount. `rm -r LINK` used to be prevented, and is now only repaired.

@@ -61,6 +61,14 @@ class PathsTest(MountTest):
         shutil.rmtree(self.a / "shot/assets", ignore_errors=True)
         self.assertEqual(shell("find assets", self.b), before)
 
+    def test_files_that_are_being_written_there_go_on(self):
+        shell("mkdir lib; echo a > lib/log; echo kept > lib/other", self.a)
+        self.cluster.run("ln", f"{self.name}/lib", f"{self.name}/link")
+        shell("""exec 3> link/new 4>> link/log; echo x >&3; echo y >&4
+                 rm -r link 3>&- 4>&- && exit 1
+                 echo x >&3; echo y >&4""", self.a)
+        self.assertEqual(shell("cat new log other", self.b / "lib").split(), [*"xxayy", "kept"])
+
     @known_bug("after another machine moves a directory, `..` inside it stays the old parent")
     def test_dots_lead_to_the_new_parent_of_a_directory_that_was_moved_elsewhere(self):
         shell("mkdir -p old/shot new; echo old > old/grade; echo new > new/grade", self.a)

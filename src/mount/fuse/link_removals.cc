@@ -50,7 +50,7 @@ void LinkRemovals::opened(pid_t thread, const Inode& directory) {
 
 Result<int> LinkRemovals::refusal(const Request& request, const Place& place) {
   const pid_t thread = request.thread();
-  const int refusal = tree_.walks.is_past_link(thread, *place.parent)
+  const int refusal = tree_.walks.is_past_link(thread, *place.parent) || would_drop_draft(thread, place)
                           ? EPERM
                           : refusal_to_change_names(tree_, request, *place.parent);
   if (WICK_TRY(undo_at_link(thread, place))) {
@@ -64,6 +64,7 @@ Result<int> LinkRemovals::refusal(const Request& request, const Place& place) {
   const std::vector<Passed> above = visits_above(thread, place);
   for (const Passed& passed : above) {
     if (passed.visit->ends != kNever) return EPERM;
+    passed.visit->has_removed = true;
     // A program that has been refused a name does not go on to the link, so this may be its last call.
     if (passed.visit->left.contains(place.key().first) && WICK_TRY(undo_if_emptied(passed, {place.key()}))) {
       if (const Inode& link = *passed.link; link.parent)
@@ -72,13 +73,20 @@ Result<int> LinkRemovals::refusal(const Request& request, const Place& place) {
     }
   }
   for (const Passed& passed : above) {
-    passed.visit->has_removed = true;
     passed.visit->last_active = tree_.loop.now();
     removed_.push_back({passed.visit, place.parent->entry.capability, place.name});
   }
   while (!removed_.empty() && (removed_.size() > kMostNoted || removed_.front().visit.expired()))
     removed_.pop_front();
   return 0;
+}
+
+// The history cannot give a file back to its writer, so a walk behind a link may not remove one.
+bool LinkRemovals::would_drop_draft(pid_t thread, const Place& place) const {
+  return !visits_above(thread, place).empty() && tree_.walks.is_listing(thread, *place.parent) &&
+         std::ranges::any_of(tree_.inodes.at_name(*place.parent, place.name), [](const InodeRef& inode) {
+           return inode->writing && !inode->writing->is(DraftState::queued);
+         });
 }
 
 // Programs such as git try `rmdir` on any folder that might be empty, but not while they are listing its

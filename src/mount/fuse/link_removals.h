@@ -53,6 +53,7 @@ class LinkRemovals {
     std::string name;
   };
 
+  bool would_drop_draft(pid_t thread, const Place& place) const;
   VisitRef visit_to(pid_t thread, const Inode& directory) const;
   std::vector<Passed> visits_above(pid_t thread, const Place& place) const;
   std::vector<Removed> removed_in(const VisitRef& visit) const;
