@@ -41,7 +41,7 @@ Word = str | bytes | int | Path
 
 
 def known_bug(symptom: str) -> Callable[[Callable[..., None]], Callable[..., None]]:
-    """Marks a test that is expected to fail, for a bug in the README's known issues.
+    """Marks a test that is expected to fail, for a case in the README's known issues or docs/limits.md.
 
     Unlike with `expectedFailure`, a race that happens to go well does not fail the run, and a crash does.
     """

@@ -1,6 +1,6 @@
 """Declared outputs in a folder that has two names."""
 
-from cluster import ClusterTest
+from cluster import ClusterTest, eventually
 from mounts import shell
 from test_output_races import RaceTest
 
@@ -32,6 +32,8 @@ class LinkedOutputs(ClusterTest):
         return self.cluster.text("cat", f"{self.top}/{path}")
 
     def test_a_failed_job_leaves_an_output_that_it_wrote_through_a_link(self):
+        # The list of holders grows until the file has its third copy.
+        eventually(lambda: len(self.cluster.json("stat", f"{self.top}/out/frame")["servers"]) == 3)
         before = self.cluster.text("stat", f"{self.top}/out/frame")
         for declared, used in (("out", "link"), ("link", "out")):
             for name, change in CHANGES.items():

@@ -75,7 +75,7 @@ class Twins(MachinesTest):
                 files[name] = data
             return "has later data" in (copy.dir / "nodes/s1/log").read_text()
 
-        eventually(has_stopped, 180)
+        eventually(lambda: has_stopped() and files, 180)
         self.assertNotIn("has later data", (self.machines["s1"].dir / "nodes/s1/log").read_text())
         self.assertLess(sum(file.stat().st_size for file in copy.dir.glob("nodes/s1/data/volumes/*")),
                         sum(stored.values()) + 100_000)
