@@ -3,6 +3,6 @@
 
 namespace wick {
 
-inline constexpr char kVersion[] = "0.2.0";
+inline constexpr char kVersion[] = "0.3.0";
 
 }  // namespace wick
