@@ -8,6 +8,7 @@ line of input, so that another machine can look.
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import random
@@ -80,11 +81,11 @@ class Caller:
         self.lines = []
 
     def run(self, steps):
-        calls = [*[self.open] * 7, *[self.close] * 3, *[self.write] * 5, *[self.read] * 3, self.write_with_flag,
-                 self.dup, self.toggle_append, self.truncate, self.allocate, self.grow_too_far, self.sync,
-                 self.read_ahead, self.copy, self.stat, self.map, self.map, self.store, self.store, self.load,
-                 self.sync_mapping, self.unmap, self.lock, self.lock_range, self.link, self.rename, self.unlink,
-                 self.chmod, describe]
+        calls = [*[self.open] * 7, *[self.close] * 3, *[self.write] * 5, *[self.read] * 3,
+                 self.write_with_flag, self.dup, self.toggle_append, self.truncate, self.allocate,
+                 self.grow_too_far, self.sync, self.read_ahead, self.copy, self.stat, self.map, self.map,
+                 self.store, self.store, self.load, self.sync_mapping, self.unmap, self.lock, self.lock_range,
+                 self.link, self.rename, self.unlink, self.chmod, describe]
         for step in range(steps):
             call = self.chance.choice(calls)
             self.chosen = []
@@ -138,8 +139,8 @@ class Caller:
 
     def open(self):
         path, access = self.pick(PATHS), self.pick(["O_RDONLY", "O_WRONLY", "O_RDWR", "O_RDWR"])
-        odds = {"O_CREAT": 0.7, "O_APPEND": 0.35, "O_TRUNC": 0.2, "O_EXCL": 0.1, "O_SYNC": 0.1, "O_DSYNC": 0.1,
-                "O_DIRECT": 0.1, "O_NONBLOCK": 0.1, "O_NOFOLLOW": 0.1, "O_NOATIME": 0.1}
+        odds = {"O_CREAT": 0.7, "O_APPEND": 0.35, "O_TRUNC": 0.2, "O_EXCL": 0.1, "O_SYNC": 0.1,
+                "O_DSYNC": 0.1, "O_DIRECT": 0.1, "O_NONBLOCK": 0.1, "O_NOFOLLOW": 0.1, "O_NOATIME": 0.1}
         names = [access, *(name for name, odd in odds.items() if self.chance.random() < odd)]
         self.chosen += names[1:]
         writes = access != "O_RDONLY"
@@ -152,8 +153,8 @@ class Caller:
             if has_only_readers or info.st_nlink > 1 or ("O_TRUNC" in names and self.is_mapped(info.st_ino)):
                 raise LeftOut
         # A local disk would want aligned buffers.
-        flags = sum({getattr(os, name) for name in names if self.in_wick or name != "O_DIRECT"} - {os.O_DSYNC})
-        file = os.open(path, flags | (os.O_DSYNC if "O_DSYNC" in names else 0), 0o644)
+        flags = [getattr(os, name) for name in names if self.in_wick or name != "O_DIRECT"]
+        file = os.open(path, functools.reduce(int.__or__, flags), 0o644)
         self.files.append(Handle(file, os.fstat(file).st_ino, writes))
 
     def close(self):
@@ -195,7 +196,8 @@ class Caller:
         return written
 
     def read(self):
-        file, size, place = self.pick(self.files).number, self.pick(SIZES), self.pick([None, 0, 0, 4090, 69_000])
+        file, size = self.pick(self.files).number, self.pick(SIZES)
+        place = self.pick([None, 0, 0, 4090, 69_000])
         return digest(os.read(file, size) if place is None else os.pread(file, size, place))
 
     def read_ahead(self):

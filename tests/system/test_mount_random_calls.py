@@ -13,7 +13,8 @@ import random_calls
 from mounts import MountTest
 
 PROGRAM = Path(random_calls.__file__)
-SEEDS = [int(os.environ["WICK_SEED"])] if "WICK_SEED" in os.environ else range(int(os.getenv("WICK_SEEDS", 6)))
+ONE_SEED = os.getenv("WICK_SEED")
+SEEDS = [int(ONE_SEED)] if ONE_SEED else range(int(os.getenv("WICK_SEEDS", 6)))
 TURNS = 6
 STEPS = 120
 
