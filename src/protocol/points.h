@@ -8,6 +8,7 @@
 namespace wick {
 
 // A call to a group's port that only shows a point and gets a later one. It needs no capability.
+// No service of a group may have its number.
 inline constexpr Operation kWitnessOperation = 71 << 16 | 1;
 
 inline proto::GroupPoint to_proto(GroupId group, const Point& point) {
