@@ -29,7 +29,7 @@ def measure(cluster: Path, size: str, writers: int) -> None:
     shutil.rmtree(data)
     start = time.monotonic()
     run(WICK, "node", "start", "s1")
-    wait_until(lambda: bool(json.loads(run(WICK, "status", "--json"))["files_short_of_copies"] == 0))
+    wait_until(lambda: bool(json.loads(run(WICK, "status", "--json"))["files_short_of_third_copy"] == 0))
     seconds = time.monotonic() - start
     restored = bytes_in(data / "volumes")
     files = restored // (figures["size"] + 80)

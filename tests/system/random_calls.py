@@ -283,7 +283,11 @@ class Caller:
         os.link(old, new)
 
     def rename(self):
-        os.rename(self.pick(PATHS), self.pick(PATHS))
+        old, new = self.pick(PATHS), self.pick(PATHS)
+        # A draft takes the new name's place only when it is published, so that name counts until then.
+        if os.path.exists(new) and os.stat(new).st_nlink > 1 and self.is_written(os.stat(old).st_ino):
+            raise LeftOut
+        os.rename(old, new)
 
     def unlink(self):
         os.unlink(self.pick(PATHS))
