@@ -221,6 +221,31 @@ TEST(Repair, AReaderGetsTheGoodCopyOrAnErrorAndReportsTheBadOne) {
   });
 }
 
+TEST(Repair, TryingToMendADestroyedFileDoesNotKeepIt) {
+  SimCluster cluster(1, {.servers = 3});
+  cluster.run([&] {
+    const Client& client = cluster.client();
+    const Saved saved = save(client, 1, 4 * kChunk);
+    ASSERT_TRUE(gets_third_copies(cluster));
+    // Every copy loses the same chunk, and keeps the tree that leads to it.
+    for (const std::string& name : cluster.names(Role::server)) {
+      cluster.on(name, [&](Client&) {
+        Disk& disk = cluster.machine(name).disk();
+        for (const std::string& volume : must(disk.list("volumes"))) {
+          const auto file = must(disk.open_file("volumes/" + volume));
+          const size_t at = must(file->read(0, file->size())).view().find(saved.data.substr(0, 64));
+          const std::vector<Bytes> junk{Bytes(std::string(64, 'x'))};
+          if (at != std::string_view::npos) must(file->write(at, junk, true));
+        }
+      });
+    }
+    ASSERT_TRUE(becomes(cluster, [&] { return short_of_copies(cluster) == 3; }));
+
+    must(object::destroy(client.session.kernel(), saved.file.capability, client.deadline()));
+    EXPECT_TRUE(becomes_whole(cluster));
+  });
+}
+
 TEST(Repair, ADamagedIndexIsRebuiltFromTheVolumes) {
   SimCluster cluster(4);
   cluster.run([&] {

@@ -123,6 +123,8 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
       WICK_TRY(holdings_.borrow(blob.id, BlobId(lately->second), {&hash, 1}));
       if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash, DiskPriority::repair))
         return borrowed;
+      // Borrowing counts as writing, so trying again and again would keep an unwanted blob from being erased.
+      lately_pulled_.erase(hash);
     }
     const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
     loop_.counter(is_first_third ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
