@@ -3,8 +3,10 @@
 #include <ranges>
 
 #include "client/files/file_cache.h"
+#include "client/leases/leases.h"
 #include "client/leases/permits.h"
 #include "client/names/cached_directories.h"
+#include "protocol/safety_times.h"
 
 namespace wick::mount {
 namespace {
@@ -13,6 +15,8 @@ constexpr size_t kFilesAtOnce = 16;
 constexpr size_t kMostEntriesOfATree = 4096;
 constexpr uint64_t kMostBytesOfATree = 32 << 20;
 constexpr size_t kChunksOfAFileAtOnce = 8;
+// Most programs have started by then, and their own reads keep the leases running.
+constexpr Duration kKeptFreshFor = 3s;
 
 }  // namespace
 
@@ -63,6 +67,33 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
     fetch_chunks(entries[large[each]]->file(), *uses[large[each]]);
     return Result<void>();
   });
+}
+
+void PathFetcher::keep_fresh(std::span<const Profile::Use* const> uses, std::string_view hints) const {
+  Session& session = client_.session;
+  const auto life_changes = [&] {
+    uint64_t count = 0;
+    proto::LeaseRequest unsent;
+    for (GroupId group = 0; group < kMostGroups; ++group)
+      count += session.leases().ask(group, unsent).life_changes;
+    return count;
+  };
+  uint64_t seen = life_changes();
+  for (const Instant until = session.loop().now() + kKeptFreshFor; session.loop().now() < until;) {
+    session.loop().sleep_for(kRenewWhenLeft / 2);
+    // A profile need not name the folders on its paths, so every lease that the node has is renewed.
+    std::ignore = session.leases().expect_use();
+    const uint64_t before = std::exchange(seen, life_changes());
+    if (seen == before) continue;
+    const PrefetchedPaths found = resolve(uses, hints);
+    std::vector<Capability> files;
+    for (size_t index = 0; index < uses.size(); ++index) {
+      const std::optional<Entry>& entry = found.entries[index];
+      if (uses[index]->need == Need::contents && entry && entry->kind == EntryKind::file)
+        files.push_back(entry->capability);
+    }
+    session.permits().prefetch(files);
+  }
 }
 
 void PathFetcher::fetch_starts(std::span<const std::string> paths) const {

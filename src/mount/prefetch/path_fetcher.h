@@ -27,6 +27,9 @@ class PathFetcher {
   PrefetchedPaths resolve(std::span<const Profile::Use* const> uses, std::string_view hints = {}) const;
   // `entries` are those of `uses`.
   void fetch(std::span<const Profile::Use* const> uses, std::span<const std::optional<Entry>> entries);
+  // Blocks for a few seconds, in which it renews the leases, and fetches again the names and verdicts that a
+  // change of leader has voided. Otherwise a job that is slow to start would ask for them one at a time.
+  void keep_fresh(std::span<const Profile::Use* const> uses, std::string_view hints) const;
 
   // Fetches the first megabytes of those that are files.
   void fetch_starts(std::span<const std::string> paths) const;

@@ -87,6 +87,7 @@ void Prefetcher::follow(Lesson& lesson) {
   }
   prefill_.start();
   fetcher_.fetch(likely, found.entries);
+  if (lesson.audience == Audience::owner) fetcher_.keep_fresh(likely, found.hints);
 }
 
 bool Prefetcher::is_expected(const std::string& path) {
