@@ -95,13 +95,33 @@ TEST(Sharing, AnEditIsSavedWhileAHolderOfItsBaseIsDown) {
   });
 }
 
-TEST(Sharing, DamageThatHasBeenSeenIsNotPassedOnToTheNextVersion) {
-  SimCluster cluster(4);
+// A reader takes alternate chunks from each holder, so it needs both orders to see all the damage.
+void read_from_both_holders(SimCluster& cluster, Saved saved) {
+  files::Content content = must(files::OpenFile::from(saved.file)).content;
+  for (int order = 0; order < 2; ++order) {
+    EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
+    std::swap(content.places[0], content.places[1]);
+    saved.file.content = content.wire();
+  }
+}
+
+void check_that_seen_damage_is_not_lent(uint64_t seed) {
+  SCOPED_TRACE(seed);
+  SimCluster cluster(seed);
   cluster.run([&] {
     const Saved first = save(cluster.client(), 1, kSize);
     const std::vector<std::string> holders = holders_of(cluster, first.file);
     ASSERT_TRUE(gets_third_copies(cluster));
-    cluster.machine(holders[0]).flip_disk_bits("volumes", 5);
+    // The editor then has the bytes that it needs, and so sees no damage.
+    ASSERT_TRUE(reads_as(cluster.client(), first.file, first.data));
+    // A scrub would mend both versions, so the rest happens between two rounds.
+    const auto scrubs = [&] { return cluster.world().total("file_scrubs_total"); };
+    ASSERT_TRUE(becomes(cluster, [&] { return scrubs() >= std::ssize(cluster.names(Role::server)); }));
+    cluster.on(holders[0], [&](Client&) {
+      auto& machine = cluster.machine(holders[0]);
+      for (const std::string& name : must(machine.disk().list("volumes")))
+        if (name != "OWNER") machine.flip_disk_bits("volumes/" + name, 5);
+    });
     const Saved second = edit(cluster.client(), first, 0, "edit");
     const auto borrowed = [&] { return cluster.world().total("file_chunks_borrowed_total"); };
     const int64_t when_unseen = borrowed();
@@ -109,13 +129,19 @@ TEST(Sharing, DamageThatHasBeenSeenIsNotPassedOnToTheNextVersion) {
 
     // Only the first version is read, and so only that is mended.
     EXPECT_FALSE(has_two_good_copies(cluster, first));
-    EXPECT_TRUE(reads_as(Fresh(cluster).client(), first.file, first.data));
-    ASSERT_TRUE(becomes(cluster, [&] { return cluster.world().total("file_blobs_mended_total") > 0; }));
+    read_from_both_holders(cluster, first);
+    const auto mended = [&] { return cluster.world().total("file_blobs_mended_total"); };
+    ASSERT_TRUE(becomes(cluster, [&] { return mended() > 0; }));
+    EXPECT_FALSE(has_two_good_copies(cluster, second));
     const int64_t before = borrowed();
     const Saved third = edit(cluster.client(), second, 0, "more");
     EXPECT_LT(borrowed() - before, when_unseen);
     EXPECT_TRUE(has_two_good_copies(cluster, third));
   });
+}
+
+TEST(Sharing, DamageThatHasBeenSeenIsNotPassedOnToTheNextVersion) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) check_that_seen_damage_is_not_lent(seed);
 }
 
 TEST(Sharing, ARevokedFileLendsNothing) {
