@@ -114,6 +114,8 @@ void check_that_seen_damage_is_not_lent(uint64_t seed) {
     ASSERT_TRUE(gets_third_copies(cluster));
     // The editor then has the bytes that it needs, and so sees no damage.
     ASSERT_TRUE(reads_as(cluster.client(), first.file, first.data));
+    // Holders check a new file's tree within five seconds, and would see damage there.
+    cluster.loop().sleep_for(6s);
     // A scrub would mend both versions, so the rest happens between two rounds.
     const auto scrubs = [&] { return cluster.world().total("file_scrubs_total"); };
     ASSERT_TRUE(becomes(cluster, [&] { return scrubs() >= std::ssize(cluster.names(Role::server)); }));
