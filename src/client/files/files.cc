@@ -41,7 +41,7 @@ Result<OpenFile> open_range(const Client& client, const File& saved, uint64_t of
   // An entry that lacks the read right has no description either, so this check comes first and gives the
   // better error.
   if (!saved.capability.allows(kRead)) WICK_TRY(check());
-  const OpenFile file = WICK_TRY(OpenFile::from(saved));
+  OpenFile file = WICK_TRY(OpenFile::from(saved));
   if (offset == end || client.session.file_cache().chunks.has_or_expects(file.key({0, offset / kChunkSize})))
     WICK_TRY(check());
   return file;
