@@ -147,7 +147,12 @@ uint64_t ChunkStore::free_for_thirds() const {
 Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes, Need need) {
   if (need == Need::upkeep) return nullptr;
   const auto room = [&] { return need == Need::third_copy ? free_for_thirds() : free_; };
-  if (loop_.now() >= measured_at_ + kMeasureEvery || room() < 2 * (promised_ + bytes)) WICK_TRY(space());
+  // Another server may be filling the same disk as fast, so a measurement is good for only part of the
+  // reserve.
+  const uint64_t reserve = reserve_of(measured_.total);
+  const bool has_written_much = measured_.free > free_ + reserve + reserve / 8;
+  if (loop_.now() >= measured_at_ + kMeasureEvery || has_written_much || room() < 2 * (promised_ + bytes))
+    WICK_TRY(space());
   if (room() < promised_ + bytes) {
     if (need == Need::ordinary && making_room_) return fail(Code::unavailable, std::string(kMakingRoom));
     return fail(Code::no_space,
