@@ -129,7 +129,18 @@ class ServersChange(ClusterTest):
         load = self.start_load(4)
         self.destroy("s1")
         eventually(lambda: self.status()["files_short_of_third_copy"], what="files short of copies")
-        self.await_wholeness()
+        # The load's newest files always lack a third copy, so that count is zero only by chance.
+        left = [*load.digests.copy(), *(f"/shots/{number % 24}/{number}" for number in range(600))]
+
+        def is_repaired(path: str) -> bool:
+            return sorted(self.cluster.json("stat", path)["servers"]) == ["s0", "s2", "s3"]
+
+        def all_are_repaired() -> bool:
+            while left and all(load.pool.map(is_repaired, left[-16:])):
+                del left[-16:]
+            return not left and self.status()["files_short_of_copies"] == 0
+
+        eventually(all_are_repaired, 120, "three copies of every earlier file")
         for _ in range(2):  # An expulsion that was interrupted is given again.
             self.cluster.run("node", "expel", "s1")
         self.await_leaders({"s0", "s2", "s3"})
