@@ -29,5 +29,17 @@ A watchdog's `sleep` that has inherited a pipe with unread input is waited for t
 
 **A launcher's child.** The independent check found that `echo x | launcher` lost its output with status 0 when the launcher left the pipe to a
 child and exited. That child had only inherited the pipe. So the library also records who reads its standard input, and that one's parent.
-Counting every child that started before the pipe was spent would need no wrapper of `read`, but it takes the watchdogs of a `while read` loop for filters.
-The C library's own reads cannot be wrapped, so such a child that reads only through `stdio` is a background process once it has read everything.
+That missed the C library's own reads, which cannot be wrapped, and those of static programs. So the burden of proof was turned round: one that
+inherits a given pipe is a filter, unless it is proved to have taken nothing.
+
+| Proof | Verdict |
+| --- | --- |
+| The pipe was spent when its program started | Used. Alone, it takes the watchdogs of a `while read` loop for filters |
+| `rchar` in `/proc/PID/io` has not risen since, nor has any child's | Used. `setlocale` reads a file, so its bytes are left out. `splice` is not counted, so it is wrapped |
+| `stdin` has no buffer yet | It misses `/dev/stdin`, `fdopen` and bare system calls |
+| The pipe's time of access | It does not say who read |
+| The launcher read on afterwards | The child may have read a part |
+
+The cost is loud. A leftover server that inherited a pipe in use, and has read any file, fails its task after 30 s, as does a static or merely forked one
+before which no program saw the pipe spent. A program that is handed the input in its arguments or in a file is a background process like any other.
+`echo word | server &` cannot succeed: until it wakes, a server that reads a word and sleeps is the same as a filter that does so and then prints.

@@ -7,6 +7,7 @@
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
 
+#include <clocale>
 #include <cstdarg>
 #include <cstdio>
 
@@ -35,12 +36,17 @@ struct Next {
   const int saved = errno;
   job_view.read_mount_list();
   errno = saved;
-  input_recorder.has_input();
+  input_recorder.started_program();
 }
 
 int after_duplicating(int descriptor) {
-  if (descriptor == STDIN_FILENO) input_recorder.has_input();
+  if (descriptor == STDIN_FILENO) input_recorder.replaced_input();
   return descriptor;
+}
+
+ssize_t after_reading(int descriptor, ssize_t taken) {
+  if (descriptor == STDIN_FILENO && taken > 0) input_recorder.has_read_input();
+  return taken;
 }
 
 int after_making_pipe(int result, const int* ends) {
@@ -247,9 +253,16 @@ void sync() noexcept {
 ssize_t read(int descriptor, void* bytes, size_t size) {
   WICK_NEXT(read);
   if (descriptor != STDIN_FILENO) return (*next)(descriptor, bytes, size);
-  const ssize_t taken = (*next)(descriptor, bytes, size);
-  if (taken > 0) input_recorder.has_read_input();
-  return taken;
+  return after_reading(descriptor, (*next)(descriptor, bytes, size));
+}
+ssize_t splice(int from, loff_t* from_offset, int to, loff_t* to_offset, size_t size, unsigned flags) {
+  WICK_NEXT(splice);
+  return after_reading(from, (*next)(from, from_offset, to, to_offset, size, flags));
+}
+// Even a program that only sleeps calls this, which reads the aliases of locales.
+char* setlocale(int category, const char* locale) noexcept {
+  WICK_NEXT(setlocale);
+  return input_recorder.without_counting([&] { return (*next)(category, locale); });
 }
 int dup(int from) noexcept {
   WICK_NEXT(dup);

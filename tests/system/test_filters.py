@@ -22,6 +22,22 @@ int main(int count, char** words) {
 }
 """
 
+# It reads through stdio. The letters of its argument make it first leave the rest to a child, open its input
+# by name, and close it.
+STDIO = r"""
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char line[99];
+  if (strchr(words[1], 'f') && fork() != 0) return 0;
+  if (!fgets(line, sizeof line, strchr(words[1], 'n') ? fopen("/dev/stdin", "r") : stdin)) return 1;
+  if (strchr(words[1], 'c')) fclose(stdin);
+  usleep(500000);
+  return fputs(line, stdout) < 0;
+}
+"""
+
 
 class Filters(MountTest):
     shape = {"processors": 1, "workstations": 2}
@@ -61,6 +77,25 @@ class Filters(MountTest):
         self.expect(b"whole\n", "echo whole | perl -e 'fork and exit; $line = <STDIN>; sleep 1; print $line'",
                     f"echo whole | {launcher} sh -c '{LATE}'", f"echo whole | setsid -f sh -c '{LATE}'",
                     f"echo whole | {launcher} sh -c 'all=$(cat); sleep 1; echo $all'")
+
+    def test_however_that_child_reads(self):
+        for name, options in (("stdio", []), ("unseen", ["-static"])):
+            subprocess.run(["gcc", *options, "-o", self.a / name, "-xc", "-"], input=STDIO.encode(),
+                           check=True)
+        children = ("./stdio f", "./stdio fc", "./unseen f", "setsid -f ./stdio -", "setsid -f ./stdio n",
+                    "setsid -f ./stdio c", "setsid -f ./unseen -", "setsid -f sh -c './stdio -; :'",
+                    "setsid -f sh -c 'all=$(sort); sleep .5; echo $all'",
+                    """{ (sort > /dev/shm/all; exec sh -c 'sleep .5; cat /dev/shm/all') <&0 & }""")
+        self.expect(b"whole\n", *(f"echo whole | {child}" for child in children))
+
+    def test_a_watchdog_that_has_read_nothing_is_not_waited_for(self):
+        # Each has started, with input still to come, by the time that the loop reads on.
+        loop = "seq 2 | while read n; do %s <&0 & until grep -qs %s /proc/$!/wchan; do sleep .02; done; done"
+        self.expect(b"", "export LC_ALL=C.UTF-8; " + loop % ("sleep 600", "sleep"),
+                    loop % ("sh -c 'sleep 600; :'", "do_wait"))
+
+    def test_nor_is_a_daemon_whose_parent_started_with_a_spent_pipe(self):
+        self.expect(b"", "echo word | { sort > /dev/null; perl -e 'fork or sleep 600'; :; }")
 
     def test_a_helper_that_has_inherited_a_spent_pipe_is_not_waited_for(self):
         self.expect(b"", f"python3 - <<EOF\n{HELPER}\nEOF", f"echo '{HELPER}' | python3; :",

@@ -38,6 +38,7 @@ struct OpenFile {
 struct Leftover {
   pid_t parent = 0;
   ProcessStart started;
+  bool is_only_forked = false;  // It has started no program.
   std::string name;
   std::map<int, OpenFile> files;
 };
@@ -56,7 +57,9 @@ std::optional<OpenFile> read_open_file(const fs::path& fdinfo) {
 }
 
 std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
-  constexpr int kFieldsBeforeStart = 17;  // After the parent.
+  constexpr int kFieldsBeforeFlags = 4;   // After the parent.
+  constexpr int kFieldsBeforeStart = 12;  // After the flags.
+  constexpr uint64_t kOnlyForked = 0x40;  // Linux's PF_FORKNOEXEC.
   const std::string text = read_file(AT_FDCWD, folder / "stat");
   const size_t name_at = text.find('(') + 1;
   const size_t name_end = text.rfind(')');
@@ -65,6 +68,10 @@ std::optional<Leftover> read_process(const fs::path& folder, pid_t pid) {
   std::istringstream fields(text.substr(name_end + 1));
   std::string skipped;
   fields >> skipped >> process.parent;
+  for (int field = 0; field < kFieldsBeforeFlags; ++field) fields >> skipped;
+  uint64_t flags = 0;
+  fields >> flags;
+  process.is_only_forked = (flags & kOnlyForked) != 0;
   for (int field = 0; field < kFieldsBeforeStart; ++field) fields >> skipped;
   fields >> process.started.first;
   // The first thread may have exited.
@@ -171,9 +178,23 @@ class Census {
     if (!given_) given_.emplace();
     if (given_->was_given_any(pid)) return false;
     const Leftover& process = processes_.at(pid);
-    const auto held = process.files.find(STDIN_FILENO);
-    if (held == process.files.end()) return given_->are_complete() && has_library(pid);
-    return given_->has_inherited(process.started, held->second.id);
+    std::vector<FileId> pipes = given_->inherited_by(pid);
+    if (const auto held = process.files.find(STDIN_FILENO); held != process.files.end()) {
+      pipes.push_back(held->second.id);
+    } else if (!given_->are_complete() || !has_library(pid) ||
+               (process.is_only_forked && given_->was_any_given_before(process.started))) {
+      return false;  // No record says what it has closed.
+    }
+    return std::ranges::all_of(pipes,
+                               [&](const FileId& pipe) { return has_taken_nothing(*given_, pid, pipe); });
+  }
+
+  // A script reads through its children.
+  bool has_taken_nothing(const GivenPipes& given, pid_t pid, const FileId& pipe) {
+    return given.had_no_input(processes_.at(pid).started, pipe) ||
+           (given.has_read_nothing(pid, pipe) && std::ranges::all_of(children_[pid], [&](pid_t child) {
+              return has_taken_nothing(given, child, pipe);
+            }));
   }
 
   bool is_jobs_stream(const OpenFile& file) const {

@@ -6,7 +6,7 @@
 // the job's output, or a file of the name space. Its children and its readers go with it.
 //
 // Background processes inherit such inputs too. So one with nothing left to read is no filter if the records
-// show that it was never given a pipe. Where they show nothing, it is one.
+// prove that it was never given a pipe, and has taken nothing from one. Where they show nothing, it is one.
 #pragma once
 
 #include <sys/types.h>

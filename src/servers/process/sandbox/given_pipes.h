@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "wick/error.h"
 
@@ -23,19 +24,29 @@ using ProcessStart = std::pair<uint64_t, pid_t>;
 
 class GivenPipes {
  public:
-  static Result<void> mount_folder();
+  static Result<void> mount_folder(int jobs_input);
 
   GivenPipes();
 
-  // Reading a pipe that it has inherited counts too.
+  // Being seen to read a pipe that it has inherited counts too.
   bool was_given_any(pid_t process) const { return takers_.contains(process); }
-  // Whether an earlier process has had the pipe as its input, or its maker has kept it.
-  bool has_inherited(const ProcessStart& process, const FileId& pipe) const;
+  bool was_any_given_before(const ProcessStart& process) const;
+  // The pipes of others with which the process has started a program.
+  std::vector<FileId> inherited_by(pid_t process) const;
+  // Whether the pipe was spent before the process or its first program started, or feeds no filter.
+  bool had_no_input(const ProcessStart& process, const FileId& pipe) const;
+  // Whether it has read no byte, from anywhere, since it inherited the pipe. Living children are not counted.
+  bool has_read_nothing(pid_t process, const FileId& pipe) const;
   // False if a record may have been refused for lack of room.
   bool are_complete() const { return are_complete_; }
 
  private:
+  // It is 0 if none was recorded.
+  uint64_t count_of(pid_t process, const FileId& pipe) const;
+
   std::map<FileId, ProcessStart> first_;  // With the time of the record.
+  std::map<FileId, ProcessStart> spent_;
+  std::map<pid_t, std::map<FileId, uint64_t>> counts_;
   std::set<pid_t> takers_;
   bool are_complete_ = false;
 };

@@ -118,7 +118,6 @@ class Keeper {
     WICK_TRY(shared_.root.enter());
     WICK_TRY(enter_own_root());
     WICK_TRY(mount_temporary_folders());
-    WICK_TRY(GivenPipes::mount_folder());
     WICK_TRY(
         must(mount("devpts", "/dev/pts", "devpts", MS_RDONLY | MS_NOSUID | MS_NOEXEC, "ptmxmode=666,max=32"),
              "give the job pseudo-terminals of its own"));
@@ -136,6 +135,7 @@ class Keeper {
     WICK_TRY(make_read_only("/segments"));
 
     const DescriptorPair input = WICK_TRY(make_pipe(shared_.outside()));
+    WICK_TRY(GivenPipes::mount_folder(input[0].get()));
     DescriptorPair out = WICK_TRY(make_pipe(shared_.outside()));
     DescriptorPair err = WICK_TRY(make_pipe(shared_.outside()));
     streams_ = {inode_of(input[0]), inode_of(out[0]), inode_of(err[0])};
