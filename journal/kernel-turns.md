@@ -90,7 +90,23 @@ A follower that has joined a `>>` writer shares its inode. If a process that rea
 
 Such a write comes with `O_APPEND` in its flags like any other, so only its offset tells. A wrong reading would overwrite lines, so it counts only
 while Linux surely has the mount's size. It does not after an interrupted write, or while another thread's descriptor that was opened with `O_TRUNC` has yet to write:
-Linux applies that truncation at an unknown moment. The write is then appended.
+Linux applies that truncation at an unknown moment.
+
+FUSE cannot tell then. Let one thread open a file with `O_TRUNC`, and another append ten bytes. If the open returns first, and the next write has
+`RWF_NOAPPEND` and offset 0, the mount gets OPEN, WRITE at 0, WRITE at 0. If the open returns second, it sets the size to 0 after the first write, and a
+plain append then gives the same three requests. `fuse_write_flags` sends only the descriptor's flags, and `fuse_do_setattr` sends nothing for an open's truncation.
+
+| Option | Result |
+| --- | --- |
+| Append, as at first | A wrong answer |
+| Do without `FUSE_ATOMIC_O_TRUNC`, so that Linux truncates under its lock | OPEN then lacks `O_TRUNC`, by which the mount chooses the inode and knows that an output is not read |
+| Take a sleeping opener to have returned | It may sleep inside its open, for `fanotify` or for an attribute. A wrong guess overwrites lines |
+| Ask Linux for its size during the write | The open changes that with no lock, between the choice of the offset and the question |
+| Read the writer's call and its flags in `/proc` | Chosen. It is exact, since the thread waits for the answer |
+
+That look is made only for a write whose offset is not the size, while the size is in doubt. It fails for `io_uring` and AIO, and for a process that the mount may not
+trace. Such a write gets `EIO`, even if it was a plain append that raced with the truncation, and the mount takes a turn so that the next has the right size. Linux before 6.9 has
+no such flag, so there every such write is an append.
 
 ## `syncfs`
 

@@ -5,7 +5,11 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from mounts import MountTest, failing_with, shell
 from test_mount_one_draft import repeating
@@ -102,6 +106,72 @@ class WriteFlagsTest(MountTest):
                         file.write(b"end")
                         os.fsync(file.fileno())
                     self.assertEqual((self.b / "f").read_bytes(), b"AB23456789\0Zend")
+
+    def truncate_in_another_thread(self, path):
+        with ThreadPoolExecutor() as other:
+            return other.submit(self.open, path, os.O_WRONLY | os.O_TRUNC).result()
+
+    def test_so_it_does_while_another_threads_truncating_descriptor_has_not_written(self):
+        for flags in (0, os.O_DIRECT):
+            file = self.open(self.a / str(flags), os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
+            self.truncate_in_another_thread(self.a / str(flags))
+            os.write(file, b"0123456789")
+            self.write_at(file, b"AB", 0)
+            self.write_at(file, b"Z", 11)
+            os.fsync(file)
+            self.assertEqual((self.b / str(flags)).read_bytes(), b"AB23456789\0Z")
+
+    def test_or_else_it_is_refused_if_the_mount_cannot_see_its_call(self):
+        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        file = self.open(folder / "f", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.truncate_in_another_thread(folder / "f")
+        os.write(file, b"01234")
+        with failing_with(self, errno.EIO):
+            self.write_at(file, b"AB", 0)
+        os.write(file, b"56789")
+        os.fsync(file)
+        self.assertEqual((self.b / "f").read_bytes(), b"0123456789")
+
+    def test_so_it_does_after_an_interrupted_write(self):
+        # The write must fetch the file's end, and is interrupted until it gives up.
+        program = """if True:
+            import ctypes, os, signal
+            signal.signal(signal.SIGTERM, lambda *_: None)
+            file = os.open("f", os.O_WRONLY)
+            os.lseek(file, 0, os.SEEK_END)
+            print(flush=True); input()
+            print(ctypes.CDLL(None).write(file, b"end", 3), flush=True); input()"""
+        (self.b / "f").write_bytes(b"." * 600_000)
+        file = self.open(self.a / "f", os.O_WRONLY | os.O_APPEND)
+        servers = ("s0", "s1", "s2")
+        with subprocess.Popen([sys.executable, "-c", program], cwd=self.a, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE, bufsize=0) as writer:
+            writer.stdout.readline()
+            self.cluster.run("fault", "pause", *servers)
+            try:
+                writer.stdin.write(b"\n")
+                with repeating(lambda: (writer.send_signal(signal.SIGTERM), threading.Event().wait(0.05))):
+                    self.assertEqual(writer.stdout.readline(), b"-1\n")
+            finally:
+                self.cluster.run("fault", "resume", *servers)
+            writer.communicate(b"\n")
+        self.write_at(file, b"AB", 0)
+        os.fsync(file)
+        self.assertEqual((self.b / "f").read_bytes().replace(b"." * 599_998, b"..."), b"AB...end")
+
+    def test_appends_that_race_with_truncations_succeed_and_stay_whole(self):
+        log = self.open(self.a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        with ThreadPoolExecutor() as other:
+            for _ in range(50):
+                truncation = other.submit(self.open, self.a / "log", os.O_WRONLY | os.O_TRUNC)
+                written, last = b"", False
+                while not last:
+                    last = truncation.done()
+                    line = b"<%s>" % (b"x" * (len(written) % 7))
+                    self.assertEqual(os.write(log, line), len(line))
+                    written += line
+                kept = (self.a / "log").read_bytes()
+                self.assertTrue(kept.startswith(b"<") and written.endswith(kept), kept)
 
     def test_an_append_after_anothers_truncation_overwrites_nothing(self):
         log = self.open(self.a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)

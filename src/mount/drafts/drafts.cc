@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "mount/behind/behind.h"
+#include "mount/drafts/write_calls.h"
 #include "mount/fuse/request.h"
 #include "protocol/outage.h"
 
@@ -183,26 +184,45 @@ Result<void> Drafts::end_change(Inode& inode, Result<void> outcome) {
   return {};
 }
 
+void Drafts::note_returned_opens(Inode& inode, uint64_t handle, pid_t thread) {
+  if (!inode.writing || inode.writing->truncators.empty()) return;
+  if (inode.agreed_size != 0) inode.agreed_size.reset();
+  std::erase_if(inode.writing->truncators, [&](const auto& open) {
+    return open.first == handle || (open.second != 0 && open.second == thread);
+  });
+  if (!inode.writing->truncators.empty()) inode.agreed_size.reset();
+}
+
+// Linux starts an append at the size that it knows. If that is the mount's, any other offset is the
+// program's, as with `RWF_NOAPPEND`. Nothing if there is no way to tell.
+std::optional<bool> Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
+  if (write.kind != WriteKind::appended) return false;
+  if (write.offset == inode.entry.size) return true;
+  if (inode.agreed_size == inode.entry.size) return false;
+  const std::optional<bool> appends = is_appending(processes_, request.thread(), client_.deadline());
+  // A thread that was interrupted may have been seen in its next call.
+  return request.is_answered() ? std::nullopt : appends;
+}
+
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
   const std::shared_ptr<Writing> writing = inode.writing;
   if (!writing) return fail(Code::io, "the file is closed");
   // The writer is noted before anything blocks, while its thread is sure to be waiting for this request.
   write.kind == WriteKind::mapped ? writing->writers.written_through_mapping()
                                   : writing->writers.written_by(request.thread());
-  std::erase_if(writing->truncators, [&](const auto& open) {
-    return open.first == write.handle || (open.second != 0 && open.second == request.thread());
-  });
-  if (!writing->truncators.empty()) inode.agreed_size.reset();
-  // Linux starts an append at the size that it knows. Any other offset is the program's, as with
-  // `RWF_NOAPPEND`.
-  const bool appends = write.kind == WriteKind::appended &&
-                       (write.offset == inode.entry.size || inode.agreed_size != inode.entry.size);
   // Programs that opened a shared log at different versions take turns, so that their lines stay in order.
-  if (appends && inode.parent && !inode.unpublished()) {
+  if (write.kind == WriteKind::appended && inode.parent && !inode.unpublished()) {
     for (const InodeRef& other : unsaved_logs(*inode.parent, inode.entry.name))
       std::ignore = publish_so_far(other);
   }
   const auto turn = take_turn(loop_, inode);
+  note_returned_opens(inode, write.handle, request.thread());
+  const std::optional<bool> meaning = is_append(inode, request, write);
+  if (!meaning) {
+    std::ignore = request.refuse(EIO);
+    return std::nullopt;
+  }
+  const bool appends = *meaning;
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   if (!appends) writing->changed_in_place(write.handle);
   const uint64_t offset = appends ? inode.entry.size : write.offset;
@@ -239,6 +259,7 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   if (!inode.writing) return fail(Code::io, "the file is closed");
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
+  note_returned_opens(inode, handle, thread);
   Draft* draft = WICK_TRY(begin_change(inode, thread));
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;

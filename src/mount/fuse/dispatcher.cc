@@ -263,7 +263,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto release = [handle = file->fh](Tree& tree, Request& request, const InodeRef& inode) {
     request.answer();
     inode->readers.erase(handle);
-    if (inode->writing) inode->writing->truncators.erase(handle);
+    Drafts::note_returned_opens(*inode, handle, 0);
     return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, access_in(handle)); });
   };
   start_even_if_fenced(raw, release, inode_at(raw, id));

@@ -9,6 +9,7 @@
 #include "client/leases/permits.h"
 #include "mount/fuse/followers.h"
 #include "mount/fuse/permissions.h"
+#include "mount/locks/refresh.h"
 
 namespace wick::mount {
 namespace {
@@ -285,13 +286,14 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
 
 Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write& write) {
   const std::optional<uint64_t> offset = WICK_TRY(tree.drafts.write(inode, request, write));
-  if (!offset) return {};
+  if (!offset) return tell_linux(tree, inode);
   WICK_TRY(tree.drafts.tie_to_database(inode, request.thread()));
   const bool heard = request.answer_with(fuse_write_out{.size = static_cast<uint32_t>(write.data.size())});
   if (heard && *offset == write.offset) return {};
   // Linux does not know where the bytes are. It keeps their pages locked until it has been answered.
   inode.agreed_size.reset();
-  return tree.kernel_cache.drop_pages(inode, std::min(*offset, write.offset), 0, tree.client.deadline());
+  WICK_TRY(tree.kernel_cache.drop_pages(inode, std::min(*offset, write.offset), 0, tree.client.deadline()));
+  return tell_linux(tree, inode);
 }
 
 Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {

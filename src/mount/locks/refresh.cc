@@ -6,13 +6,6 @@
 namespace wick::mount {
 namespace {
 
-// Has Linux drop any stale pages, and take the present size.
-Result<void> tell_linux(Tree& tree, Inode& inode) {
-  if (!inode.has_stale_pages && inode.agreed_size == inode.entry.size) return {};
-  return tree.kernel_turns.change_bytes(inode, tree.client.deadline(),
-                                        [] { return std::optional<uint64_t>(); });
-}
-
 // The caller has the inode's turn.
 void become_version(Tree& tree, Inode& inode, Entry entry) {
   entry.name = inode.entry.name;
@@ -120,6 +113,12 @@ Result<void> join_merged_file(Tree& tree, Inode& inode) {
 }
 
 }  // namespace
+
+Result<void> tell_linux(Tree& tree, Inode& inode) {
+  if (!inode.has_stale_pages && inode.agreed_size == inode.entry.size) return {};
+  return tree.kernel_turns.change_bytes(inode, tree.client.deadline(),
+                                        [] { return std::optional<uint64_t>(); });
+}
 
 Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
   tree.drafts.wait_to_open(&inode);

@@ -22,5 +22,7 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& taker
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.
 Result<void> give_stored_number(Tree& tree, Inode& inode);
+// Has Linux drop any stale pages, and take the present size.
+Result<void> tell_linux(Tree& tree, Inode& inode);
 
 }  // namespace wick::mount
