@@ -38,7 +38,9 @@ class Promises(unittest.TestCase):
             place.delete()
 
     def test_they_hold_under_every_fault(self) -> None:
-        self.assertEqual(self.check.returncode, 0, f"{self.check.stdout}\nKept in {self.check.args[2]}")
+        # The breaches come first, since a report may be cut short.
+        lines = sorted(self.check.stdout.splitlines(), key=lambda line: not line.startswith("First of"))
+        self.assertEqual(self.check.returncode, 0, "\n".join([f"kept in {self.check.args[2]}", *lines]))
 
     def good(self, op: str, **facts: Any) -> list[Event]:
         """The successful calls of that kind, in order of time."""
