@@ -71,6 +71,8 @@ set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients
 set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 32 faults in turn.
 # These mostly wait, so they start first.
 set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
+                     system.salvage system.salvage_names system.old_disks system.new_addresses system.twins
+                     system.replicas system.shared_machines system.settings_that_differ
                      PROPERTIES COST 100)
 
 file(GLOB demo_project examples/demo/project/*.cc)

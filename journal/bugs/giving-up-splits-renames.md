@@ -29,4 +29,4 @@ The first version could miss a link that was renamed while the groups were liste
 **Cost.** After a skip, each name group reads the name space once, and its leader keeps eight bytes for each name of its files. No space comes
 back until then. What a lost change removed may appear in `/lost+found`.
 
-**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_salvage.py`.
+**Test.** `Seeds/GoingBack` in `tests/directory`, which is random, and `tests/system/test_salvage_names.py`.

@@ -11,7 +11,7 @@ back in time, they disagree. Salvage compared only object numbers, so the dead e
 **Fix.** The administrator mends a dead name with `wick cap recover`, and `wick fsck` lists them. Salvage undoes no revocation: even
 the name that it gives a nameless object is dead if that was ever revoked. See [custody.md](../custody.md).
 
-**Test.** Two tests in `test_salvage.py`, through `lose_half_of_some_revocations`, one for each half, and the file's last.
+**Test.** Two tests in `test_salvage_names.py`, through `lose_half_of_some_revocations`, one for each half, and the file's last.
 
 **Wrong guesses.** The first fix linked whatever had no name of its generation into `/lost+found`, and took the extra links for harmless.
 They gave objects which had been revoked by capability back to every holder of `/`. The second linked only what had last been revoked

@@ -12,4 +12,4 @@ numbers were compared.
 
 **Cost.** One more look at the directory, in that case only.
 
-**Test.** `test_a_link_that_is_moved_onto_its_revoked_home_mends_it` in `test_salvage.py`.
+**Test.** `test_a_link_that_is_moved_onto_its_revoked_home_mends_it` in `test_salvage_names.py`.
