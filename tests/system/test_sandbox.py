@@ -235,6 +235,16 @@ class SettingsTest(ClusterTest):
             echo late > large/1; test "$(shown late)" = ./large/1
             (umask 077; echo secret > open/key); test "$(shown secret)" = "" """)
 
+    def test_processes_start_while_settings_come_and_go(self):
+        churn = ("import os\nwhile not os.path.exists('enough'):\n"
+                 " for each in 'abcdefgh': os.symlink('rc', each); open(each * 2, 'w').close()\n"
+                 " for each in 'abcdefgh': os.remove(each); os.remove(each * 2)")
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            mount -t tmpfs tmpfs /srv; cp /etc/ld.so.cache /srv; mount --bind /srv /etc; cd /etc; {self.JOB}
+            python3 -c "{churn}" & failed=0
+            for each in $(seq 40); do wick wait $(wick spawn --on p0 -- true) || failed=1; done
+            touch enough; wait $!; test $failed = 0""")
+
     def test_the_cluster_is_hidden_under_every_path_that_leads_to_it(self):
         self.expect_a_job_to_work(["--map-root-user"], f"""
             for each in /srv /opt /usr/src; do mount -t tmpfs tmpfs $each; done

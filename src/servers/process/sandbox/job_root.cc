@@ -35,7 +35,6 @@ Result<void> make_folder(const fs::path& folder) {
   return make_unsynced_folders(kStage + folder.string());
 }
 
-// One that has gone since the view was taken is left out.
 Result<void> show(const fs::path& path, const Item& item, const Secrets& secrets) {
   const fs::path staged = kStage + path.string();
   WICK_TRY(make_folder(path.parent_path()));
@@ -93,7 +92,11 @@ Result<void> build_here(const LauncherOptions& options, const MachineView& view,
   const Secrets secrets = Secrets::find(options.hidden);
   WICK_TRY(must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "keep mounts private"));
   WICK_TRY(mount_memory(kStage, "mode=755"));
-  for (const auto& [path, item] : view.items()) WICK_TRY(show(path, item, secrets));
+  for (const auto& [path, item] : view.items()) {
+    // What goes at any moment after it was listed is left out, as while a package is installed.
+    if (Result<void> shown = show(path, item, secrets); !shown && shown.error().code != Code::not_found)
+      return shown;
+  }
   WICK_TRY(write_own_files(options.host_name));
   const bool changes_identity =
       geteuid() == 0 && chown((kStage + "/wick").c_str(), kJobAccount.uid, kJobAccount.gid) == 0;
