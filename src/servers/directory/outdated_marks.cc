@@ -11,7 +11,6 @@ namespace {
 constexpr int kMostMarks = 1024;
 constexpr size_t kPageSize = 256;
 
-// A process with no fence cannot be seen to end.
 bool has_ended(View& view, const stored::Marks::Mark& mark) {
   return !mark.has_fence() || is_fenced(view, mark.fence());
 }
@@ -20,6 +19,13 @@ bool has_ended(View& view, const stored::Marks::Mark& mark) {
 bool is_made_good_by(View& view, const stored::Marks::Mark& mark, const stored::Step& step) {
   return mark.command() != 0 && mark.command() == step.put().command() &&
          (mark.claimant() == step.claimant() || has_ended(view, mark));
+}
+
+bool is_same_version(const stored::Entry& one, const stored::Entry& other) {
+  const auto time_of = [](const stored::Entry& entry) {
+    return entry.has_modified() ? entry.modified() : entry.changed();
+  };
+  return one.serial() == other.serial() && one.object() == other.object() && time_of(one) == time_of(other);
 }
 
 }  // namespace
@@ -56,6 +62,29 @@ void add_mark(Transaction& transaction, const stored::Step& step, stored::Direct
     if (step.put().has_fence()) *mark.mutable_fence() = step.put().fence();
   }
   transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
+}
+
+bool brings_outdated_file_back(View& view, const stored::Step& step, const stored::Directory& directory,
+                               const std::optional<stored::Entry>& present) {
+  const stored::Entry& arriving = step.put().entry();
+  if (arriving.version() == 0) return false;
+  if (present) return present->outdated() && is_same_version(*present, arriving);
+  const stored::Marks marks = marks_on(view, step.object(), directory, step.name());
+  return marks.has_left() && is_same_version(marks.left(), arriving);
+}
+
+bool keep_marks_for_links(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+                          const stored::Entry& entry) {
+  if (!entry.outdated() || entry.links() <= 1) return false;
+  stored::Marks marks = marks_on(transaction, step.object(), directory, step.name());
+  if (marks.marks().empty()) {
+    marks.add_marks();
+    directory.set_marked_names(directory.marked_names() + 1);
+  }
+  *marks.mutable_left() = entry;
+  marks.mutable_left()->clear_content();
+  transaction.put(key::marks(step.object(), step.name()), marks.SerializeAsString());
+  return true;
 }
 
 bool clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory,

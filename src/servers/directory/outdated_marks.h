@@ -2,8 +2,9 @@
 // marks the output's name as *outdated*, whether or not that has an entry.
 //
 // A version that builds on the last one still lacks those changes, so it clears only the marks of its own
-// command. A marked name's entry says so too, and takes that along when it is renamed, or removed and
-// restored. Anything else that replaces the entry, removes it or sets its time clears all the marks.
+// command. A marked name's entry says so too, and takes that along when it is renamed, linked, or removed and
+// restored. Older hard links do not say so, and the name therefore recognises them when they arrive. Anything
+// else that replaces the entry, removes it or sets its time clears all the marks.
 #pragma once
 
 #include "replica/group.h"
@@ -24,9 +25,16 @@ stored::Marks marks_on(View& view, uint64_t object, const stored::Directory& dir
 // Whether an attempt of the command, other than this claimant's, has left one of the marks and has ended.
 bool has_dropped(View& view, const stored::Marks& marks, uint64_t command, uint64_t claimant);
 
-// For these three, the caller stores the directory.
+// Whether the step renames or links the very file that was outdated here, with the time that it had.
+bool brings_outdated_file_back(View& view, const stored::Step& step, const stored::Directory& directory,
+                               const std::optional<stored::Entry>& present);
+
+// For these four, the caller stores the directory.
 void add_mark(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
               bool was_outdated);
+// For a removal. False, with nothing done, unless the entry is outdated and has other names.
+bool keep_marks_for_links(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
+                          const stored::Entry& entry);
 // For a step that has changed its name. Returns whether the name is still outdated.
 bool clear_marks(Transaction& transaction, const stored::Step& step, stored::Directory& directory,
                  bool was_outdated);

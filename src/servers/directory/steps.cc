@@ -308,7 +308,9 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     return {};
   }
   remember_save(transaction_, step);
-  entry.set_outdated(clear_marks(transaction_, step, directory, was_outdated));
+  const bool is_back = format_ >= kFirstFormatWithMarks &&
+                       brings_outdated_file_back(transaction_, step, directory, subject.entry);
+  entry.set_outdated(is_back || clear_marks(transaction_, step, directory, was_outdated));
   if (subject.entry && subject.entry->link().member() != entry.link().member())
     end_link(names_, transaction_, *subject.entry);
   if (!put.amends() && !put.set_attributes()) {
@@ -373,7 +375,8 @@ void Steps::remove(const Step& step, Subject& subject) {
     record_history(transaction_, format_, step.object(), step.name(), *subject.entry,
                    step.remove().narrows() ? Ending::narrowed : ending);
   }
-  clear_marks(transaction_, step, directory, false);
+  if (format_ < kFirstFormatWithMarks || !keep_marks_for_links(transaction_, step, directory, *subject.entry))
+    clear_marks(transaction_, step, directory, false);
   end_lapsed_claims(names_, transaction_, step);
   transaction_.erase(key::entry(step.object(), step.name()));
   directory.set_entries(directory.entries() - 1);
