@@ -26,7 +26,16 @@ The entry stays in the history, where everything that counts references already 
 
 It costs a job that moves nothing one empty scan for each group at a fence, and nothing if it succeeds. A move across groups makes the outputs' commit a transaction.
 
-A process that was spawned outside the queue has no fence, and nobody judges it lost. It still puts its files back itself, by the same code.
+A process that was spawned outside the queue at first had no fence, and put its files back itself, which a lost processor cannot.
+
+| Option for a spawned process | Verdict |
+| --- | --- |
+| Tie the record to a claim, which the name group recalls | Two seconds of silence would end a healthy process, and no leader asks unless somebody looks |
+| One fence for each boot | A record whose name had been taken would stay, and bring its file back at the next restart |
+| A record for each process at the run service | It needs an end for each success, and a lost reply leaks one |
+| A fence for each process, and one count of slots for each processor (kept) | The mount's own putting back is deleted |
+
+It costs a process with declared outputs one call at its start, and such a process no longer outlives 8 s of silence.
 
 Two more faults showed on the way:
 
@@ -40,6 +49,10 @@ A mark is now a record on the name, with a digest of the command, and a save say
 another run's mark only once that run has been fenced, since it may yet fail.
 
 At first the record replaced the bit in the entry. `mv out x; mv x out` then cleared it, since the move back looked like a new version. So the entry keeps its bit as well.
+
+A hard link dropped the bit, so `ln out x; rm out; mv x out` cleared the mark. A link now takes it along. That does nothing for a link from before the failure,
+and a link set does not know its names. A bit in the set would make each mark a transaction across groups. Instead the name keeps its record when a file
+with several names leaves it, and recognises that file if it comes back with the same time.
 
 A missing output is marked ahead of a stamp only if the task appends to it. Marking all would cost each new frame a commit. After a failure all are marked.
 

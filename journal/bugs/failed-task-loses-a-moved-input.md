@@ -10,7 +10,8 @@ failed for want of it.
 **Fix.** A task whose outputs are dropped gives the file its old name back, with its mode, time and inode number. It does not if it made the
 file itself, has moved it on, or the name has been used again.
 
-A lost processor could not do that, so now [the servers do](../what-an-attempt-leaves.md), when they fence the attempt.
+A lost processor could not do that, so now [the servers do](../what-an-attempt-leaves.md), when they fence the attempt. A spawned process with
+outputs has a fence for the same purpose.
 
 **Cost.** One more lookup for such a move, and a call after a failure.
 

@@ -22,6 +22,9 @@ inline constexpr Duration kLongestInputWait = 30s;
 // waits as long before it records an ending that leaves calls in doubt.
 inline constexpr Duration kAttemptLease = 1s;
 inline constexpr uint32_t kMaxSlots = 4096;
+// The fences of spawned processes have slots of their own.
+inline constexpr uint32_t kFirstSpawnedSlot = 2 * kMaxSlots;
+inline constexpr uint32_t kSpawnedSlots = 1024;
 
 // For each of a process's two streams.
 inline constexpr size_t kInlineLog = 8 << 10;

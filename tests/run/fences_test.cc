@@ -8,6 +8,7 @@
 #include "directory/name_space.h"
 #include "protocol/directory.wick.h"
 #include "run/studio.h"
+#include "wick/processes.h"
 
 namespace wick::test {
 namespace {
@@ -100,6 +101,57 @@ TEST(Fences, StandOnceAnyEndingButSuccessIsReported) {
     Studio::test({.processors = 1}, [&](Studio& studio) {
       Shot shot(studio);
       shot.expect_every_change_refused(attempt_ended_by(studio, cause));
+    });
+  }
+}
+
+struct Spawned {
+  Capability process;
+  Login login;
+};
+
+Spawned spawn_with_an_output(Studio& studio) {
+  std::optional<Login> login;
+  Command command = studio.command([&](Execution& run) {
+    login = run.process.client().login;
+    return run.exit_after(1h);
+  });
+  command.outputs = {"/out"};
+  const Capability process = must(Processes(studio.cluster.client()).spawn("p0", command));
+  EXPECT_TRUE(studio.cluster.eventually([&] { return login.has_value(); }));
+  return {process, login.value()};
+}
+
+TEST(Fences, StandForASpawnedProcessThatHasFailedAndNotForItsNeighbour) {
+  Studio::test({.processors = 1}, [](Studio& studio) {
+    Shot shot(studio);
+    const Spawned neighbour = spawn_with_an_output(studio);
+    const Spawned killed = spawn_with_an_output(studio);
+    ASSERT_OK(Processes(studio.cluster.client()).kill(killed.process));
+    const Spawned successor = spawn_with_an_output(studio);
+    shot.expect_every_change_refused(killed.login);
+    EXPECT_OK(NameSpace(shot.client_with(neighbour.login)).put("/b/one", "x"));
+    EXPECT_OK(NameSpace(shot.client_with(successor.login)).put("/b/two", "x"));
+  });
+}
+
+TEST(Fences, StandForTheSpawnedProcessesOfALostProcessorWheneverTheLeaderDies) {
+  for (Duration delay = 5s; delay < 10s; delay += 700ms) {
+    Studio::test({.processors = 1}, [&](Studio& studio) {
+      Shot shot(studio);
+      const std::vector lost = {spawn_with_an_output(studio), spawn_with_an_output(studio)};
+      studio.cluster.partition({"p0"});
+      studio.sleep(delay);
+      studio.cluster.kill(studio.cluster.leader(kRunGroup));
+      studio.sleep(15s);
+      for (const Spawned& each : lost) shot.expect_every_change_refused(each.login);
+      studio.cluster.world().heal();
+      EXPECT_TRUE(studio.cluster.eventually([&] { return studio.running() == 0; }));
+      EXPECT_CODE(Processes(studio.cluster.client()).wait(lost[0].process), Code::outcome_unknown);
+      const Spawned later = spawn_with_an_output(studio);
+      studio.sleep(5s);
+      EXPECT_EQ(studio.running(), 1u);
+      EXPECT_OK(NameSpace(shot.client_with(later.login)).put("/b/later", "x"));
     });
   }
 }

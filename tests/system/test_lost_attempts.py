@@ -84,7 +84,8 @@ class LostAttempts(MountTest):
     def test_an_outdated_file_stays_so_wherever_it_goes(self):
         for change, name in (("mv out x; mv x out", "out"), ("mv out final", "final"),
                              ("echo more >> out; mv out x; mv x out", "out"),
-                             ("mv out final; echo more >> final", "final"), ("rm out", "out")):
+                             ("mv out final; echo more >> final", "final"), ("rm out", "out"),
+                             ("ln out x; rm out; mv x out", "out"), ("ln out final; rm out", "final")):
             with self.subTest(change):
                 shell("rm -f ./*; echo old > out", self.a)
                 self.job("echo new > out; touch stamp; exit 1", "--output=out", status=1)
@@ -113,10 +114,35 @@ class LostAttempts(MountTest):
             self.assertIn("unfinished", self.cluster.text("history", f"{self.name}/log"))
             self.assertEqual(self.job(script, "--output=log").stderr, b"")
 
-    def test_a_process_with_no_fence_puts_its_file_back_itself(self):
-        shell("echo only > in", self.a)
+    def test_nor_does_an_older_hard_link_make_an_outdated_output_good(self):
+        for change in ("rm out; mv d/x out", "mv out y; ln d/x out",
+                       "rm out; ln d/x out; rm out; mv d/x out"):
+            for where, run in (("desk", lambda script: shell(script, self.a)), ("job", self.job)):
+                with self.subTest(change, where=where):
+                    shell("rm -rf ./*; mkdir d; echo old > out; ln out d/x", self.a)
+                    self.job("rm out; echo new > out; touch stamp; exit 1", "--output=out", status=1)
+                    run(change)
+                    self.assertIn(b"an attempt that failed", self.job(":", "--output=out", status=125).stderr)
+                    shell("echo new > y2; ln y2 z; mv z out", self.a)
+                    self.job(":", "--output=out")
+
+    def spawn(self, script, then=""):
         self.python("import sys, wick\n"
-                    "wick.connect().spawn('p0', ['sh', '-c', 'mv in out; exit 1'], cwd=sys.argv[1],"
-                    " outputs=['out']).wait()",
-                    self.name)
+                    "wick.connect().spawn('p0', ['sh', '-c', sys.argv[2]], cwd=sys.argv[1],"
+                    f" outputs=['out']){then}",
+                    self.name, script)
+
+    def test_a_spawned_process_that_fails_has_its_file_put_back(self):
+        shell("echo only > in", self.a)
+        self.spawn("mv in out; exit 1", ".wait()")
         self.assertEqual(shell("grep -H . *", self.b), "in:only\n")
+
+    def test_so_does_one_that_loses_its_processor_but_not_one_that_has_succeeded(self):
+        shell("echo first > done; echo second > in", self.a)
+        self.spawn("mv done out", ".wait()")
+        self.spawn("mv in out" + STOP)
+        eventually(lambda: shell("cat node 2> /dev/null || true", self.b))
+        self.cluster.run("fault", "kill", "p0")
+        self.cluster.run("node", "start", "p0")
+        eventually((self.b / "in").exists)
+        self.assertEqual(shell("grep -H . *", self.b), "in:second\nnode:p0\nout:first\n")

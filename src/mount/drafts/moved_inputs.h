@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "client/names/putting_back.h"
 #include "mount/fuse/inodes.h"
+#include "wick/names.h"
 
 namespace wick::mount {
 
@@ -28,13 +28,10 @@ class MovedInputs {
   void note_move_away(const Inode& file);
   // Has the outputs' commit settle every move, also those of files that the job has since overwritten.
   void settle_with(std::span<const InodeRef> outputs);
-  // For a process whose outputs have not been named. It has no fence, so it puts the files back itself.
-  // Blocks.
-  void put_back();
 
  private:
   struct Move {
-    FileToPutBack old;
+    MoveId id;
     InodeRef file;
   };
 

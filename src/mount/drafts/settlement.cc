@@ -14,7 +14,6 @@ SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   tree_.output_claims.end();
   tree_.output_times.end();
   if (!published_ || !saved) tree_.dropped_outputs.after_failure();
-  if (!published_ && (saved || saved.error().code != Code::outcome_unknown)) tree_.moved_inputs.put_back();
   if (command_succeeded) tree_.inputs.finish();
   for (const InodeRef& inode : tree_.drafts.held_files()) {
     if (inode->unpublished())

@@ -49,7 +49,8 @@ void Objects::follow_job(uint64_t epoch, uint64_t generation) {
   if (found != objects_.end()) found->second.generation = std::max(found->second.generation, generation);
 }
 
-Result<Capability> Objects::spawn(const std::string& owner, const proto::Descriptor& descriptor) {
+Result<Capability> Objects::spawn(const std::string& owner, const proto::Descriptor& descriptor,
+                                  std::optional<Fence> fence) {
   trim_spawned();
   SharedLimit running{kMostSpawnedRunning};
   for (const auto& [number, object] : objects_) {
@@ -61,7 +62,7 @@ Result<Capability> Objects::spawn(const std::string& owner, const proto::Descrip
                 fmt::format("{} already runs {} spawned processes: wait for some, or submit a job", node_,
                             running.total));
   }
-  std::shared_ptr<Process> process = WICK_TRY(prepare(descriptor, std::nullopt));
+  std::shared_ptr<Process> process = WICK_TRY(prepare(descriptor, fence));
   start(next_object_, std::move(process));
   return hand_out(owner);
 }
@@ -179,8 +180,10 @@ Result<void> Objects::add_gateway(const proto::Descriptor& descriptor, Order& or
   std::vector<Port> callable;
   for (const std::string& service : descriptor.callable())
     callable.push_back(WICK_TRY(Capability::from_wire(service)).port);
-  Client client{session_,
-                {.file_pass = order.login.file_pass, .fence = order.login.fence, .gate = order.login.gate}};
+  Client client{session_, {.file_pass = order.login.file_pass, .gate = order.login.gate}};
+  // Services ask the run service about a caller's fence, and that knows only attempts.
+  if (order.login.fence && order.login.fence->slot < kFirstSpawnedSlot)
+    client.login.fence = order.login.fence;
   client.login.service_job = descriptor.service_job();
   if (!descriptor.run_pass().empty())
     client.login.run_pass = WICK_TRY(Capability::from_wire(descriptor.run_pass()));

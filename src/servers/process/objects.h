@@ -32,7 +32,8 @@ class Objects final : public Generations {
   void forget(uint64_t object) { objects_.erase(object); }
 
   // `owner` is a run pass. Once it is revoked, what was made with it is destroyed.
-  Result<Capability> spawn(const std::string& owner, const proto::Descriptor& descriptor);
+  Result<Capability> spawn(const std::string& owner, const proto::Descriptor& descriptor,
+                           std::optional<Fence> fence = std::nullopt);
   Result<Capability> make_segment(const std::string& owner, uint64_t size);
   void kill_all(const std::string& reason);
 

@@ -209,6 +209,7 @@ void PoolMember::keep_pulsing() {
     if (answered && !std::exchange(joined, true)) keep_channels_open(session_);
     if (refused) {
       for (const auto& [epoch, attempt] : attempts_) give_up(epoch);
+      spawns_.give_up_below(UINT64_MAX);
     }
     loop_.sleep_for(Backoff(loop_, answered || refused ? kPulseInterval : kRetryPause).next());
   }
@@ -228,6 +229,7 @@ Result<void> PoolMember::pulse(Instant deadline) {
   last_answered_pulse_ = sent;
   network_allowed_ = orders.network_allowed();
   for (const proto::Fence& fence : orders.given_up()) give_up(fence.epoch());
+  spawns_.give_up_below(orders.spawned_lost_below());
   return {};
 }
 

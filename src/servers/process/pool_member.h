@@ -9,6 +9,7 @@
 #include <string>
 
 #include "protocol/process.wick.h"
+#include "servers/process/fenced_spawns.h"
 #include "servers/process/log_shipper.h"
 #include "servers/process/objects.h"
 
@@ -26,7 +27,8 @@ class PoolMember {
   void leave();
 
   const std::string& waiting_for() const { return waiting_for_; }
-  uint64_t highest_epoch() const { return highest_epoch_; }
+  uint64_t highest_epoch() const { return std::max(highest_epoch_, spawns_.highest_epoch()); }
+  FencedSpawns& spawns() { return spawns_; }
   bool leaving() const { return leaving_; }
   bool network_allowed() const { return network_allowed_; }
 
@@ -80,6 +82,7 @@ class PoolMember {
   Instant last_answered_pulse_;  // When the last pulse that got an answer was sent.
   bool network_allowed_ = false;
   bool leaving_ = false;
+  FencedSpawns spawns_{session_, objects_, pool_pass_, boot_};
   LogShipper shipper_;
   Threads reporters_;
   Threads pulser_;

@@ -229,6 +229,7 @@ void Process::live() {
   if (killed_) ending.MergeFrom(*killed_);
   if (!unfinished.empty()) ending.set_reason(reason_with(ending, unfinished));
   ending.set_unfinished(unfinished);
+  if (before_failing_ && (ending.cause() != Ending::EXITED || ending.status() != 0)) before_failing_();
   ending.set_settled_us(age_in_microseconds());
   end(std::move(ending));
 

@@ -25,6 +25,8 @@ class Process {
   // Its declared outputs change only if `step` has succeeded. That runs once the logs are complete, and may
   // block.
   void before_publishing(std::function<Result<void>()> step) { before_publishing_ = std::move(step); }
+  // Any ending but a success is shown only after `step`, which may block.
+  void before_failing(std::function<void()> step) { before_failing_ = std::move(step); }
 
   const std::optional<proto::Ending>& ending() const { return ending_; }
   // Blocks until it has ended (true) or until the deadline (false).
@@ -84,6 +86,7 @@ class Process {
   Client client_;
   std::shared_ptr<OutputGate> gate_ = order_.login.gate;
   std::function<Result<void>()> before_publishing_;
+  std::function<void()> before_failing_;
   Instant born_ = loop_.now();
   OutputLog out_{order_.whole_output};
   OutputLog err_{order_.whole_output};

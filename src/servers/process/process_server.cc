@@ -145,6 +145,8 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     if (request.process().network() && !pool_.network_allowed()) {
       return fail(Code::denied, "this site does not let processes use the network");
     }
+    if (!request.process().outputs().empty())
+      return as_granted(pool_.spawns().spawn(request.run_pass(), request.process()));
     return as_granted(objects_.spawn(request.run_pass(), request.process()));
   }
 

@@ -40,6 +40,7 @@ class Attempts {
 
   // A processor has been given this epoch, so all later ones must be higher.
   void pass_epoch(uint64_t epoch);
+  uint64_t take_epoch() { return ++last_epoch_; }
 
   std::shared_ptr<Placement> find(uint64_t epoch) const;
   // Its task becomes `as`. KILLED and SKIPPED give way if it has already succeeded.

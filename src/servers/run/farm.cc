@@ -23,7 +23,8 @@ Farm::Farm(ServerContext& server, const JournalMachine& machine)
       pool(journal),
       limits(server.loop(), journal),
       attempts(server, journal, jobs, backlog, pool, limits),
-      membership(server, journal, pool, limits, attempts),
+      spawned(server, journal, pool, attempts),
+      membership(server, journal, pool, limits, attempts, spawned),
       steering(server.loop(), journal, jobs, attempts),
       propagator_(journal, jobs, attempts),
       service_watch_(server, pool, attempts),
@@ -36,6 +37,7 @@ Result<void> Farm::open() {
   const std::vector<std::shared_ptr<Job>> steered = WICK_TRY(jobs.load());
   WICK_TRY(attempts.load());
   steering.resume(steered);
+  spawned.start();
   membership.start();
   service_watch_.start();
   threads_.spawn([this] { propagator_.run(); });
@@ -56,6 +58,7 @@ void Farm::close() {
   threads_.cancel();
   steering.close();
   membership.close();
+  spawned.close();
   service_watch_.close();
   attempts.close();
   jobs.close();

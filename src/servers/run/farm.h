@@ -33,6 +33,7 @@ class Farm {
   Pool pool;
   Limits limits;
   Attempts attempts;
+  SpawnedFences spawned;
   Membership membership;
   Steering steering;
 

@@ -9,7 +9,7 @@
 namespace wick::run {
 namespace {
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr uint64_t kMaxInFlight = 64;
 constexpr size_t kKeysPerScan = 128;
 // A few large records can add up to more than the 8 MiB that a log entry takes.

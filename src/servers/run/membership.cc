@@ -30,12 +30,13 @@ constexpr int kEarlierPorts = 8;
 }  // namespace
 
 Membership::Membership(ServerContext& context, Journal& journal, Pool& pool, Limits& limits,
-                       Attempts& attempts)
+                       Attempts& attempts, SpawnedFences& spawned)
     : context_(context),
       journal_(journal),
       pool_(pool),
       limits_(limits),
       attempts_(attempts),
+      spawned_(spawned),
       threads_(context.loop()) {}
 
 void Membership::start() {
@@ -127,6 +128,7 @@ void Membership::give_up(Processor& processor, std::string_view what_happened) {
   processor.record.set_down(true);
   pool_.save(processor);
   attempts_.lose_all(processor, what_happened);
+  spawned_.lose_all(processor);
   attempts_.dispatch();  // A retry may have been waiting for this processor.
 }
 

@@ -3,13 +3,14 @@
 // while someone else can be heard: a judge that hears nobody may be the one that is cut off.
 #pragma once
 
-#include "servers/run/attempts.h"
+#include "servers/run/spawned_fences.h"
 
 namespace wick::run {
 
 class Membership {
  public:
-  Membership(ServerContext& context, Journal& journal, Pool& pool, Limits& limits, Attempts& attempts);
+  Membership(ServerContext& context, Journal& journal, Pool& pool, Limits& limits, Attempts& attempts,
+             SpawnedFences& spawned);
 
   void start();
   void close() { threads_.cancel(); }
@@ -39,6 +40,7 @@ class Membership {
   Pool& pool_;
   Limits& limits_;
   Attempts& attempts_;
+  SpawnedFences& spawned_;
   Duration isolation_ = {};
   int early_probes_ = 0;
   std::set<uint64_t> probing_;

@@ -36,6 +36,7 @@ class PoolService : public proto::PoolService {
     for (const proto::Fence& fence : heartbeat.running()) {
       if (!farm->attempts.find(fence.epoch())) *orders.add_given_up() = fence;
     }
+    orders.set_spawned_lost_below(processor.record.spawned_lost_below());
     WICK_TRY(heartbeat.leaving() ? farm->journal.sync() : farm->journal.sync_at_leisure());
     return orders;
   }
@@ -72,6 +73,21 @@ class PoolService : public proto::PoolService {
         WICK_TRY(keep_piece(context_, farm->journal, *attempt, piece));
     }
     WICK_TRY(farm->journal.sync_at_leisure());
+    return proto::Nothing{};
+  }
+
+  Result<proto::Fence> admit_spawned(Call& call, const proto::Spawned& spawned) override {
+    const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+    Processor& processor = *WICK_TRY(farm->membership.hear(spawned.boot(), call.capability, call.from));
+    proto::Fence fence = WICK_TRY(farm->spawned.admit(processor, spawned.fence().slot()));
+    WICK_TRY(farm->journal.sync());
+    return fence;
+  }
+
+  Result<proto::Nothing> fence_spawned(Call& call, const proto::Spawned& spawned) override {
+    const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+    const Processor& processor = *WICK_TRY(farm->membership.hear(spawned.boot(), call.capability, call.from));
+    WICK_TRY(farm->spawned.fence(processor, spawned.fence()));
     return proto::Nothing{};
   }
 
