@@ -86,6 +86,21 @@ only when Linux asked for the size, but a read inside the known size asks nothin
 
 A follower that has joined a `>>` writer shares its inode. If a process that reads the same inode then takes a lock, that still puts it in the saved order.
 
+## A follower and a mapping
+
+Two inodes have two sets of pages. So a follower missed the stores of an `a+` writer that mapped the log after the follower had opened it, until they were written back.
+FUSE has no request for `mmap` or for a store, and none for a read of a cached page.
+
+| Option | Result |
+| --- | --- |
+| Share the writer's inode | A lock's taker moves lines under the follower |
+| The same, with the follower bypassing the pages and having an order of its own | `fstat` names no descriptor, so one of the two gets the other's size. Before Linux 6.6 it cannot be mapped either |
+| Notice the writer's first fault | A page that a read or a whole write has cached makes none |
+| The follower bypasses its own pages, and each read first has Linux send the writer's | Chosen. Reads are exact, and Linux refuses the follower a shared mapping |
+
+The refusal also meets a reader whose writer never maps the log, and which worked before. Followers of `>>` are not affected. A reader that was there before the writer
+already has pages, and is promised only the bytes that it opened.
+
 ## `RWF_NOAPPEND`
 
 Such a write comes with `O_APPEND` in its flags like any other, so only its offset tells. A wrong reading would overwrite lines, so it counts only

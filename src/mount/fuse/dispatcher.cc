@@ -11,6 +11,7 @@
 #include "mount/fuse/followers.h"
 #include "mount/fuse/hard_links.h"
 #include "mount/fuse/lookups.h"
+#include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
 #include "mount/fuse/output_guard.h"
@@ -424,8 +425,11 @@ void add_file_operations(fuse_lowlevel_ops& on) {
   on.create = [](fuse_req_t raw, Id parent, const char* name, mode_t mode, fuse_file_info* file) {
     start_change(raw, create_file, changing_place(raw, parent, name), mode, file->flags);
   };
-  on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
-    const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) {
+  on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info* file) {
+    // Only a read that bypasses the pages has an owner.
+    const bool is_direct = file->lock_owner != 0;
+    const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+      if (is_direct) WICK_TRY(collect_stores(tree, *inode, offset, size));
       const auto in_hand = tree.connection.reads().add(inode);
       return read_file(tree, request, inode, offset, size);
     };

@@ -8,6 +8,7 @@
 #include "client/files/hash_tree.h"
 #include "client/leases/permits.h"
 #include "mount/fuse/followers.h"
+#include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/permissions.h"
 #include "mount/locks/refresh.h"
 
@@ -213,6 +214,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   // Linux then drops its pages.
   if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
   if (access == Access::read) {
+    if (follows_mappable_log(*inode)) handle.open_flags |= FOPEN_DIRECT_IO;
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};

@@ -1,0 +1,19 @@
+#include "mount/fuse/mapped_logs.h"
+
+#include "mount/fuse/followers.h"
+
+namespace wick::mount {
+
+bool follows_mappable_log(const Inode& opened) {
+  const Inode* log = opened.split_from.get();
+  return log != nullptr && log->writing && log->writing->handles > 0 && log->writing->writers.is_mappable();
+}
+
+Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size) {
+  if (const InodeRef log = follower.split_from; follows_mappable_log(follower) && offset < log->entry.size)
+    WICK_TRY(tree.kernel_cache.drop_pages(*log, static_cast<off_t>(offset), size, tree.client.deadline()));
+  if (follower.follows_log && offset + size > follower.entry.size) catch_up(tree, follower);
+  return {};
+}
+
+}  // namespace wick::mount

@@ -1,0 +1,16 @@
+// A log's follower has an inode of its own, and so other pages than a writer that maps the log. Linux tells
+// the mount of no mapping and no store. So such a follower bypasses its pages, and each of its reads first
+// has Linux send the writer's. Linux refuses it a shared mapping, which could never show the writer's stores.
+#pragma once
+
+#include "mount/tree.h"
+
+namespace wick::mount {
+
+// For a file that is being opened to read.
+bool follows_mappable_log(const Inode& opened);
+// For a read that has bypassed the file's pages. It gives Linux no reason to ask for the size, so the log's
+// new lines are added here too. Blocks.
+Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size);
+
+}  // namespace wick::mount
