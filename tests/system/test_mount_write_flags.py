@@ -121,17 +121,6 @@ class WriteFlagsTest(MountTest):
             os.fsync(file)
             self.assertEqual((self.b / str(flags)).read_bytes(), b"AB23456789\0Z")
 
-    def test_or_else_it_is_refused_if_the_mount_cannot_see_its_call(self):
-        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
-        file = self.open(folder / "f", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-        self.truncate_in_another_thread(folder / "f")
-        os.write(file, b"01234")
-        with failing_with(self, errno.EIO):
-            self.write_at(file, b"AB", 0)
-        os.write(file, b"56789")
-        os.fsync(file)
-        self.assertEqual((self.b / "f").read_bytes(), b"0123456789")
-
     def test_so_it_does_after_an_interrupted_write(self):
         # The write must fetch the file's end, and is interrupted until it gives up.
         program = """if True:
@@ -160,17 +149,24 @@ class WriteFlagsTest(MountTest):
         self.assertEqual((self.b / "f").read_bytes().replace(b"." * 599_998, b"..."), b"AB...end")
 
     def test_appends_that_race_with_truncations_succeed_and_stay_whole(self):
-        log = self.open(self.a / "log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.append_beside_truncations(self.a / "log")
+
+    def test_so_they_do_if_the_mount_cannot_see_their_calls(self):
+        _, folder = self.new_mount("w0", wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+        self.append_beside_truncations(folder / "log")
+
+    def append_beside_truncations(self, path):
+        log = self.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         with ThreadPoolExecutor() as other:
             for _ in range(50):
-                truncation = other.submit(self.open, self.a / "log", os.O_WRONLY | os.O_TRUNC)
+                truncation = other.submit(self.open, path, os.O_WRONLY | os.O_TRUNC)
                 written, last = b"", False
                 while not last:
                     last = truncation.done()
                     line = b"<%s>" % (b"x" * (len(written) % 7))
                     self.assertEqual(os.write(log, line), len(line))
                     written += line
-                kept = (self.a / "log").read_bytes()
+                kept = path.read_bytes()
                 self.assertTrue(kept.startswith(b"<") and written.endswith(kept), kept)
 
     def test_an_append_after_anothers_truncation_overwrites_nothing(self):

@@ -194,14 +194,13 @@ void Drafts::note_returned_opens(Inode& inode, uint64_t handle, pid_t thread) {
 }
 
 // Linux starts an append at the size that it knows. If that is the mount's, any other offset is the
-// program's, as with `RWF_NOAPPEND`. Nothing if there is no way to tell.
-std::optional<bool> Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
+// program's, as with `RWF_NOAPPEND`.
+bool Drafts::is_append(const Inode& inode, const Request& request, const Write& write) const {
   if (write.kind != WriteKind::appended) return false;
   if (write.offset == inode.entry.size) return true;
   if (inode.agreed_size == inode.entry.size) return false;
-  const std::optional<bool> appends = is_appending(processes_, request.thread(), client_.deadline());
-  // A thread that was interrupted may have been seen in its next call.
-  return request.is_answered() ? std::nullopt : appends;
+  // A thread that was interrupted may have been seen in its next call. As an append, its write is undone.
+  return is_appending(processes_, request.thread(), client_.deadline()) || request.is_answered();
 }
 
 Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, const Write& write) {
@@ -217,12 +216,7 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   }
   const auto turn = take_turn(loop_, inode);
   note_returned_opens(inode, write.handle, request.thread());
-  const std::optional<bool> meaning = is_append(inode, request, write);
-  if (!meaning) {
-    std::ignore = request.refuse(EIO);
-    return std::nullopt;
-  }
-  const bool appends = *meaning;
+  const bool appends = is_append(inode, request, write);
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
   if (!appends) writing->changed_in_place(write.handle);
   const uint64_t offset = appends ? inode.entry.size : write.offset;

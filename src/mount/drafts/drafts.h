@@ -63,8 +63,8 @@ class Drafts {
   static void note_returned_opens(Inode& inode, uint64_t handle, pid_t thread);
 
   // All of these block, and take the inode's turn.
-  // `write` gives the offset at which the bytes are, or nothing if the request has been refused or
-  // interrupted, and has left no bytes.
+  // `write` gives the offset at which the bytes are, or nothing for an append that was interrupted and
+  // undone.
   Result<std::optional<uint64_t>> write(Inode& inode, Request& request, const Write& write);
   Result<void> truncate(Inode& inode, pid_t thread, uint64_t size, uint64_t handle = 0);
   // For a file that has been written. If it is a declared database's write-ahead log, that gets a draft too.
@@ -131,7 +131,7 @@ class Drafts {
 
  private:
   Result<void> wait_for_append(Inode& inode, Instant deadline);
-  std::optional<bool> is_append(const Inode& inode, const Request& request, const Write& write) const;
+  bool is_append(const Inode& inode, const Request& request, const Write& write) const;
   Result<Draft*> begin_change(Inode& inode, pid_t thread);
   Result<void> end_change(Inode& inode, Result<void> outcome);
   bool is_lasting_log(const Writing& writing) const;

@@ -7,8 +7,8 @@
 
 namespace wick::mount {
 
-// For a thread that waits in a write through a descriptor with `O_APPEND`. Nothing if its call cannot be
-// seen. Blocks.
-std::optional<bool> is_appending(const Processes& processes, pid_t thread, Instant deadline);
+// For a thread that waits in a write through a descriptor with `O_APPEND`. A call that cannot be seen is
+// taken to do what its descriptor asks. Blocks.
+bool is_appending(const Processes& processes, pid_t thread, Instant deadline);
 
 }  // namespace wick::mount
