@@ -20,6 +20,11 @@ A writer's lock used to put a merged log into its saved order, so the follower r
 new lines are added at the end, unless the taker itself reads the log, as it does with `a+`. The followers of such a writer have
 [inodes of their own](../kernel-turns.md#followers-of-a-log).
 
+That still tore lines beside a `>>` writer, if a third process locked the log and read it through the follower's pages. No order serves both but the
+saved one, so now the readers of every appender have their own inodes. A read at the end therefore costs a commit if there are unsaved lines. If
+those cannot be saved the reader is given the draft, and gets `ESTALE` should another machine's lines then come first. A view for each handle
+would have needed no commit, but cannot serve two readers that opened the log before its writer, since they share pages.
+
 **Cost.** Such an open compares hashes, and the last chunk, as does each merge of a log that is being followed. A followed file's
 inode number can change.
 

@@ -13,7 +13,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       inodes(user.login.root, options.uid, options.gid),
       kernel_cache(user.session.leases(), inodes, processes, connection.session(),
                    options.uid != 0 || options.for_job),
-      kernel_turns(loop, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
+      kernel_turns(processes, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {

@@ -106,9 +106,8 @@ assert follower.read(99) == b"six"'""")
                 shell("echo other >> log", self.b)
                 own.write(b"own\n")
                 os.fsync(own.fileno())
-                for file in (own, follower):
-                    self.assertIn(file.seek(0, os.SEEK_END), (turn * 10 - 6, turn * 10))
-                eventually(lambda: os.fstat(follower.fileno()).st_size == turn * 10)
+                self.assertEqual(own.seek(0, os.SEEK_END), turn * 4)
+                self.assertEqual(follower.seek(0, os.SEEK_END), turn * 10)
 
     def check_tail_beside_busy_writers(self, mode, tail_first):
         (self.b / "log").write_text("first\n")
@@ -144,8 +143,6 @@ assert follower.read(99) == b"six"'""")
             eventually(lambda: "\0" in (text := printed.read_text()) or len(text.split()) >= len(lines))
         tail.kill()
         self.assertEqual(len(lines), 303)
-        if "\0" in printed.read_text():
-            self.skipTest("expected failure: on a starved machine a follower can read zeros for a new line")
         self.assertCountEqual(printed.read_text().split(), lines)
 
     def test_tail_prints_each_line_once_beside_a_writer_that_locks(self):

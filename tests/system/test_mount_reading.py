@@ -112,7 +112,7 @@ class ReadingTest(MountTest):
             open(self.a / "log").close()
             self.assertCountEqual(follower.read().split(), [b"a", b"b", b"c"])
 
-    def check_a_follower_beside_a_busy_writer(self, mode, order):
+    def check_a_follower_beside_a_busy_writer(self, mode):
         (self.b / "log").write_text("first\n")
         log = self.a / "log"
         with open(log, "rb", buffering=0) as follower, open(log, mode, buffering=0) as own:
@@ -121,15 +121,15 @@ class ReadingTest(MountTest):
                 shell(f"echo other-{turn} >> log", self.b)
                 own.write(f"own-{turn}\n".encode())
                 os.fsync(own.fileno())
-                self.assertEqual(follower.read().decode(), "".join(f"{who}-{turn}\n" for who in order))
+                self.assertEqual(follower.read().decode(), f"other-{turn}\nown-{turn}\n")
         lines = [f"{who}-{turn}" for turn in range(3) for who in ("other", "own")]
         self.assertEqual((self.b / "log").read_text().split(), ["first", *lines])
 
     def test_it_gets_the_others_lines_with_each_save_of_that_writer(self):
-        self.check_a_follower_beside_a_busy_writer("ab", ("own", "other"))
+        self.check_a_follower_beside_a_busy_writer("ab")
 
     def test_so_it_does_if_that_writer_has_the_log_open_for_reading_too(self):
-        self.check_a_follower_beside_a_busy_writer("a+b", ("other", "own"))
+        self.check_a_follower_beside_a_busy_writer("a+b")
 
     def check_a_follower_beside_a_writer_that_locks(self, locked, mode="ab"):
         log = self.a / "log"

@@ -144,7 +144,7 @@ Writing& Drafts::open(Inode& inode, pid_t thread, int flags) {
   if (held_.erase(inode.id) > 0 && !writing.spoiled()) writing.become(DraftState::changed);
   open_.emplace(inode.id, inode.shared_from_this());
   writing.writers.opened_by(thread, flags);
-  writing.has_reading_appender |= (flags & (O_ACCMODE | O_APPEND)) == (O_RDWR | O_APPEND);
+  writing.has_appender |= (flags & O_APPEND) != 0;
   logs_.watch();
   if ((flags & O_APPEND) != 0) kernel_turns_.prepare();
   return writing;
@@ -564,7 +564,7 @@ Result<void> Drafts::release(Inode& inode) {
   if (inode.unpublished() && inode.parent && !writing->is(DraftState::queued)) hold(inode);
   writing->writers.clear();
   writing->handles = 0;
-  writing->has_reading_appender = false;
+  writing->has_appender = false;
   writing->closing = writing->close_covered = false;
   inode.superseded |= inode.is_renumbered();
   drop_if_saved(inode);

@@ -1,4 +1,5 @@
-// Shows a shared log's readers the lines of other machines, although they share its inode with a writer.
+// Shows a shared log's readers the lines of other machines, if they came to share its inode with a writer
+// before anybody appended to it.
 //
 // An open file keeps its bytes, and those readers have had this machine's lines at offsets where the log has
 // another's. So the others' lines go at the draft's end, below `appended_from`, from where they are never

@@ -462,6 +462,10 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   if (!was_merged)
     writing.same_lines = {.file = {inode.entry.capability, writing.appended_from(), inode.entry.content}};
   inode.superseded = true;
+  // Readers that were given the unsaved lines have had them where the log has another machine's.
+  for (const std::weak_ptr<Inode>& each : inode.split_off) {
+    if (const InodeRef follower = each.lock(); follower && follower->follows) follower->emptied = true;
+  }
   if (current) inode.entry.serial = current->serial;
   if ((current || was_merged) && writing.appended_from() == inode.entry.size && !inode.mode_set &&
       !writing.reservation)

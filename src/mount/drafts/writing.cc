@@ -77,7 +77,7 @@ void Writing::emptied(uint64_t handle) {
 }
 
 void Writing::changed_in_place(uint64_t handle) {
-  has_reading_appender = false;
+  has_appender = false;
   if (origin_ == Origin::truncated) return;
   if (edits) first_unshared_ = UINT64_MAX;
   const bool has_truncated = (handle & kTruncatingHandle) != 0 || (handle != 0 && handle == emptied_by_);

@@ -139,8 +139,8 @@ class Writing {
   // The thread that appended last, until its call is known to have ended. Linux may cut a call anywhere, and
   // if a save came between the parts, another machine's line would go there.
   std::optional<pid_t> appender;
-  // It has been opened with `O_RDWR` and `O_APPEND`, and not been changed in place since.
-  bool has_reading_appender = false;
+  // It has been opened with `O_APPEND`, and not been changed in place since.
+  bool has_appender = false;
   // The handles and threads of opens with `O_TRUNC` that may not have returned. Linux takes the size to be 0
   // at some time before they do.
   std::map<uint64_t, pid_t> truncators;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "mount/freshness/reads_under_way.h"
 #include "platform/linux/turn_helper.h"
 
 namespace wick::mount {
@@ -24,14 +25,16 @@ std::unexpected<Error> too_late() { return fail(Code::timeout, "another call kep
 
 }  // namespace
 
-KernelTurns::KernelTurns(LinuxLoop& loop, Inodes& inodes, KernelCache& kernel_cache, Descriptor helper)
-    : loop_(loop),
+KernelTurns::KernelTurns(const Processes& processes, Inodes& inodes, KernelCache& kernel_cache,
+                         Descriptor helper)
+    : processes_(processes),
+      loop_(processes.loop()),
       inodes_(inodes),
       kernel_cache_(kernel_cache),
       helper_(std::move(helper)),
-      folder_name_(fmt::format(".{:x}{:x}", loop.random_below(UINT64_MAX), loop.random_below(UINT64_MAX))),
-      first_token_(kLeastToken + static_cast<int64_t>(loop.random_below(kLeastToken))),
-      changed_(loop) {}
+      folder_name_(fmt::format(".{:x}{:x}", loop_.random_below(UINT64_MAX), loop_.random_below(UINT64_MAX))),
+      first_token_(kLeastToken + static_cast<int64_t>(loop_.random_below(kLeastToken))),
+      changed_(loop_) {}
 
 Result<void> KernelTurns::run(Inode& inode, Instant deadline, const std::function<void()>& work) {
   WICK_TRY(take(inode, deadline, work));
@@ -39,20 +42,27 @@ Result<void> KernelTurns::run(Inode& inode, Instant deadline, const std::functio
 }
 
 Result<void> KernelTurns::change_bytes(Inode& inode, Instant deadline, const Change& change) {
+  // A file that nobody writes may also grow without Linux's turn. That must wait until Linux has this answer.
+  Semaphore::Held own_turn;
   const auto work = [&]() -> Result<void> {
-    auto own_turn = take_turn(loop_, inode);
+    const Finally let_writers_in([&] {
+      if (inode.writing) own_turn = {};
+    });
+    own_turn = take_turn(loop_, inode);
     inode.agreed_size.reset();
     // Readers would be given the zeros that fill the old last page, if Linux heard of the new size first.
-    inode.shown_size = inodes_.attributes(inode).size;
+    const uint64_t old_size = inodes_.attributes(inode).size;
+    inode.shown_size = old_size;
     const Finally show([&] { inode.shown_size.reset(); });
     std::optional<uint64_t> from = WICK_TRY(change());
     if (inode.has_stale_pages) from = 0;
     if (!from) return {};
     const Capability version = inode.entry.capability;
     // Linux first sends the pages that are dirty.
-    own_turn = {};
+    if (inode.writing) own_turn = {};
     Result<void> dropped = kernel_cache_.drop_pages(inode, static_cast<off_t>(*from), 0, deadline);
     if (!dropped || (from == 0 && inode.entry.capability == version)) inode.has_stale_pages = !dropped;
+    if (inode.entry.size > old_size) outwait_reads(processes_, inode, old_size);
     return dropped;
   };
   Result<void> outcome;

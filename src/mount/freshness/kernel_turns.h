@@ -21,7 +21,7 @@ namespace wick::mount {
 class KernelTurns {
  public:
   // `helper` is the socket of platform/linux/turn_helper.h.
-  KernelTurns(LinuxLoop& loop, Inodes& inodes, KernelCache& kernel_cache, Descriptor helper);
+  KernelTurns(const Processes& processes, Inodes& inodes, KernelCache& kernel_cache, Descriptor helper);
 
   // Runs `work` in a turn, or at once if nobody can be using the file any more. Blocks until the turn has
   // come, but not after the work.
@@ -65,6 +65,7 @@ class KernelTurns {
   void answer(Order& order);
   void receive();
 
+  const Processes& processes_;
   LinuxLoop& loop_;
   Inodes& inodes_;
   KernelCache& kernel_cache_;

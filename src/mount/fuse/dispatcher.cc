@@ -351,6 +351,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return start(raw, get_attributes, inode_at(raw, id));
     const auto describe = [](Tree& tree, Request& request, const InodeRef& inode) {
       catch_up(tree, *inode);
+      if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);
     };
     start(raw, describe, inode_at(raw, id));

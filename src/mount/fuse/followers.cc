@@ -1,10 +1,13 @@
 #include "mount/fuse/followers.h"
 
 #include "mount/drafts/others_lines.h"
+#include "mount/freshness/reads_under_way.h"
 #include "mount/fuse/open_files.h"
 
 namespace wick::mount {
 namespace {
+
+bool is_follower(const InodeRef& inode, const Inode& log) { return inode && inode->split_from.get() == &log; }
 
 bool may_follow(const Inode& older, const Entry& newer) {
   return older.handles > 0 && !older.writing && !older.follows && older.entry.serial == newer.serial &&
@@ -34,6 +37,7 @@ void show_change(Tree& tree, Inode& follower, uint64_t from, const Bytes& last_b
   follower.shown_size = size_before;
   from = std::min(from, size_before);
   if (!tree.kernel_cache.drop_pages(follower, static_cast<off_t>(from), 0, tree.client.deadline())) return;
+  if (follower.entry.size > size_before) outwait_reads(tree.processes, follower, size_before);
   follower.shown_size.reset();
   if (last_byte.empty()) return;
   tree.kernel_cache.lengthen(follower, follower.entry.size, last_byte.view().back(), tree.client.deadline());
@@ -92,10 +96,10 @@ std::optional<Entry> saved_with_own_lines(Tree& tree, const Inode& log) {
 }
 
 // From now on the follower reads the log's draft, and its pages go at each change of that.
-void mirror(Tree& tree, Inode& follower, const InodeRef& log, const Bytes& last_byte = {}) {
+void mirror(Tree& tree, Inode& follower, const InodeRef& log, uint64_t size, const Bytes& last_byte = {}) {
   show_change(tree, follower, 0, last_byte, [&] {
     follower.follows = log;
-    follower.entry.size = log->entry.size;
+    follower.entry.size = size;
   });
 }
 
@@ -104,20 +108,21 @@ bool has_one_order(Tree& tree, const Inode& log) {
   return !log.superseded && (!log.parent || tree.outputs.covers({log.parent, log.entry.name}));
 }
 
-void start_mirroring(Tree& tree, Inode& follower, const InodeRef& log) {
+void mirror_whole(Tree& tree, Inode& follower, const InodeRef& log) {
   const auto turn = take_turn(tree.loop, follower);
   const std::shared_ptr<Draft> draft = log->writing ? log->writing->draft : nullptr;
   const File file = log->entry.file();
-  if (follower.follows || file.size == 0) return;
+  if ((follower.follows && follower.entry.size == file.size) || file.size == 0) return;
   const Result<Bytes> last =
       draft ? draft->read(file.size - 1, 1) : Files(tree.client).read(file, file.size - 1, 1);
-  if (last) mirror(tree, follower, log, log->entry.size == file.size ? *last : Bytes());
+  if (last && !last->empty() && !(log->writing && log->writing->is_merged()))
+    mirror(tree, follower, log, file.size, *last);
 }
 
 // If the draft is what has been saved, Linux's pages are right. A notice would make it discard the size.
 void stop_mirroring(Tree& tree, Inode& follower, const Inode& log, const Entry& saved) {
   const auto turn = take_turn(tree.loop, follower);
-  if (!follower.follows || log.unpublished() || log.entry.version > saved.version) return;
+  if (!follower.follows || follower.emptied || log.unpublished() || log.entry.version > saved.version) return;
   if (log.writing && (log.writing->is_merged() || log.writing->spoiled()))
     return take_version(tree, follower, saved, 0);
   follower.follows = nullptr;
@@ -126,17 +131,20 @@ void stop_mirroring(Tree& tree, Inode& follower, const Inode& log, const Entry& 
 }
 
 void follow_log(Tree& tree, Inode& follower) {
-  if (!follower.follows_log || follower.handles == 0 || follower.writing) return;
+  if (!follower.follows_log || follower.handles == 0 || follower.writing || follower.emptied) return;
   const InodeRef log = follower.split_from;
   if (log && has_one_order(tree, *log)) {
-    start_mirroring(tree, follower, log);
+    mirror_whole(tree, follower, log);
     follower.entry.mode = log->entry.mode;
     follower.entry.modified = log->entry.modified;
     return;
   }
   const std::optional<Entry> newer = saved_with_own_lines(tree, follower);
+  if (newer && log && follower.follows) stop_mirroring(tree, follower, *log, *newer);
+  const bool lacks_lines =
+      !newer && log && log->unpublished() && follower.entry.version <= log->entry.version;
+  if (log && (follower.follows || lacks_lines)) mirror_whole(tree, follower, log);
   if (!newer) return;
-  if (log && follower.follows) stop_mirroring(tree, follower, *log, *newer);
   extend_saved_file(tree, follower, *newer);
   if (follower.follows || newer->version <= follower.entry.version) return;
   if (newer->capability.same_object(follower.entry.capability)) {
@@ -165,45 +173,77 @@ bool is_left_behind(Tree& tree, pid_t thread, const Inode& opened) {
   return std::ranges::any_of(versions, is_stuck) && std::ranges::none_of(versions, &Inode::was_locked);
 }
 
+// Whether a new reader must keep off this inode, because its lines may yet be merged. Blocks.
+bool is_kept_for_appenders(Tree& tree, const Inode& opened) {
+  if (!opened.parent) return false;
+  // An appender that has been sent here cannot be sent on.
+  if (!opened.being_written())
+    return opened.handles == 0 && tree.retries.awaits_writer(opened) &&
+           std::ranges::any_of(tree.inodes.at_name(*opened.parent, opened.entry.name), &Inode::follows_log);
+  const Writing& writing = *opened.writing;
+  if (writing.handles == 0 || !writing.has_appender || writing.mapped || writing.spoiled() ||
+      writing.lost_lock)
+    return false;
+  if (tree.outputs.covers({opened.parent, opened.entry.name})) return false;
+  if (!writing.writers.is_mappable()) return true;
+  // Processes that share memory must share pages.
+  const auto has_mapped = [&](pid_t process) { return tree.processes.has_mapped(process, opened.number); };
+  const std::vector<pid_t> writers = writing.writers.processes();
+  return std::ranges::none_of(std::set(writers.begin(), writers.end()), has_mapped);
+}
+
+void add_follower(Inode& log, const InodeRef& follower) {
+  follower->split_from = log.shared_from_this();
+  std::erase_if(log.split_off, [&](const auto& each) { return !is_follower(each.lock(), log); });
+  log.split_off.push_back(follower);
+}
+
 }  // namespace
 
 void catch_up(Tree& tree, Inode& log) {
   tree.drafts.logs().wait_for_others_lines(log);
   follow_log(tree, log);
+  // A thread that brings Linux a new size then clears the rest of that page, however much has come meanwhile.
+  // So none is answered while the file is growing.
+  if (!log.writing && (log.superseded || log.shown_size)) std::ignore = take_turn(tree.loop, log);
 }
 
 InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened) {
-  const Writing* writing = opened.writing.get();
-  if (thread == 0 || writing == nullptr || writing->handles == 0 || !writing->has_reading_appender ||
-      writing->mapped || writing->spoiled() || writing->lost_lock)
-    return nullptr;
-  // Processes that share memory must share pages.
-  const auto has_mapped = [&](pid_t process) { return tree.processes.has_mapped(process, opened.number); };
-  const std::vector<pid_t> writers = writing->writers.processes();
-  if (std::ranges::any_of(std::set(writers.begin(), writers.end()), has_mapped)) return nullptr;
+  if (thread == 0 || !is_kept_for_appenders(tree, opened)) return nullptr;
   const std::optional<Entry> saved = saved_with_own_lines(tree, opened);
-  if (!saved || !opened.parent || opened.entry.name != saved->name) return nullptr;
   let_follow(tree, thread, opened);
-  if (!opened.parent) return nullptr;
-  InodeRef own = tree.inodes.add(opened.parent, *saved);
+  const bool has_all_lines = opened.unpublished() && !opened.writing->is_merged();
+  if (!opened.parent || (saved ? opened.entry.name != saved->name : !has_all_lines)) return nullptr;
+  InodeRef own = tree.inodes.add(opened.parent, saved.value_or(opened.entry));
   own->number = opened.number;
-  own->split_from = opened.shared_from_this();
-  std::erase_if(opened.split_off, [](const auto& each) { return each.expired(); });
-  opened.split_off.push_back(own);
+  add_follower(opened, own);
   own->superseded = own->follows_log = true;
   // It may have been changed in place since that save.
-  if (opened.unpublished() && !opened.writing->only_appended()) own->follows = own->split_from;
+  if (!saved || (opened.unpublished() && !opened.writing->only_appended())) own->follows = own->split_from;
   return own;
+}
+
+void adopt_followers(Tree& tree, Inode& log) {
+  for (const InodeRef& other : tree.inodes.at_name(*log.parent, log.entry.name)) {
+    if (other->follows_log && other->handles > 0 && !other->writing && !other->follows &&
+        other->serial == log.serial && !is_follower(other, log))
+      add_follower(log, other);
+  }
+}
+
+bool has_followers(const Inode& log) {
+  return std::ranges::any_of(log.split_off, [&](const auto& each) { return is_follower(each.lock(), log); });
 }
 
 void tell_followers(Tree& tree, Inode& log) {
   for (const std::weak_ptr<Inode>& each : std::vector(log.split_off)) {
     const InodeRef follower = each.lock();
-    if (!follower || !follower->split_from) continue;
+    if (!is_follower(follower, log) || follower->emptied) continue;
     if (!follower->follows && log.writing->only_appended() && !has_one_order(tree, log)) continue;
     const auto turn = take_turn(tree.loop, *follower);
     follower->follows_log = true;
-    mirror(tree, *follower, log.shared_from_this());
+    // It grows only when it asks, so that no writer waits for a reader.
+    mirror(tree, *follower, log.shared_from_this(), std::min(follower->entry.size, log.entry.size));
   }
 }
 
@@ -212,7 +252,7 @@ InodeRef owner_of_attributes(Tree& tree, const InodeRef& inode) {
   if (!log || log->superseded || !log->being_written()) return inode;
   // Linux takes the answer's size for the follower's.
   const auto turn = take_turn(tree.loop, *inode);
-  mirror(tree, *inode, log);
+  mirror(tree, *inode, log, log->entry.size);
   return log;
 }
 

@@ -4,9 +4,8 @@
 // grows into the new version, provided that this leaves every byte that it had as it was. Otherwise the
 // program has two different files, and the newer gets another `st_ino` on this mount.
 //
-// A writer that can read its log must see the saved order once it locks it, which would move lines under a
-// reader of the same inode. So its readers have inodes of their own, which grow whenever Linux asks their
-// size.
+// A lock's taker must read a log in its saved order, and a follower must never see lines move. So a log's
+// readers have inodes apart from its writers', which grow in the saved order whenever Linux asks their size.
 #pragma once
 
 #include "mount/tree.h"
@@ -15,8 +14,13 @@ namespace wick::mount {
 
 // For a file whose size Linux asks for: gives a log the lines that it lacks, if it can. Blocks.
 void catch_up(Tree& tree, Inode& log);
+// Whether its readers were given lines that could not be saved, and another machine's have since come first.
+inline bool has_lost_place(const Inode& file) { return file.emptied && file.handles > 0; }
 // The inode that the thread should read instead of this one, if any. Blocks.
 InodeRef inode_for_follower(Tree& tree, pid_t thread, Inode& opened);
+// For a file that has been opened to append. The readers that it has left on older inodes follow this draft.
+void adopt_followers(Tree& tree, Inode& log);
+bool has_followers(const Inode& log);
 // For each change of a draft, before Linux is answered. Readers that were sent to inodes of their own must
 // see at once any change but an append. Blocks.
 void tell_followers(Tree& tree, Inode& log);

@@ -265,7 +265,7 @@ fuse_attr Inodes::attributes(const Inode& inode) const {
   const Entry& entry = inode.entry;
   fuse_attr attributes = {};
   attributes.ino = inode.number;
-  const uint64_t size = inode.follows ? inode.follows->entry.size : entry.size;
+  const uint64_t size = inode.follows && !inode.split_from ? inode.follows->entry.size : entry.size;
   attributes.size = inode.is(EntryKind::symlink) ? entry.content.size() : inode.shown_size.value_or(size);
   attributes.blocks = (attributes.size + 511) / 512;
   attributes.blksize = kBlockSize;

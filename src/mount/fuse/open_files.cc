@@ -43,6 +43,7 @@ fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int f
 
 // Linux may have the pages already, so this is where a revoked capability is noticed.
 Result<void> check_readable(Tree& tree, Inode& inode) {
+  if (const InodeRef followed = inode.follows) return check_readable(tree, *followed);
   if (inode.writing && !inode.writing->has_saved_bytes) return {};
   const File file = inode.entry.file();
   const auto check = [&](const Client& client) {
@@ -81,11 +82,14 @@ bool needs_other_inode(Tree& tree, Inode& inode, int flags) {
     log->awaits_appender = true;
     return true;
   }
-  if (inode.handles == 0 || inode.being_written()) return false;
+  const bool appends = (flags & (O_APPEND | O_TRUNC)) == O_APPEND;
+  if (inode.being_written() || (inode.handles == 0 && (appends || !has_followers(inode)))) return false;
   // A reader that holds a lock expects others to change the file, and has its own way to wait for them.
   const bool is_shared = (flags & O_TRUNC) == 0 && tree.locks.is_range_locked(inode);
-  inode.superseded = !(keeps_bytes || is_shared || tree.retries.awaits_writer(inode));
-  if (inode.superseded && (flags & (O_APPEND | O_TRUNC)) == O_APPEND) {
+  // A declared log is not merged while its job runs, so its lines never move.
+  const bool keeps_order = !appends || tree.outputs.covers({inode.parent, inode.entry.name});
+  inode.superseded = !((keeps_order && (keeps_bytes || is_shared)) || tree.retries.awaits_writer(inode));
+  if (inode.superseded && appends) {
     inode.follows_log = true;
     tree.kernel_cache.drop_attributes(inode);
   }
@@ -122,6 +126,7 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   // An open of one of the name's other inodes may be on its way.
   for (const InodeRef& other : tree.inodes.at_name(*parent, inode.entry.name))
     other->superseded |= other->is(EntryKind::file) && !other->being_written();
+  if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND) adopt_followers(tree, inode);
   tree.kernel_cache.changed(parent, std::string(inode.entry.name));
   return true;
 }
@@ -263,6 +268,7 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
 }
 
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size) {
+  if (has_lost_place(*inode)) return request.refuse(ESTALE);
   if (const InodeRef followed = inode->follows) {
     tree.output_looks.note_read(*inode);
     return read_file(tree, request, followed, offset, size);

@@ -1,9 +1,9 @@
 // Operations on open files.
 //
 // A file that somebody has open keeps its bytes. So a writer gets the same inode only if nobody else has it
-// open, if it is being written already, or if the writer only appends. Otherwise the writer is sent back for
-// a new one. Linux allows that once for each open, so no inode is given up while a writer is on its way to
-// it.
+// open, if it is being written already, or if the writer only appends to a declared output. Otherwise the
+// writer is sent back for a new one. Linux allows that once for each open, so no inode is given up while a
+// writer is on its way to it.
 #pragma once
 
 #include "mount/fuse/name_changes.h"

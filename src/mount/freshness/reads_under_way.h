@@ -1,0 +1,15 @@
+// Linux's `read` takes a file's pages first and its size afterwards, and holds no lock. A thread that loses
+// its core in between keeps the old last page, even if that is dropped. Given a greater size, it would copy
+// the zeros that fill that page. Such a thread is runnable, so a file grows only once no reader can be there.
+#pragma once
+
+#include "mount/drafts/processes.h"
+#include "mount/fuse/inodes.h"
+
+namespace wick::mount {
+
+// Call it after dropping the last page of a file of `old_size`, and before Linux learns of a greater size.
+// Blocks until each thread that may read the file has slept, ended a read, or had a core for long enough.
+void outwait_reads(const Processes& processes, const Inode& file, uint64_t old_size);
+
+}  // namespace wick::mount

@@ -1,0 +1,116 @@
+"""A follower of a log reads each line once and as it was written, whoever else locks the log."""
+
+import errno
+import fcntl
+import itertools
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import eventually
+from mounts import MountTest, failing_with, shell
+from test_mount_locks import Holder
+
+# It reads the whole log again and again, and fails if that has a zero.
+READER = """import os
+log = os.open("log", os.O_RDONLY)
+print(flush=True)
+while not (text := os.pread(log, 4096, 0)).endswith(b"."):
+    assert text and 0 not in text, text"""
+
+
+class LogOrderTest(MountTest):
+    shape = {"workstations": 2, "processors": 0}
+
+    def open(self, mode):
+        return self.enterContext(open(self.a / "log", mode, buffering=0))
+
+    def test_readers_that_race_with_the_growth_of_a_log_are_given_no_zeros(self):
+        (self.b / "log").write_text("first")
+        readers = [self.enterContext(subprocess.Popen([sys.executable, "-c", READER], cwd=self.a,
+                                                      stdout=subprocess.PIPE)) for _ in range(3)]
+        for reader in readers:
+            self.addCleanup(reader.kill)
+            reader.stdout.readline()
+
+        def append_elsewhere():
+            for _ in range(200):
+                with open(self.b / "log", "a") as log:
+                    log.write("x")
+
+        own = self.open("a+b")
+        with ThreadPoolExecutor() as pool:
+            other = pool.submit(append_elsewhere)
+            while not other.done():
+                fcntl.flock(own, fcntl.LOCK_EX)
+                fcntl.flock(own, fcntl.LOCK_UN)
+            other.result()
+        own.write(b".")
+        self.assertEqual([reader.wait() for reader in readers], [0] * 3)
+
+    def test_a_follower_that_was_given_unsaved_lines_gets_an_error_once_they_have_moved(self):
+        log = self.new_mount("w0", "--timeout", "5s")[1] / "log"
+        with open(log, "ab", buffering=0) as own, open(log, "rb", buffering=0) as follower:
+            self.cluster.run("fault", "partition", "w0")
+            try:
+                shell("echo other >> log", self.b)
+                own.write(b"own\n")
+                self.assertEqual(follower.read(99), b"own\n")
+            finally:
+                self.cluster.run("fault", "heal")
+            eventually(lambda: shell("cat log", self.b) == "other\nown\n")
+            with failing_with(self, errno.ESTALE):
+                follower.read(99)
+            self.assertEqual(log.read_text(), "other\nown\n")
+
+    def test_a_reader_that_shares_a_draft_gets_the_others_lines_at_its_end(self):
+        with open(self.a / "log", "wb", buffering=0) as first:
+            follower, own = self.open("rb"), self.open("ab")
+            os.fsync(first.fileno())
+        shell("echo other >> log", self.b)
+        own.write(b"own\n")
+        os.fsync(own.fileno())
+        eventually(lambda: os.pread(follower.fileno(), 99, 0) == b"own\nother\n")
+
+    def check_a_follower_beside_a_taker_that_reads(self, order):
+        (self.b / "log").write_text("first\n")
+        taker, files = Holder(self, self.a), {}
+        for who in order:
+            if who == "taker":
+                self.assertEqual(taker("log = open('log', 'rb', buffering=0)"), "ok")
+            else:
+                files[who] = self.open("ab" if who == "writer" else "rb")
+        followed = b""
+        for turn in range(3):
+            shell(f"echo another-machine-{turn} >> log", self.b)
+            files["writer"].write(b"own-%d\n" % turn)
+            followed += files["follower"].read(9)
+            self.assertEqual(taker("fcntl.flock(log, fcntl.LOCK_SH); log.seek(0)"), "ok")
+            self.assertEqual(taker(f"assert log.read() == {(self.b / 'log').read_bytes()}"), "ok")
+            self.assertEqual(taker("fcntl.flock(log, fcntl.LOCK_UN)"), "ok")
+            followed += files["follower"].read()
+        self.assertEqual(len(followed.split()), 7)
+        self.assertEqual(followed, (self.b / "log").read_bytes())
+
+    def test_a_follower_keeps_its_place_when_another_process_locks_the_log_and_reads_it(self):
+        for order in itertools.permutations(("follower", "writer", "taker")):
+            with self.subTest(order=order):
+                (self.a / "log").unlink(missing_ok=True)
+                self.check_a_follower_beside_a_taker_that_reads(order)
+
+    def test_an_earlier_reader_follows_a_log_that_is_renamed_and_then_removed(self):
+        (self.a / "log").touch()
+        follower, own = self.open("rb"), self.open("ab")
+        for change in ("true", "mv log old", "rm old", "true"):
+            shell(change, self.a)
+            own.write(change.encode())
+            self.assertEqual(follower.read(), change.encode())
+
+    def test_a_follower_keeps_its_bytes_when_the_closed_log_is_replaced(self):
+        (self.a / "log").touch()
+        follower = self.open("rb")
+        shell("echo line >> log", self.a)
+        self.assertEqual(follower.read(), b"line\n")
+        shell("echo other > log", self.a)
+        self.assertEqual(os.pread(follower.fileno(), 99, 0), b"line\n")
