@@ -93,12 +93,44 @@ class HardLinks(MountTest):
         self.cluster.run("rm", f"{self.name}/made/h")
         self.assert_is_ordinary("made/g")
 
-    def test_a_restored_name_is_a_file_of_its_own(self):
+    def assert_one_file(self, *names):
+        for mount in (self.a, self.b):
+            seen = {(each.st_ino, each.st_nlink) for each in (os.stat(mount / name) for name in names)}
+            self.assertEqual([count for _, count in seen], [len(names)])
+
+    def test_a_restored_name_is_a_hard_link_again(self):
         os.link(self.a / "f", self.a / "g")
         (self.a / "g").unlink()
+        self.assert_count("f", 1)
         self.cluster.run("restore", f"{self.name}/g")
-        for name in "fg":
-            self.assert_is_ordinary(name)
+        self.assert_one_file("f", "g")
+        (self.b / "f").unlink()
+        self.assert_is_ordinary("g")
+
+    def test_a_restored_tree_has_its_hard_links(self):
+        shell("mkdir -p lib/d; mv f lib; ln lib/f lib/g; ln lib/f lib/d/h", self.a)
+        self.cluster.run("rm", "-r", f"{self.name}/lib")
+        self.cluster.run("restore", "-r", f"{self.name}/lib")
+        self.assert_one_file("lib/f", "lib/g", "lib/d/h")
+        self.cluster.run("ln", f"{self.name}/lib", f"{self.name}/link")
+        shell("! rm -r link", self.a)
+        self.assert_one_file("lib/f", "lib/g", "lib/d/h")
+
+    def test_a_mount_does_not_count_a_name_that_its_draft_has_replaced(self):
+        os.link(self.a / "f", self.a / "g")
+        with open(self.a / "new", "wb", buffering=0) as draft:
+            draft.write(b"new")
+            os.rename(self.a / "new", self.a / "g")
+            self.assertEqual((self.a / "f").stat().st_nlink, 1)
+            self.assertEqual(((self.b / "g").read_text(), (self.b / "f").stat().st_nlink), ("old", 2))
+        self.assert_count("f", 1)
+
+    def test_nor_a_task_an_output_that_it_has_replaced(self):
+        os.link(self.a / "f", self.a / "g")
+        for change in ("rm g", "echo > new; mv new g"):
+            done = self.job(f"{change}; stat -c %h f; exit 7", "--output", "g", status=None)
+            self.assertEqual(done.stdout, b"1\n")
+            self.assert_one_file("f", "g")
 
     def test_the_count_is_right_after_servers_have_died_among_the_changes(self):
         folders = self.folders()

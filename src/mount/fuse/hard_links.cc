@@ -16,12 +16,39 @@ bool is_same_file(const Entry& one, const Entry& other) {
          one.capability.same_object(other.capability) && one.size == other.size;
 }
 
-}  // namespace
-
-Result<uint32_t> count_names(Tree& tree, const Entry& entry) {
+Result<uint32_t> count_at_servers(Tree& tree, const Entry& entry) {
   if (!is_counted(entry)) return stored_count(entry);
   return tree.read(
       [&](const Client& client) { return client.session.name_cache().count_links(client, entry.link_set); });
+}
+
+// The names that this mount has replaced or removed, but that the servers keep until it publishes that.
+Result<uint32_t> count_covered(Tree& tree, const Entry& file) {
+  const auto is_covered = [&](const Place& place) {
+    return tree.outputs.hides(*place.parent, place.name) ||
+           tree.inodes.unpublished(*place.parent, place.name);
+  };
+  uint32_t covered = 0;
+  for (const Place& place : tree.inodes.lost_names().of(file.serial)) {
+    if (!is_covered(place)) continue;
+    const auto found = WICK_TRY(tree.read([&](const Client& client) {
+      return tree.committer.lookup(client, place.parent->entry.capability, place.name);
+    }));
+    if (found.value && found.value->link_set == file.link_set) ++covered;
+  }
+  return covered;
+}
+
+}  // namespace
+
+Result<uint32_t> count_names(Tree& tree, const Entry& entry) {
+  if (tree.inodes.lost_names().of(entry.serial, 1).empty()) return count_at_servers(tree, entry);
+  // A covered name may be published at any moment, and must be taken off exactly once.
+  for (uint32_t covered = WICK_TRY(count_covered(tree, entry));;) {
+    const uint32_t count = WICK_TRY(count_at_servers(tree, entry));
+    const uint32_t before = std::exchange(covered, WICK_TRY(count_covered(tree, entry)));
+    if (before == covered) return count - std::min(count, covered);
+  }
 }
 
 Result<Entry> HardLinks::add(const Inode& inode, const Place& place) {
@@ -55,8 +82,8 @@ Result<std::vector<HardLinks::Name>> HardLinks::find_names(const Entry& file, ui
 // A new name gives an old one a new version. So the count is read again after the names, and those are
 // amended only at the versions that were read.
 Result<std::vector<HardLinks::Name>> HardLinks::find_all(const Entry& file) {
-  std::vector<Name> names = WICK_TRY(find_names(file, WICK_TRY(count_names(tree_, file))));
-  if (names.size() != WICK_TRY(count_names(tree_, file))) names.clear();
+  std::vector<Name> names = WICK_TRY(find_names(file, WICK_TRY(count_at_servers(tree_, file))));
+  if (names.size() != WICK_TRY(count_at_servers(tree_, file))) names.clear();
   return names;
 }
 
@@ -117,7 +144,7 @@ Result<void> HardLinks::settle(const Inode& inode) {
     const std::optional<Entry> entry = WICK_TRY(tree_.committer.current(place.target()));
     if (!entry) return {};
     show(place, *entry);
-    if (!is_counted(*entry) || WICK_TRY(count_names(tree_, *entry)) > 1) return {};
+    if (!is_counted(*entry) || WICK_TRY(count_at_servers(tree_, *entry)) > 1) return {};
     Name name = {place, *entry};
     Result<void> amended = amend({&name, 1}, {.links = 1});
     if (amended || amended.error().code != Code::version_conflict || tree_.loop.now() > deadline)
@@ -128,10 +155,11 @@ Result<void> HardLinks::settle(const Inode& inode) {
 // A failure leaves the name for its next writer to settle.
 void HardLinks::lost_name(const Place& from, Inode& inode) {
   const Entry lost = inode.entry;
+  if (tree_.outputs.covers(from)) tree_.inodes.lost_names().note(from, lost);
   if (tree_.inodes.linked_names().of(lost.serial, 2).size() < 2 || tree_.outputs.covers(from)) return;
   const auto settle_others = [&]() -> Result<std::vector<Name>> {
     if (!is_counted(lost)) return lower_old_count(from, lost.serial);
-    if (WICK_TRY(count_names(tree_, lost)) != 1) return std::vector<Name>();
+    if (WICK_TRY(count_at_servers(tree_, lost)) != 1) return std::vector<Name>();
     std::vector<Name> last = WICK_TRY(find_all(lost));
     if (last.size() == 1) WICK_TRY(amend(last, {.links = 1}));
     return last;

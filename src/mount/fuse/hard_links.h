@@ -1,6 +1,6 @@
 // Hard links. Each name is an entry of its own, with the same file and serial, and the servers count them.
 //
-// Nothing leads from one name to the others. So a file with several is never written in place, and its mode
+// A mount is not told of the other names. So a file with several is never written in place, and its mode
 // or time changes only if this mount has seen them all. An entry goes on saying that it has other names until
 // a mount finds that the count has fallen to 1.
 #pragma once
@@ -45,7 +45,7 @@ class HardLinks {
   std::vector<Place> changed_;
 };
 
-// How many names the file has now. Blocks.
+// How many names the file has now, as this mount shows them. Blocks.
 Result<uint32_t> count_names(Tree& tree, const Entry& entry);
 
 }  // namespace wick::mount

@@ -93,6 +93,7 @@ Inodes::Inodes(const Capability& root, uint32_t uid, uint32_t gid) : uid_(uid), 
 
 Inodes::~Inodes() {
   linked_names_ = {};
+  lost_names_ = {};
   known_.clear();
 }
 

@@ -161,6 +161,8 @@ class Inodes {
   std::vector<const Inode*> sharing_drafts(const Inode& directory) const;
 
   LinkedNames& linked_names() { return linked_names_; }
+  // Those of them that this mount has removed or replaced ahead of the servers.
+  LinkedNames& lost_names() { return lost_names_; }
 
   size_t size() const { return known_.size(); }
   // The oldest files and symlinks that nobody has open.
@@ -218,6 +220,7 @@ class Inodes {
   std::unordered_multimap<uint64_t, Inode*> directories_;
   std::vector<Inode*> dying_;
   LinkedNames linked_names_;
+  LinkedNames lost_names_;
   std::map<uint64_t, uint64_t> numbers_;  // The inode numbers that differ from their serials, by serial.
   std::unordered_map<uint64_t, InodeRef> known_;
 };

@@ -439,6 +439,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     if (moves_alone) {
       entered = WICK_TRY(tree.occupied.enter(directory_of(to)));
       WICK_TRY(rename_draft(tree, from, source, to, flags == 0, moves_input));
+      if (replaced.has_links()) tree.inodes.lost_names().note(to, replaced.inodes.back()->entry);
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
     } else {
       WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));

@@ -136,10 +136,12 @@ Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto:
 }
 
 Result<proto::LinkCount> CacheService::count_links(Call& /*call*/, const proto::LinkCountRequest& request) {
+  WICK_TRY(look_at_doubted_links(names_, request.set()));
   return names_.read([&](View& view) -> Result<proto::LinkCount> {
+    const stored::LinkSet set = WICK_TRY(read_link_set(view, request.set()));
     proto::LinkCount reply;
-    reply.set_names(WICK_TRY(directory::count_links(view, request.set())));
-    if (reply.names() == 0) return reply;
+    reply.set_names(set.names());
+    if (set.names() == 0 || set.doubted() > 0) return reply;
     LeaseTable& leases = names_.group().leases();
     if (LeaseHolder* holder = leases.grant(request.lease(), *reply.mutable_grant()))
       leases.cover_names(*holder, topic_of_link_set(request.set()));

@@ -1,10 +1,11 @@
 #include "servers/directory/coordinator.h"
 
+#include <map>
+
 #include "client/claims/claimant.h"
 #include "replica/leases/lease_table.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
-#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -67,8 +68,11 @@ Coordinator::Coordinator(NameGroup& names)
     : names_(names),
       one_ended_(names.loop()),
       room_(names.loop(), kMaxTransactions),
+      room_to_relink_(names.loop(), kMaxTransactions),
       moving_(names.loop(), 1),
-      ancestry_(names) {}
+      ancestry_(names) {
+  names.commit_relinking = std::bind_front(&Coordinator::commit_relinking, this);
+}
 
 template <typename Operation, typename Request>
 auto Coordinator::ask_unless_silent(GroupId group, Operation operation, const Request& request) {
@@ -112,8 +116,9 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     *perform.mutable_directories() = origin.directories();
     perform.mutable_releases()->Assign(plan.releases.begin(), plan.releases.end());
     if (plan.reply) perform.set_reply(std::move(*plan.reply));
+    if (!plan.ended_links.links().empty()) *perform.mutable_ended_links() = std::move(plan.ended_links);
     plan.steps = {};
-    return commit_and_report(names_, std::move(command), {.answers = &call, .changer = origin.changer()});
+    return names_.commit(std::move(command), {.answers = &call, .changer = origin.changer()});
   };
   if (parts.empty()) return decide();
 
@@ -123,8 +128,34 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     turn_to_move = moving_.acquire(1, names_.loop().now() + kPeerTimeout);
     if (!turn_to_move) return held_up();
   }
-  const Semaphore::Held room = room_.acquire(1, names_.loop().now() + kPeerTimeout);
-  if (!room) return held_up();
+  return transact(room_, plan, parts, *perform.mutable_decides(), origin, decide);
+}
+
+Result<std::string> Coordinator::commit_relinking(const std::string& command, const CommitOptions& options,
+                                                  const stored::Links& changes) {
+  std::map<GroupId, stored::Links> by_group;
+  for (const stored::Link& link : changes.links())
+    *by_group[group_of_link_set(link.set())].add_links() = link;
+  Plan plan;
+  std::vector<size_t> parts;
+  for (auto& [group, links] : by_group) {
+    parts.push_back(plan.steps.size());
+    *plan.add(link_sets_object(group)).mutable_relink() = std::move(links);
+  }
+  DirectoryCommand addition;
+  DirectoryCommand::Relinking& relinking = *addition.mutable_relinking();
+  *relinking.mutable_held() = changes;
+  return transact(room_to_relink_, plan, parts, *relinking.mutable_decides(), {}, [&] {
+    // Two serialised messages, one after the other, are read as one with the fields of both.
+    return names_.group().commit(MachineId::directory, command + addition.SerializeAsString(), options);
+  });
+}
+
+Result<std::string> Coordinator::transact(Semaphore& room, Plan& plan, const std::vector<size_t>& parts,
+                                          stored::Transaction& transaction, const proto::ChangeOrigin& origin,
+                                          const std::function<Result<std::string>()>& decide) {
+  const Semaphore::Held place = room.acquire(1, names_.loop().now() + kPeerTimeout);
+  if (!place) return held_up();
   const uint64_t id = names_.loop().random_below(UINT64_MAX) + 1;
   running_.insert(id);
   const Finally hand_over([&] {
@@ -133,7 +164,6 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
     if (ended_.size() < kMaxTransactions) ended_.push_back(id);
     one_ended_.notify_all();
   });
-  stored::Transaction& transaction = *perform.mutable_decides();
   transaction.set_id(id);
   for (const size_t index : parts) transaction.add_groups(group_of(plan.steps[index].object()));
   DirectoryCommand begin;
@@ -143,9 +173,7 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
 
   WICK_TRY(prepare_all(plan, parts, transaction, origin));
   transaction.set_state(stored::Transaction::COMMITTED);
-  Result<std::string> reply = decide();
-  if (reply && plan.part_ends_link) std::ignore = settle(id);
-  return reply;
+  return decide();
 }
 
 Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& parts,
@@ -160,7 +188,7 @@ Result<void> Coordinator::prepare_all(Plan& plan, const std::vector<size_t>& par
     request.mutable_part()->set_coordinator(names_.id());
     const auto reply = WICK_TRY(names_.ask(group_of(step.object()), &DirectoryPeersStub::prepare, request));
     if (reply.ticket() == 0) return held_up();
-    plan.part_ends_link |= reply.ends_link();
+    plan.ended_links.MergeFrom(reply.ended_links());
     transaction.set_tickets(static_cast<int>(part), reply.ticket());
     if (step.has_create())
       plan.steps[parts[part] + 1].mutable_put()->mutable_entry()->set_object(reply.object());

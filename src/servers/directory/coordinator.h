@@ -35,7 +35,7 @@ struct Plan {
   std::vector<uint64_t> releases;    // Claims that end with it.
   // It changes a name that is not in the request, so the caller's cache must be told as any other is.
   bool surprises_caller = false;
-  bool part_ends_link = false;  // This is known once its parts have been prepared.
+  stored::Links ended_links;  // By its parts. This is known once they have been prepared.
 };
 
 class Coordinator {
@@ -55,6 +55,13 @@ class Coordinator {
 
  private:
   Result<std::string> commit(Plan plan, const Call& call, const proto::ChangeOrigin& origin);
+  // See link_sets.h.
+  Result<std::string> commit_relinking(const std::string& command, const CommitOptions& options,
+                                       const stored::Links& changes);
+  // Has the parts held, and then calls `decide`, which must commit `transaction`.
+  Result<std::string> transact(Semaphore& room, Plan& plan, const std::vector<size_t>& parts,
+                               stored::Transaction& transaction, const proto::ChangeOrigin& origin,
+                               const std::function<Result<std::string>()>& decide);
   Result<void> prepare_all(Plan& plan, const std::vector<size_t>& parts, stored::Transaction& transaction,
                            const proto::ChangeOrigin& origin);
   // As `NameGroup::ask`, for the duties. Only one call at a time waits for a silent group, so that its
@@ -68,6 +75,7 @@ class Coordinator {
   std::deque<uint64_t> ended_;
   Signal one_ended_;
   Semaphore room_;
+  Semaphore room_to_relink_;  // These transactions may run within the others.
   // A group's moves queue here, so that at most one of them contends for the cluster's lock.
   Semaphore moving_;
   Ancestry ancestry_;

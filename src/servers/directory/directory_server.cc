@@ -6,7 +6,6 @@
 #include "servers/directory/claims/claim_service.h"
 #include "servers/directory/custody_service.h"
 #include "servers/directory/directory_service.h"
-#include "servers/directory/link_sets.h"
 #include "servers/directory/machine.h"
 #include "servers/directory/mending_service.h"
 #include "servers/directory/peer_service.h"
@@ -35,7 +34,6 @@ struct HostedGroup {
     group.while_leading([this] { coordinator.settle_transactions(); });
     group.while_leading([this] { coordinator.release_strays(); });
     group.while_leading([this] { sweep(names); });
-    group.while_leading([this] { keep_reporting_departures(names); });
     group.while_leading([this] { search.keep_searches(); });
   }
 

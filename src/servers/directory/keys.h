@@ -12,7 +12,7 @@
 
 namespace wick::directory::key {
 
-inline constexpr std::string_view kDepartures = "K";
+inline constexpr std::string_view kDoubtedLinks = "K";
 inline constexpr std::string_view kLinkSets = "L";
 inline constexpr std::string_view kCounters = "a";
 inline constexpr std::string_view kTransactions = "b";
@@ -67,9 +67,7 @@ inline std::string link_set(uint64_t set) { return std::string(kLinkSets) + big_
 inline std::string link_member(const stored::Link& link) {
   return link_set(link.set()) + big_endian(link.member());
 }
-inline std::string departure(const stored::Link& link) {
-  return std::string(kDepartures) + big_endian(link.set()) + big_endian(link.member());
-}
+inline std::string doubted_links(uint64_t set) { return std::string(kDoubtedLinks) + big_endian(set); }
 
 inline std::string claim(uint64_t id) { return std::string(kClaims) + big_endian(id); }
 inline std::string revoked_lock(uint64_t id) { return std::string(kRevokedLocks) + big_endian(id); }

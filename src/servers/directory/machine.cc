@@ -31,6 +31,14 @@ void raise_fences(Transaction& transaction, const DirectoryCommand::RaiseFences&
   }
 }
 
+Result<void> decide(Transaction& transaction, const stored::Transaction& decision) {
+  const std::string key = key::transaction(decision.id());
+  const auto record = get_record<stored::Transaction>(transaction, key);
+  if (!record || record->state() != stored::Transaction::UNDECIDED) return held_up();
+  transaction.put(key, decision.SerializeAsString());
+  return {};
+}
+
 std::string abandon(Transaction& transaction, uint64_t id) {
   auto record = get_record<stored::Transaction>(transaction, key::transaction(id));
   if (!record) return {};
@@ -52,6 +60,7 @@ void Machine::reload(View& view) {
 }
 
 Result<std::string> Machine::apply(Transaction& transaction, std::string_view bytes) {
+  names_.link_changes().clear();
   Result<std::string> result = execute(transaction, bytes);
   names_.claims().end_command(result.has_value());
   return result;
@@ -63,6 +72,14 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
   auto& command = *google::protobuf::Arena::CreateMessage<DirectoryCommand>(&arena);
   WICK_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   require_known_format(command.format());
+  if (command.has_relinking()) WICK_TRY(decide(transaction, command.relinking().decides()));
+  std::string reply = WICK_TRY(dispatch(transaction, command));
+  // The sets have heard of a part's changes from its coordinator.
+  if (!command.has_finish()) WICK_TRY(apply_link_changes(names_, transaction, command.relinking().held()));
+  return reply;
+}
+
+Result<std::string> Machine::dispatch(Transaction& transaction, const DirectoryCommand& command) {
   switch (command.command_case()) {
     case DirectoryCommand::kPerform:
       return perform(transaction, command.perform(), command.format());
@@ -108,9 +125,6 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
     case DirectoryCommand::kFenceLocks:
       fence_locks(transaction, command.fence_locks());
       break;
-    case DirectoryCommand::kEraseLinks:
-      erase_links(names_, transaction, command.erase_links());
-      break;
     case DirectoryCommand::kChangeLock:
       return change_lock(names_.claims(), transaction, command.change_lock());
     case DirectoryCommand::COMMAND_NOT_SET:
@@ -129,12 +143,8 @@ Result<std::string> Machine::perform(Transaction& transaction, const DirectoryCo
                   "a name that the job had changed was wanted elsewhere while the servers could not reach "
                   "this machine");
   }
-  if (command.has_decides()) {
-    const std::string key = key::transaction(command.decides().id());
-    const auto record = get_record<stored::Transaction>(transaction, key);
-    if (!record || record->state() != stored::Transaction::UNDECIDED) return held_up();
-    transaction.put(key, command.decides().SerializeAsString());
-  }
+  if (command.has_decides()) WICK_TRY(decide(transaction, command.decides()));
+  std::ranges::copy(command.ended_links().links(), std::back_inserter(names_.link_changes()));
   Steps steps(names_, transaction, format);
   for (const stored::Step& step : command.steps()) WICK_TRY(steps.run(step));
   for (const uint64_t id : command.releases()) release_claim(names_, transaction, id);
@@ -154,13 +164,13 @@ Result<std::string> Machine::prepare(Transaction& transaction, const DirectoryCo
     part->set_ticket(transaction.index());
     Steps steps(names_, transaction, format);
     WICK_TRY(steps.hold(*part->mutable_step()));
-    part->set_ends_link(steps.ends_link());
+    *part->mutable_ended_links() = steps.ended_links();
     transaction.put(key, part->SerializeAsString());
   }
   proto::PrepareReply reply;
   reply.set_ticket(part->ticket());
   reply.set_object(part->step().object());
-  reply.set_ends_link(part->ends_link());
+  *reply.mutable_ended_links() = part->ended_links();
   return reply.SerializeAsString();
 }
 

@@ -14,6 +14,7 @@ class Machine : public StateMachine {
 
  private:
   Result<std::string> execute(Transaction& transaction, std::string_view bytes);
+  Result<std::string> dispatch(Transaction& transaction, const stored::DirectoryCommand& command);
   Result<std::string> perform(Transaction& transaction, const stored::DirectoryCommand::Perform& command,
                               uint32_t format);
   Result<std::string> prepare(Transaction& transaction, const stored::DirectoryCommand::Prepare& command,

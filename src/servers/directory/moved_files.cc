@@ -6,7 +6,6 @@
 #include "client/names/putting_back.h"
 #include "protocol/outage.h"
 #include "servers/directory/keys.h"
-#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -144,22 +143,24 @@ Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& se
   return {};
 }
 
-bool moves_a_link(View& view, const stored::Step::Settle& settle) {
-  return std::ranges::any_of(settle.ids(), [&](uint64_t id) {
+stored::Links links_ended_by(View& view, const stored::Step::Settle& settle) {
+  stored::Links ended;
+  for (const uint64_t id : settle.ids()) {
     const auto moved = get_record<MovedFile>(view, key::moved_file(id));
     const auto past = moved ? get_record<stored::PastEntry>(view, history_key(*moved)) : std::nullopt;
-    return past && past->entry().has_link();
-  });
+    if (past && past->entry().has_link() && !settle.keeps_links()) *ended.add_links() = past->entry().link();
+  }
+  return ended;
 }
 
 void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle,
                   bool commit) {
+  if (commit)
+    std::ranges::copy(links_ended_by(transaction, settle).links(), std::back_inserter(names.link_changes()));
   for (const uint64_t id : settle.ids()) {
     auto moved = get_record<MovedFile>(transaction, key::moved_file(id));
     if (!moved) continue;
     if (commit) {
-      const auto past = get_record<stored::PastEntry>(transaction, history_key(*moved));
-      if (past && !settle.keeps_links()) end_link(names, transaction, past->entry());
       set_kept(transaction, *moved, false);
       transaction.erase(key::moved_file(id));
     } else {

@@ -16,7 +16,7 @@ Result<void> plan_settling(NameGroup& names, const proto::ChangeRequest& request
 Result<void> record_move(Transaction& transaction, const stored::Step& step, const stored::Entry& entry);
 // As `Steps::hold` and `Steps::finish`. A step that is not held does both at once.
 Result<void> hold_moves(Transaction& transaction, const stored::Step::Settle& settle);
-bool moves_a_link(View& view, const stored::Step::Settle& settle);
+stored::Links links_ended_by(View& view, const stored::Step::Settle& settle);
 void finish_moves(NameGroup& names, Transaction& transaction, const stored::Step::Settle& settle,
                   bool commit);
 

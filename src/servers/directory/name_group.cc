@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "replica/leases/lease_table.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
 namespace {
 
 constexpr size_t kEntriesInATurn = 1024;
+// One may not do, since a member is away from its place while a task has moved it onto an output.
+constexpr int kMembersShown = 16;
 
 }  // namespace
 
@@ -24,8 +27,12 @@ bool NameGroup::pause(int tries, Instant give_up) {
 Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
   command.set_format(kFormat);
   // The command is freed before the wait, while its memory is still in the CPU's cache.
-  std::string bytes = std::exchange(command, {}).SerializeAsString();
-  return group_.commit(MachineId::directory, std::move(bytes), options);
+  const std::string bytes = std::exchange(command, {}).SerializeAsString();
+  Result<std::string> reply = group_.commit(MachineId::directory, bytes, options);
+  const auto needed = [&] { return reply ? std::nullopt : link_changes_needed(reply.error()); };
+  if (const auto changes = needed()) reply = commit_relinking(bytes, options, *changes);
+  if (needed()) return held_up();
+  return reply;
 }
 
 Result<void> NameGroup::commit_fence(stored::DirectoryCommand command) {
@@ -65,6 +72,10 @@ bool NameGroup::is_system(const Capability& capability) const {
 Result<proto::Inspection> NameGroup::inspect_here(View& view, const proto::InspectRequest& request) {
   proto::Inspection found;
   const uint64_t object = request.object();
+  if (wick::kind_of(object) == ObjectKind::link_sets) {
+    *found.mutable_members() = WICK_TRY(first_members(view, request.link_set(), kMembersShown));
+    return found;
+  }
   if (wick::kind_of(object) == ObjectKind::file) {
     view.observe({object});
     const auto file = catalogue_.audit(view, object, {id(), request.reference()});

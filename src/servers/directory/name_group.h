@@ -43,8 +43,8 @@ class NameGroup {
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
   Searches& searches() { return searches_; }
-  // Rises with each departure from another group's link set.
-  uint64_t& departures() { return departures_; }
+  // For the machine: the hard links that the present command has moved or ended, in order.
+  std::vector<stored::Link>& link_changes() { return link_changes_; }
 
   // Repeats `attempt` while it gives `busy` because of a held name or a stale plan. After a second it gives
   // up, and the caller's kernel, which knows the deadline, tries again.
@@ -86,6 +86,9 @@ class NameGroup {
 
   // Returns the serialised reply.
   Result<std::string> commit(stored::DirectoryCommand command, const CommitOptions& options = {});
+  // The coordinator's way to commit a serialised command together with changes of other groups' link sets.
+  std::function<Result<std::string>(const std::string&, const CommitOptions&, const stored::Links&)>
+      commit_relinking;
 
   // For a command after which some changes are refused.
   Result<void> commit_fence(stored::DirectoryCommand command);
@@ -153,7 +156,7 @@ class NameGroup {
   Signal sweep_signal_{loop()};
   ClaimTable claims_;
   Searches searches_;
-  uint64_t departures_ = 0;
+  std::vector<stored::Link> link_changes_;
   Courtesies courtesies_{loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};

@@ -4,7 +4,6 @@
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
-#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 #include "servers/directory/sweeper.h"
 
@@ -33,7 +32,7 @@ Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::Pr
 Result<proto::Nothing> PeerService::finish(Call& /*call*/, const stored::PartOutcome& outcome) {
   stored::DirectoryCommand command;
   *command.mutable_finish() = outcome;
-  WICK_TRY(commit_and_report(names_, std::move(command)));
+  WICK_TRY(names_.commit(std::move(command)));
   return proto::Nothing();
 }
 
@@ -59,13 +58,6 @@ Result<stored::DirectoryCounters> PeerService::read_counters(Call& /*call*/,
 
 Result<proto::Directories> PeerService::read_parents(Call& /*call*/, const proto::Directories& request) {
   return directory::read_parents(names_, request);
-}
-
-Result<proto::Nothing> PeerService::erase_links(Call& /*call*/, const stored::Links& links) {
-  stored::DirectoryCommand command;
-  *command.mutable_erase_links() = links;
-  WICK_TRY(names_.commit(std::move(command)));
-  return proto::Nothing();
 }
 
 Result<proto::Nothing> PeerService::forget_removed(Call& /*call*/, const proto::RemovedDirectory& request) {

@@ -80,6 +80,7 @@ Result<Plan> Planner::change(const proto::ChangeRequest& request) {
   size_t bulk_used = 0;
   for (const NameEdit& one : request.edits()) WICK_TRY(edit(one, bulk_used));
   link_saves(request);
+  for (const auto& [step, link] : restored_links_) WICK_TRY(rejoin(step, link));
   WICK_TRY(admit_saves(request));
   WICK_TRY(claim_remote_files());
   if (request.edits_size() > 1) WICK_TRY(merge_directory_steps());
@@ -419,6 +420,7 @@ Result<void> Planner::restore(const NameEdit& edit) {
     put.mutable_rewrite()->set_new_serial(edit.serial());
     put.mutable_entry()->clear_links();
     put.mutable_entry()->clear_link();
+    if (entry.has_link()) restored_links_.emplace_back(plan_.steps.size() - 1, entry.link());
   }
   if (kind_of(entry) == EntryKind::file) claim_file();
   return {};

@@ -6,8 +6,25 @@
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
+namespace {
 
 using stored::Step;
+
+// An old name gets a new version along with a new name, so that no save or change of mode can miss that one.
+Step renewal_of(uint64_t directory, const std::string& name, const stored::Entry& entry) {
+  Step step;
+  step.set_object(directory);
+  step.set_name(name);
+  step.set_planned(entry.version());
+  step.mutable_put()->set_set_attributes(true);
+  return step;
+}
+
+std::unexpected<Error> not_in_a_batch() {
+  return fail(Code::invalid, "a hard link cannot be restored in a batch that changes another of its names");
+}
+
+}  // namespace
 
 Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   WICK_TRY(check_name(request.from_name()));
@@ -24,13 +41,8 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
     return no_such_name(request.from_name());
   if (kind_of(source) == EntryKind::directory) return fail(Code::denied, "a directory has no hard links");
 
-  // The first name gets a new version too, so that no save or change of mode can miss the second.
-  Step first;
-  first.set_object(from.object);
+  Step first = renewal_of(from.object, request.from_name(), source);
   first.set_generation(found.generation());
-  first.set_name(request.from_name());
-  first.set_planned(source.version());
-  first.mutable_put()->set_set_attributes(true);
 
   proto::NameEdit edit;
   edit.set_name(request.name());
@@ -49,8 +61,8 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
   } else {
     Step joining;
     const stored::Link own = source.has_link() ? source.link() : new_link(names_, {});
-    plan_joining(*first.mutable_put(), own, joining);
-    plan_joining(second, new_link(names_, own), joining);
+    plan_joining(first, own, joining);
+    plan_joining(plan_.steps.back(), new_link(names_, own), joining);
     plan_.steps.push_back(std::move(joining));
   }
   plan_.steps.push_back(std::move(first));
@@ -72,10 +84,64 @@ void Planner::link_saves(const proto::ChangeRequest& request) {
     }
     Step joining;
     const stored::Link link = new_link(names_, {});
-    plan_joining(*plan_.steps[first.mapped()].mutable_put(), link, joining);
-    plan_joining(*plan_.steps[step].mutable_put(), new_link(names_, link), joining);
+    plan_joining(plan_.steps[first.mapped()], link, joining);
+    plan_joining(plan_.steps[step], new_link(names_, link), joining);
     plan_.steps.push_back(std::move(joining));
   }
+}
+
+// The restored name is linked to any name that the file has now. If there is none, it founds the set again
+// for the next to join, though with a new serial: an edit of the last name may have kept the old one.
+Result<void> Planner::rejoin(size_t restored, const stored::Link& old) {
+  const auto read_members = [&]() -> Result<stored::Links> {
+    proto::InspectRequest request;
+    request.set_object(link_sets_object(group_of_link_set(old.set())));
+    request.set_link_set(old.set());
+    return WICK_TRY(names_.inspect(request)).members();
+  };
+  if (std::ranges::any_of(plan_.steps, [&](const Step& step) {
+        return step.has_join() && step.join().links(0).set() == old.set();
+      }))
+    return not_in_a_batch();
+  const stored::Links members = WICK_TRY(read_members());
+  Step joining;
+  for (const stored::Link& member : members.links()) {
+    const proto::Inspection found = WICK_TRY(names_.inspect(member.directory(), member.name(), claimant_));
+    const stored::Entry& source = found.entry();
+    if (!source.has_link() || source.link().member() != member.member() || found.directory().sealed())
+      continue;
+    Step& step = plan_.steps[restored];
+    Step::Put& put = *step.mutable_put();
+    put.clear_rewrite();
+    put.mutable_entry()->set_serial(source.serial());
+    put.set_mode(source.mode());
+    put.set_modified(source.has_modified() ? source.modified() : source.changed());
+    const auto changes_source = [&](const Step& each) {
+      return each.object() == member.directory() && each.name() == member.name();
+    };
+    if (changes_source(step)) {
+      step.set_planned(source.version());
+      put.set_links(source.links());
+      *put.mutable_link() = source.link();
+      return {};
+    }
+    if (std::ranges::any_of(plan_.steps, changes_source)) return not_in_a_batch();
+    plan_joining(step, new_link(names_, old), joining);
+    plan_.steps.push_back(std::move(joining));
+    plan_.steps.push_back(renewal_of(member.directory(), member.name(), source));
+    plan_.steps.back().mutable_put()->set_links(kSeveralNames);
+    plan_.surprises_caller = true;
+    return {};
+  }
+  if (!members.links().empty()) {
+    if (WICK_TRY(read_members()).SerializeAsString() != members.SerializeAsString()) return held_up();
+    return {};
+  }
+  plan_joining(plan_.steps[restored], new_link(names_, old), joining);
+  plan_.steps[restored].mutable_put()->set_links(1);
+  joining.mutable_join()->set_founds(true);
+  plan_.steps.push_back(std::move(joining));
+  return {};
 }
 
 }  // namespace wick::directory

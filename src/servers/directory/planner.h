@@ -58,6 +58,8 @@ class Planner {
   void claim_file();
   Result<void> claim_remote_files();
   void link_saves(const proto::ChangeRequest& request);
+  // Makes the entry that this step restores a hard link again.
+  Result<void> rejoin(size_t restored, const stored::Link& old);
   Result<void> admit_saves(const proto::ChangeRequest& request);
   Result<void> set_attributes(const proto::NameEdit& edit);
   Result<void> inspect_removed_directories(const proto::ChangeRequest& request);
@@ -80,7 +82,8 @@ class Planner {
   bool again_ = false;
   std::map<uint64_t, proto::Inspection> inspected_;  // Directories that the batch removes.
   Plan plan_;
-  std::vector<std::pair<size_t, Upload>> saves_;  // By step.
+  std::vector<std::pair<size_t, Upload>> saves_;                 // By step.
+  std::vector<std::pair<size_t, stored::Link>> restored_links_;  // By step.
   std::vector<size_t> steps_with_remote_files_;
 };
 

@@ -113,7 +113,7 @@ Result<void> Steps::run(const Step& step) {
   }
   if (step.has_join()) {
     Step joining = step;
-    hold_joining(transaction_, joining);
+    WICK_TRY(hold_joining(transaction_, joining));
     finish_joining(transaction_, joining, true);
     return {};
   }
@@ -125,13 +125,11 @@ Result<void> Steps::run(const Step& step) {
 
 Result<void> Steps::hold(Step& step) {
   if (step.has_settle()) {
-    ends_link_ = moves_a_link(transaction_, step.settle());
+    ended_links_ = links_ended_by(transaction_, step.settle());
     return hold_moves(transaction_, step.settle());
   }
-  if (step.has_join()) {
-    hold_joining(transaction_, step);
-    return {};
-  }
+  if (step.has_join()) return hold_joining(transaction_, step);
+  if (step.has_relink()) return hold_relinking(transaction_, step.relink());
   if (step.has_serialise()) {
     if (transaction_.get(key::kMoveLock)) return held_up();
     transaction_.put(key::kMoveLock, {});
@@ -147,7 +145,8 @@ Result<void> Steps::hold(Step& step) {
     invalidate(step, subject);
   }
   const bool names_version = step.put().has_pending();
-  ends_link_ = names_version && subject.entry && subject.entry->has_link();
+  if (names_version && !step.put().unfinished() && subject.entry && subject.entry->has_link())
+    *ended_links_.add_links() = subject.entry->link();
   if (names_version && !names_.claims().find(step.put().pending())->staged())
     return fail(Code::invalid, "only a staged version can be named from another group");
   if (subject.directory.held_size() >= (names_version ? kMaxHoldsOfStaged : kMaxHolds)) return held_up();
@@ -161,6 +160,7 @@ Result<void> Steps::hold(Step& step) {
 void Steps::finish(const Step& step, bool commit) {
   if (step.has_settle()) return finish_moves(names_, transaction_, step.settle(), commit);
   if (step.has_join()) return finish_joining(transaction_, step, commit);
+  if (step.has_relink()) return finish_relinking(transaction_, step.relink(), commit);
   if (step.has_serialise()) return transaction_.erase(key::kMoveLock);
   if (step.has_create() && !commit) {
     if (has_claim(step, step.claim().id(), stored::Claim::DIRECTORY))
@@ -295,6 +295,8 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     return {};
   }
   stored::Entry entry = WICK_TRY(new_entry(put, subject));
+  if (step.has_claim() && !step.claim().staged() && subject.entry && subject.entry->has_link())
+    names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
   if (step.has_claim()) return keep_pending(step, std::move(entry));
   directory.set_version(versions_.after(std::max(directory.version(), put.version_floor())));
   note_floor(directory, put);
@@ -311,8 +313,10 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   const bool is_back = format_ >= kFirstFormatWithMarks &&
                        brings_outdated_file_back(transaction_, step, directory, subject.entry);
   entry.set_outdated(is_back || clear_marks(transaction_, step, directory, was_outdated));
-  if (subject.entry && subject.entry->link().member() != entry.link().member())
-    end_link(names_, transaction_, *subject.entry);
+  if (const uint64_t old = subject.entry ? subject.entry->link().member() : 0; old != entry.link().member()) {
+    if (old != 0) names_.link_changes().push_back(subject.entry->link());
+    if (entry.has_link() && !put.has_link()) names_.link_changes().push_back(placed_by(step, entry.link()));
+  }
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
     // A claim on the name has set the time already.
@@ -366,8 +370,8 @@ bool Steps::is_tree_with_ticks(const stored::Entry& entry) const {
 void Steps::remove(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
   // A name that may be put back stays counted until that is settled.
-  if (!step.remove().moves() && !step.remove().narrows() && !step.remove().has_moved())
-    end_link(names_, transaction_, *subject.entry);
+  const bool ends = !step.remove().moves() && !step.remove().narrows() && !step.remove().has_moved();
+  if (ends && subject.entry->has_link()) names_.link_changes().push_back(subject.entry->link());
   if (step.remove().moves()) {
     names_.searches().note_rename(*subject.entry);
   } else {

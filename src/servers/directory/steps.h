@@ -29,8 +29,8 @@ class Steps {
   Result<void> hold(stored::Step& step);
   void finish(const stored::Step& step, bool commit);
 
-  // Whether a step that has been held will end a hard link.
-  bool ends_link() const { return ends_link_; }
+  // The hard links that a step which has been held will end.
+  const stored::Links& ended_links() const { return ended_links_; }
   const proto::Changed& reply() const { return reply_; }
 
  private:
@@ -78,7 +78,7 @@ class Steps {
   uint32_t format_;
   Versions versions_;
   uint64_t created_ = 0;
-  bool ends_link_ = false;
+  stored::Links ended_links_;
   proto::Changed reply_;
 };
 
