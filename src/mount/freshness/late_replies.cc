@@ -15,8 +15,6 @@ constexpr Duration kCheckPeriod = 10ms;
 constexpr Duration kLookAhead = 4 * kCheckPeriod;
 // Applying the largest reply takes Linux less than a millisecond.
 constexpr Duration kEnoughRunTime = 20ms;
-// A listing's thread that has slept for so long is most likely stuck in a later one.
-constexpr Duration kLongestSleep = 10s;
 // Linux rounds a timeout up.
 constexpr Duration kRounding = 2 * kLongestLinuxTick;
 
@@ -29,6 +27,12 @@ Instant LateReplies::Reply::covered_until() const {
   Instant until = holds.empty() ? fresh_until : kNever;
   for (const Leases::Hold& hold : holds | std::views::values) until = std::min(until, *hold);
   return until;
+}
+
+// A leader counts its longest hold from the end of a lease, which was no earlier than the reply's.
+bool LateReplies::Reply::may_outlast_cover(Instant now) const {
+  const Instant sure_until = std::min(covered_until(), fresh_until + usable_part(kLongestHold));
+  return was_seen_late && !names.empty() && sure_until < now + kLookAhead && ends > sure_until;
 }
 
 bool LateReplies::Reply::has(uint64_t mark, const Inode& parent, const Choice& chosen) const {
@@ -100,11 +104,21 @@ void LateReplies::cover(Reply& reply) {
   for (const InodeRef& each : directories) threads_.spawn([this, each] { hooks_.take_back(each); });
 }
 
+void LateReplies::stall_if_uncovered() {
+  if (!set_stalled_) return;
+  const bool stall = std::ranges::any_of(
+      all(), [this](const ReplyRef& reply) { return reply->may_outlast_cover(loop_.now()); });
+  if (std::exchange(stalled_, stall) == stall) return;
+  if (stall) ++loop_.counter("mount_late_replies_stalls_total");
+  set_stalled_(stall);
+}
+
 void LateReplies::watch() {
   while (!unapplied_.empty() || !applied_late_.empty()) {
     loop_.sleep_for(kCheckPeriod);
     look_at_threads([this](const Reply& reply) { return loop_.now() + kLookAhead >= reply.due(); });
     catch_up();
+    stall_if_uncovered();
     for (const ReplyRef& reply : lookups_.empty() ? std::vector<ReplyRef>() : all()) {
       if (reply->ends == kNever && loop_.now() >= reply->sent + kCheckPeriod) answer_lookups(*reply);
     }
@@ -122,7 +136,8 @@ void LateReplies::look_at_threads(const std::function<bool(const Reply&)>& is_wa
     const ThreadState state = processes_.state_of(thread);
     const bool may_be_applying =
         state == ThreadState::runnable ||
-        (state == ThreadState::blocked && reply->is_listing && loop_.now() < reply->sent + kLongestSleep);
+        (reply->is_listing && (state == ThreadState::blocked || processes_.waits_for_fuse(thread)));
+    reply->was_seen_late |= may_be_applying && loop_.now() > reply->due();
     if (reply->names.empty() || !may_be_applying) {
       moved_on.push_back(thread);
     } else if (!std::exchange(reply->is_looked_at, true)) {

@@ -3,6 +3,7 @@
 // Linux enters a name, and starts its timeout, only when the asking thread runs again, and a reply cannot be
 // called back. A thread that is starved, or waits behind another, may do so after the lease has ended. So
 // while such a reply is overdue its names count as cached, and the leaders are asked to hold changes back.
+// Before they stop doing so, a job is stalled until Linux is rid of those names.
 #pragma once
 
 #include <functional>
@@ -30,6 +31,8 @@ class LateReplies {
   using Choice = std::function<bool(const std::string&)>;
 
   LateReplies(Leases& leases, const Processes& processes, Hooks hooks);
+  // See `MountOptions::set_stalled`.
+  void stall_with(std::function<void(bool)> set_stalled) { set_stalled_ = std::move(set_stalled); }
 
   // Call it before the reply. The inode is null for an absence. An empty name stands for the directory's
   // attributes.
@@ -70,6 +73,8 @@ class LateReplies {
     // The latest time at which Linux can apply it, and still let its names go within their leases.
     Instant due() const;
     Instant covered_until() const;
+    // Whether Linux may believe one of its names after a change to that name has been acknowledged.
+    bool may_outlast_cover(Instant now) const;
     bool has(uint64_t mark, const Inode& parent, const Choice& chosen) const;
 
     uint64_t number = 0;
@@ -80,7 +85,8 @@ class LateReplies {
     Instant ends = kNever;  // When its timeouts have ended, which is known once it has been applied.
     std::map<GroupId, Leases::Hold> holds;
     bool is_listing = false;
-    bool is_given_up = false;  // Changes wait for it no longer.
+    bool is_given_up = false;    // Changes wait for it no longer.
+    bool was_seen_late = false;  // Its thread had not moved on when it was due.
     bool is_looked_at = false;
     bool was_taken_back = false;
   };
@@ -95,12 +101,15 @@ class LateReplies {
   void look_at_threads(const std::function<bool(const Reply&)>& is_wanted);
   void look_closely(pid_t thread, const ReplyRef& reply);
   void cover(Reply& reply);
+  void stall_if_uncovered();
   void answer_lookups(const Reply& reply);
 
   Loop& loop_;
   Leases& leases_;
   const Processes& processes_;
   Hooks hooks_;
+  std::function<void(bool)> set_stalled_;
+  bool stalled_ = false;
   uint64_t replies_ = 0;
   std::unordered_map<pid_t, ReplyRef> unapplied_;  // By thread, so Linux's limit on those bounds it.
   std::vector<ReplyRef> applied_late_;             // Until they end.

@@ -234,7 +234,6 @@ class Keeper {
     if (order.kind == Note::Kind::terminate) {
       terminating_ = true;
       kill(-1, SIGTERM);
-      kill(-1, SIGCONT);
       return {};
     }
     if (order.kind == Note::Kind::signal_all) paused_ = order.value == SIGSTOP;
