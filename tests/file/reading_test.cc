@@ -1,6 +1,7 @@
 // Saving and reading whole files, and who may.
 #include "file/file_testing.h"
 #include "protocol/file.pb.h"
+#include "support/seeds.h"
 #include "wick/names.h"
 
 namespace wick::test {
@@ -87,25 +88,28 @@ TEST(Reading, APrefetchLargerThanItsWindowBringsEveryFileOnce) {
 }
 
 TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
-  SimCluster cluster(9, {.servers = 8});
-  cluster.run([&] {
-    std::vector<Saved> saved(300);
-    for (size_t index = 0; index < saved.size(); ++index)
-      saved[index] = save(cluster.client(), index, 40'000);
-    cluster.world().network().delay = 500us;
-    // Verdicts must not depend on the server that stops.
-    std::erase_if(saved, [&](const Saved& one) {
-      return cluster.leader(group_of(one.file.capability.object)) == "s1";
+  for (const uint64_t seed : seeds(12)) {
+    SCOPED_TRACE(seed);
+    SimCluster cluster(seed, {.servers = 8});
+    cluster.run([&] {
+      std::vector<Saved> saved(300);
+      for (size_t index = 0; index < saved.size(); ++index)
+        saved[index] = save(cluster.client(), index, 40'000);
+      cluster.world().network().delay = 500us;
+      // Verdicts must not depend on the server that stops.
+      std::erase_if(saved, [&](const Saved& one) {
+        return cluster.leader(group_of(one.file.capability.object)) == "s1";
+      });
+      cluster.machine("s1").pause();
+      cluster.on("w0", [&](Client& client) {
+        const Instant started = client.session.loop().now();
+        Files(client).prefetch(files_of(saved));
+        for (const Saved& one : saved) EXPECT_TRUE(reads_as(client, one.file, one.data));
+        EXPECT_LT(client.session.loop().now() - started, 35ms);
+      });
+      EXPECT_GT(cluster.world().total("file_batches_split_total"), 0);
     });
-    cluster.machine("s1").pause();
-    cluster.on("w0", [&](Client& client) {
-      const Instant started = client.session.loop().now();
-      Files(client).prefetch(files_of(saved));
-      for (const Saved& one : saved) EXPECT_TRUE(reads_as(client, one.file, one.data));
-      EXPECT_LT(client.session.loop().now() - started, 35ms);
-    });
-    EXPECT_GT(cluster.world().total("file_batches_split_total"), 0);
-  });
+  }
 }
 
 TEST(Reading, ScatteredReadsBringTheWholeFileOnceThatIsCheaper) {

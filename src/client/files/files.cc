@@ -65,6 +65,12 @@ Result<OpenFile> open_once_held(const Client& client, const Capability& capabili
   return OpenFile::from(WICK_TRY(files::file_from(description)));
 }
 
+// Each read needs a verdict on its capability. Under a lease, one call brings them all.
+void prefetch_verdicts(Session& session, std::span<const Capability> capabilities) {
+  const std::shared_ptr<void> expected = capabilities.size() > 1 ? session.leases().expect_use() : nullptr;
+  session.permits().prefetch(capabilities);
+}
+
 }  // namespace
 
 Result<File> Files::commit(const Upload& upload) {
@@ -152,10 +158,13 @@ void Files::prefetch(std::span<const File> files) {
     for (uint64_t index = 0; index < std::min(file->shape().count(0), kFirstWindow); ++index)
       client_.session.file_cache().prefetcher.add(*file, index, client_.timeout);
   }
-  // Each of these reads needs a verdict on its capability. Under a lease, one call brings them all.
-  const std::shared_ptr<void> expected =
-      capabilities.size() > 1 ? client_.session.leases().expect_use() : nullptr;
-  client_.session.permits().prefetch(capabilities);
+  Session& session = client_.session;
+  if (session.locator().known()->group_ports_size() == kMostGroups)
+    return prefetch_verdicts(session, capabilities);
+  // Only the map says whom to ask, and a new session has none yet.
+  session.file_cache().errands.spawn([&session, capabilities, deadline = client_.deadline()] {
+    if (session.locator().map(deadline)) prefetch_verdicts(session, capabilities);
+  });
 }
 
 std::shared_ptr<void> Files::hold(const File& file) {
