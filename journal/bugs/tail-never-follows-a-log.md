@@ -24,6 +24,7 @@ That still tore lines beside a `>>` writer, if a third process locked the log an
 saved one, so now the readers of every appender have their own inodes. A read at the end therefore costs a commit if there are unsaved lines. If
 those cannot be saved the reader is given the draft, and gets `ESTALE` should another machine's lines then come first. A view for each handle
 would have needed no commit, but cannot serve two readers that opened the log before its writer, since they share pages.
+Two that opened it beside a writer that did not append still share its draft. If one would move lines under the other, its lock fails with `ESTALE`.
 
 **Cost.** Such an open compares hashes, and the last chunk, as does each merge of a log that is being followed. A followed file's
 inode number can change.

@@ -73,6 +73,20 @@ class LogOrderTest(MountTest):
         os.fsync(own.fileno())
         eventually(lambda: os.pread(follower.fileno(), 99, 0) == b"own\nother\n")
 
+    def test_a_taker_that_shares_that_draft_too_must_open_the_log_again(self):
+        taker = Holder(self, self.a)
+        with open(self.a / "log", "wb", buffering=0) as first:
+            follower = self.open("rb")
+            self.assertEqual(taker("log = open('log', 'rb')"), "ok")
+            own = self.open("ab")
+            os.fsync(first.fileno())
+        shell("echo other >> log", self.b)
+        own.write(b"own\n")
+        self.assertEqual(taker("fcntl.flock(log, fcntl.LOCK_SH)"), "ESTALE")
+        self.assertEqual(taker("log = open('log', 'rb'); fcntl.flock(log, fcntl.LOCK_EX)"), "ok")
+        self.assertEqual(taker(r"assert log.read() == b'other\nown\n'"), "ok")
+        eventually(lambda: os.pread(follower.fileno(), 99, 0) == b"own\nother\n")
+
     def check_a_follower_beside_a_taker_that_reads(self, order):
         (self.b / "log").write_text("first\n")
         taker, files = Holder(self, self.a), {}

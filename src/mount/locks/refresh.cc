@@ -37,18 +37,24 @@ Result<std::optional<Entry>> newer_version(Tree& tree, const Inode& inode) {
   return is_own && entry->capability == inode.entry.capability ? std::nullopt : entry;
 }
 
-// Readers of a merged log have had its lines in another order than the saved one, and would lose their places
-// in that. Unless a taker may be among them, the new lines are added at the end instead. The caller has the
-// inode's turn.
-bool extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
-  if (!inode.writing || !inode.writing->is_merged() || inode.writing->writers.is_mappable()) return false;
+// Readers that share a log's draft have had its lines in another order than the saved one, and would lose
+// their places in that. So the new lines are added at the end instead. If a taker may read those pages too,
+// nothing can serve both, and it must open the log again. The caller has the inode's turn.
+Result<bool> extend_for_followers(Tree& tree, Inode& inode, const Entry& newer, const Takers& takers) {
+  const bool is_merged = inode.writing && inode.writing->is_merged();
+  const bool has_unsaved_lines =
+      inode.follows && tree.drafts.may_publish(*inode.follows) && inode.follows->writing->only_appended();
+  if (!is_merged && !has_unsaved_lines) return false;
   const auto may_be_takers = [&](uint64_t handle) {
     const pid_t opener = opener_in(handle);
     return opener == 0 || tree.processes.has_ended(opener) ||
            takers.contains(tree.processes.process_of(opener));
   };
-  return std::ranges::none_of(inode.readers, may_be_takers) &&
-         note_others_lines(tree.client, inode, newer.file(), newer.file());
+  if (std::ranges::all_of(inode.readers, may_be_takers)) return false;
+  if (is_merged && !inode.writing->writers.is_mappable() &&
+      std::ranges::none_of(inode.readers, may_be_takers))
+    return note_others_lines(tree.client, inode, newer.file(), newer.file());
+  return fail(Code::version_conflict, "another program here is reading the log's lines in another order");
 }
 
 // No unlock publishes a declared output, so a reader that locks it is shown the job's draft instead.
@@ -137,7 +143,7 @@ Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers) {
       if (inode.unpublished()) WICK_TRY(tree.drafts.sync_in_turn(inode));
       std::optional<Entry> entry = WICK_TRY(newer_version(tree, inode));
       if (!entry || (inode.writing && !inode.writing->is(DraftState::saved))) return std::nullopt;
-      if (extend_for_followers(tree, inode, *entry, takers)) return show_others_lines(inode);
+      if (WICK_TRY(extend_for_followers(tree, inode, *entry, takers))) return show_others_lines(inode);
       become_version(tree, inode, *std::move(entry));
       return 0;
     };
