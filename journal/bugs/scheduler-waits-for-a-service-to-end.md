@@ -10,12 +10,12 @@ from every later job. A seventeenth service kept a processor idle too.
 
 **Fix.** Each processor and limit counts what is held by services that have run for 10 s, and the rules leave that out.
 
-**Still open.** A service that ends a little after its 10 s restarts on the emptiest processor, which is the held one, and the hold moves again.
-Keeping services off that processor was not tried; it would not help if no other has room.
+A service that ended a little after its 10 s then restarted on the emptiest processor, which is the held one, and the hold moved again.
+A service now takes that processor only if no other has room.
 
 **Cost.** Room is still kept in vain for a service's first 10 s, and for as long after a change of leader. The tests wait that out. A job that fits only once such a service has gone has nothing kept for it until then.
 
-**Test.** The first five of `BesideServices` in tests/run, of which the third is expected to fail.
+**Test.** The first five of `BesideServices` in tests/run.
 
 **Wrong guesses.** The first fix counted every service from its start. The independent check of that fix showed that one
 which kept failing then restarted on the held processor, and so moved the hold each time.

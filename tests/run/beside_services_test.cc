@@ -45,9 +45,7 @@ TEST(BesideServices, OneThatKeepsEndingDoesNotChaseTheHoldAway) {
 }
 
 TEST(BesideServices, NorDoesOneThatLastsALittleLonger) {
-  if (!large_job_runs_beside_a_service_that_lasts(12s))
-    GTEST_SKIP()
-        << "expected failure: a service that keeps restarting takes the processor that is left to empty";
+  EXPECT_TRUE(large_job_runs_beside_a_service_that_lasts(12s));
 }
 
 TEST(BesideServices, NoProcessorIsLeftToEmptyForOneThatHasNoPlace) {

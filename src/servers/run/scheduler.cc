@@ -39,10 +39,11 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   return idlest;
 }
 
-// Services are spread out, so that the loss of one processor interrupts few.
+// Services are spread out, so that the loss of one processor interrupts few. One that keeps
+// restarting would always find the held processor the emptiest, so that comes last.
 Processor* Scheduler::place_service(const Job& job) {
-  const auto load = [](const Processor& each) {
-    return std::tuple(each.services, each.slots_in_use(), each.last_used);
+  const auto load = [&](const Processor& each) {
+    return std::tuple(each.id() == last_held_, each.services, each.slots_in_use(), each.last_used);
   };
   Processor* best = nullptr;
   for (auto& [id, each] : pool_.all()) {
@@ -160,11 +161,12 @@ std::optional<Scheduler::Choice> Scheduler::next() {
     }
     if (lacks) return Backlog::Answer::lane_waits;
     if (held == 0 && (job.record.cores() != 0 || job.record.memory() != 0)) held = hold_for(job);
+    if (held != 0) last_held_ = held;
     return job.tasks.first_after_failure() ? Backlog::Answer::job_waits : Backlog::Answer::lane_waits;
   };
   pool_.any_open() ? backlog_.offer(take) : backlog_.offer_urgent(take);
   if (choice) {
-    choice->job->held_processor = 0;
+    if (std::exchange(choice->job->held_processor, 0) == last_held_) last_held_ = 0;
     remember(choice->job->record.similarity(), choice->processor->id());
   }
   return choice;

@@ -41,6 +41,7 @@ class Scheduler {
   Backlog& backlog_;
   Pool& pool_;
   const Limits& limits_;
+  uint64_t last_held_ = 0;  // The processor that was last left to empty, until its job starts.
   // Where jobs of each similarity ran lately, the earliest first, and the order in which to forget that.
   std::unordered_map<uint64_t, std::vector<uint64_t>> warm_;
   std::deque<uint64_t> warm_order_;
