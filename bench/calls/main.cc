@@ -50,6 +50,7 @@ int run(int count, char** arguments) {
   app.add_option("--reopen", options.reopen);
   app.add_option("--bulk-bytes", options.bulk_bytes);
   app.add_option("--piece-bytes", options.piece_bytes);
+  app.add_option("--pull", options.pull);
   app.add_option("--devices", devices)->delimiter(',');
   app.add_option("--delay-us", delay_us);
   CLI11_PARSE(app, count, arguments);

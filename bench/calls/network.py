@@ -24,6 +24,7 @@ class Link:
     # Without this, one drop would take a whole batch of packets, and batches would never be split.
     single_packets: bool = False
     congestion: str = "cubic"
+    mtu: int = 1500
 
 
 def start(stack: ExitStack, command: list[str], keep: tuple[int, ...] = ()) -> "subprocess.Popen[str]":
@@ -75,7 +76,7 @@ class Network:
             self.clients.run(f"ip link add {DEVICE} type veth peer name {DEVICE} netns {self.servers.pid}")
         for side, other in (self.sides, self.sides[::-1]):
             side.run(f"ip address add {side.ip}/24 dev {DEVICE}")
-            side.run(f"ip link set {DEVICE} mtu 1500 txqueuelen 16384 up")
+            side.run(f"ip link set {DEVICE} mtu {link.mtu} txqueuelen 16384 up")
             side.run(f"ip route add {other.ip} dev {DEVICE} rto_min 5ms congctl {link.congestion}")
             if link.single_packets and not link.round_trip_us:
                 side.run(f"ethtool -K {DEVICE} tso off gso off tx-udp-segmentation off gro off")

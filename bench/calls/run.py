@@ -98,6 +98,21 @@ def bulk() -> Suite:
     return suite
 
 
+def replies() -> Suite:
+    links = {
+        "2% loss, no offload": Link(2, single_packets=True),
+        "2% loss, 1 ms": Link(2, 1000),
+        "jumbo frames, offload": Link(mtu=9000),
+    }
+    return {
+        f"wick, {depth} x {kibibytes} KiB, {name}": Trial("wick", link, options={
+            "pull": 1, "bulk-bytes": 10**11, "piece-bytes": kibibytes << 10, "depth": depth, "rate": 500,
+            "waiting": "sleep"}, server_waiting="sleep")
+        for name, link in links.items()
+        for kibibytes, depth in ((4, 32), (16, 32), (64, 1), (64, 8), (256, 16))
+    }
+
+
 def shared_link() -> Suite:
     options: dict[str, object] = {"bulk-bytes": 10**9, "piece-bytes": 1 << 18, "depth": 2, "seconds": 5}
     link = Link(mbit=1000, single_packets=True, congestion="bbr")
@@ -115,6 +130,7 @@ SUITES: dict[str, Callable[[], Suite]] = {
     "opening": opening,
     "overload": overload,
     "bulk": bulk,
+    "replies": replies,
     "shared-link": shared_link,
 }
 

@@ -52,12 +52,13 @@ def summarise(reports: list[dict[str, Any]], server_cpu: float, packets: int,
     calls, moved = latencies.total(), sum(report["bytes"] for report in reports)
     seconds = max(report["seconds"] for report in reports)
     figures = {"p50 us": percentile(latencies, 0.5), "p99 us": percentile(latencies, 0.99)}
+    cpu = server_cpu + sum(report["cpu"] for report in reports)
     if moved:
         rates = [report["bytes"] / report["seconds"] for report in reports]
         fairness = sum(rates) ** 2 / (len(rates) * sum(rate**2 for rate in rates))
-        return figures | {"MB/s": moved / seconds / 1e6, "wire/data": octets / moved, "fairness": fairness}
+        return figures | {"MB/s": moved / seconds / 1e6, "wire/data": octets / moved, "fairness": fairness,
+                          "core-s/GB": cpu / moved * 1e9}
     calls = max(calls, 1)
-    cpu = server_cpu + sum(report["cpu"] for report in reports)
     return figures | {
         "calls/s": calls / seconds,
         "CPU us/call": cpu / calls * 1e6,

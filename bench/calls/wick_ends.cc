@@ -12,6 +12,7 @@ namespace {
 
 constexpr Operation kEcho = 1;
 constexpr Operation kDigest = 2;
+constexpr Operation kPull = 3;
 constexpr Duration kTimeout = 60s;
 
 const PortKey& service_key() {
@@ -34,10 +35,16 @@ void serve(const Options& options) {
   loop->run([&] {
     const auto kernel = Kernel::open(*loop, options.servers.front()).value();
     const auto listener = kernel->listen(service_key());
+    std::shared_ptr<const Pieces> pieces;
     announce_ready();
-    for (;;) {
+    for (size_t pulls = 0;;) {
       Request request = listener->get_request();
       if (request.operation == kDigest) request.message = {big_endian(digest(request.message.bulk.view()))};
+      if (request.operation == kPull) {
+        if (!pieces) pieces = std::make_shared<const Pieces>(options.piece_bytes);
+        const size_t piece = pulls++ % pieces->bytes.size();
+        request.message = {big_endian(pieces->digests[piece]), {pieces, pieces->bytes[piece]}};
+      }
       if (options.work_us > 0) keep_core_busy(options.work_us * 1us);
       listener->put_reply(request, std::move(request.message));
     }
@@ -84,8 +91,7 @@ class Caller {
       senders.spawn([&, connection = i % options_.connections] {
         while (started * options_.piece_bytes < options_.bulk_bytes && !run.over(loop_.now())) {
           const size_t piece = started++ % pieces.size();
-          WICK_CHECK(trans(connection, kDigest, {"", pieces[piece]}, loop_.now()) ==
-                     big_endian(digests[piece]));
+          options_.pull ? pull(connection) : push(connection, pieces[piece], digests[piece]);
           run.moved(options_.piece_bytes);
         }
       });
@@ -95,6 +101,17 @@ class Caller {
   }
 
  private:
+  void push(size_t connection, const Bytes& piece, uint64_t expected) {
+    WICK_CHECK(trans(connection, kDigest, {"", piece}, loop_.now()) == big_endian(expected));
+  }
+
+  void pull(size_t connection) {
+    const Message reply =
+        kernels_[connection]->trans(capability_, kPull, {}, {loop_.now() + kTimeout}).value();
+    WICK_CHECK(reply.bulk.size() == options_.piece_bytes &&
+               reply.body == big_endian(digest(reply.bulk.view())));
+  }
+
   std::string trans(size_t connection, Operation operation, Message request, Instant now) {
     auto reply = kernels_[connection]->trans(capability_, operation, std::move(request), {now + kTimeout});
     if (!reply) panic(reply.error().message);
