@@ -96,9 +96,10 @@ FUSE has no request for `mmap` or for a store, and none for a read of a cached p
 | Share the writer's inode | A lock's taker moves lines under the follower |
 | The same, with the follower bypassing the pages and having an order of its own | `fstat` names no descriptor, so one of the two gets the other's size. Before Linux 6.6 it cannot be mapped either |
 | Notice the writer's first fault | A page that a read or a whole write has cached makes none |
-| The follower bypasses its own pages, and each read first has Linux send the writer's | Chosen. Reads are exact, and Linux refuses the follower a shared mapping |
+| The follower bypasses its own pages, and each read first has Linux send the writer's | Chosen. Reads are exact. The follower's own mapping is not |
 
-The refusal also meets a reader whose writer never maps the log, and which worked before. Followers of `>>` are not affected. A reader that was there before the writer
+At first Linux was left to refuse that mapping. But that also refused readers whose writer never maps the log, in 2 of 40 seeds of the random calls. So the mount asks for
+`FUSE_DIRECT_IO_ALLOW_MMAP`, and on a Linux without it the follower keeps its pages. A reader that was there before the writer
 already has pages, and is promised only the bytes that it opened.
 
 ## `RWF_NOAPPEND`

@@ -15,7 +15,7 @@ import random
 import struct
 import sys
 import zlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 FOLDERS = [".", "sub"]
 PATHS = [f"{folder}/{name}" for folder in FOLDERS for name in "abc"]
@@ -67,7 +67,6 @@ class Handle:
     inode: int
     writes: bool
     size: int = 0
-    follows_mappable_log: bool = False
 
 
 class LeftOut(Exception):
@@ -79,7 +78,6 @@ class Caller:
         self.chance = random.Random(seed)
         self.in_wick = in_wick
         self.files, self.mappings = [], []
-        self.opened_as = {}  # For each inode, the flags of all its writers since it last had none.
         self.lines = []
 
     def run(self, steps):
@@ -157,11 +155,7 @@ class Caller:
         # A local disk would want aligned buffers.
         flags = [getattr(os, name) for name in names if self.in_wick or name != "O_DIRECT"]
         file = os.open(path, functools.reduce(int.__or__, flags), 0o644)
-        inode = os.fstat(file).st_ino
-        earlier = self.opened_as.get(inode, set()) if self.is_written(inode) else set()
-        self.opened_as[inode] = earlier.union(names if writes else ())
-        follows = not writes and earlier >= {"O_RDWR", "O_APPEND"}
-        self.files.append(Handle(file, inode, writes, follows_mappable_log=follows))
+        self.files.append(Handle(file, os.fstat(file).st_ino, writes))
 
     def close(self):
         self.files.remove(file := self.pick(self.files))
@@ -171,7 +165,7 @@ class Caller:
         if len(self.files) >= 5:
             raise LeftOut
         file = self.pick(self.files)
-        self.files.append(replace(file, number=os.dup(file.number)))
+        self.files.append(Handle(os.dup(file.number), file.inode, file.writes))
 
     def toggle_append(self):
         file = self.pick(self.files).number
@@ -249,7 +243,7 @@ class Caller:
     def map(self):
         file, writes = self.pick(self.files), self.pick([False, True, True])
         size = os.fstat(file.number).st_size
-        if len(self.mappings) >= 3 or file.follows_mappable_log:
+        if len(self.mappings) >= 3:
             raise LeftOut
         protection = mmap.PROT_READ | (mmap.PROT_WRITE if writes else 0)
         address = checked(libc.mmap(None, size, protection, mmap.MAP_SHARED, file.number, 0))

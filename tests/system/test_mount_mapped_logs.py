@@ -1,10 +1,13 @@
 """A reader beside a writer that has a log open with `a+`, and maps it only later."""
 
-import errno
 import mmap
 import os
+import re
+import unittest
 
-from mounts import MountTest, failing_with
+from mounts import MountTest
+
+LINUX = [int(part) for part in re.findall(r"\d+", os.uname().release)]
 
 
 class MappedLogsTest(MountTest):
@@ -14,6 +17,7 @@ class MappedLogsTest(MountTest):
         self.writer, self.reader = (self.enterContext(open(self.a / "log", mode, buffering=0)).fileno()
                                     for mode in ("a+b", "rb"))
 
+    @unittest.skipIf(LINUX < [6, 6], "it needs Linux 6.6")
     def test_each_read_has_the_writers_last_store(self):
         expected = b"old\n"
         self.assertEqual(os.pread(self.reader, 99, 0), expected)
@@ -27,8 +31,9 @@ class MappedLogsTest(MountTest):
                 if word == b"two":
                     os.fsync(self.writer)
 
-    def test_the_reader_can_map_only_a_copy(self):
-        with failing_with(self, errno.ENODEV):
-            mmap.mmap(self.reader, 0, mmap.MAP_SHARED, mmap.PROT_READ)
-        with mmap.mmap(self.reader, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as copy:
-            self.assertEqual(copy[:], b"old\n")
+    def test_the_readers_own_mapping_has_what_is_written_back(self):
+        with mmap.mmap(self.reader, 0, prot=mmap.PROT_READ) as read, mmap.mmap(self.writer, 0) as written:
+            self.assertEqual(read[:], b"old\n")
+            written[:3] = b"new"
+            written.flush()
+            self.assertEqual(read[:], b"new\n")

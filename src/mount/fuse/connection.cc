@@ -14,6 +14,7 @@ namespace {
 
 // A drain reads at most this many requests, since those that are answered at once could keep coming for ever.
 constexpr int kMostDrained = 1 << 16;
+constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // In `flags2`.
 
 // All of a loop's mounts share one buffer, and get another only while a write is holding on to it.
 Connection::Message message_buffer() {
@@ -22,14 +23,17 @@ Connection::Message message_buffer() {
   return spare;
 }
 
-// Set while libfuse answers INIT.
-thread_local bool answering_init = false;
+// Set while libfuse answers INIT, to the `flags2` that are wanted and that it does not know.
+thread_local std::optional<uint32_t> answering_init;
 
 // libfuse 3.14 leaves parallel lookups out of its reply to INIT.
 // Without those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
-  if (std::exchange(answering_init, false) && count == 2)
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_PARALLEL_DIROPS;
+  if (const auto flags2 = std::exchange(answering_init, std::nullopt); flags2 && count == 2) {
+    auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
+    reply.flags |= FUSE_PARALLEL_DIROPS;
+    reply.flags2 |= *flags2;
+  }
   const ssize_t written = writev(descriptor, parts, count);
   // After `end` the descriptor cannot be written. That is no more worth a message than an interrupted request
   // is.
@@ -80,7 +84,11 @@ bool Connection::receive() {
   }
   busy_poll_.on_request();
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
-  if (header->opcode == FUSE_INIT) answering_init = true;
+  if (header->opcode == FUSE_INIT) {
+    const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
+    answering_init = (offer.flags & FUSE_INIT_EXT) != 0 ? offer.flags2 & kDirectIoAllowMmap : 0;
+    maps_direct_files_ = answering_init != 0;
+  }
   on_request_(*header);
   const fuse_buf buffer = {.size = static_cast<size_t>(size), .mem = message.get()};
   message_ = std::move(message);

@@ -31,6 +31,8 @@ class Connection {
   // Dispatches the requests that Linux has queued. False if there were none. Never blocks.
   bool drain();
   ReadsInHand& reads() { return reads_; }
+  // Whether a descriptor that bypasses the pages can have a shared mapping, as from Linux 6.6 on.
+  bool maps_direct_files() const { return maps_direct_files_; }
   // Ends the connection, so that every call that waits for it fails.
   void end();
   // The request that is being dispatched, for an operation that needs its bytes after it has returned.
@@ -44,6 +46,7 @@ class Connection {
   std::function<void(const fuse_in_header&)> on_request_;
   std::function<void()> on_end_;
   Message message_;
+  bool maps_direct_files_ = false;
   ReadsInHand reads_;
   BusyPoll busy_poll_;
   std::unique_ptr<LinuxLoop::Watch> watch_;

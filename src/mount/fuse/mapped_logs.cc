@@ -3,10 +3,18 @@
 #include "mount/fuse/followers.h"
 
 namespace wick::mount {
+namespace {
 
 bool follows_mappable_log(const Inode& opened) {
   const Inode* log = opened.split_from.get();
   return log != nullptr && log->writing && log->writing->handles > 0 && log->writing->writers.is_mappable();
+}
+
+}  // namespace
+
+// An older Linux would refuse such a descriptor a shared mapping, which more programs need.
+bool must_bypass_pages(const Tree& tree, const Inode& opened) {
+  return follows_mappable_log(opened) && tree.connection.maps_direct_files();
 }
 
 Result<void> collect_stores(Tree& tree, Inode& follower, uint64_t offset, size_t size) {

@@ -219,7 +219,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
   // Linux then drops its pages.
   if (is_watched) handle.open_flags &= ~FOPEN_KEEP_CACHE;
   if (access == Access::read) {
-    if (follows_mappable_log(*inode)) handle.open_flags |= FOPEN_DIRECT_IO;
+    if (must_bypass_pages(tree, *inode)) handle.open_flags |= FOPEN_DIRECT_IO;
     add_handle(tree, *inode);
   } else if (!begin_writing(tree, request, *inode, flags)) {
     return {};
