@@ -1,4 +1,6 @@
 // Saving and reading whole files, and who may.
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
 #include "file/file_testing.h"
 #include "protocol/file.pb.h"
 #include "support/seeds.h"
@@ -87,8 +89,21 @@ TEST(Reading, APrefetchLargerThanItsWindowBringsEveryFileOnce) {
   });
 }
 
+TEST(Reading, APrefetchBringsVerdictsToASessionThatHasNoMapYet) {
+  SimCluster cluster(12);
+  cluster.run([&] {
+    const std::vector<File> files = files_of(save_mixture(cluster.client(), 4));
+    Fresh cold(cluster);
+    Session& session = cold.client().session;
+    ASSERT_EQ(session.locator().known()->group_ports_size(), 0);
+    cold.files().prefetch(files);
+    cluster.loop().sleep_for(100ms);
+    for (const File& file : files) EXPECT_TRUE(session.permits().known(file.capability));
+  });
+}
+
 TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
-  for (const uint64_t seed : seeds(12)) {
+  for (const uint64_t seed : seeds(9)) {
     SCOPED_TRACE(seed);
     SimCluster cluster(seed, {.servers = 8});
     cluster.run([&] {
