@@ -49,6 +49,8 @@ class NameSpace : public Names {
     return object::info(client_.session.kernel(), capability, client_.deadline());
   }
 
+  const Client& client() const { return client_; }
+
  private:
   Client client_;
 };

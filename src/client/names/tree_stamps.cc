@@ -1,14 +1,30 @@
 #include "client/names/tree_stamps.h"
 
 #include "client/names/name_calls.h"
+#include "wick/names.h"
 #include "wick/threads.h"
 
 namespace wick {
 
 Result<int64_t> TreeStamps::stamp(const Capability& directory, std::string path) {
   const proto::DirectoryInfo info = WICK_TRY(name_calls::describe(client_, directory));
-  if (!info.sealed()) stamps_.push_back({directory, std::move(path), info.version(), info.modified()});
+  if (!info.sealed())
+    stamps_.push_back({directory, std::move(path), info.version(), info.entries(), info.modified()});
   return info.modified();
+}
+
+Result<bool> TreeStamps::has_changed(const Stamp& stamp) const {
+  proto::DirectoryInfo info = WICK_TRY(name_calls::describe(client_, stamp.directory));
+  bool has_newer_name = false;
+  // The version also rises when an unfinished file goes into the history, which changes no name.
+  if (info.version() != stamp.version && info.modified() == stamp.modified) {
+    WICK_TRY(Names(client_).list({stamp.directory}, [&](const Entry& entry) -> Result<void> {
+      has_newer_name |= entry.version > stamp.version;
+      return {};
+    }));
+    info = WICK_TRY(name_calls::describe(client_, stamp.directory));
+  }
+  return has_newer_name || info.modified() != stamp.modified || info.entries() != stamp.entries;
 }
 
 Result<void> TreeStamps::check(TreeProgress& progress) const {
@@ -16,9 +32,9 @@ Result<void> TreeStamps::check(TreeProgress& progress) const {
   return parallel_for(
       client_.session.loop(), stamps_.size(), kCheckedAtOnce, [&](size_t index) -> Result<void> {
         const Stamp& stamp = stamps_[index];
-        const Result<proto::DirectoryInfo> info = name_calls::describe(client_, stamp.directory);
-        if (!info) return progress.pass_over(stamp.path, info.error());
-        if (info->version() == stamp.version && info->modified() == stamp.modified) return {};
+        const Result<bool> changed = has_changed(stamp);
+        if (!changed) return progress.pass_over(stamp.path, changed.error());
+        if (!*changed) return {};
         return progress.pass_over(stamp.path,
                                   Error{Code::version_conflict, "it changed while the tree was being read"});
       });

@@ -25,8 +25,11 @@ class TreeStamps {
     Capability directory;
     std::string path;
     uint64_t version = 0;
+    uint64_t entries = 0;
     int64_t modified = 0;  // A move between groups sets this at once, and the version a moment later.
   };
+
+  Result<bool> has_changed(const Stamp& stamp) const;
 
   Client client_;
   std::vector<Stamp> stamps_;
