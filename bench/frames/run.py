@@ -193,8 +193,12 @@ def report_times(shot: dict[str, Any], local: list[Outcome], pool: list[Outcome]
             print(f"{name:28}{len(seconds):6}{spread(seconds)}")
 
 
+def useful_bytes(options: argparse.Namespace) -> int:
+    return int(options.frames * (options.tile_mb + options.simulation_mb + options.output_mb) * MB)
+
+
 def report_costs(spent: "Counter[str]", seconds: float, options: argparse.Namespace) -> None:
-    useful = options.frames * (options.tile_mb + options.simulation_mb + options.output_mb) * MB
+    useful = useful_bytes(options)
     if options.counters:
         print(*(f"{name} {count}" for name, count in sorted(spent.items()) if name.endswith("_total")),
               sep="\n")
