@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -38,6 +39,11 @@ class LateReplies(MountTest):
         warm((self.b / "absent").exists)
         slow.process.send_signal(signal.SIGSTOP)
         self.addCleanup(slow.process.send_signal, signal.SIGCONT)
+        # A mount that loses its lease queues an invalidation behind the listing, and the test's own lookups
+        # would wait behind that for good.
+        rescue = threading.Timer(30, slow.process.send_signal, [signal.SIGCONT])
+        rescue.start()
+        self.addCleanup(rescue.cancel)
         buffer = "ctypes.byref(ctypes.c_char.from_buffer(pages))"
         lister.begin(f"ctypes.CDLL(None).getdents64(folder, {buffer}, 4096)")
         eventually(lambda: "State:\tD" in Path(f"/proc/{lister.process.pid}/status").read_text())
