@@ -8,7 +8,7 @@ jobs failed with status 125. Cutting the link altogether did no harm. No answer 
 **Cause.** A link counts as cut only after a second with no packet at all. Any one packet ends its [detour](one-cut-link-between-servers-fails-calls.md),
 and lets its ends go on leading.
 
-**Still open.** It was reproduced in the simulator, and no fix was tried. One needs each link's rate of loss, and the detours lie below the channels, which
-alone know what was lost.
+**Fix.** Packets' numbers are not encrypted, so the detours count the gaps in them. A link that loses far more than another counts as cut for a minute. It cannot be measured
+meanwhile, so it is then used again, and calls are slow for the second or two that the next verdict takes.
 
-**Test.** `LossyLinks.OneDoesNoMoreHarmThanACut`, which is expected to fail.
+**Test.** `LossyLinks.OneDoesNoMoreHarmThanACut`.

@@ -14,6 +14,9 @@ constexpr Duration kCutAfter = 1s;
 constexpr Duration kDetourMemory = 600ms;
 // How often another way is tried: the next peer if the detour does not work, and the link itself if it does.
 constexpr Duration kTryGap = 200ms;
+// A link that loses this much counts as cut for a while, if another loses under a third of that.
+constexpr double kTooMuchLoss = 0.35;
+constexpr Duration kShunnedFor = 60s;
 
 // Labels are short hashes of addresses, and may collide. So each server has several to choose from.
 constexpr int kLabelChoices = 4;
@@ -37,7 +40,9 @@ void mark(std::span<uint8_t> datagram, uint8_t type, Label label) {
 Detours::Detours(Loop& loop, std::unique_ptr<Socket> socket)
     : loop_(loop), socket_(std::move(socket)), passed_on_(loop.counter("kernel_packets_passed_on_total")) {}
 
-bool Detours::Peer::is_unheard(Instant now) const { return unanswered_since <= now - kCutAfter; }
+bool Detours::Peer::is_unheard(Instant now) const {
+  return unanswered_since <= now - kCutAfter || now < shunned_until;
+}
 
 bool Detours::is_cut_off(Address peer) const {
   const auto found = std::ranges::find(peers_, peer, &Peer::address);
@@ -138,10 +143,26 @@ void Detours::choose_via(Peer& peer, Instant now) {
   }
 }
 
+// Packets that take a detour would pass for lost.
+void Detours::measure(Peer& peer, std::span<const uint8_t> datagram) {
+  const Instant now = loop_.now();
+  if (now < std::max(peer.proven_until, peer.shunned_until)) return;
+  peer.loss.on_packet(view_of(datagram), now);
+  const auto is_sound = [&](const Peer& other) {
+    return !other.is_cut_off(now) && other.loss.share().value_or(1) < kTooMuchLoss / 3;
+  };
+  if (peer.loss.share() < kTooMuchLoss || std::ranges::none_of(peers_, is_sound)) return;
+  peer.loss = {};
+  peer.shunned_until = now + kShunnedFor;
+}
+
 // Packets are passed on only from one peer to another, and only once, so a stranger can reflect nothing.
 void Detours::receive(Address from, std::span<uint8_t> datagram) {
   Peer* near = find(from);
-  if (near != nullptr) near->unanswered_since = kNever;
+  if (near != nullptr) {
+    near->unanswered_since = kNever;
+    measure(*near, datagram);
+  }
   if (near == nullptr || datagram.size() < kHintSize || (datagram[0] & (kPassOn | kPassedOn)) == 0)
     return receiver_(from, datagram);
   const std::optional<Address> named = labelled(label_in(datagram));

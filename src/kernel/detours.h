@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "kernel/link_loss.h"
 #include "kernel/secure/handshake.h"
 #include "platform/socket.h"
 #include "wick/loop.h"
@@ -20,7 +21,7 @@ class Detours final : public Socket {
  public:
   Detours(Loop& loop, std::unique_ptr<Socket> socket);
 
-  // Whether the link to the peer carries nothing in one direction, or in both.
+  // Whether the link to the peer carries too little in one direction, or in both.
   bool is_cut_off(Address peer) const;
 
   Address address() const override { return socket_->address(); }
@@ -42,6 +43,8 @@ class Detours final : public Socket {
     Address via = {};
     Instant next_via = Instant::min();
     Instant next_direct = Instant::min();
+    LinkLoss loss = {};
+    Instant shunned_until = Instant::min();  // Its link has lost so much that it counts as cut.
 
     bool is_unheard(Instant now) const;
     bool is_cut_off(Instant now) const { return is_unheard(now) || now < asked_until; }
@@ -53,6 +56,7 @@ class Detours final : public Socket {
   Peer* needing_detour(Address to);
   void send_round(Peer& peer, std::span<const uint8_t> datagram);
   void choose_via(Peer& peer, Instant now);
+  void measure(Peer& peer, std::span<const uint8_t> datagram);
   void receive(Address from, std::span<uint8_t> datagram);
 
   Loop& loop_;

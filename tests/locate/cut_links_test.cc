@@ -38,8 +38,8 @@ TEST_P(CutLinks, SavesGoOnAndTheLeadersComeBackAfterwards) {
   });
 }
 
-TEST(LossyLinks, OneDoesNoMoreHarmThanACut) {
-  SimCluster cluster(1);
+void save_over_lossy_link(uint64_t seed, uint64_t one_arrives_in) {
+  SimCluster cluster(seed);
   Duration slowest{};
   cluster.run([&] {
     Loop& loop = cluster.loop();
@@ -49,7 +49,8 @@ TEST(LossyLinks, OneDoesNoMoreHarmThanACut) {
       for (;; loop.sleep_for(1ms)) {
         cluster.world().heal();
         for (const auto& [from, to] : {std::pair("s0", "s1"), std::pair("s1", "s0")}) {
-          if (loop.random_below(4) != 0) cluster.world().cut_link(cluster.machine(from), cluster.machine(to));
+          if (loop.random_below(one_arrives_in) != 0)
+            cluster.world().cut_link(cluster.machine(from), cluster.machine(to));
         }
       }
     });
@@ -60,10 +61,25 @@ TEST(LossyLinks, OneDoesNoMoreHarmThanACut) {
       slowest = std::max(slowest, loop.now() - began);
     }
   });
-  if (slowest > 1s) GTEST_SKIP() << "expected failure: a link that loses most packets gets no detour";
+  EXPECT_LE(slowest, 1s);
 }
 
+TEST(LossyLinks, OneDoesNoMoreHarmThanACut) { save_over_lossy_link(1, 4); }
+TEST_P(CutLinks, NorDoesOneThatLosesHalfItsPackets) { save_over_lossy_link(GetParam(), 2); }
+
 int64_t passed_on(SimCluster& cluster) { return cluster.world().total("kernel_packets_passed_on_total"); }
+
+TEST(LossyLinks, GetNoDetourIfAllAreAsBad) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    for (const double loss : {0.02, 0.2, 0.4}) {
+      cluster.world().network().loss = loss;
+      cluster.world().network().reorder = 0.2;
+      cluster.loop().sleep_for(15s);
+    }
+    EXPECT_EQ(passed_on(cluster), 0);
+  });
+}
 
 // Every server loses a link, so none can lead and reach all the others.
 void cut_one_link_of_each(SimCluster& cluster, bool both_ways) {

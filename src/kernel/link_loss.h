@@ -1,0 +1,51 @@
+// How much the link from another server loses, going by the gaps in its packets' numbers. Only short packets
+// count, since bulk may overflow a queue on a sound link.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "kernel/wire/packet.h"
+
+namespace wick::kernel {
+
+class LinkLoss {
+ public:
+  void on_packet(std::string_view datagram, Instant now) {
+    const std::optional<Prefix> prefix = read_prefix(datagram);
+    if (!prefix || (prefix->type != PacketType::to_server && prefix->type != PacketType::to_client)) return;
+    const auto number = Reader(datagram.substr(kPrefixSize)).number<uint64_t>();
+    const bool is_short = datagram.size() < kMaxFrames;
+    const Last last =
+        std::exchange(last_[prefix->channel % last_.size()], {is_short ? prefix->channel : 0, number});
+    if (!is_short || last.channel != prefix->channel) return;
+    // A packet that comes late makes up for the gap that it left.
+    sent_ += std::clamp(static_cast<int64_t>(number - last.number), -kLongestRun, kLongestRun);
+    if (++heard_ < kEnough || now < period_began_ + kPeriod) return;
+    shares_ = {1 - static_cast<double>(heard_) / static_cast<double>(std::max(sent_, heard_)), shares_[0]};
+    sent_ = heard_ = 0;
+    period_began_ = now;
+  }
+
+  // The share that was lost in both of the last two periods.
+  std::optional<double> share() const { return std::ranges::min(shares_); }
+
+ private:
+  struct Last {
+    ChannelId channel = 0;
+    uint64_t number = 0;
+  };
+
+  static constexpr Duration kPeriod = 500ms;
+  static constexpr int64_t kEnough = 32;
+  // A longer run of losses was an outage.
+  static constexpr int64_t kLongestRun = 8;
+
+  std::array<Last, 64> last_{};
+  int64_t sent_ = 0;
+  int64_t heard_ = 0;
+  Instant period_began_;
+  std::array<std::optional<double>, 2> shares_{};
+};
+
+}  // namespace wick::kernel
