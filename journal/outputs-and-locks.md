@@ -52,6 +52,8 @@ in the step that uses the name is atomic, and nobody who takes a lock waits for 
   decides on a header makes the same request. So under a lock file it counts only if the log is empty, and under `flock` always, where appends were never merged.
   A program that keeps a size from `fstat` as its line's offset, under a lock file, is still misled. One that asks `lseek` is not.
 
+The model had one output and no blind write after another. [The order of writes](order-of-outputs.md) ended what that hid.
+
 ## What stays
 
 - **Two reads with no lock.** The task reads, another saves, the task reads again and writes from its first read. The same calls in the same order lose the

@@ -67,6 +67,13 @@ struct MoveId {
   uint64_t id = 0;
 };
 
+// For the save of a task's declared output, which may have been written long before.
+struct OutputWrite {
+  uint64_t intent = 0;    // The claim that says when. Without one it counts as written now.
+  bool is_blind = false;  // Nothing in it comes from the name's old version.
+  bool is_newer = false;  // It has been written again since that claim was taken.
+};
+
 struct NameOptions {
   std::optional<uint64_t> if_version = std::nullopt;  // 0: the name must not exist.
   std::optional<uint32_t> mode = std::nullopt;
@@ -94,6 +101,7 @@ struct NameOptions {
   std::vector<MoveId> settles = {};  // These files' old names stay away once this has taken effect.
   bool puts_back = false;            // It fails with `exists` if they have been settled before.
   bool end_unseen = false;           // As in `Entry`.
+  OutputWrite output = {};
 };
 
 // `sealed_tree` is like `any`, but also removes a sealed directory with all that is in it.

@@ -44,12 +44,15 @@ class FuseMount final : public Mount {
 
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
     mount::Tree& tree = dispatcher_->tree;
-    return mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
+    tree.coming_outputs.stop_waiting();
+    SettledFiles files = mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
       const Result<void> guarded = tree.output_updates.guard();
       if (!guarded) tree.drafts.failures().note(guarded.error());
       return guarded.has_value();
     });
+    tree.output_intents.end();
+    return files;
   }
 
   // The releases that Linux has queued are judged first, since those files were closed in time.

@@ -43,7 +43,13 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
              options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
       inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
-  drafts.on_changed = [this](Inode& inode) { tell_followers(*this, inode); };
+  drafts.on_changed = [this](Inode& inode) {
+    output_intents.note_write(inode);
+    tell_followers(*this, inode);
+  };
+  committer.before_change = [this] { output_intents.catch_up(); };
+  committer.await_outputs = std::bind_front(&ComingOutputs::await, &coming_outputs);
+  publisher.describe_output = std::bind_front(&OutputIntents::describe, &output_intents);
   inodes.on_renumbered = [this](uint64_t serial) { index.renumbered(serial); };
   inodes.on_amended = [this](const Inode& inode) { kernel_cache.drop_attributes(inode); };
   kernel_cache.claimant_mark = mark_of(claimant_of(client));

@@ -4,12 +4,14 @@
 
 #include "mount/behind/behind.h"
 #include "mount/drafts/brackets.h"
+#include "mount/drafts/coming_outputs.h"
 #include "mount/drafts/drafts.h"
 #include "mount/drafts/dropped_outputs.h"
 #include "mount/drafts/moved_inputs.h"
 #include "mount/drafts/occupied_directories.h"
 #include "mount/drafts/open_changes.h"
 #include "mount/drafts/output_claims.h"
+#include "mount/drafts/output_intents.h"
 #include "mount/drafts/output_times.h"
 #include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
@@ -67,6 +69,8 @@ struct Tree {
   DroppedOutputs dropped_outputs{*this, loop};
   OutputTimes output_times{*this, loop};
   OutputLooks output_looks{*this, loop};
+  ComingOutputs coming_outputs{*this, loop};
+  OutputIntents output_intents{*this, loop};
   Brackets brackets{*this};
   OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.
   OutputUpdates output_updates{*this};

@@ -17,6 +17,9 @@ inline constexpr uint32_t kMostSpares = 1024;
 // The files that one task may move onto its outputs, and the folders above each that can be made again.
 inline constexpr size_t kMostMoves = 2048;
 inline constexpr size_t kLongestWayBack = 64;
+// The digests of locks that one intent carries. One that has more carries `kAnyLock` as well.
+inline constexpr size_t kMostLockDigests = 256;
+inline constexpr uint64_t kAnyLock = 0;
 // For this long, a mount can ask whether its save of a log took effect.
 inline constexpr Duration kSavesRemembered = 36h;
 

@@ -3,6 +3,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/claims/name_claim.h"
+#include "client/claims/pending_version.h"
 #include "client/names/name_cache.h"
 #include "directory/name_space.h"
 
@@ -89,6 +90,31 @@ TEST(Guards, ATaskDoesNotWaitForANeighboursLookThatIsWaitingForIt) {
     const Instant began = cluster.loop().now();
     EXPECT_OK(cache.lookup(Claimant::for_client(cluster.client()), root, "out"));
     EXPECT_LT(cluster.loop().now() - began, 1s);
+  });
+}
+
+TEST(Guards, NorDoesItsCommitWaitForAnEarlierCloseThatIsWaitingForIt) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Client task = Claimant::for_client(cluster.client());
+    const Client writer = Claimant::for_client(cluster.client());
+    const Target out = {task.login.root, {"out"}};
+    const auto draft = Files(writer).draft();
+    must(draft->write(0, "closed"));
+    bool is_released = false;
+    PendingVersion closed(writer, out, [&] {
+      if (std::exchange(is_released, false)) std::ignore = closed.publish({});
+    });
+    must(closed.save(must(draft->upload()), {}));
+    Signal committed(cluster.loop());
+    Claim guard(task, {[&](const proto::RecallRequest&) {
+                  committed.wait();
+                  return Claim::answer(proto::RecallReply::RELEASED);
+                }});
+    EXPECT_OK(claim_name(task, guard, out.start, "out", std::nullopt, kGuard));
+    is_released = true;
+    EXPECT_OK(NameSpace(task).write(out, "frame"));
+    EXPECT_OK(guard.release());
+    EXPECT_EQ(must(names.read(out)), "frame");
   });
 }
 

@@ -16,6 +16,11 @@ LOCKS = ((":", "mkdir turn", "rmdir turn"),
          (":", "mkdir mine; : > mine/pid; mv -T mine turn", "rm -r turn"),
          (": > token", "mv token mine", "mv mine token"),
          ("mkdir token", "mv token mine", "mv mine token"),
+         (": > token", "rm token", "touch token"),
+         ("mkdir token", "rmdir token", "mkdir token"),
+         ("echo a > token", "mv token mine", "sed -i s/a/b/ mine; mv mine token"),
+         (":", "[ -e used ] || mkdir used token; rmdir token", "mkdir token"),
+         (": > turn", "rm -f turn; mkdir turn", "rmdir turn"),
          (":", "exec 8> turn; flock 8", "exec 8>&-"),
          (":", "exec 8> turn; flock 8", "rm turn; exec 8>&-"),
          ("mkdir d", "mkdir -p d; mkdir d/turn", "rmdir d/turn d"))
@@ -46,7 +51,7 @@ class BracketsTest(RaceTest):
                 self.assertEqual(self.outcome(task), (125, "theirs"))
                 # Nothing tells who else has locked a file at a name that has gone.
                 if "flock" not in take or "rm" not in release:
-                    self.assertEqual(self.replace_after(ready, script), (0, "ours"))
+                    self.assertEqual(self.replace_by_earlier_task(ready, script), (0, "ours"))
 
     def test_a_blind_write_waits_for_a_holder_that_has_looked(self):
         for ready, take, release in LOCKS:
@@ -85,7 +90,27 @@ class BracketsTest(RaceTest):
             count = f"{take}; n=$(wc -l < list); echo $n >> list; {release}"
             task = self.start_task(f"echo start >> list; {LATER}; {count}", "list")
             shell(f"{take}; echo theirs >> list; {release}; touch later", self.a)
-            self.assertEqual(self.outcome(task), (125, "theirs\n"))
+            self.assertEqual(self.outcome(task), (0, "theirs\nstart\n2\n"))
+
+    def test_a_descriptor_that_only_appends_shows_the_size_that_the_last_holder_left(self):
+        for size in ("os.fstat(3).st_size", "os.lseek(3, 0, os.SEEK_END)"):
+            for old, own in (("old ", ""), ("old ", "own "), ("", ""), ("", "own ")):
+                with self.subTest(size=size, old=old, own=own):
+                    shell('rm -f ./*; touch go; [ -z "$1" ] || printf "$1" > list', self.a, old)
+                    count = f"mkdir turn; python3 -Ic 'import os; os.write(3, b\"%d\" % {size})'; rmdir turn"
+                    script = f"exec 3>> list; printf '{own}' >&3; {LATER}; {count}; cp list copy"
+                    task = self.start_task(script, "list")
+                    shell("mkdir turn; printf 'theirs ' >> list; rmdir turn; touch later", self.a)
+                    text = f"{old}theirs {own}"
+                    self.assertEqual(self.outcome(task), (0, f"{text}{len(text)}"))
+                    shell("cmp list copy", self.b)
+
+    def test_a_log_can_be_looked_at_beside_a_scratch_folder_after_anothers_lines(self):
+        shell("touch go", self.a)
+        script = f"echo start >> list; {LATER}; mkdir work; [ -s list ]; echo end >> list; rmdir work"
+        task = self.start_task(script, "list")
+        shell("echo theirs >> list; touch later", self.a)
+        self.assertEqual(self.outcome(task), (0, "theirs\nstart\nend\n"))
 
     def test_nor_does_a_descriptor_from_before_it(self):
         shell("touch go list", self.a)

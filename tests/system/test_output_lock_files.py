@@ -76,12 +76,12 @@ class LockFilesTest(RaceTest):
                                 ("touch list; printf + >> list; printf + >> list", "theirs++")):
                 with self.subTest(old=old, write=write):
                     script = f"[ ! -s list ]; mkdir lock; {write}; rmdir lock"
-                    self.assertEqual(self.replace_after(old, script), (0, text))
+                    self.assertEqual(self.replace_by_earlier_task(old, script), (0, text))
 
     def test_nor_does_a_look_beside_a_scratch_folder(self) -> None:
         for folder in ("work", "blocks", "wall-clock"):
             script = f"mkdir {folder}; [ -s list ] || printf ours > list; rmdir {folder}"
-            self.assertEqual(self.replace_after(MISSING, script), (0, "ours"), folder)
+            self.assertEqual(self.replace_by_earlier_task(MISSING, script), (0, "ours"), folder)
 
     def test_a_read_binds_an_output_that_the_task_has_changed_already(self) -> None:
         for old in (MISSING, EMPTY, "echo old > list"):
@@ -102,7 +102,7 @@ class LockFilesTest(RaceTest):
                     ("mkdir d; printf + >> list; cat list > t; printf + >> list; rmdir d", "theirs++"),
                     ("mkdir lock; printf + >> list; cat list > /dev/null; rmdir lock", "theirs+"),
                     ("printf + >> list; printf ours > list; sed -i s/r/R/ list", "ouRs")):
-                self.assertEqual(self.replace_after(old, script), (0, text), (old, script))
+                self.assertEqual(self.replace_by_earlier_task(old, script), (0, text), (old, script))
 
     def test_with_no_lock_a_second_read_frees_a_task_from_the_first_as_on_a_local_disk(self) -> None:
         (self.a / "list").write_text("old")

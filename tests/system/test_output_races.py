@@ -32,6 +32,16 @@ class RaceTest(MountTest):
         shell(f"{save}; touch go", self.a)
         return task.wait(), (self.b / "list").read_text()
 
+    def replace_by_earlier_task(self, old: str, script: str) -> tuple[int, str]:
+        """The same if that version is another task's, which wrote it before this one began."""
+        shell(f"rm -rf ./*; {old}", self.a)
+        earlier = self.start_task("printf theirs > list; touch stamp; echo; "
+                                  "until [ -e now ]; do sleep 0.05; done; exit", "list")
+        task = self.start_task(script, "list")
+        (self.a / "now").touch()
+        self.assertEqual((earlier.wait(), shell("cat list; touch go", self.a)), (0, "theirs"))
+        return task.wait(), (self.b / "list").read_text()
+
 
 class OutputRacesTest(RaceTest):
     def test_an_output_can_be_opened_while_it_is_being_renamed_away(self) -> None:
@@ -275,7 +285,7 @@ class OutputRacesTest(RaceTest):
         for old in (":", ": > list", "printf old > list"):
             for write, text in (("printf ours > list", "ours"), (append, "theirs+")):
                 script = f"t=$(mktemp -d -p .); {write}; rmdir $t"
-                self.assertEqual(self.replace_after(old, script), (0, text), (old, write))
+                self.assertEqual(self.replace_by_earlier_task(old, script), (0, text), (old, write))
 
     def test_a_workstation_that_holds_the_lock_file_does_not_undo_a_tasks_update(self) -> None:
         (self.a / "list").write_text("old")
@@ -318,9 +328,9 @@ class OutputRacesTest(RaceTest):
                 ("old", f"mkdir d; grep -q old list; {wait}; grep -q theirs list; printf ours > list",
                  theirs, "ours"),
                 ("old", f"grep -q old list; printf + >> list; {wait}", "printf - >> list", "old-+"),
-                ("old", f"mkdir lock; printf ours > list; rmdir lock; {wait}", theirs, "ours"),
+                ("old", f"mkdir lock; printf ours > list; {wait}; rmdir lock", theirs, "ours"),
                 ("", f"mkdir lock; printf + >> list; rmdir lock; {wait}", theirs, "theirs+"),
-                ("", f"printf ours > list; mkdir d; rmdir d; {wait}", theirs, "ours"),
+                ("", f"mkdir d; rmdir d; printf ours > list; {wait}", theirs, "ours"),
                 ("", f"t=$(mktemp -p .); {wait}; printf ours > $t; mv $t list", theirs, "ours")):
             with self.subTest(script):
                 shell("rm -rf ./*; touch go; [ -z $1 ] || printf $1 > list", self.a, old)

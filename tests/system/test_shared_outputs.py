@@ -106,7 +106,7 @@ class SharedOutputs(ClusterTest):
 
     def test_two_tasks_move_a_file_to_one_new_output(self):
         script = "echo $0 > t$0; sync t$0; mv t$0 new; "
-        for then, text in (("", "1"), ("echo more >> new; ", "1\nmore")):
+        for then, text in (("", "2"), ("echo more >> new; ", "2\nmore")):
             wait = "touch midway; until [ -e go ]; do sleep .05; done; rm go midway"
             first = self.job(script.replace("$0", "1") + then + wait, "--output=new", verb="submit")
             eventually(lambda: "midway" in self.cluster.text("ls", self.top))

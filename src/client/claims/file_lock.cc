@@ -165,19 +165,20 @@ Result<std::optional<FileLock::Obstacle>> FileLock::take(Owner owner, const Lock
   }
 }
 
-Result<std::optional<FileLock::Obstacle>> FileLock::test(Owner owner, const LockRange& range) {
+Result<std::optional<FileLock::Obstacle>> FileLock::test(Owner owner, const LockRange& range,
+                                                         std::span<const uint64_t> ignored) {
   check();
   hooks_.finish_unlocks();
   if (const auto obstacle = local_obstacle(owner, range)) return obstacle;
   if (granted_.covers(range) && claim_->safe_until() > client_.session.loop().now()) return std::nullopt;
-  const proto::LockReply reply = WICK_TRY(ask(range, LockRequest::TEST, 0));
+  const proto::LockReply reply = WICK_TRY(ask(range, LockRequest::TEST, 0, ignored));
   if (!reply.has_obstacle()) return std::nullopt;
   return Obstacle{LockRange::from_wire(reply.obstacle())};
 }
 
 // If the reply has neither a grant nor an obstacle, the caller must ask again.
-Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Patience patience,
-                                       uint64_t place) {
+Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Patience patience, uint64_t place,
+                                       std::span<const uint64_t> ignored) {
   const GroupId group = lock_group(serial_);
   const Instant deadline = client_.deadline();
   const Port port = WICK_TRY(client_.session.locator().group_port(group, deadline));
@@ -191,6 +192,7 @@ Result<proto::LockReply> FileLock::ask(const LockRange& range, LockRequest::Pati
   request.set_number(++requests_);
   request.set_place(place);
   request.set_holds_some(in_use());
+  request.mutable_ignored()->Assign(ignored.begin(), ignored.end());
   if (patience != LockRequest::TEST) claim_->asked_of(group);
   asking_.insert(request.number());
   const Finally answered([&] {

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 
 #include "client/claims/claim.h"
 #include "protocol/lock_ranges.h"
@@ -44,8 +45,9 @@ class FileLock {
   // one, trusts the holder to have kept the file valid, as LMDB does. So it fails if a holder is revoked in
   // between.
   Result<std::optional<Obstacle>> lock(Owner owner, const LockRange& range, bool wait, uint64_t copy = 0);
-  // Returns what would be in the way of that lock, without taking it.
-  Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range);
+  // Returns what would be in the way of that lock, without taking it. `ignored` is as in `LockRequest`.
+  Result<std::optional<Obstacle>> test(Owner owner, const LockRange& range,
+                                       std::span<const uint64_t> ignored = {});
 
   LockRanges held_by(Owner owner) const;
   // Cuts the owner's locks down to these ranges. Never blocks.
@@ -75,7 +77,8 @@ class FileLock {
                                        std::optional<uint64_t> trusts_since);
   LockRanges held() const;
   std::optional<Obstacle> local_obstacle(Owner owner, const LockRange& range, uint64_t copy = 0) const;
-  Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place);
+  Result<proto::LockReply> ask(const LockRange& range, proto::LockRequest::Patience patience, uint64_t place,
+                               std::span<const uint64_t> ignored = {});
   proto::RecallReply recalled(const proto::RecallRequest& request);
   void take_new_claim();
   void lose();

@@ -8,13 +8,21 @@ namespace wick {
 Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
                         const std::string& name, std::optional<uint64_t> if_version,
                         proto::ClaimTerms::Purpose purpose) {
+  proto::ClaimTerms terms;
+  terms.set_purpose(purpose);
+  return claim_name(client, claim, directory, name, if_version, terms);
+}
+
+Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
+                        const std::string& name, std::optional<uint64_t> if_version,
+                        const proto::ClaimTerms& terms) {
   proto::ChangeRequest request;
   proto::NameEdit& edit = *request.add_edits();
   edit.set_name(name);
   edit.mutable_claim_name();
   if (if_version) edit.set_if_version(*if_version);
   *edit.mutable_claim() = claim.terms();
-  edit.mutable_claim()->set_purpose(purpose);
+  edit.mutable_claim()->MergeFrom(terms);
   claim.asked_of(group_of(directory.object));
   const Instant asked = client.session.loop().now();
   TouchedName touched{directory, name};

@@ -12,5 +12,9 @@ namespace wick {
 Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
                         const std::string& name, std::optional<uint64_t> if_version,
                         proto::ClaimTerms::Purpose purpose = proto::ClaimTerms::CHANGE);
+// The same with further terms.
+Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
+                        const std::string& name, std::optional<uint64_t> if_version,
+                        const proto::ClaimTerms& terms);
 
 }  // namespace wick

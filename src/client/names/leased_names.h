@@ -59,13 +59,14 @@ class LeasedNames final : public NameCache, public LeasedCache {
     std::optional<Entry> entry;
     int64_t modified = 0;
     Leased<std::vector<Entry>> page = {};  // Only for a listing.
+    std::vector<ComingOutput> coming = {};
   };
   // A page that one thread is fetching, and that others may share.
   struct SharedPage {
     Capability directory;
     std::string after;
     Instant sent;
-    std::optional<std::vector<Entry>> page = std::nullopt;
+    std::optional<Leased<std::vector<Entry>>> page = std::nullopt;
   };
   struct OwnChange {
     bool covered = false;    // The server will tell us of the name's next change by another node.

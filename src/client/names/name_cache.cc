@@ -88,7 +88,7 @@ Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capabilit
   if (!fetched && fetched.error().code == Code::not_found) return Leased<Answer>{};
   if (!fetched) return fail(std::move(fetched).error());
   return peek<Answer>(directory, read_name(name), session_.loop().now())
-      .value_or(Leased<Answer>{std::move(fetched->entry), {}});
+      .value_or(Leased<Answer>{std::move(fetched->entry), {}, std::move(fetched->coming)});
 }
 
 Result<Leased<int64_t>> LeasedNames::directory_time(const Client& client, const Capability& directory) {
@@ -125,7 +125,7 @@ Result<Leased<std::vector<Entry>>> LeasedNames::list_page(const Client& client, 
       return fail(Code::timeout, "the servers did not answer in time");
     if (auto hit = peek<Page>(directory, read_page, asked)) return std::move(*hit);
     // Its lease is left out, since a notice may have come while this thread waited for its turn.
-    if (shared->sent > asked && shared->page) return Leased<Page>{*shared->page, {}};
+    if (shared->sent > asked && shared->page) return *shared->page;
   }
 }
 
@@ -142,9 +142,10 @@ Result<Leased<std::vector<Entry>>> LeasedNames::fetch_page(const Client& client,
   request.set_lists(true);
   request.set_page_after(std::string(after));
   request.set_page_limit(UINT32_MAX);
-  Leased<std::vector<Entry>> page = WICK_TRY(fetch(client, directory, std::move(request))).page;
-  if (shared.use_count() > 2) shared->page = page.value;
-  return page;
+  Fetched fetched = WICK_TRY(fetch(client, directory, std::move(request)));
+  if (shared.use_count() > 2) shared->page = {fetched.page.value, {}, fetched.coming};
+  fetched.page.coming = std::move(fetched.coming);
+  return std::move(fetched.page);
 }
 
 Result<std::optional<Answer>> LeasedNames::lookup_if_popular(const Client& client,
@@ -203,6 +204,8 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
 
   const proto::FetchedDirectory& asked = directories.front();
   Fetched fetched{.modified = asked.modified()};
+  for (const proto::FetchReply::Coming& each : reply.coming())
+    fetched.coming.push_back({each.name(), {each.locks().begin(), each.locks().end()}, each.claimant_mark()});
   for (const auto* entries : {&asked.found(), &asked.entries()}) {
     for (const proto::NameEntry& entry : *entries) {
       if (entry.name() == request.name())

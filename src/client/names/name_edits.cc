@@ -68,6 +68,11 @@ void write_edit(Loop& loop, const NameChange& change, NameEdit& edit, std::strin
     rewrite.set_save_number(options.rewrite->save_number);
     rewrite.set_saved_through(options.rewrite->saved_through);
   }
+  if (options.output.intent != 0 || options.output.is_blind) {
+    edit.mutable_output()->set_intent(options.output.intent);
+    edit.mutable_output()->set_is_blind(options.output.is_blind);
+    edit.mutable_output()->set_is_newer(options.output.is_newer);
+  }
   edit.set_renamed(options.renamed);
   if (options.way_back) write_way_back(*options.way_back, *edit.mutable_way_back());
   edit.set_builds_on(options.builds_on);

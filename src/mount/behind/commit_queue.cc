@@ -233,6 +233,7 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   WICK_TRY(parallel_for(tree_.loop, gate ? 2 : 1, 2, [&](size_t step) {
     return step == 0 ? uploads_.finish(drafts) : gate->pass_made_by(batch.sealed, tree_.client.deadline());
   }));
+  if (!batch.has_outputs) tree_.output_intents.catch_up();
   std::map<const Inode*, NameChange> changes;
   for (const InodeRef& inode : drafts)
     changes.emplace(inode.get(), WICK_TRY(tree_.publisher.change_for(*inode)));

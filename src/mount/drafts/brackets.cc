@@ -5,10 +5,13 @@
 #include "client/claims/name_claim.h"
 #include "mount/drafts/patience.h"
 #include "mount/tree.h"
+#include "protocol/claim_limits.h"
 
 namespace wick::mount {
 namespace {
 
+constexpr size_t kMade = 0;
+constexpr size_t kTokens = 1;
 constexpr size_t kMostTaken = 1 << 16;
 constexpr size_t kMostRecorded = 1 << 18;
 // Each costs a commit, and the servers limit a mount's claims.
@@ -43,92 +46,156 @@ std::optional<uint64_t> Brackets::serial_at(const Place& place) const {
   return inodes.empty() ? std::nullopt : std::optional(inodes.back()->serial);
 }
 
-// An output's name appears only with the commit, so it cannot be a lock.
-void Brackets::made(const Place& place, bool exclusively) {
-  if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
-  if (const auto found = brackets_.find({0, place.key()}); found != brackets_.end())
-    found->second.is_own = !found->second.is_token;
-  if (!exclusively) return;
-  const Taken taken = take(serial_at(place).value_or(0));
-  if (made_.size() < kMostTaken) {
-    made_[place.key()] = taken;
-  } else if (!full_at_) {
-    full_at_ = taken.at;
+void Brackets::take_name(const Place& place, bool is_token, uint64_t serial, bool follows_other) {
+  const size_t kind = is_token ? kTokens : kMade;
+  Taken taken = take(serial);
+  taken.digests = lock_digests(place, is_token);
+  taken.follows_other = follows_other;
+  if (taken_[kind].size() < kMostTaken) {
+    taken_[kind][place.key()] = taken;
+  } else if (!full_at_[kind]) {
+    full_at_[kind] = taken.at;
   }
 }
 
+void Brackets::note_presence(const Place& place, bool exists) {
+  for (const bool is_token : {false, true}) {
+    if (const auto found = brackets_.find({0, place.key(), is_token}); found != brackets_.end())
+      found->second.is_own = exists != is_token;
+  }
+}
+
+// An output's name appears only with the commit, so it cannot be a lock.
+void Brackets::made(const Place& place, bool exclusively) {
+  if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
+  note_presence(place, true);
+  const auto token = taken_[kTokens].extract(place.key());
+  if (exclusively)
+    take_name(place, false, serial_at(place).value_or(0), token && !token.mapped().follows_other);
+}
+
+void Brackets::vanished(const Place& place, uint64_t serial) {
+  if (tree_.outputs.empty() || tree_.outputs.covers(place)) return;
+  note_presence(place, false);
+  const auto made = taken_[kMade].extract(place.key());
+  take_name(place, true, serial, made && !made.mapped().follows_other);
+}
+
+std::set<uint64_t> Brackets::held() const {
+  std::set<uint64_t> held;
+  const auto add = [&](const LockDigests& digests) { held.insert(digests.begin(), digests.end()); };
+  for (const Taken& taken : taken_[kMade] | std::views::values) add(taken.digests);
+  for (const Taken& taken : taken_[kTokens] | std::views::values) {
+    if (!taken.follows_other) add(taken.digests);
+  }
+  tree_.locks.for_each_held([&](const FileLock& lock, const LockRanges& ranges, const Inode& file) {
+    const Place place = {file.parent, file.entry.name};
+    if (!ranges.empty()) add(lock_digests(lock, LockMode::exclusive, place));
+    if (!in_mode(ranges, LockMode::exclusive).empty()) add(lock_digests(lock, LockMode::shared, place));
+  });
+  return held;
+}
+
 auto Brackets::in_folder(uint64_t folder) {
-  return std::ranges::subrange(brackets_.lower_bound({0, {folder, {}}}),
-                               brackets_.lower_bound({0, {folder + 1, {}}}));
+  return std::ranges::subrange(brackets_.lower_bound({0, {folder, {}}, false}),
+                               brackets_.lower_bound({0, {folder + 1, {}}, false}));
+}
+
+// Whatever is done to a name that the task has taken away may bring it back.
+void Brackets::before_change(const Place& place) {
+  const auto found = taken_[kTokens].find(place.key());
+  if (found != taken_[kTokens].end()) {
+    end_name(place, tree_.output_looks.changes_since(found->second.at, nullptr), true);
+  } else if (full_at_[kTokens] && !serial_at(place)) {
+    end_name(place, tree_.output_looks.changes_since(*full_at_[kTokens], nullptr), true);
+  }
 }
 
 void Brackets::before_removal(const Place& place) {
   for (const InodeRef& inode : tree_.inodes.at_name(*place.parent, place.name)) {
-    if (inode->directory && !tree_.claimed.find_open(inode->entry.capability))
-      claim_put_off(inode->entry.capability.object);
+    if (!inode->directory) continue;
+    if (!tree_.outputs.empty()) removing_ = {place.key(), inode->entry.capability.object};
+    if (!tree_.claimed.find_open(inode->entry.capability)) claim_put_off(inode->entry.capability.object);
   }
   end_made(place, nullptr);
 }
 
 void Brackets::before_rename(const Place& from, const Place& to) {
+  tree_.output_intents.note_write(to);
   end_made(from, &to);
-  const auto token = moved_away_.find(to.key());
-  if (token != moved_away_.end() && serial_at(from) == token->second.mark)
-    end_name(to, tree_.output_looks.changes_since(token->second.at, nullptr), true);
 }
 
 void Brackets::end_made(const Place& place, const Place* target) {
-  const auto made = made_.find(place.key());
-  const std::optional<Moment> since = made != made_.end() ? made->second.at : full_at_;
+  const auto made = taken_[kMade].find(place.key());
+  const std::optional<Moment> since = made != taken_[kMade].end() ? made->second.at : full_at_[kMade];
   if (since && !tree_.outputs.covers(place))
     end_name(place, tree_.output_looks.changes_since(*since, target), false);
 }
 
 void Brackets::removed(const Place& place) {
-  const auto made = made_.extract(place.key());
-  note_absent(place);
-  if (!made) return;
-  // A folder's serial is its object number. The locks that nobody could reach in there have gone with it.
-  for (auto [each, end] = in_folder(made.mapped().mark); each != end;) {
+  const bool was_made = taken_[kMade].contains(place.key());
+  vanished(place, 0);
+  if (removing_.first != place.key()) return;
+  const uint64_t folder = std::exchange(removing_, {}).second;
+  // The folder stands for the tokens that were in it.
+  taken_[kTokens].erase(taken_[kTokens].lower_bound({folder, {}}),
+                        taken_[kTokens].lower_bound({folder + 1, {}}));
+  if (!was_made) return;
+  tree_.output_intents.note_removal(folder);
+  // The locks that nobody could reach in there have gone with it.
+  for (auto [each, end] = in_folder(folder); each != end;) {
     if (each->second.put_off_under) recorded_ -= each->second.outputs.size();
     each = each->second.put_off_under ? brackets_.erase(each) : std::next(each);
   }
-}
-
-void Brackets::note_absent(const Place& place) {
-  if (const auto found = brackets_.find({0, place.key()}); found != brackets_.end())
-    found->second.is_own = found->second.is_token;
 }
 
 // The inode is still at its old name.
 void Brackets::renamed(const Place& from, const Place& to, bool exclusively) {
   if (tree_.outputs.empty()) return;
   const std::optional<uint64_t> serial = serial_at(from);
-  if (serial && !made_.contains(from.key()) && !tree_.outputs.covers(from) && moved_away_.size() < kMostTaken)
-    moved_away_[from.key()] = take(*serial);
-  made_.erase(from.key());
-  note_absent(from);
-  const auto token = moved_away_.extract(to.key());
+  vanished(from, serial.value_or(0));
+  const auto token = taken_[kTokens].find(to.key());
+  const bool is_back =
+      token != taken_[kTokens].end() && !token->second.follows_other && serial == token->second.mark;
   // A directory replaces only an empty one.
   exclusively |= std::ranges::any_of(tree_.inodes.at_name(*from.parent, from.name),
                                      [](const InodeRef& inode) { return inode->is(EntryKind::directory); });
-  made(to, exclusively && !(token && serial == token.mapped().mark));
+  made(to, exclusively && !is_back);
 }
 
 void Brackets::end_name(const Place& place, const Changes& changes, bool is_token) {
   if (changes.empty()) return;
-  const Key key = {0, place.key()};
+  const Key key = {0, place.key(), is_token};
   const bool is_new = !brackets_.contains(key);
   Bracket& bracket = *add(key, place, changes);
+  const auto token = taken_[kTokens].find(place.key());
+  bracket.may_be_a_gap = is_token && token != taken_[kTokens].end() && token->second.follows_other;
+  add_digests(bracket, lock_digests(place, is_token));
   bracket.is_token = is_token;
+  bracket.is_own = true;
   const bool watches = is_new && &bracket != &overflow_;
   const ClaimedRef folder = tree_.claimed.find_open(place.parent->entry.capability);
   if (folder && (watches || bracket.put_off_under == folder)) {
     bracket.put_off_under = folder;
-    folder->before_return = [this, object = folder->object()] { claim_put_off(object); };
+    claim_at_return_of(*folder);
   } else {
     claim(bracket, watches);
   }
+}
+
+void Brackets::claim_at_return_of(ClaimedDirectory& folder) {
+  folder.before_return = [this, object = folder.object()] {
+    claim_put_off(object);
+    tree_.output_intents.end_putting_off(object);
+  };
+}
+
+void Brackets::add_digests(Bracket& bracket, const LockDigests& digests) {
+  for (const uint64_t digest : digests) {
+    if (bracket.digests.size() <= kMostLockDigests && std::ranges::count(bracket.digests, digest) == 0)
+      bracket.digests.push_back(digest);
+  }
+  bracket.is_shared |= tree_.coming_outputs.has_met(digests);
 }
 
 void Brackets::claim_put_off(std::optional<uint64_t> folder) {
@@ -165,7 +232,8 @@ void Brackets::before_unlock(const std::shared_ptr<FileLock>& lock, FileLock::Ow
     const Changes changes = tree_.output_looks.changes_since(taken.at, nullptr, /*counts_glances=*/true);
     if (changes.empty()) continue;
     const Place& place = taken.file;
-    Bracket& bracket = *add({1 + lock->kind(), {lock->serial(), {}}}, place, changes);
+    Bracket& bracket = *add({1 + lock->kind(), {lock->serial(), {}}, false}, place, changes);
+    add_digests(bracket, lock_digests(*lock, mode, place));
     if (!bracket.lock) bracket.recalls = taken.mark;
     bracket.lock = lock;
     bracket.ranges.add(in_mode(lock->held_by(owner), mode));
@@ -182,9 +250,9 @@ Brackets::Bracket* Brackets::add(const Key& key, const Place& place, const Chang
     bracket.name = place.target();
     bracket.folder = Place{place.parent, {}}.path();
   }
-  for (const auto& [output, seen, was_draft, may_be_misled] : changes) {
+  for (const auto& [output, seen, may_be_misled] : changes) {
     // Nothing tells who had the lock before.
-    bracket.is_shared |= seen && (may_be_misled || (was_draft && key.first != 0));
+    bracket.is_shared |= seen && may_be_misled;
     const auto [at, is_new] = bracket.outputs.try_emplace(output.key());
     outputs_.try_emplace(output.key(), output.target());
     recorded_ += is_new ? 1 : 0;
@@ -198,12 +266,12 @@ void Brackets::claim(Bracket& bracket, bool watches) {
   const ClaimedRef folder = std::exchange(bracket.put_off_under, nullptr);
   std::vector<Target> names;
   for (const PlaceKey& output : bracket.outputs | std::views::keys) names.push_back(outputs_.at(output));
-  std::erase_if(names, [&](const Target& name) { return tree_.output_claims.has(key_of(name)); });
-  const size_t outputs = names.size();
-  if (watches || folder) names.push_back(bracket.name);
   // The servers may not know of their folders yet.
-  if (std::ranges::any_of(
-          names, [&](const Target& name) { return tree_.behind.queue().touches(name.start.object); }))
+  const auto is_behind = [&](const Target& name) {
+    return !tree_.output_claims.has(key_of(name)) && tree_.behind.queue().touches(name.start.object);
+  };
+  watches |= folder != nullptr;
+  if (std::ranges::any_of(names, is_behind) || (watches && is_behind(bracket.name)))
     tree_.behind.queue().flush();
   const auto watch = [&] {
     Client client = tree_.client;
@@ -215,8 +283,18 @@ void Brackets::claim(Bracket& bracket, bool watches) {
                    proto::ClaimTerms::WATCH))
       bracket.watch = std::move(claim);
   };
-  std::ignore = parallel_for(tree_.loop, names.size(), kCallsAtOnce, [&](size_t index) {
-    index < outputs ? tree_.output_claims.add(names[index]) : watch();
+  std::vector<std::function<void()>> calls;
+  if (watches) calls.emplace_back(watch);
+  for (const Target& name : names) {
+    const PlaceKey output = key_of(name);
+    tree_.output_intents.add_lock(
+        name, bracket.digests, bracket.name.start.object,
+        bracket.outputs.at(output) && tree_.coming_outputs.has_met(bracket.digests));
+    calls.emplace_back([&] { tree_.output_claims.add(name); });
+    calls.emplace_back([this, output] { tree_.output_intents.post(output); });
+  }
+  std::ignore = parallel_for(tree_.loop, calls.size(), 2 * kCallsAtOnce, [&](size_t index) {
+    calls[index]();
     return Result<void>();
   });
   if (folder && folder->claim->safe_until() <= tree_.loop.now()) {
@@ -292,18 +370,19 @@ Result<bool> Brackets::pass_name(Bracket& bracket) {
   if (!bracket.is_shared || bracket.is_own) return true;
   tree_.behind.queue().flush();
   const std::optional<Entry> entry = WICK_TRY(entry_at(bracket));
-  if (entry.has_value() != bracket.is_token) return false;
+  if (entry.has_value() != bracket.is_token) return tree_.coming_outputs.is_held_by_waiter(bracket.digests);
   Claim claim(tree_.client, {[](const auto&) { return Claim::answer(proto::RecallReply::RELEASED); }});
   const Result<void> taken = claim_name(tree_.client, claim, bracket.name.start, bracket.name.names.front(),
                                         entry ? entry->version : 0, proto::ClaimTerms::WATCH);
   if (taken || cannot_be_changed(taken.error())) return true;
-  if (taken.error().code == Code::exists || taken.error().code == Code::version_conflict) return false;
+  if (taken.error().code == Code::exists || taken.error().code == Code::version_conflict)
+    return tree_.coming_outputs.is_held_by_waiter(bracket.digests);
   return fail(taken.error());
 }
 
 // The name may stand for a new file by now, whose lock others take instead.
 Result<bool> Brackets::pass_file(Bracket& bracket) {
-  bool is_free = WICK_TRY(pass_lock(bracket.lock, bracket.ranges, false));
+  bool is_free = WICK_TRY(pass_lock(bracket, false));
   bracket.is_shared |= bracket.lock->recalls() != bracket.recalls;
   const std::optional<Entry> entry = WICK_TRY(entry_at(bracket));
   Inode folder;
@@ -312,33 +391,41 @@ Result<bool> Brackets::pass_file(Bracket& bracket) {
   bracket.is_shared |= serial != bracket.lock->serial();
   if (is_free && serial != 0 && serial != bracket.lock->serial()) {
     bracket.lock = tree_.locks.lock_of(serial, bracket.lock->kind());
-    is_free = WICK_TRY(pass_lock(bracket.lock, bracket.ranges, false));
+    is_free = WICK_TRY(pass_lock(bracket, false));
   }
   return is_free;
 }
 
 // No range is kept while another is asked for, since programs take them in an order of their own.
-Result<bool> Brackets::pass_lock(const std::shared_ptr<FileLock>& lock, const LockRanges& ranges,
-                                 bool waits) {
-  for (const proto::LockRange& range : ranges.wire()) {
+Result<bool> Brackets::pass_lock(const Bracket& bracket, bool waits) {
+  const std::shared_ptr<FileLock> lock = bracket.lock;
+  for (const proto::LockRange& wire : bracket.ranges.wire()) {
+    const LockRange range = LockRange::from_wire(wire);
     if (waits) lock->limit(kSettlement, {});
-    if (WICK_TRY(lock->lock(kSettlement, LockRange::from_wire(range), waits))) return false;
+    if (WICK_TRY(lock->lock(kSettlement, range, waits))) {
+      const std::vector<uint64_t> waiters = tree_.coming_outputs.waiters_under(bracket.digests);
+      if (waiters.empty() || WICK_TRY(lock->test(kSettlement, range, waiters))) return false;
+    }
     if (lock != awaited_) lock->limit(kSettlement, {});
   }
   return true;
 }
 
 Result<void> Brackets::wait_for(Bracket& busy, const std::function<Result<void>(uint64_t)>& check) {
+  const auto is_awaited = [&] { return !tree_.coming_outputs.waiters_under(busy.digests).empty(); };
   if (busy.lock) {
     std::optional<Result<bool>> taken;
     Signal ended(tree_.loop);
     Threads taking(tree_.loop);
     taking.spawn([&] {
-      taken = pass_lock(awaited_ = busy.lock, busy.ranges, true);
+      awaited_ = busy.lock;
+      taken = pass_lock(busy, true);
       ended.notify_all();
     });
-    while (!ended.wait_for([&] { return taken.has_value(); }, tree_.loop.now() + kCheckPeriod))
+    while (!ended.wait_for([&] { return taken.has_value(); }, tree_.loop.now() + kCheckPeriod)) {
       WICK_TRY(check(0));
+      if (is_awaited()) return {};
+    }
     WICK_TRY(*taken);
     return {};
   }
@@ -347,7 +434,7 @@ Result<void> Brackets::wait_for(Bracket& busy, const std::function<Result<void>(
     const std::optional<Entry> entry = WICK_TRY(outlast_outage(tree_.loop, [&] { return entry_at(busy); }));
     const bool seems_free = entry.has_value() == busy.is_token;
     WICK_TRY(check(entry ? entry->version : 0));
-    if (seems_free) return {};
+    if (seems_free || is_awaited()) return {};
   }
 }
 
@@ -363,6 +450,7 @@ Result<bool> Brackets::allows(const PlaceKey& output, uint64_t version) {
     return each.outputs.contains(output) && each.outputs.at(output).value_or(version) != version;
   };
   for (Bracket& bracket : brackets_ | std::views::values | std::views::filter(differs)) {
+    if (bracket.may_be_a_gap && bracket.is_own) continue;
     if (!bracket.is_shared) WICK_TRY(outlast_outage(tree_.loop, [&] { return pass(bracket); }));
     if (bracket.is_shared) return false;
   }

@@ -1,8 +1,9 @@
 // The locks under which a task has changed its outputs, and has since let go.
 //
 // A *bracket* is an `flock` or `fcntl` lock, a name that the task makes exclusively and later gives up, or a
-// name that it renames away and back, with a change to an output in between. Nothing but use tells a lock
-// from a scratch folder. So a bracket counts only if it is *shared*: another has taken it too, or may have.
+// *token*, which is a name that it takes away and later makes again, with a change to an output in between.
+// Nothing but use tells a lock from a scratch folder. So a bracket counts only if it is *shared*: another has
+// taken it too, or may have.
 //
 // The outputs may appear once each of their brackets is *passed*: it has been free or the task's at some
 // moment since which nobody has looked at them. Then no holder of the lock can be working from an old
@@ -14,6 +15,7 @@
 
 #include "client/claims/file_lock.h"
 #include "mount/behind/claimed_directories.h"
+#include "mount/drafts/lock_digests.h"
 #include "mount/drafts/output_looks.h"
 
 namespace wick::mount {
@@ -24,11 +26,15 @@ class Brackets {
     Target name;         // The lock's, or the locked file's.
     std::string folder;  // Its path, which may come to lead to another folder.
     std::map<PlaceKey, std::optional<uint64_t>> outputs = {};  // With the versions that the task saw.
+    std::vector<uint64_t> digests = {};
     bool is_shared = false;
     Moment free_at = 0;
 
     bool is_token = false;  // The lock is free while the name exists.
-    bool is_own = false;    // The task has taken it again.
+    bool is_own = false;    // The task has it now.
+    // The task made this token itself. If it leaves it away, this was the gap between two uses of a lock
+    // file.
+    bool may_be_a_gap = false;
     // The servers end this claim when another changes the name.
     std::unique_ptr<Claim> watch = nullptr;
     // While the task has claimed the lock's folder, nobody can take the lock, so its own claims are put off.
@@ -41,9 +47,13 @@ class Brackets {
 
   explicit Brackets(Tree& tree) : tree_(tree) {}
 
-  bool any_made() const { return !made_.empty() || !moved_away_.empty(); }
+  // The digests of the locks that others cannot have now.
+  std::set<uint64_t> held() const;
+
   void made(const Place& place, bool exclusively);
-  // These two come before the change, and block if it ends a bracket.
+  // These three come before the change, and block if it ends a bracket. The first is for any name but an
+  // output's.
+  void before_change(const Place& place);
   void before_removal(const Place& place);
   void before_rename(const Place& from, const Place& to);
   void removed(const Place& place);
@@ -51,6 +61,8 @@ class Brackets {
 
   // Takes the claims that were put off in the folder, or in all. Blocks.
   void claim_put_off(std::optional<uint64_t> folder);
+  // Has those claims and the intents taken before the folder is given back.
+  void claim_at_return_of(ClaimedDirectory& folder);
 
   void locked(const FileLock& lock, FileLock::Owner owner, const Inode& file);
   // The owner is about to keep only these ranges. Blocks if that ends a bracket.
@@ -69,20 +81,26 @@ class Brackets {
 
  private:
   using Changes = std::vector<OutputLooks::Change>;
-  // A lock's kind and serial, or 0 and a name.
-  using Key = std::pair<int, PlaceKey>;
+  // A lock's kind and serial, or 0, a name and whether it is a token.
+  using Key = std::tuple<int, PlaceKey, bool>;
   struct Taken {
     Moment at = 0;
     uint64_t mark = 0;  // The serial of what was made or moved, or a lock's count of recalls.
     Place file = {};    // Where a locked file was.
+    LockDigests digests = {};
+    // It was taken by giving up the other kind of lock on its name, unless that had been taken so itself.
+    bool follows_other = false;
   };
 
   Taken take(uint64_t mark);
   std::optional<uint64_t> serial_at(const Place& place) const;
-  void note_absent(const Place& place);
+  void take_name(const Place& place, bool is_token, uint64_t serial, bool follows_other);
+  void note_presence(const Place& place, bool exists);
+  void vanished(const Place& place, uint64_t serial);
   void end_made(const Place& place, const Place* target);
   void end_name(const Place& place, const Changes& changes, bool is_token);
   Bracket* add(const Key& key, const Place& place, const Changes& changes);
+  void add_digests(Bracket& bracket, const LockDigests& digests);
   void claim(Bracket& bracket, bool watches);
   auto in_folder(uint64_t folder);
 
@@ -90,15 +108,16 @@ class Brackets {
   Result<bool> pass(Bracket& bracket);
   Result<bool> pass_name(Bracket& bracket);
   Result<bool> pass_file(Bracket& bracket);
-  Result<bool> pass_lock(const std::shared_ptr<FileLock>& lock, const LockRanges& ranges, bool waits);
+  Result<bool> pass_lock(const Bracket& bracket, bool waits);
   Result<std::optional<Entry>> entry_at(const Bracket& bracket);
 
   Tree& tree_;
-  std::map<PlaceKey, Taken> made_;
-  std::map<PlaceKey, Taken> moved_away_;
-  // When those first had no room. Any name that they lack may have been taken since.
-  std::optional<Moment> full_at_;
+  // These two are for the names that have been made, and then for the tokens.
+  std::array<std::map<PlaceKey, Taken>, 2> taken_;
+  // When there first was no room. Any name that is lacking may have been taken since.
+  std::array<std::optional<Moment>, 2> full_at_;
   std::map<std::tuple<const FileLock*, FileLock::Owner, LockMode>, Taken> locked_;
+  std::pair<PlaceKey, uint64_t> removing_;  // The last folder whose removal has begun, with its number.
   std::map<Key, Bracket> brackets_;
   std::map<PlaceKey, Target> outputs_;
   size_t recorded_ = 0;  // Counts the brackets' outputs.

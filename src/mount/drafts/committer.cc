@@ -31,6 +31,7 @@ void Committer::check_clock() {
 
 template <typename Send>
 auto Committer::send(std::initializer_list<Capability> directories, Send send) -> decltype(send()) {
+  before_change();
   const Semaphore::Held changing = begin_change();
   auto result = send();
   if (!result && result.error().code == Code::outcome_unknown) {
@@ -131,6 +132,7 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
     const auto lookup = lookups_.insert(lookups_.end(), {directory.object, name});
     const Finally ended([&] { lookups_.erase(lookup); });
     auto found = client_.session.name_cache().lookup(reader, directory, name);
+    if (found && !found->coming.empty() && WICK_TRY(await_outputs(directory, found->coming))) continue;
     // The older version would get an inode of its own, whose writers would conflict with this mount's save.
     const bool overtaken = found && (found->value ? found->value->version : 0) < lookup->saved_meanwhile;
     if (!overtaken && !claimed_.includes(directory.object)) return found;
@@ -155,6 +157,7 @@ Result<Leased<std::vector<Entry>>> Committer::list_page(const Client& reader, co
       return Leased{std::move(page), claimed_.fresh_until(*own)};
     }
     auto page = client_.session.name_cache().list_page(reader, directory, after);
+    if (page && !page->coming.empty() && WICK_TRY(await_outputs(directory, page->coming))) continue;
     if (!claimed_.includes(directory.object)) return page;
   }
 }

@@ -26,6 +26,11 @@ bool has_new_bytes(const Inode& inode) {
          (writing->draft || writing->hides_entry || inode.entry.version == 0);
 }
 
+bool is_journal(std::string_view name) {
+  return std::ranges::any_of(kEndings | std::views::drop(1),
+                             [&](const char* ending) { return name.ends_with(ending); });
+}
+
 void DeclaredOutputs::declare(std::span<const std::string> paths, const MountedFolders& mounts) {
   mounts_ = mounts;
   for (const std::string& path : paths) {
@@ -181,9 +186,7 @@ std::vector<std::string> DeclaredOutputs::hidden_paths() const {
 std::vector<Place> DeclaredOutputs::hidden_journals() const {
   std::vector<Place> found;
   for (const Place& place : hidden_ | std::views::values) {
-    const auto ends_name = [&](const char* ending) { return place.name.ends_with(ending); };
-    if (covers(place) && std::ranges::any_of(kEndings | std::views::drop(1), ends_name))
-      found.push_back(place);
+    if (covers(place) && is_journal(place.name)) found.push_back(place);
   }
   return found;
 }

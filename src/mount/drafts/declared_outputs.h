@@ -21,6 +21,9 @@ namespace wick::mount {
 // Whether it is a draft that differs from its name's saved version in more than its mode and time.
 bool has_new_bytes(const Inode& inode);
 
+// Whether an output with this name may be declared only because a database is.
+bool is_journal(std::string_view name);
+
 // For a directory and one name.
 inline PlaceKey key_of(const Target& name) { return {name.start.object, name.names.front()}; }
 

@@ -32,7 +32,9 @@ Result<void> OutputClaims::claim(Name& name, Duration timeout) {
       return Claim::answer(proto::RecallReply::KEPT);
     const auto is_let_go = [&] { return !name.is_held; };
     changed_.wait_for(is_let_go, tree_.loop.now() + trial_hold_);
-    const bool is_free = !is_committing_ || changed_.wait_for(is_let_go, tree_.loop.now() + kLongestHold);
+    // The servers give up a recall sooner than this, and begin another.
+    if (is_committing_ && name.is_held) hold_ends_ = std::min(hold_ends_, tree_.loop.now() + kLongestHold);
+    const bool is_free = !is_committing_ || changed_.wait_for(is_let_go, hold_ends_);
     name.stands = false;
     // The servers refuse the changes that carry a claim whose holder disowns it.
     return Claim::answer(is_free ? proto::RecallReply::RELEASED : proto::RecallReply::UNKNOWN);

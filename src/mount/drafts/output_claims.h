@@ -52,6 +52,7 @@ class OutputClaims {
   Tree& tree_;
   Signal changed_;
   std::map<PlaceKey, Name> names_;
+  Instant hold_ends_ = kNever;
   bool is_committing_ = false;
   // Until then, a look waits only so long, since the task's checks may be waiting for the one who looks.
   Duration trial_hold_ = 50ms;

@@ -21,23 +21,20 @@ OutputLooks::Output& OutputLooks::give(const PlaceKey& key, uint64_t version) {
   return output;
 }
 
-Result<void> OutputLooks::looked_up(const Place& place, const Inode* found, pid_t thread) {
+Result<void> OutputLooks::looked_up(const Place& place, Inode* found, pid_t thread) {
   if (found == nullptr && tree_.outputs.may_lead_through(place.name)) note_folder(place.key());
   if (!tree_.outputs.may_cover(place.name)) return {};
   if (found != nullptr ? !shows_old_version(*found) : tree_.outputs.hides(*place.parent, place.name))
     return {};
+  if (found != nullptr) WICK_TRY(catch_up(*found));
   uint64_t version = found != nullptr ? found->entry.capability.object : 0;
   if (found != nullptr && found->is(EntryKind::symlink)) {
     const DeclaredOutputs::Chain chain = WICK_TRY(tree_.outputs.follow(place.path()));
     version = chain.object;
     if (version != 0) symlinks_[key_of(chain.names.back())].insert(place.key());
   }
-  Lookup lookup = {place.key()};
-  if (found != nullptr && found->unpublished() && found->writing->can_follow_others() &&
-      tree_.brackets.any_made())
-    lookup.is_outdated = WICK_TRY(is_outdated(place, version));
   give(place.key(), version);
-  lookup.at = now();
+  Lookup lookup = {place.key(), now()};
   if (const auto last = lookups_.find(thread);
       last != lookups_.end() && last->second.will_be_repeated && last->second.key == lookup.key) {
     last->second = lookup;
@@ -58,13 +55,44 @@ Result<bool> OutputLooks::is_outdated(const Place& place, uint64_t version) {
   return saved.value.value_or(Entry()).capability.object != version;
 }
 
+// A log that the task began before it took a lock is moved onto what the lock's earlier holders have saved.
+Result<void> OutputLooks::catch_up(Inode& log) {
+  const Place place = {log.parent, log.entry.name};
+  const auto only_appends = [&] {
+    const Writing* writing = log.writing.get();
+    return writing != nullptr && log.parent == place.parent && log.entry.name == place.name &&
+           (writing->draft ? writing->can_follow_others() && log.unpublished()
+                           : writing->is(DraftState::saved)) &&
+           log.readers.empty() && !(writing->handles > 0 && writing->writers.is_mappable());
+  };
+  if (!only_appends() || !changes_.contains(place.key())) return {};
+  const Moment since =
+      caught_up_at_.contains(log.id) ? caught_up_at_.at(log.id) : changes_.at(place.key()).first_at;
+  if (last_taken_at_ < since || tree_.output_claims.unseen_since(place.key()) < since) return {};
+  const Moment began = now();
+  const std::optional<Entry> saved =
+      WICK_TRY(tree_.committer.lookup(tree_.client, directory_of(place), place.name)).value;
+  if (saved.value_or(Entry()).capability.object != log.entry.capability.object) {
+    const auto turn = take_turn(tree_.loop, log);
+    if (!only_appends()) return {};
+    log.agreed_size.reset();
+    if (const InodeRef draft = log.shared_from_this(); log.writing->draft) {
+      WICK_TRY(tree_.publisher.move_appends_onto_current({&draft, 1}));
+    } else if (saved && saved->kind == EntryKind::file && saved->links <= 1) {
+      log.writing->go_on_from(*saved, log.entry);
+      log.writing->rest_on(log.entry.size = saved->size);
+    }
+    if (log.entry.version != 0) log.writing->hold = Files(tree_.client).hold(log.entry.file());
+  }
+  caught_up_at_[log.id] = began;
+  return {};
+}
+
 void OutputLooks::count_lookup(pid_t thread) {
   const auto lookup = lookups_.extract(thread);
   if (!lookup) return;
-  const auto& [key, at, was_outdated, unused] = lookup.mapped();
-  Output& output = outputs_[key];
-  output.looked_at = std::max(output.looked_at, at);
-  if (was_outdated) output.misled_at = std::max(output.misled_at, at);
+  Output& output = outputs_[lookup.mapped().key];
+  output.looked_at = std::max(output.looked_at, lookup.mapped().at);
 }
 
 void OutputLooks::count_lookups() {
@@ -98,19 +126,24 @@ bool OutputLooks::has_seen_folder(const Place& output, Moment since) const {
   return folders_dropped_at_ > since || has_seen({output.key().first, {}});
 }
 
-void OutputLooks::described(const Inode& file, bool by_handle) {
+Result<void> OutputLooks::described(Inode& file, bool by_handle) {
+  if (file.parent && tree_.outputs.may_cover(file.entry.name)) WICK_TRY(catch_up(file));
   // Linux has no old bytes to ask for in these cases.
   if (by_handle && (file.entry.size == 0 || file.entry.version == 0)) note_read(file);
   if (!file.parent || !tree_.outputs.may_cover(file.entry.name) || !file.is(EntryKind::file) ||
       !shows_old_version(file))
-    return;
+    return {};
   Output& output = give(Place{file.parent, file.entry.name}.key(), file.entry.capability.object);
   (by_handle || file.entry.size == 0 ? output.looked_at : output.glanced_at) = output.given_at;
+  return {};
 }
 
 bool OutputLooks::watch(const InodeRef& file) {
   if (!file->parent || tree_.outputs.empty()) return false;
   const Place place = {file->parent, file->entry.name};
+  // Linux may have pages from before it was moved onto another version.
+  if (caught_up_at_.contains(file->id) && !(tree_.outputs.covers(place) && shows_old_version(*file)))
+    return true;
   if (!tree_.outputs.may_cover(place.name) && !symlinks_.contains(place.key())) return false;
   if (!tree_.outputs.covers(place)) std::ignore = tree_.outputs.recognise(place);
   if (!shows_old_version(*file)) return false;
@@ -131,6 +164,11 @@ void OutputLooks::moved_aside(const Inode& file) {
   watched_.erase(file.id);
 }
 
+void OutputLooks::bind(const PlaceKey& output) {
+  Output& known = outputs_[output];
+  known.read = known.read.value_or(known.version);
+}
+
 void OutputLooks::read(const PlaceKey& key, const Inode& file) {
   if (!shows_old_version(file)) return;
   const auto note = [&](const PlaceKey& each) {
@@ -144,6 +182,7 @@ void OutputLooks::read(const PlaceKey& key, const Inode& file) {
 }
 
 void OutputLooks::look_at_open_files(Moment taken_at) {
+  last_taken_at_ = taken_at;
   std::erase_if(watched_, [](const auto& each) { return each.second.second.expired(); });
   for (const auto& watched : watched_ | std::views::values) {
     const InodeRef file = watched.second.lock();
@@ -190,10 +229,7 @@ std::vector<OutputLooks::Change> OutputLooks::changes_since(Moment since, const 
     if (output.looked_at > since || (counts_glances && output.glanced_at > since) ||
         has_seen_folder(change.place, since))
       seen = output.other_given_at > since ? kSeveralVersions : output.version;
-    const bool was_draft = change.first_at < since;
-    changes.emplace_back(
-        change.place, seen, was_draft,
-        (was_draft && output.misled_at > since) || output.open_and_outdated_at.contains(since));
+    changes.emplace_back(change.place, seen, output.open_and_outdated_at.contains(since));
   }
   return changes;
 }

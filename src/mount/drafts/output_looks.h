@@ -30,10 +30,7 @@ class OutputLooks {
   struct Change {
     Place output;
     std::optional<uint64_t> seen;  // Nothing if the task has not looked.
-    // A draft shows the version that it began from, which may be older than the lock.
-    bool was_draft = false;
-    // It may have been shown an older version than the lock's last holder saved: by name through such a
-    // draft, or by a descriptor from before the lock.
+    // It may have been shown an older version than the lock's last holder saved, by a descriptor that reads.
     bool may_be_misled = false;
   };
 
@@ -41,18 +38,21 @@ class OutputLooks {
 
   Moment now() { return ++clock_; }
 
-  // Blocks if it has found a symlink, or appended lines inside a bracket.
-  Result<void> looked_up(const Place& place, const Inode* found, pid_t thread);
+  // Blocks if it has found a symlink, or a log from before a lock.
+  Result<void> looked_up(const Place& place, Inode* found, pid_t thread);
   // For a call that writes or replaces the name without reading it.
   void overwrites(const Place& place, pid_t thread);
   void listed(const Inode& directory);
   // For a request for attributes. Linux makes one by a handle when a read meets the end of the file.
-  void described(const Inode& file, bool by_handle);
+  // Blocks likewise.
+  Result<void> described(Inode& file, bool by_handle);
   // For any open that can read. If true, Linux must ask for the bytes, since only that shows a read. Blocks.
   bool watch(const InodeRef& file);
   void note_read(const Inode& file);
   // The task can read what it has moved away from an output under the new name.
   void moved_aside(const Inode& file);
+  // Counts the version that the task was last shown as read, unless it has read another.
+  void bind(const PlaceKey& output);
   // A file that is open can be read with no request, so this counts as a look at each.
   void look_at_open_files(Moment taken_at);
 
@@ -71,7 +71,6 @@ class OutputLooks {
     Moment other_given_at = 0;  // When it was last given another version.
     Moment looked_at = 0;
     Moment glanced_at = 0;
-    Moment misled_at = 0;
     std::set<Moment> open_and_outdated_at;  // Each is when a lock was taken.
     std::optional<uint64_t> read;
   };
@@ -83,13 +82,13 @@ class OutputLooks {
   struct Lookup {
     PlaceKey key;
     Moment at = 0;
-    bool is_outdated = false;
     bool will_be_repeated = false;
   };
 
   Output& give(const PlaceKey& key, uint64_t version);
   void read(const PlaceKey& key, const Inode& file);
   Result<bool> is_outdated(const Place& place, uint64_t version);
+  Result<void> catch_up(Inode& log);
   void count_lookup(pid_t thread);
   void count_lookups();
   void note_folder(PlaceKey key);
@@ -97,6 +96,8 @@ class OutputLooks {
 
   Tree& tree_;
   Moment clock_ = 0;
+  Moment last_taken_at_ = 0;
+  std::map<uint64_t, Moment> caught_up_at_;  // By inode id.
   std::map<PlaceKey, Output> outputs_;
   std::map<PlaceKey, Changed> changes_;
   std::map<pid_t, Lookup> lookups_;  // Each thread's last, which its next request may show to be no look.

@@ -14,8 +14,10 @@ Result<void> OutputUpdates::guard() {
   tree_.locks.finish_unlocks();
   std::vector<InodeRef> drafts = tree_.drafts.held_files();
   std::erase_if(drafts, [](const InodeRef& draft) { return !draft->parent || !has_new_bytes(*draft); });
+  WICK_TRY(tree_.coming_outputs.check_own(drafts));
   if (drafts.empty()) return {};
   tree_.brackets.claim_put_off(std::nullopt);
+  if (const auto& failure = tree_.drafts.failures().first()) return fail(*failure);
   const auto for_each_draft = [&](const std::function<Result<void>(Inode&)>& visit) {
     return parallel_for(tree_.loop, drafts.size(), kCallsAtOnce,
                         [&](size_t index) { return visit(*drafts[index]); });
@@ -56,7 +58,10 @@ Result<void> OutputUpdates::check(Inode& draft) {
   const Place place = {draft.parent, draft.entry.name};
   const std::optional<uint64_t> read =
       draft.writing->can_follow_others() ? std::nullopt : tree_.output_looks.last_read(place.key());
-  if (!read && !tree_.brackets.has_seen(place.key())) return {};
+  // The claim on its directory, which has stood in for an intent, may end just before the commit.
+  const bool needs_condition =
+      read || (tree_.output_intents.is_put_off(place.key()) && !draft.writing->can_follow_others());
+  if (!needs_condition && !tree_.brackets.has_seen(place.key())) return {};
   const auto look = [&] { return tree_.committer.current(place.target()); };
   const Entry current = WICK_TRY(outlast_outage(tree_.loop, look)).value_or(Entry());
   const uint64_t version =
@@ -65,7 +70,7 @@ Result<void> OutputUpdates::check(Inode& draft) {
     return fail(Code::version_conflict, "its output " + quoted_name(place.name) +
                                             " was changed elsewhere after this task had looked at it");
   }
-  if (read) draft.writing->replaces_only = current.version;
+  if (needs_condition) draft.writing->replaces_only = current.version;
   return {};
 }
 

@@ -346,10 +346,11 @@ void add_name_operations(fuse_lowlevel_ops& on) {
     fuse_reply_none(raw);
   };
   on.getattr = [](fuse_req_t raw, Id id, fuse_file_info* file) {
-    dispatcher(raw).tree.output_looks.described(*inode_at(raw, id), file != nullptr);
-    if (file != nullptr && access_of(file) != Access::read)
-      return start(raw, get_attributes, inode_at(raw, id));
-    const auto describe = [](Tree& tree, Request& request, const InodeRef& inode) {
+    const auto describe = [by_handle = file != nullptr,
+                           writes = file != nullptr && access_of(file) != Access::read](
+                              Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+      WICK_TRY(tree.output_looks.described(*inode, by_handle));
+      if (writes) return get_attributes(tree, request, inode);
       catch_up(tree, *inode);
       if (has_lost_place(*inode)) return request.refuse(ESTALE);
       return get_attributes(tree, request, inode);

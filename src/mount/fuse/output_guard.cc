@@ -32,6 +32,7 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
       changes_others = true;
       tree.output_looks.forget(place);
       WICK_TRY(finish_removal(tree, place));
+      tree.brackets.before_change(place);
       continue;
     }
     tree.output_looks.note_change(place);
@@ -42,7 +43,9 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
     tree.dropped_outputs.note(output, has_old_version(tree, output), changes_others);
     if (has_old_version(tree, output)) tree.output_times.watch(output);
   }
-  return changes_others ? tree.dropped_outputs.before_other_change() : Result<void>();
+  if (!changes_others) return {};
+  tree.output_intents.before_other_change();
+  return tree.dropped_outputs.before_other_change();
 }
 
 }  // namespace wick::mount

@@ -232,6 +232,14 @@ std::shared_ptr<FileLock> Locks::lock_of(uint64_t serial, FileLock::Kind kind) {
   return {file, &file->lock};
 }
 
+void Locks::for_each_held(
+    const std::function<void(const FileLock&, const LockRanges&, const Inode&)>& visit) const {
+  for (const File& file : files_ | std::views::values) {
+    for (const auto& [owner, holder] : file->holders)
+      visit(file->lock, file->lock.held_by(owner), *holder.inode);
+  }
+}
+
 void Locks::finish_unlocks() {
   std::vector<File> files;
   std::ranges::copy(files_ | std::views::values, std::back_inserter(files));

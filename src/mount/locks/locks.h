@@ -41,6 +41,8 @@ class Locks {
 
   // What has been granted of it is kept for as long as the result lives.
   std::shared_ptr<FileLock> lock_of(uint64_t serial, FileLock::Kind kind);
+  void for_each_held(
+      const std::function<void(const FileLock&, const LockRanges&, const Inode&)>& visit) const;
   // Blocks until the unlocks that Linux has asked for are done.
   void finish_unlocks();
 

@@ -4,8 +4,11 @@
 #include <deque>
 #include <map>
 
+#include "client/claims/claimant.h"
+#include "protocol/claim_limits.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
+#include "servers/directory/claims/intents.h"
 #include "servers/directory/leased_read.h"
 #include "servers/directory/link_sets.h"
 
@@ -19,6 +22,8 @@ constexpr size_t kEntriesSentAnyway = 128;
 constexpr size_t kEntriesForEachName = 16;
 constexpr size_t kPathsInAVisit = 1024;
 constexpr size_t kMostReplyBytes = 32 << 20;
+constexpr int kMostDigestsSent = 1 << 15;
+constexpr Duration kIntentDoubtedAfter = 10min;
 
 // Breadth first, since a job's next lookup is most likely near the top.
 Result<void> add_subtree(LeasedRead& read, std::vector<Capability> subdirectories, uint64_t budget) {
@@ -51,6 +56,24 @@ Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,
   // nothing.
   const bool reads = request.page_limit() > 0 && !name.empty() && WICK_TRY(read.has(directory, name));
   return read.add_part(directory, names, request.name(), reads ? request.page_limit() : 0);
+}
+
+void add_coming_outputs(NameGroup& names, const View& view, uint64_t directory,
+                        const proto::FetchRequest& request, proto::FetchReply& reply) {
+  if (request.name().empty() && !request.lists()) return;
+  int digests = 0;
+  for (const stored::Claim* claim : names.claims().in_directory(directory, request.name())) {
+    if (!is_intent(*claim)) continue;
+    // Nothing else would end a dead processor's intent, which keeps the name out of the caches.
+    if (Duration(claim->granted()) + kIntentDoubtedAfter < view.time()) names.recalls().contest(claim->id());
+    if (claim->locks().empty() || (request.lists() && claim->name() <= request.page_after())) continue;
+    proto::FetchReply::Coming& coming = *reply.add_coming();
+    coming.set_name(claim->name());
+    coming.set_claimant_mark(mark_of(claim->claimant()));
+    digests += claim->locks_size();
+    digests <= kMostDigestsSent ? coming.mutable_locks()->CopyFrom(claim->locks())
+                                : coming.add_locks(kAnyLock);
+  }
 }
 
 // Paths that are still to be followed from one directory.
@@ -109,8 +132,10 @@ Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequ
         LeasedRead read(names_, view);
         const LeasedRead::Opened directory = WICK_TRY(read.open(call.capability));
         WICK_TRY(add_asked(read, directory, request));
-        return read.finish(request.unless_hot() && read.is_hot(directory) ? proto::LeaseRequest()
-                                                                          : request.lease());
+        proto::FetchReply reply = read.finish(
+            request.unless_hot() && read.is_hot(directory) ? proto::LeaseRequest() : request.lease());
+        add_coming_outputs(names_, view, call.object(), request, reply);
+        return reply;
       },
       Asker{.claimant = request.claimant(), .wants_only_time = request.name().empty() && !request.lists()});
 }
@@ -147,6 +172,26 @@ Result<proto::LinkCount> CacheService::count_links(Call& /*call*/, const proto::
       leases.cover_names(*holder, topic_of_link_set(request.set()));
     return reply;
   });
+}
+
+Result<proto::AwaitReply> CacheService::await_output(Call& call, const proto::AwaitRequest& request) {
+  if (std::cmp_greater(request.waiter().locks_size(), kMostLockDigests))
+    return fail(Code::too_large, "the waiter has too many locks");
+  WICK_TRY(check_name(request.name()));
+  proto::AwaitReply reply;
+  std::vector<uint64_t> intents;
+  WICK_TRY(names_.group().read([&](View& view) -> Result<void> {
+    WICK_TRY(LeasedRead(names_, view).open(call.capability));
+    for (const stored::Claim* claim : names_.claims().in_directory(call.object(), request.name())) {
+      if (was_written_under(*claim, request.waiter().locks())) intents.push_back(claim->id());
+    }
+    return {};
+  }));
+  proto::RecallRequest recall;
+  *recall.mutable_waiter() = request.waiter();
+  WICK_TRY(names_.recalls().recall_all(intents, recall));
+  reply.set_is_coming(!intents.empty());
+  return reply;
 }
 
 }  // namespace wick::directory

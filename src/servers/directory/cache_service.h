@@ -19,6 +19,7 @@ class CacheService final : public proto::DirectoryCacheService {
   Result<proto::FetchReply> fetch(Call& call, const proto::FetchRequest& request) override;
   Result<proto::PathsReply> fetch_paths(Call& call, const proto::PathsRequest& request) override;
   Result<proto::LinkCount> count_links(Call& call, const proto::LinkCountRequest& request) override;
+  Result<proto::AwaitReply> await_output(Call& call, const proto::AwaitRequest& request) override;
 
   NameGroup& names_;
   int64_t& fetches_;

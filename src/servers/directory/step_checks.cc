@@ -5,6 +5,7 @@
 
 #include "servers/directory/appends.h"
 #include "servers/directory/claims/closed_edits.h"
+#include "servers/directory/claims/intents.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/outdated_marks.h"
 #include "servers/directory/reading.h"
@@ -55,9 +56,10 @@ bool Steps::has_claim(const Step& step, uint64_t id, stored::Claim::Kind kind) c
 Result<void> Steps::check_claims(const Step& step) {
   if (step.has_reparent()) return {};
   const bool changes_names = step.name().empty() ? step.has_retire() || step.has_destroy() || step.has_seal()
-                                                 : !step.put().unfinished();
+                                                 : !step.put().unfinished() && !is_intent(step.claim());
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
-    if (claim->claimant() == step.claimant() || claim->lapsed()) continue;
+    if (claim->claimant() == step.claimant() || claim->lapsed() || names_.claims().lets_name(*claim, step))
+      continue;
     if (claims_name(step)) return fail(Code::exists, "others are using the name");
     // It does not wait, since two jobs' batches could then wait for each other. If the directory's holder has
     // removed it meanwhile, that batch is refused.
@@ -95,6 +97,7 @@ Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   const Step::Put& put = step.put();
   if (put.unfinished()) return {};
   WICK_TRY(check_not_saved(transaction_, step));
+  WICK_TRY(check_intent(names_.claims(), step));
   const uint64_t token = put.reservation();
   const bool lapsed =
       (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||

@@ -7,6 +7,7 @@
 #include "replica/skipped_numbers.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/claims/claim_commands.h"
+#include "servers/directory/claims/intents.h"
 #include "servers/directory/floors.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/link_sets.h"
@@ -69,7 +70,7 @@ void Steps::invalidate(const Step& step, const Subject& subject) {
   // A changer keeps the result in its cache, but nobody may cache a name that another's claim hides. So the
   // whole directory is invalidated, since only that notice reaches the changer too.
   const auto is_anothers = [&](const stored::Claim* claim) {
-    return hides_names(*claim) && claim->claimant() != step.claimant();
+    return forbids_caching(*claim) && claim->claimant() != step.claimant();
   };
   if (!step.name().empty() && !step.has_claim() &&
       std::ranges::any_of(names_.claims().in_directory(step.object(), step.name()), is_anothers)) {
@@ -143,6 +144,7 @@ Result<void> Steps::hold(Step& step) {
   if (!step.has_create()) {
     WICK_TRY(check(step, subject));
     invalidate(step, subject);
+    copy_intent(names_.claims(), step);
   }
   const bool names_version = step.put().has_pending();
   if (names_version && !step.put().unfinished() && subject.entry && subject.entry->has_link())
@@ -181,11 +183,12 @@ void Steps::finish(const Step& step, bool commit) {
 
 Result<void> Steps::perform(const Step& step, Subject& subject) {
   stored::Directory& directory = subject.directory;
-  if (!step.has_reserve() && !(step.has_take() && !hides_names(step.claim()))) invalidate(step, subject);
+  if (!step.has_reserve() && !(step.has_take() && !forbids_caching(step.claim()))) invalidate(step, subject);
   end_watches(names_, transaction_, step);
+  const bool is_latest = take_place(names_.claims(), transaction_, step);
   switch (step.action_case()) {
     case Step::kPut:
-      WICK_TRY(put(step, subject));
+      WICK_TRY(is_latest ? put(step, subject) : put_superseded(step, subject));
       break;
     case Step::kRemove:
       remove(step, subject);
@@ -282,7 +285,7 @@ Result<stored::Entry> Steps::new_entry(const Step::Put& put, const Subject& subj
   return entry;
 }
 
-Result<void> Steps::put(const Step& step, Subject& subject) {
+Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished) {
   const Step::Put& put = step.put();
   stored::Directory& directory = subject.directory;
   const bool was_outdated = subject.entry && subject.entry->outdated();
@@ -306,7 +309,7 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
     if (step.conceals()) conceal(*reply_.mutable_entries()->rbegin());
   }
   if (put.unfinished()) {
-    record_history(transaction_, format_, step.object(), step.name(), std::move(entry), Ending::unfinished);
+    record_history(transaction_, format_, step.object(), step.name(), std::move(entry), if_unfinished);
     return {};
   }
   remember_save(transaction_, step);
@@ -339,11 +342,27 @@ Result<void> Steps::put(const Step& step, Subject& subject) {
   return {};
 }
 
+Result<void> Steps::put_superseded(Step step, Subject& subject) {
+  // Only this notice reaches the changer, whose cache would keep the entry of the reply.
+  transaction_.invalidate({step.object()});
+  if (has_claim(step, step.put().uses_claim(), stored::Claim::RESERVATION))
+    names_.claims().erase(transaction_, step.put().uses_claim());
+  // Its task has succeeded, so that task's own marks go.
+  step.mutable_put()->set_builds_on(true);
+  if (subject.entry && subject.entry->outdated()) {
+    subject.entry->set_outdated(clear_marks(transaction_, step, subject.directory, true));
+    transaction_.put(key::entry(step.object(), step.name()), subject.entry->SerializeAsString());
+  }
+  step.mutable_put()->set_unfinished(true);
+  return put(step, subject, Ending::replaced);
+}
+
 Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
   stored::Claim claim = step.claim();
   claim.set_object(directory);
   claim.set_name(step.name());
   if (claim.spares() > 0) claim.set_first_spare(take_sequences(claim.spares()));
+  renew_intent(names_.claims(), claim);
   return names_.claims().put(transaction_, std::move(claim));
 }
 

@@ -13,6 +13,8 @@
 
 namespace wick::directory {
 
+enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished };
+
 class Steps {
  public:
   // The format is the command's.
@@ -63,7 +65,9 @@ class Steps {
   Result<void> use_spare(const stored::Step& step);
   Result<void> keep_pending(const stored::Step& step, stored::Entry entry);
   Result<void> perform(const stored::Step& step, Subject& subject);
-  Result<void> put(const stored::Step& step, Subject& subject);
+  Result<void> put(const stored::Step& step, Subject& subject, Ending if_unfinished = Ending::unfinished);
+  // For an output that was written before the name's present version. It goes into the history.
+  Result<void> put_superseded(stored::Step step, Subject& subject);
   Result<stored::Entry> new_entry(const stored::Step::Put& put, const Subject& subject);
   bool is_tree_with_ticks(const stored::Entry& entry) const;
   void remove(const stored::Step& step, Subject& subject);
@@ -81,8 +85,6 @@ class Steps {
   stored::Links ended_links_;
   proto::Changed reply_;
 };
-
-enum class Ending : uint8_t { replaced, removed, narrowed, forgotten, unfinished };
 
 // Keeps an entry until the retention time has passed, unless it is forgotten.
 void record_history(Transaction& transaction, uint32_t format, uint64_t directory, std::string_view name,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/claims/claimant.h"
 #include "client/leases/permits.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
@@ -27,6 +28,8 @@ Result<void> ClaimService::verify(Call& call) {
 Result<proto::LockReply> ClaimService::lock(Call& call, const LockRequest& request) {
   if (lock_group(request.file()) != names_.id() || request.wanted().start() >= request.wanted().end())
     return fail(Code::invalid, "the lock is not one of this group's");
+  if (request.ignored_size() > (request.patience() == LockRequest::TEST ? kMostIds : 0))
+    return fail(Code::invalid, "only a test can ignore others' locks");
   const auto kind =
       request.kind() == LockRequest::FLOCK ? stored::Claim::FLOCK_LOCK : stored::Claim::FCNTL_LOCK;
   stored::Claim claim = WICK_TRY(new_claim(call, request.terms(), request.claimant(), kind));
@@ -119,7 +122,8 @@ Result<std::optional<LockRange>> ClaimService::recall_holders(const stored::Clai
     const LockRanges had = LockRanges::from_wire(holder.ranges());
     LockRanges kept = LockRanges::from_wire(reply.ranges());
     kept.limit_to(had);
-    if (const auto still = kept.obstacle_to(wanted)) obstacle = still;
+    const bool is_ignored = std::ranges::count(request.ignored(), mark_of(holder.claimant())) > 0;
+    if (const auto still = kept.obstacle_to(wanted); still && !is_ignored) obstacle = still;
     if (kept == had) return {};
     stored::LockChange::Shrink& shrink = *change.add_shrinks();
     shrink.set_id(holder.id());

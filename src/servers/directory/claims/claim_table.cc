@@ -13,6 +13,12 @@ namespace {
 constexpr size_t kMostClaims = 250'000;
 constexpr size_t kMostForEachClaimant = 8192;
 
+stored::Claim::Kind kind_for(proto::ClaimTerms::Purpose purpose) {
+  if (purpose == proto::ClaimTerms::GUARD) return stored::Claim::GUARD;
+  if (purpose == proto::ClaimTerms::WATCH) return stored::Claim::WATCH;
+  return purpose == proto::ClaimTerms::INTENT ? stored::Claim::INTENT : stored::Claim::NAME;
+}
+
 }  // namespace
 
 Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms, uint64_t claimant,
@@ -20,9 +26,15 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   if (terms.id() == 0) return fail(Code::invalid, "a claim needs an id");
   stored::Claim claim;
   claim.set_id(terms.id());
-  claim.set_kind(kind);
-  if (kind == stored::Claim::NAME && terms.purpose() != proto::ClaimTerms::CHANGE)
-    claim.set_kind(terms.purpose() == proto::ClaimTerms::GUARD ? stored::Claim::GUARD : stored::Claim::WATCH);
+  claim.set_kind(kind == stored::Claim::NAME ? kind_for(terms.purpose()) : kind);
+  if (is_intent(claim)) {
+    if (std::cmp_greater(terms.locks_size(), kMostLockDigests + 1))
+      return fail(Code::too_large, "an output was written under too many locks");
+    *claim.mutable_locks() = terms.locks();
+    std::ranges::sort(*claim.mutable_locks());
+    claim.set_has_looked(terms.has_looked());
+    if (terms.renews()) claim.set_fate(stored::Claim::REVOKED);
+  }
   claim.set_claimant(claimant != 0 ? claimant : terms.id());
   claim.set_port(WICK_TRY(Port::from_wire(terms.port())).wire());
   claim.set_address(call.from.packed());
@@ -82,7 +94,12 @@ ClaimTable::Claims ClaimTable::of(const ByClaimant& index, uint64_t claimant) co
 
 bool ClaimTable::hides(uint64_t directory, std::string_view name) const {
   return std::ranges::any_of(in_directory(directory, name),
-                             [](const stored::Claim* claim) { return hides_names(*claim); });
+                             [](const stored::Claim* claim) { return forbids_caching(*claim); });
+}
+
+bool ClaimTable::lets_name(const stored::Claim& claim, const stored::Step& step) const {
+  const stored::Claim* pending = is_guard(claim) ? find(step.put().pending()) : nullptr;
+  return pending != nullptr && !pending->lapsed();
 }
 
 ClaimTable::Subject ClaimTable::subject_of(const stored::Claim& claim) {

@@ -31,6 +31,10 @@ class ClaimTable {
   // Whether a holder may know better than the servers what the name stands for, so that it cannot be cached.
   bool hides(uint64_t directory, std::string_view name) const;
 
+  // Whether the claim is a guard that does not hold up the step, which names a pending version. That was
+  // saved before the guard was granted, and the guard's own commit waits for it to be named.
+  bool lets_name(const stored::Claim& claim, const stored::Step& step) const;
+
   // These change the state within a command, which `end_command` keeps or undoes. `put` sets the ticket of a
   // claim that has none, and refuses a new claim if there are too many.
   Result<void> put(Transaction& transaction, stored::Claim claim);
@@ -62,6 +66,7 @@ inline bool is_lock(const stored::Claim& claim) {
 
 inline bool is_guard(const stored::Claim& claim) { return claim.kind() == stored::Claim::GUARD; }
 inline bool is_watch(const stored::Claim& claim) { return claim.kind() == stored::Claim::WATCH; }
+inline bool is_intent(const stored::Claim& claim) { return claim.kind() == stored::Claim::INTENT; }
 
 // Whether changes in any group may rest on it.
 inline bool is_fenced_everywhere(const stored::Claim& claim) { return is_lock(claim) || is_guard(claim); }
@@ -71,6 +76,11 @@ inline bool hides_names(const stored::Claim& claim) {
   return claim.kind() == stored::Claim::DIRECTORY || claim.kind() == stored::Claim::NAME ||
          (claim.kind() == stored::Claim::PENDING_VERSION && !claim.lapsed()) || claim.hides() ||
          is_guard(claim);
+}
+
+// Whether no cache may answer for its names. A reader must hear of an intent's locks, in case it holds one.
+inline bool forbids_caching(const stored::Claim& claim) {
+  return hides_names(claim) || !claim.locks().empty();
 }
 
 // Whether granting the claim sets its directory's time, as creating the file would on a local disk. A reader
@@ -85,7 +95,7 @@ inline bool claims_name(const stored::Step& step) {
 
 // Whether it takes a claim for which the name may exist or be reserved.
 inline bool only_observes(const stored::Step& step) {
-  return step.has_take() && (is_guard(step.claim()) || is_watch(step.claim())) &&
+  return step.has_take() && (is_guard(step.claim()) || is_watch(step.claim()) || is_intent(step.claim())) &&
          !(step.has_if_version() && step.if_version() == 0);
 }
 

@@ -42,9 +42,10 @@ class ClaimWatch final : public View {
     asker_.ended_at_whole_object = topic.name.empty();
     for (const stored::Claim* claim : claims_.in_directory(topic.object, topic.name)) {
       if (asker_.wants_only_time && (sets_time_when_granted(*claim) || is_guard(*claim))) continue;
-      if (!hides_names(*claim)) continue;
+      if (!forbids_caching(*claim)) continue;
       // The claim's holder may change the name at any time, without the group.
       forbid_reuse();
+      if (!hides_names(*claim)) continue;
       if (claim->claimant() != asker_.claimant && claim->first_ticket() <= *asker_.began &&
           asker_.met.insert(claim->id()).second) {
         asker_.to_recall.push_back(claim->id());

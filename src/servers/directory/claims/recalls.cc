@@ -34,7 +34,9 @@ Recalls::Recalls(NameGroup& names)
     : names_(names), one_contested_(names.loop()), contended_(kContendedSlots) {}
 
 Result<void> Recalls::make_way(const stored::Step& step) {
-  if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step)) return {};
+  if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step) ||
+      is_intent(step.claim()))
+    return {};
   // A claim on a whole directory or on a name is only an optimization, so it recalls nobody else's.
   if ((step.has_take() && step.name().empty()) || claims_name(step)) return {};
   const bool needs_absence = (step.has_take() && !only_observes(step)) || step.has_retire() ||
@@ -44,6 +46,7 @@ Result<void> Recalls::make_way(const stored::Step& step) {
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
     // Two holders that each had to wait for the other before naming a pending version would wait for ever.
     if (step.put().has_pending() && claim->kind() == stored::Claim::PENDING_VERSION) continue;
+    if (names_.claims().lets_name(*claim, step)) continue;
     // So would this one and a job whose reservation hides the name, since its batch waits for this version.
     // That job has told nobody of its file, which can therefore come second.
     const bool needs_name = needs_absence && !step.put().has_rewrite();
@@ -55,13 +58,13 @@ Result<void> Recalls::make_way(const stored::Step& step) {
   return recall_all(ids);
 }
 
-Result<void> Recalls::recall_all(std::span<const uint64_t> ids) {
+Result<void> Recalls::recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request) {
   if (ids.empty()) return {};
   return parallel_for(names_.loop(), ids.size(), kRecallsAtOnce,
-                      [&](size_t index) { return recall(ids[index]); });
+                      [&](size_t index) { return recall(ids[index], request); });
 }
 
-Result<void> Recalls::recall(uint64_t id, bool is_contested) {
+Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, bool is_contested) {
   const uint64_t came = questions_;
   Turn& turn = turns_.try_emplace(id, names_.loop()).first->second;
   ++turn.askers;
@@ -80,7 +83,6 @@ Result<void> Recalls::recall(uint64_t id, bool is_contested) {
   };
   note_contention();
   const uint64_t question = ++questions_;
-  proto::RecallRequest request;
   request.set_for_change(is_contested && is_guard(claim));
   const RecallReply reply = WICK_TRY(ask(claim, request));
   note_contention();
@@ -256,7 +258,7 @@ void Recalls::recall_contested() {
     for (const uint64_t id : std::exchange(contested_, {})) {
       // If this recall fails, the step contests the claim again when it is retried.
       if (!turns_.contains(id) && threads.size() < kMostContested)
-        threads.spawn([this, id] { std::ignore = recall(id, true); });
+        threads.spawn([this, id] { std::ignore = recall(id, {}, true); });
     }
   }
 }
