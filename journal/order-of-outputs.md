@@ -37,7 +37,7 @@ as made at the end.
 The look recalls the writer's guard, so the writer then needs the lock that the waiter has. For `flock` it tests the lock and ignores the waiters. A name has no owner
 on record, so there it waits for two of a waiter's calls in a row. The second was sent after the first was answered, with the lock held.
 
-The first build told of intents only with a listing's first page. On the writer's own node that page can come from the cache, and two frames got one number in 10 of about 28 runs.
+The first build told of intents only with a listing's first page. On the writer's own node that page can come from the cache, and two frames got one number in 10 of 28 runs. With every page telling, none of 21 did.
 
 Frames that list their folder under a common lock make the same calls as tasks that count its files for a ticket. So they wait for each other's ends, and one fails if that
 takes 30 s. Frames with no common lock do neither.
