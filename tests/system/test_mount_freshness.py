@@ -131,7 +131,10 @@ class FreshnessTest(MountTest):
         mount.process.kill()
         (self.a / "f").write_text("new")
         with failing_with(self, errno.ENOTCONN):
-            (folder / "f").stat()
+            try:
+                (folder / "f").stat()
+            except ConnectionAbortedError:  # Linux says so for a call that was queued at the mount's end.
+                (folder / "f").stat()
 
     def test_a_cut_off_mount_fails_by_its_deadline_and_heals(self) -> None:
         _, folder = self.new_mount("w1", "--timeout", "1s")
