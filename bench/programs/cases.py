@@ -22,6 +22,7 @@ class Case:
     drives_the_pool: bool = False
     # For a case whose tasks each write a number to `figures`: what their sum is, shown in place of the time.
     figure: str = ""
+    software: str = ""  # The folder that `--seal` seals.
 
 
 def shell(script: str, folder: Path) -> None:
@@ -225,10 +226,11 @@ CASES = {
                     "LD_LIBRARY_PATH=$PWD/app/lib PYTHONHOME=$PWD/app "
                     "BLENDER_SYSTEM_SCRIPTS=$PWD/app/share/scripts "
                     "BLENDER_SYSTEM_DATAFILES=$PWD/app/share/datafiles "
-                    f"app/bin/blender --python-use-system-env {RENDER}"),
+                    f"app/bin/blender --python-use-system-env {RENDER}", software="app"),
     "textures": Case(make_shot, f"blender {RENDER}"),
     "imports": Case(install_packages,
-                    "PYTHONPATH=packages OPENBLAS_NUM_THREADS=1 python3 tool.py > out/table"),
+                    "PYTHONPATH=packages OPENBLAS_NUM_THREADS=1 python3 tool.py > out/table",
+                    software="packages"),
     "venv": Case(lambda _: None, "python3 -m venv out/venv", "venv/lib/**/*.py"),
     "ninja-gcc": build("gcc"),
     "ninja-clang": build("clang"),

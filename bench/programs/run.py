@@ -104,6 +104,9 @@ def compare(name: str, case: Case, scratch: Path, options: argparse.Namespace) -
         (local / folder).mkdir(parents=True)
     case.make(local)
     with cluster(case, scratch) as mounted:
+        if options.seal and case.software:
+            run(WICK, "mv", f"/case/{case.software}", "/original")
+            run(WICK, "seal", "/original", f"/case/{case.software}")
         on_disk()
         right = checksums(case, local)
         run(WICK, "fault", "net", "--loss", options.loss, "--delay", f"{options.round_trip_us // 2}us")
@@ -123,6 +126,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--loss", type=float, default=2, help="percent of packets")
     parser.add_argument("--round-trip-us", type=int, default=1000)
+    parser.add_argument("--seal", action="store_true", help="seal the software that a case installs")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the cluster is stopped.
     print(f"{'Medians':14}{'local':>10}{'first':>10}{'cold':>10}{'warm':>10}")
