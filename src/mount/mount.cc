@@ -24,6 +24,7 @@ class FuseMount final : public Mount {
   std::string prepare_for(mount::CommandLine command) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.dropped_outputs.begin(command);
+    if (isolated_) tree.bindings.allow(command.directory);
     tree.inputs.start(std::move(command));
     return tree.index.file_for_job();
   }
@@ -33,6 +34,7 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
+    isolated_ = isolated;
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 
@@ -92,6 +94,7 @@ class FuseMount final : public Mount {
   std::shared_ptr<void> name_watch_;
   int64_t* requests_ = nullptr;
   std::atomic<uint64_t>* latest_request_ = nullptr;
+  bool isolated_ = false;
   bool asked_ = false;
   bool written_ = false;
   bool unmounted_ = false;

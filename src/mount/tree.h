@@ -29,6 +29,7 @@
 #include "mount/mount.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
+#include "mount/sealed/bindings.h"
 #include "mount/waits.h"
 #include "protocol/outage.h"
 
@@ -75,6 +76,7 @@ struct Tree {
   OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.
   OutputUpdates output_updates{*this};
   MovedInputs moved_inputs{*this};
+  Bindings bindings;
 };
 
 }  // namespace wick::mount

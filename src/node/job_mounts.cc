@@ -2,6 +2,7 @@
 
 #include "mount/mount.h"
 #include "mount/prefetch/job_caches.h"
+#include "mount/sealed/sealed_trees.h"
 
 namespace wick {
 namespace {
@@ -18,14 +19,19 @@ mount::CommandLine command_line_of(const proto::Plan& plan) {
 
 }  // namespace
 
-process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass) {
-  return [&loop, index_folder, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](
+process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, const Capability& pool_pass) {
+  return [&loop, &launcher, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](
              const Client& client, const process::FuseConnection& fuse) mutable -> Result<process::JobMount> {
-    if (!caches) caches = std::make_shared<mount::JobCaches>(client.session, index_folder, pool_pass);
-    std::shared_ptr<Mount> served =
-        WICK_TRY(Mount::serve(loop, client,
-                              {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
-                               fuse.lister_descriptor, fuse.turns_descriptor, fuse.set_stalled}));
+    if (!caches) {
+      caches = std::make_shared<mount::JobCaches>(client.session, launcher.segment_folder(), pool_pass);
+      auto trees =
+          std::make_shared<mount::SealedTrees>(loop, client.session, launcher.proc(), fuse.uid, fuse.gid);
+      if (trees->serve(launcher.take_sealed_trees())) caches->sealed_trees = std::move(trees);
+    }
+    std::shared_ptr<Mount> served = WICK_TRY(
+        Mount::serve(loop, client,
+                     {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
+                      fuse.lister_descriptor, fuse.turns_descriptor, fuse.set_stalled, fuse.change_trees}));
     Mount* mount = served.get();
     return process::JobMount{std::move(served),
                              [mount] { return mount->lets_output_pass(); },

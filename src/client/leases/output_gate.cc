@@ -15,7 +15,16 @@ Result<void> OutputGate::pass_made_by(Instant made, Instant deadline) {
     if (!session_.kernel().verify_clock(deadline)) return fail(Code::unavailable, "no server answers");
     verified_to_ = std::max(verified_to_, asked);
   }
-  if (shut()) return fail(Code::fenced, "the machine was paused, so the job may have read stale names");
+  if (const auto confirm = state_ == State::running ? confirm_reads : nullptr) {
+    const Result<void> confirmed = confirm(made, deadline);
+    if (!confirmed && confirmed.error().code == Code::fenced && state_ == State::running) {
+      state_ = State::shut;
+      if (on_refusal) on_refusal(confirmed.error().message);
+    }
+    if (state_ != State::open) WICK_TRY(confirmed);
+  }
+  if (shut())
+    return fail(Code::fenced, "the machine was paused or cut off, so the job may have read stale names");
   return {};
 }
 

@@ -2,6 +2,7 @@
 // stale name. It may have been, if the machine was paused with its clock stopped while a lease was running.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "platform/clock_stops.h"
@@ -26,6 +27,11 @@ class OutputGate {
   // The same after the process has exited. Once it has succeeded, `pass` no longer waits.
   Result<void> pass_for_good(Instant deadline);
   bool shut() const { return state_ == State::shut; }
+
+  // For what the process may have read with no lease. It is as `pass_made_by`, and `fenced` shuts the gate.
+  std::function<Result<void>(Instant made, Instant deadline)> confirm_reads;
+  // Told why, if that happens. It must not block.
+  std::function<void(const std::string& reason)> on_refusal;
 
  private:
   enum class State : uint8_t { open, running, shut };

@@ -17,6 +17,7 @@
 #include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
+#include "mount/sealed/sealed_trees.h"
 #include "protocol/saving.h"
 
 namespace wick::mount {
@@ -68,7 +69,7 @@ std::optional<Waits::Kind> wait_of(const Connection& connection) {
 }
 
 // The path that an operation's first arguments stand for.
-std::string path_in() { return {}; }
+std::string path_in(uint64_t /*number*/ = 0) { return {}; }
 std::string path_in(const Place& place, const auto&...) { return place.path(); }
 std::string path_in(const InodeRef& inode, const auto&... rest) {
   if constexpr (std::is_same_v<std::tuple<decltype(rest)...>, std::tuple<const std::string&>>) {
@@ -164,6 +165,12 @@ Result<void> save_everything(Tree& tree, Request& request) {
     if (inode->writing->spoiled() && inode->parent) return fail(inode->writing->failure());
   }
   WICK_TRY(outcome_of_changes(tree));
+  request.answer_with(fuse_ioctl_out{});
+  return {};
+}
+
+Result<void> unbind_tree(Tree& tree, Request& request, uint64_t number) {
+  tree.bindings.unbind(number);
   request.answer_with(fuse_ioctl_out{});
   return {};
 }
@@ -325,6 +332,7 @@ void add_lock_operations(fuse_lowlevel_ops& on) {
     start_locking(raw, id, call);
   };
   on.flock = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, int how) {
+    if (inode_at(raw, id)->entry.sealed) return answer_sealed_flock(raw, how);
     const LockMode mode = (how & LOCK_EX) != 0 ? LockMode::exclusive : LockMode::shared;
     start_locking(raw, id,
                   {.kind = proto::LockRequest::FLOCK,
@@ -339,7 +347,11 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
     if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
-    start(raw, lookup, inode_at(raw, parent), std::string(name));
+    const auto find = [](Tree& tree, Request& request, const InodeRef& directory, const std::string& wanted) {
+      if (tree.bindings.sends_back(request.thread(), directory, wanted)) return request.refuse(ESTALE);
+      return lookup(tree, request, directory, wanted);
+    };
+    start(raw, find, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
     dispatcher(raw).tree.inodes.forget(id, lookups);
@@ -408,8 +420,9 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return outcome_of_changes(tree);
     });
   };
-  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void*, fuse_file_info*, unsigned, const void*, size_t,
-                size_t) {
+  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void* argument, fuse_file_info*, unsigned, const void*,
+                size_t, size_t) {
+    if (call == kUnbindTree) return start(raw, unbind_tree, reinterpret_cast<uint64_t>(argument));
     call == kSaveEverything ? start(raw, save_everything) : static_cast<void>(fuse_reply_err(raw, ENOTTY));
   };
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };

@@ -10,6 +10,7 @@
 #include "mount/fuse/followers.h"
 #include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/permissions.h"
+#include "mount/fuse/saved_bytes.h"
 #include "mount/locks/refresh.h"
 
 namespace wick::mount {
@@ -57,15 +58,7 @@ Result<void> check_readable(Tree& tree, Inode& inode) {
       Files(tree.client).prefetch({&file, 1});
     return tree.read(check);
   }
-  // Its siblings are fetched on another thread, so that this file is asked for first, and the open waits for
-  // no guess.
-  if (const InodeRef directory = inode.parent; directory && !expected) {
-    const Inode& parent = directory->parent ? *directory->parent : *directory;
-    Session& session = tree.client.session;
-    session.background().spawn(
-        [client = Client{session, tree.client.login, tree.client.timeout}, own = directory->entry.capability,
-         above = parent.entry.capability] { client.session.name_cache().note_read(client, own, above); });
-  }
+  if (!expected) fetch_siblings(tree, inode);
   return give_pages(tree, inode);
 }
 
@@ -178,6 +171,18 @@ Result<void> undo_open(Tree& tree, const InodeRef& inode, Access access) {
 
 }  // namespace
 
+// They are fetched on another thread, so that this file is asked for first, and its reader waits for no
+// guess.
+void fetch_siblings(Tree& tree, const Inode& file) {
+  const InodeRef& directory = file.parent;
+  if (!directory) return;
+  const Inode& parent = directory->parent ? *directory->parent : *directory;
+  Session& session = tree.client.session;
+  session.background().spawn(
+      [client = Client{session, tree.client.login, tree.client.timeout}, own = directory->entry.capability,
+       above = parent.entry.capability] { client.session.name_cache().note_read(client, own, above); });
+}
+
 bool wants_pages(const Inode& inode) {
   return !inode.pages_pushed && inode.handles == 0 && inode.entry.size > 0 && !is_large(inode.entry.file());
 }
@@ -279,13 +284,7 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
   tree.output_looks.note_read(*inode);
   const auto parts = tree.read_bytes([&](const Client& client) -> Result<std::vector<Bytes>> {
     if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
-    // The file is read a chunk at a time, which saves copying the chunks together.
-    std::vector<Bytes> chunks;
-    for (uint64_t at = offset; at < std::min(offset + size, file.size); at += chunks.back().size()) {
-      const uint64_t length = std::min(offset + size - at, files::kChunkSize - at % files::kChunkSize);
-      chunks.push_back(WICK_TRY(Files(client).read(file, at, length)));
-    }
-    return chunks;
+    return read_saved(client, file, offset, size);
   });
   if (!parts && parts.error().code == Code::not_found) return request.refuse(ESTALE);
   request.answer_in_parts(WICK_TRY(parts));

@@ -11,6 +11,9 @@
 
 namespace wick::mount {
 
+// For a small file that nothing had fetched ahead. Never blocks.
+void fetch_siblings(Tree& tree, const Inode& file);
+
 // An `append` handle cannot read or be mapped.
 enum class Access : uint8_t { read = 0, write = 1, append = 2 };
 

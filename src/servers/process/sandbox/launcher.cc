@@ -125,7 +125,9 @@ Result<void> serve_node(const LauncherOptions& options, bool own_users, bool mus
   if (Result<void> disowned = disown_program(); !disowned && must_disown) return disowned;
   signal(SIGCHLD, SIG_IGN);
   Template shared = WICK_TRY(Template::build(options));
-  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready}, {shared.root.segments.get()}));
+  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready},
+                     {shared.root.segments.get(), shared.root.sealed_trees.get(), shared.root.proc.get()}));
+  shared.root.sealed_trees = {};  // So the node's death ends that connection.
 
   uint32_t turn = std::random_device()();
   // Editions are told before sandboxes are built, because a job is waiting for each edition, and most
@@ -189,8 +191,11 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
   if (cgroups) WICK_TRY(cgroups->move_node_out());
   launcher->cgroups_ = std::move(cgroups);
   if (own_users) WICK_TRY(grant_identity(launcher->socket_.get()));
-  launcher->segment_folder_ =
-      std::move(WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors.at(0));
+  std::vector<Descriptor> given =
+      WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors;
+  launcher->segment_folder_ = std::move(given.at(0));
+  launcher->sealed_trees_ = std::move(given.at(1));
+  launcher->proc_ = std::move(given.at(2));
   return launcher;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "protocol/sealed_trees.h"
 #include "servers/process/sandbox.h"
 #include "servers/process/sandbox/launcher.h"
 #include "wick/linux_loop.h"
@@ -32,6 +33,7 @@ struct FuseConnection {
   int lister_descriptor;  // The mount takes these two over.
   int turns_descriptor;
   std::function<void(bool)> set_stalled;
+  std::function<bool(const TreeOrder&)> change_trees;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

@@ -105,7 +105,7 @@ Result<void> cover_with_text(const std::string& path, std::string_view text) {
   return seal(path);
 }
 
-Result<void> finish_own_root(const proto::Plan& plan) {
+Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices) {
   // Every place is resolved before the first is mounted, so that no path leads through the name space.
   std::vector<std::pair<fs::path, const proto::MountedFolder*>> places;
   for (const proto::MountedFolder& mounted : plan.mounts()) {
@@ -117,7 +117,7 @@ Result<void> finish_own_root(const proto::Plan& plan) {
   std::ranges::sort(places);
 
   const std::string& index = plan.index_file();
-  std::string mount_list = index.substr(index.find(preload::kBeforeJobPage) + 1) + "\n";
+  std::string mount_list = index.substr(index.find(preload::kBeforeJobPage) + 1) + " " + devices + "\n";
   fs::path previous;
   for (const auto& [place, mounted] : places) {
     const Descriptor shown = open_in_name_space(mounted->shows());

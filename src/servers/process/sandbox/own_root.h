@@ -16,6 +16,6 @@ Result<void> enter_own_root();
 Result<void> cover_with_text(const std::string& path, std::string_view text);
 
 // Mounts the plan's folders, and makes the root read-only. Call it after every other mount.
-Result<void> finish_own_root(const proto::Plan& plan);
+Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices);
 
 }  // namespace wick::process

@@ -1,5 +1,6 @@
 #include "servers/process/sandbox/syscall_filter.h"
 
+#include <fcntl.h>
 #include <linux/filter.h>
 #include <sched.h>
 #include <seccomp.h>
@@ -60,6 +61,8 @@ Result<SyscallFilter> SyscallFilter::for_every_job() {
   rules.answer("clone", EPERM, scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_NEWUSER, CLONE_NEWUSER});
   // The keeper may run as the same user, and with lower limits it could not watch the job.
   rules.answer("prlimit64", EPERM, scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, UINT32_MAX, 1});
+  // A lease on a sealed file would hold up other jobs' opens.
+  rules.answer("fcntl", EINVAL, scmp_arg_cmp{1, SCMP_CMP_MASKED_EQ, UINT32_MAX, F_SETLEASE});
   // Some later families, such as the one to a virtual machine's host, ignore network namespaces.
   rules.answer("socket", EAFNOSUPPORT, scmp_arg_cmp{0, SCMP_CMP_GT, AF_NETLINK, 0});
   return rules.compile();

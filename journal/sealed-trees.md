@@ -1,0 +1,44 @@
+# One connection for sealed trees
+
+**The problem.** Each job has a FUSE connection of its own, so Linux starts it with no names and no pages. A warm import of NumPy, SciPy, pandas
+and h5py sent 7,187 requests: 1,604 opens, 1,412 releases, 816 lookups, 690 reads and 812 listings. It slept 3,166 times, against 7 on ext4.
+[Passthrough](profiles-and-shared-pages.md) had shared the pages, and was deleted for showing one user another's bytes.
+
+**The result** of [the design](../docs/internals/sealed-trees.md) is 204 sleeps, nearly all for the folders above the tree.
+
+## When to bind
+
+| Option | Verdict |
+| --- | --- |
+| Before the start, by the job's profile | Every job would wait a round trip for that. A profile would also never unlearn a tree |
+| Whatever that user's jobs have lately used | Each costs every job a walk and a mount, and in a large pool a processor rarely sees a user twice |
+| At the first lookup, holding that request | A deadlock: the lookup holds the directory's lock, which mounting takes |
+| At the first lookup, in the background | That walk is often the `exec` of the largest file, which is then not shared |
+| **At the first lookup, which gets `ESTALE`** | Chosen. The second walk revalidates the tree's name with no lock, and can wait there. Other jobs pay nothing |
+
+## How to revoke
+
+Invalidating a name takes its directory's lock and breaks `getcwd`. Expiring it needs Linux 6.2, and a late reply undoes that.
+With `default_permissions` Linux asks for outdated attributes before any open or search, so outdating those is enough. That never blocks, and Linux
+itself discards a late reply. Trust begins at the first read or lookup inside, when the inode certainly exists. Checking at the file's own lookup would
+cost a cold `ls -l` a round trip for each name.
+
+Dropping everything when a lease lapses would make each change of leader cost every processor its cache. So trust is judged again, and an attempt is
+lost only if a lapse and a revocation coincide.
+
+## Locks
+
+With no opens Linux sends no release, so a lock could never be given back. Letting Linux grant `flock` would make it hold on one processor only,
+silently. So an exclusive `flock` of a sealed file is refused on every mount, and shared ones are then always right.
+
+## Read-only trees that can change were not built
+
+Their names could be kept fresh in the same way: outdate a directory's attributes at a notice, and compare its names before answering for them.
+But a reader of such a tree is promised more than fresh names, and each of these needs its opens:
+
+- Its shared lock must keep a writer out until the close, as for SQLite and HDF5. The library could swap the descriptor, but not that of a parent
+  shell, so `flock -s 9` would silently hold nothing.
+- A lock brings its open descriptors up to date, in pages that other users' jobs would be sharing. That was passthrough's bug.
+- A follower of a log sees it grow, and a declared output's time depends on which sources the job has read.
+
+So the index and the prefilling of names stay, for all that is not sealed.

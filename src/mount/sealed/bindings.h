@@ -1,0 +1,56 @@
+// The sealed trees that one isolated job has bound over their places in its own mount.
+//
+// Nothing is guessed. The first lookup in a tree is sent back with ESTALE, and Linux's second walk waits at
+// the tree's name until the sandbox has covered that. Linux goes on asking the job's mount for the name, and
+// removes the binding once it stands for anything else. Whatever is not bound is served by the job's mount.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "mount/fuse/inodes.h"
+#include "protocol/sealed_trees.h"
+
+namespace wick::mount {
+
+class SealedTrees;
+struct Tree;
+
+class Bindings {
+ public:
+  // Blocks until the sandbox has obeyed, and says whether that succeeded.
+  using Order = std::function<bool(const TreeOrder&)>;
+
+  Bindings(Tree& tree, SealedTrees* shared, Order order);
+  ~Bindings();
+
+  // For an isolated job, before it starts in that directory.
+  void allow(const std::string& directory);
+  bool may_bind(const Entry& entry) const { return allowed_ && entry.sealed; }
+  // Whether the job could use the entry's names or bytes with no request.
+  bool hides_use_of(const Entry& entry) const;
+
+  // Call it before each lookup. True if that must be refused with ESTALE. It may block briefly.
+  bool sends_back(pid_t thread, const InodeRef& parent, const std::string& name);
+  // For the trees whose top has this number. Blocks.
+  void unbind(uint64_t number);
+
+ private:
+  class Binding;
+
+  Result<void> bind(Binding& binding);
+  Result<void> confirm(Instant made, Instant deadline);
+  void shed();
+
+  Tree& tree_;
+  SealedTrees* shared_;
+  Order order_;
+  bool allowed_ = false;
+  std::string directory_;  // It ends with a slash.
+  std::vector<std::unique_ptr<Binding>> bindings_;
+  std::set<pid_t> sent_back_;
+  Signal settled_;
+  Threads threads_;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,86 @@
+#include "servers/process/sandbox/tree_binder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+namespace wick::process {
+namespace {
+
+const std::string kName = "trees";
+
+uint32_t minor_of(const Descriptor& folder) {
+  struct statx status{};
+  statx(folder.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+  return status.stx_dev_minor;
+}
+
+// A handle is its size and type, and then, for FUSE, the two halves of the id and a generation.
+uint64_t fuse_id_of(const Descriptor& folder) {
+  std::array<uint32_t, 5> handle = {3 * sizeof(uint32_t)};
+  int mount = 0;
+  if (syscall(SYS_name_to_handle_at, folder.get(), "", handle.data(), &mount, AT_EMPTY_PATH) != 0) return 0;
+  return uint64_t{handle[2]} << 32 | handle[3];
+}
+
+}  // namespace
+
+Result<void> mount_sealed_trees(int fuse, Identity owner) {
+  const std::string path = "/segments/" + kName;
+  const std::string options =
+      fmt::format("fd={},rootmode=40555,user_id={},group_id={},allow_other,default_permissions", fuse,
+                  owner.uid, owner.gid);
+  WICK_TRY(make_unsynced_folders(path));
+  return must(mount("wick", path.c_str(), "fuse.wick-sealed", MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOATIME,
+                    options.c_str()),
+              "mount the sealed trees");
+}
+
+Result<void> TreeBinder::start(int all_segments) {
+  all_trees_ = WICK_TRY(must_open(all_segments, kName, O_PATH));
+  name_space_ = WICK_TRY(must_open(AT_FDCWD, "/wick", O_PATH));
+  devices_ = fmt::format("{} {}", minor_of(all_trees_), minor_of(name_space_));
+  // Linux then repeats each binding in the submitter's mounts.
+  return must(mount(nullptr, "/wick", nullptr, MS_SHARED, nullptr), "let /wick pass its mounts on");
+}
+
+void TreeBinder::obey(int socket) {
+  TreeOrder order;
+  if (recv(socket, &order, sizeof order, MSG_DONTWAIT) != sizeof order) return;
+  using Kind = TreeOrder::Kind;
+  if (order.kind == Kind::bind ? bind(order) : order.kind == Kind::unbind ? unbind(order) : shed())
+    send(socket, "", 1, MSG_NOSIGNAL);
+}
+
+bool TreeBinder::bind(const TreeOrder& order) {
+  const open_how how = {.flags = O_PATH | O_DIRECTORY | O_CLOEXEC,
+                        .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  const Descriptor place(
+      static_cast<int>(syscall(SYS_openat2, name_space_.get(), order.path.data(), &how, sizeof how)));
+  // The path may lead elsewhere by now. If it comes to do so later, Linux removes the binding itself.
+  if (!place || fuse_id_of(place) != order.inode) return false;
+  Descriptor tree(
+      open_tree(all_trees_.get(), std::to_string(order.tree).c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  if (!tree ||
+      move_mount(tree.get(), "", place.get(), "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) != 0)
+    return false;
+  bound_[order.inode] = std::move(tree);
+  return true;
+}
+
+bool TreeBinder::unbind(const TreeOrder& order) {
+  const auto tree = bound_.extract(order.inode);
+  return tree && umount2(fmt::format("/proc/self/fd/{}", tree.mapped().get()).c_str(), MNT_DETACH) == 0;
+}
+
+// A remount drops every name that is not in use, and takes no lock that a request could hold.
+bool TreeBinder::shed() const {
+  const Descriptor settings(fspick(all_trees_.get(), "", FSPICK_EMPTY_PATH | FSPICK_CLOEXEC));
+  return settings && fsconfig(settings.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) == 0;
+}
+
+}  // namespace wick::process
