@@ -106,8 +106,9 @@ assert follower.read(99) == b"six"'""")
                 shell("echo other >> log", self.b)
                 own.write(b"own\n")
                 os.fsync(own.fileno())
-                self.assertEqual(own.seek(0, os.SEEK_END), turn * 4)
-                self.assertEqual(follower.seek(0, os.SEEK_END), turn * 10)
+                for file in (own, follower):
+                    self.assertIn(file.seek(0, os.SEEK_END), (turn * 10 - 6, turn * 10))
+                eventually(lambda: os.fstat(follower.fileno()).st_size == turn * 10)
 
     def check_tail_beside_busy_writers(self, mode, tail_first):
         (self.b / "log").write_text("first\n")

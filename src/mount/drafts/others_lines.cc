@@ -31,7 +31,9 @@ Result<bool> starts_with(const Client& client, const File& whole, const File& st
 bool note_others_lines(const Client& client, Inode& inode, const File& theirs, const File& whole) {
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
-  if (!writing.same_lines || !writing.draft || inode.readers.empty()) return false;
+  // A follower's size and its writer's must agree.
+  const bool is_read = !inode.readers.empty() || !std::ranges::all_of(inode.split_off, &std::weak_ptr<Inode>::expired);
+  if (!writing.same_lines || !writing.draft || !is_read) return false;
   const File had = writing.same_lines->file;
   if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)
     return false;
