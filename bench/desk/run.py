@@ -24,7 +24,7 @@ from rivals import WICK, run, stop_for_good  # noqa: E402
 FOLDERS, FILES_IN_FOLDER = 20, 20
 FILES = FOLDERS * FILES_IN_FOLDER
 SCENE_MB, FRAMES, FRAME_MB = 200, 48, 12
-GIT = "git -c user.name=bench -c user.email=bench@localhost -c gc.auto=0 -c safe.directory='*'"
+GIT = "git -c user.name=bench -c user.email=bench@localhost -c gc.auto=0 -c init.defaultBranch=main"
 
 
 class Case(NamedTuple):
@@ -73,7 +73,7 @@ def make_inputs(inputs: Path, work: list[str]) -> None:
     shell("tar -C tree -cf tree.tar .", inputs)
     for seed in (0, 1):
         write_tree(inputs / "repo", seed)
-        shell(f"{GIT} init -qb main; {GIT} add .; {GIT} commit -qm {seed}", inputs / "repo")
+        shell(f"{GIT} init -q; {GIT} add .; {GIT} commit -qm {seed}", inputs / "repo")
     if "save" in work:
         (inputs / "scene").write_bytes(os.urandom(SCENE_MB * 10**6))
     (inputs / "frames").mkdir()

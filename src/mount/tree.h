@@ -2,6 +2,7 @@
 // are public so that the operations in fuse/ can use them.
 #pragma once
 
+#include "client/claims/name_reserver.h"
 #include "mount/behind/behind.h"
 #include "mount/drafts/brackets.h"
 #include "mount/drafts/coming_outputs.h"
@@ -49,6 +50,7 @@ struct Tree {
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;
   Committer committer;
+  NameReserver reserver{client};  // For a workstation. A job claims its directories instead.
   Publisher publisher;
   DeclaredOutputs outputs{client, committer};
   Drafts drafts;

@@ -13,6 +13,7 @@ ClaimedRef Behind::claimed_for_change(const Inode& directory, Change change) {
 }
 
 Result<std::unique_ptr<Reservation>> Behind::reserve(const Place& place) {
+  if (!tree_.processes.for_job()) return tree_.reserver.reserve(place.target());
   return enabled_ ? claimer_.reserve(place) : tree_.committer.reserve(place.target());
 }
 

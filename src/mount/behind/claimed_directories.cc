@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/claims/claimed_mkdir.h"
 #include "client/claims/claims.h"
 #include "client/names/name_calls.h"
 #include "protocol/claim_limits.h"
@@ -190,34 +191,15 @@ Result<Entry> ClaimedDirectories::make_at_servers(const Target& target, uint32_t
   const bool refills = parent && parent->spares->given && !has_spare(*parent);
   if (refills) spares_wanted_ = std::min(4 * spares_wanted_, kMostSpares);
   const ClaimedRef directory = prepare();
-  proto::ChangeRequest request;
-  proto::NameEdit& edit = *request.add_edits();
-  std::string unused;
-  name_calls::write_edit(loop_, {target.names.front(), NameChange::MakeDirectory{refills}, {.mode = mode}},
-                         edit, unused);
-  *edit.mutable_claim() = directory->claim->terms();
-  edit.mutable_claim()->set_spares(spares_wanted_);
-  const Instant asked = loop_.now();
-  TouchedName touched{target.start, target.names.front()};
-  proto::Changed changed;
-  WICK_TRY(
-      name_calls::send_change(client_, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
-        *request.mutable_origin() = origin;
-        changed = WICK_TRY(
-            name_calls::send_renewing_uploads(client_, target.start, {}, request, {client_.deadline()}));
-        std::vector<Entry> entries = WICK_TRY(name_calls::entries_of(changed));
-        if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
-        touched.afterwards = std::move(entries.front());
-        return {};
-      }));
-  const Entry& made = **touched.afterwards;
+  proto::ClaimTerms terms = directory->claim->terms();
+  terms.set_spares(spares_wanted_);
+  const auto [made, spares] =
+      WICK_TRY(mkdir_with_claim(client_, target, {refills}, mode, *directory->claim, terms));
   directory->capability = made.capability;
   directory->modified = made.changed;
   directory->state = State::held;
-  directory->claim->asked_of(group_of(made.capability.object));
-  directory->claim->granted(asked, kClaimSilence);
   if (refills) directory->spares = parent->spares;
-  add(directory, changed.spares());
+  add(directory, spares);
   return made;
 }
 

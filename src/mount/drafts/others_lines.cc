@@ -32,7 +32,8 @@ bool note_others_lines(const Client& client, Inode& inode, const File& theirs, c
   Writing& writing = *inode.writing;
   WICK_CHECK(writing.is_merged() && writing.appended_from() == inode.entry.size);
   // A follower's size and its writer's must agree.
-  const bool is_read = !inode.readers.empty() || !std::ranges::all_of(inode.split_off, &std::weak_ptr<Inode>::expired);
+  const bool is_read =
+      !inode.readers.empty() || !std::ranges::all_of(inode.split_off, &std::weak_ptr<Inode>::expired);
   if (!writing.same_lines || !writing.draft || !is_read) return false;
   const File had = writing.same_lines->file;
   if (theirs.size < had.size || theirs.size - had.size + writing.same_lines->unshown.size() > kMostShown)

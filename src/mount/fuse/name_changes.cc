@@ -319,6 +319,8 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
       tree.outputs.show(place);
       if (old) return tree.inodes.add(place.parent, *old);
     }
+    if (!tree.processes.for_job())
+      return tree.inodes.add(place.parent, WICK_TRY(tree.reserver.make_directory(place.target(), mode)));
     const Entry made =
         WICK_TRY(tree.behind.enabled()
                      ? tree.committer.make_claimed_directory(place.target(), mode)

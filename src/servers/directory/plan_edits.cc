@@ -37,7 +37,8 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
   }
   std::set<std::string_view> seen;
   for (const NameEdit& edit : request.edits()) {
-    if (!edit.name().empty() || !(edit.has_set_attributes() || edit.has_occupy()))
+    if (!edit.name().empty() ||
+        !(edit.has_set_attributes() || edit.has_occupy() || (edit.has_reserve() && !edit.claim().hides())))
       WICK_TRY(check_name(edit.name()));
     if (edit.mode() > kModeBits) return fail(Code::invalid, "a mode has only permission bits, up to 07777");
     if (edit.has_way_back()) WICK_TRY(check_way_back(edit, request.origin()));
@@ -231,7 +232,8 @@ Result<void> Planner::mkdir(const NameEdit& edit) {
   child.set_depth(parent.directory().depth() + 1);
   child.set_version(parent.directory().version());
   child.set_modified(edit.modified());
-  WICK_TRY(take_claim(edit, stored::Claim::DIRECTORY));
+  const bool only_reserves = edit.claim().purpose() == proto::ClaimTerms::RESERVE && !edit.claim().hides();
+  WICK_TRY(take_claim(edit, only_reserves ? stored::Claim::RESERVATION : stored::Claim::DIRECTORY));
   const size_t create = plan_.steps.size() - 1;
   Step::Put& put = add_put(edit, EntryKind::directory);
   put.mutable_entry()->set_home(true);

@@ -60,7 +60,9 @@ Result<void> Steps::check_claims(const Step& step) {
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
     if (claim->claimant() == step.claimant() || claim->lapsed() || names_.claims().lets_name(*claim, step))
       continue;
+    if (must_give_way(*claim, step)) names_.recalls().contest(claim->id());
     if (claims_name(step)) return fail(Code::exists, "others are using the name");
+    if (must_give_way(*claim, step) && changes_names) return held_up();
     // It does not wait, since two jobs' batches could then wait for each other. If the directory's holder has
     // removed it meanwhile, that batch is refused.
     if (occupies(step) && claim->kind() == stored::Claim::DIRECTORY) names_.recalls().contest(claim->id());
@@ -99,9 +101,11 @@ Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   WICK_TRY(check_not_saved(transaction_, step));
   WICK_TRY(check_intent(names_.claims(), step));
   const uint64_t token = put.reservation();
-  const bool lapsed =
-      (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||
-      (put.uses_claim() != 0 && !has_claim(step, put.uses_claim(), stored::Claim::RESERVATION));
+  const stored::Claim* whole = names_.claims().on_directory(step.object());
+  const bool uses_whole = whole != nullptr && reserves_all(*whole) && whole->id() == put.uses_claim();
+  const bool lapsed = (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||
+                      (put.uses_claim() != 0 && !uses_whole &&
+                       !has_claim(step, put.uses_claim(), stored::Claim::RESERVATION));
   const bool exclusive = lapsed || (step.has_if_version() && step.if_version() == 0 && !put.has_rewrite());
   // That version's writer has been told that its close succeeded, and could not be told otherwise.
   const auto would_fail = [&](const stored::Claim* claim) {
@@ -194,6 +198,8 @@ Result<void> Steps::check(const Step& step, const Subject& subject) {
   }
 
   if (step.has_take()) {
+    // Its holder will trust its cache, so that must first have heard of every earlier change.
+    if (step.claim().kind() == stored::Claim::RESERVATION) transaction_.observe({step.object()});
     const auto is_anothers = [&](const stored::Claim* claim) {
       return shares_directory(*claim, step.claimant());
     };

@@ -165,7 +165,7 @@ void Steps::finish(const Step& step, bool commit) {
   if (step.has_relink()) return finish_relinking(transaction_, step.relink(), commit);
   if (step.has_serialise()) return transaction_.erase(key::kMoveLock);
   if (step.has_create() && !commit) {
-    if (has_claim(step, step.claim().id(), stored::Claim::DIRECTORY))
+    if (has_claim(step, step.claim().id(), step.claim().kind()))
       names_.claims().erase(transaction_, step.claim().id());
     return transaction_.erase(key::directory(step.object()));
   }

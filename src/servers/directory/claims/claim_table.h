@@ -110,11 +110,25 @@ inline bool shares_directory(const stored::Claim& claim, uint64_t claimant) {
   return !claim.lapsed() && !is_occupancy(claim) && (claim.claimant() != claimant || claim.name().empty());
 }
 
+// Whether it reserves all of a directory's free names. Its holder may have given any of them to a new file.
+inline bool reserves_all(const stored::Claim& claim) {
+  return claim.kind() == stored::Claim::RESERVATION && claim.name().empty();
+}
+
+// Whether such a claim must end first, because the step has to know which names are reserved.
+inline bool must_give_way(const stored::Claim& claim, const stored::Step& step) {
+  if (!reserves_all(claim) || claim.claimant() == step.claimant()) return false;
+  if (step.has_take()) return !occupies(step);
+  const stored::Step::Put& put = step.put();
+  return step.has_retire() || step.has_destroy() || (put.uses_claim() != 0 && !put.has_pending()) ||
+         (step.has_if_version() && step.if_version() == 0 && !put.has_rewrite());
+}
+
 // Whether it stands for a new file, which keeps the step from making its name, or removing its directory. A
 // claimant knows the names that it has reserved, and may ask for a reservation while its own change is on its
 // way.
 inline bool reserves_against(const stored::Claim& claim, const stored::Step& step) {
-  return (claim.kind() == stored::Claim::RESERVATION || is_occupancy(claim)) &&
+  return (claim.kind() == stored::Claim::RESERVATION || is_occupancy(claim)) && !reserves_all(claim) &&
          claim.id() != step.put().uses_claim() && (step.has_take() || claim.claimant() != step.claimant());
 }
 
