@@ -179,7 +179,7 @@ TEST(LargeDirectories, FillUpAsTheirNamesAreLookedUpInAnyOrder) {
   });
 }
 
-TEST(LargeDirectories, OneThatIsBeingFilledLeasesItsEntriesAndTellsOfNoNewNames) {
+TEST(LargeDirectories, OneThatIsBeingFilledIsListedInFewCallsAndTellsOfOnlyOneChange) {
   with_names(
       [](SimCluster& cluster, NameSpace& names) {
         const Capability directory = names.make("/d");
@@ -201,7 +201,7 @@ TEST(LargeDirectories, OneThatIsBeingFilledLeasesItsEntriesAndTellsOfNoNewNames)
         });
         const int64_t notices = cluster.world().total("lease_notices_total");
         render();
-        EXPECT_EQ(cluster.world().total("lease_notices_total"), notices);
+        EXPECT_EQ(cluster.world().total("lease_notices_total"), notices + 1);
         cluster.on("w0", [&](Client& client) {
           MountModel mount(client);
           EXPECT_EQ(list_long(client, directory).size(), 2024);

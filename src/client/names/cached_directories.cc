@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/names/mirror.h"
+
 namespace wick {
 namespace {
 
@@ -27,6 +29,7 @@ void CachedDirectory::set(const std::string& name, Answer answer) {
 
 void CachedDirectory::forget(std::string_view name) {
   modified.reset();
+  if (mirror) mirror->forget(name);
   if (name == kDirectoryTime) return;
   const auto found = names_.find(name);
   if (found != names_.end() && !found->second) return;
@@ -59,6 +62,8 @@ std::optional<std::vector<Entry>> CachedDirectory::page(std::string_view after, 
   if (entries.empty() && !(whole_ && each == names_.end())) return std::nullopt;
   return entries;
 }
+
+size_t CachedDirectory::size() const { return names_.size() + 1 + (mirror ? mirror->size() : 0); }
 
 CachedDirectories::CachedDirectories(size_t most_bytes, int64_t& gauge)
     : most_names_(most_bytes / kBytesForEachName), gauge_(gauge) {}

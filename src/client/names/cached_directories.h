@@ -4,6 +4,7 @@
 
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,8 +13,11 @@
 
 #include "protocol/cluster.h"
 #include "wick/entry.h"
+#include "wick/time.h"
 
 namespace wick {
+
+class Mirror;
 
 // A directory as one capability sees it.
 class CachedDirectory {
@@ -41,7 +45,7 @@ class CachedDirectory {
   // The next entries after the name `after`, as many as are certain; none at the end. Nothing if it is
   // unknown.
   std::optional<std::vector<Entry>> page(std::string_view after, size_t limit) const;
-  size_t size() const { return names_.size() + 1; }
+  size_t size() const;
 
   // Calls `visit` for the known entries after the name `after`, until it returns false.
   template <typename Visit>
@@ -54,7 +58,10 @@ class CachedDirectory {
   const Capability capability;
   // The directory's time. It is kept only while the lease covers every change to the directory.
   std::optional<int64_t> modified;
-  uint32_t misses = 0;  // How many calls would have been saved by caching the whole directory.
+  uint32_t misses = 0;           // How many calls would have been saved by caching the whole directory.
+  uint32_t misses_in_a_row = 0;  // With no long pause between them.
+  Instant last_miss = Instant::min();
+  std::shared_ptr<Mirror> mirror;  // Null unless it has been found busy.
   uint32_t files_read = 0;
   bool files_prefetched = false;
 

@@ -13,6 +13,7 @@
 #include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
 #include "client/names/link_counts.h"
+#include "client/names/mirror.h"
 #include "client/names/name_cache.h"
 #include "protocol/directory_cache.pb.h"
 
@@ -26,7 +27,7 @@ class LeasedNames final : public NameCache, public LeasedCache {
                                               std::string_view name) override;
   Result<Leased<int64_t>> directory_time(const Client& client, const Capability& directory) override;
   Result<Leased<std::vector<Entry>>> list_page(const Client& client, const Capability& directory,
-                                               std::string_view after) override;
+                                               std::string_view after, Instant began) override;
   Result<uint32_t> count_links(const Client& client, uint64_t set) override {
     return link_counts_.get(set, client.deadline());
   }
@@ -60,6 +61,8 @@ class LeasedNames final : public NameCache, public LeasedCache {
     int64_t modified = 0;
     Leased<std::vector<Entry>> page = {};  // Only for a listing.
     std::vector<ComingOutput> coming = {};
+    bool lacks_page = false;  // The mirror that was to supply it has gone meanwhile.
+    bool passed_own_claims = false;
   };
   // A page that one thread is fetching, and that others may share.
   struct SharedPage {
@@ -86,6 +89,8 @@ class LeasedNames final : public NameCache, public LeasedCache {
   template <typename Value, typename Read>
   Result<std::optional<Leased<Value>>> recover(const Client& client, const Capability& directory, Read read);
 
+  const Mirror* mirror_of(const Capability& directory);
+  void ask_to_mirror(const Capability& directory, proto::FetchRequest& request);
   proto::FetchRequest request_for(const Capability& directory, std::string_view name);
   Result<Fetched> fetch(const Client& client, const Capability& directory, proto::FetchRequest request);
   Result<Leased<std::vector<Entry>>> fetch_page(const Client& client, const Capability& directory,
@@ -97,7 +102,9 @@ class LeasedNames final : public NameCache, public LeasedCache {
   // Caches the directories, as far as the grant allows. False if it allows none of that.
   Result<bool> keep_all(const Leases::Ticket& ticket, const proto::Grant& grant,
                         std::span<proto::FetchedDirectory> directories, const Fetch& fetch);
-  Result<void> keep(const Capability& directory, proto::FetchedDirectory& fetched, const Fetch& fetch);
+  Result<void> keep(const Capability& directory, proto::FetchedDirectory& fetched);
+  Result<void> keep_in_mirror(const Capability& directory, proto::FetchedDirectory& fetched, Instant sent);
+  void forget_own_changes(const Capability& directory, const Fetch& fetch);
   void release_unused();
   void prefetch_neighbours(const Client& client, std::span<const Capability> parents, uint64_t budget);
   void drop_from_watchers(const Port& port, const std::vector<Name>& names, const NameWatcher* except);

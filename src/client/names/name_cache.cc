@@ -19,12 +19,23 @@ constexpr uint32_t kPageGrowthForEachMiss = 8;
 constexpr size_t kNamesRemembered = 4096;
 // Another job's fetch may be waiting for a claim that this job keeps until its own lookup has ended.
 constexpr Duration kPatienceWithOthersFetch = 250ms;
+// A mirror makes the directory's next change wait for this node. One that only writes a file there would gain
+// nothing by it.
+constexpr Duration kLongestPauseInARow = 200ms;
+constexpr uint32_t kMissesBeforeMirroring = 3;
 
 using Answer = CachedDirectory::Answer;
 
 auto read_name(std::string_view name) {
   return [name](const CachedDirectory& cached) {
     const Answer* answer = cached.find(name);
+    return answer == nullptr ? std::nullopt : std::optional<Answer>(std::in_place, *answer);
+  };
+}
+
+auto read_mirror(std::string_view name, Instant now) {
+  return [name, now](const CachedDirectory& cached) -> std::optional<Answer> {
+    const Answer* answer = cached.mirror ? cached.mirror->find(name, now) : nullptr;
     return answer == nullptr ? std::nullopt : std::optional<Answer>(std::in_place, *answer);
   };
 }
@@ -83,6 +94,10 @@ Result<std::optional<Leased<Value>>> LeasedNames::recover(const Client& client, 
 Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capability& directory,
                                            std::string_view name) {
   if (auto hit = WICK_TRY(recover<Answer>(client, directory, read_name(name)))) return std::move(*hit);
+  // A mirror's notice does not say which names have changed, so nobody may keep its answers.
+  const Instant now = session_.loop().now();
+  if (auto hit = peek<Answer>(directory, read_mirror(name, now), now))
+    return Leased<Answer>{std::move(hit->value), {}};
   auto fetched = fetch(client, directory, request_for(directory, name));
   // The directory itself has gone.
   if (!fetched && fetched.error().code == Code::not_found) return Leased<Answer>{};
@@ -107,11 +122,17 @@ std::optional<Leased<int64_t>> LeasedNames::known_directory_time(const Capabilit
 }
 
 Result<Leased<std::vector<Entry>>> LeasedNames::list_page(const Client& client, const Capability& directory,
-                                                          std::string_view after) {
+                                                          std::string_view after, Instant began) {
   using Page = std::vector<Entry>;
   const auto read_page = [&](const CachedDirectory& cached) { return cached.page(after, kPageEntries); };
   const Instant asked = session_.loop().now();
   if (auto hit = WICK_TRY(recover<Page>(client, directory, read_page))) return std::move(*hit);
+  const auto read_mirrored_page = [&](const CachedDirectory& cached) {
+    const bool serves = cached.mirror && cached.mirror->can_list(after, began, session_.loop().now());
+    return serves ? cached.mirror->page(after, kPageEntries) : std::nullopt;
+  };
+  if (auto hit = peek<Page>(directory, read_mirrored_page, asked))
+    return Leased<Page>{std::move(hit->value), {}};
   // Tasks that list a directory at the same time share each call, unless that call was sent before they
   // asked.
   for (const Instant deadline = client.deadline();;) {
@@ -142,8 +163,13 @@ Result<Leased<std::vector<Entry>>> LeasedNames::fetch_page(const Client& client,
   request.set_lists(true);
   request.set_page_after(std::string(after));
   request.set_page_limit(UINT32_MAX);
-  Fetched fetched = WICK_TRY(fetch(client, directory, std::move(request)));
-  if (shared.use_count() > 2) shared->page = {fetched.page.value, {}, fetched.coming};
+  ask_to_mirror(directory, request);
+  Fetched fetched = WICK_TRY(fetch(client, directory, request));
+  request.clear_mirror_suffices();
+  if (fetched.lacks_page) fetched = WICK_TRY(fetch(client, directory, std::move(request)));
+  if (fetched.lacks_page) return fail(Code::corrupt, "the reply is malformed");
+  if (shared.use_count() > 2 && !fetched.passed_own_claims)
+    shared->page = {fetched.page.value, {}, fetched.coming};
   fetched.page.coming = std::move(fetched.coming);
   return std::move(fetched.page);
 }
@@ -165,6 +191,18 @@ Result<std::optional<Answer>> LeasedNames::lookup_if_popular(const Client& clien
   return std::optional<Answer>(std::in_place, WICK_TRY(fetch(client, directory, std::move(request))).entry);
 }
 
+const Mirror* LeasedNames::mirror_of(const Capability& directory) {
+  const CachedDirectory* cached = directories_.find(directory);
+  return cached == nullptr ? nullptr : cached->mirror.get();
+}
+
+void LeasedNames::ask_to_mirror(const Capability& directory, proto::FetchRequest& request) {
+  const Mirror* mirror = mirror_of(directory);
+  request.set_mirrored_at(mirror != nullptr ? mirror->index() : 0);
+  request.set_mirror_suffices(mirror != nullptr &&
+                              (request.lists() ? mirror->has_page(request.page_after()) : mirror->whole()));
+}
+
 proto::FetchRequest LeasedNames::request_for(const Capability& directory, std::string_view name) {
   proto::FetchRequest request;
   request.set_name(std::string(name));
@@ -177,7 +215,12 @@ proto::FetchRequest LeasedNames::request_for(const Capability& directory, std::s
     request.set_whole_limit(std::min<uint64_t>(entries << std::min(++cached->misses, 16U), UINT32_MAX));
     request.set_page_after(cached->through());
     request.set_page_limit(kPageGrowthForEachMiss * (cached->misses - 1));
+    const Instant now = session_.loop().now();
+    if (std::exchange(cached->last_miss, now) < now - kLongestPauseInARow) cached->misses_in_a_row = 0;
+    ++cached->misses_in_a_row;
   }
+  if (name.empty() || (cached != nullptr && cached->misses_in_a_row >= kMissesBeforeMirroring))
+    ask_to_mirror(directory, request);
   return request;
 }
 
@@ -203,7 +246,9 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
   if (directories.empty()) return fail(Code::corrupt, "the reply is malformed");
 
   const proto::FetchedDirectory& asked = directories.front();
-  Fetched fetched{.modified = asked.modified()};
+  Fetched fetched{.modified = asked.modified(),
+                  .lacks_page = !asked.has_page(),
+                  .passed_own_claims = reply.passed_own_claims()};
   for (const proto::FetchReply::Coming& each : reply.coming())
     fetched.coming.push_back({each.name(), {each.locks().begin(), each.locks().end()}, each.claimant_mark()});
   for (const auto* entries : {&asked.found(), &asked.entries()}) {
@@ -215,6 +260,14 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
     }
   }
   if (!WICK_TRY(keep_all(ticket, reply.grant(), directories, *record)) || !request.lists()) return fetched;
+  if (asked.has_changes()) {
+    const Mirror* mirror = fetched.lacks_page ? mirror_of(directory) : nullptr;
+    if (mirror == nullptr || mirror->index() < asked.changes().index()) return fetched;
+    std::optional<std::vector<Entry>> page = mirror->page(request.page_after(), kPageEntries);
+    fetched.lacks_page = !page;
+    if (page) fetched.page.value = *std::move(page);
+    return fetched;
+  }
   // A page is as fresh as the cache only if the cache has taken all of it.
   const CachedDirectory* cached = directories_.find(directory);
   const auto is_cached = [&](const Entry& entry) {
@@ -237,7 +290,8 @@ std::shared_ptr<LeasedNames::Fetch> LeasedNames::begin_fetch(Fetch fetch) {
 Result<std::vector<proto::FetchedDirectory>> directories_in(const proto::FetchReply& reply) {
   std::vector<proto::FetchedDirectory> directories(reply.directories_size());
   for (int index = 0; proto::FetchedDirectory & each : directories) {
-    if (!each.ParseFromString(reply.directories(index++)))
+    if (!each.ParseFromString(reply.directories(index++)) ||
+        (each.page().has_through() && each.page().through() <= each.page().after()))
       return fail(Code::corrupt, "the reply is malformed");
   }
   return directories;

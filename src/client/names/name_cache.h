@@ -88,9 +88,13 @@ class NameCache {
   virtual Result<Leased<std::optional<Entry>>> lookup(const Client& client, const Capability& directory,
                                                       std::string_view name) = 0;
   virtual Result<Leased<int64_t>> directory_time(const Client& client, const Capability& directory) = 0;
-  // As `Names::list_page`.
+  // As `Names::list_page`. A later page need only be as new as the time at which its listing `began`.
   virtual Result<Leased<std::vector<Entry>>> list_page(const Client& client, const Capability& directory,
-                                                       std::string_view after) = 0;
+                                                       std::string_view after, Instant began) = 0;
+  Result<Leased<std::vector<Entry>>> list_page(const Client& client, const Capability& directory,
+                                               std::string_view after) {
+    return list_page(client, directory, after, kNever);
+  }
   // How many names there are with this `Entry::link_set`.
   virtual Result<uint32_t> count_links(const Client& client, uint64_t set) = 0;
   // Never blocks.

@@ -15,8 +15,13 @@ Result<bool> LeasedNames::keep_all(const Leases::Ticket& ticket, const proto::Gr
   if (!leases_.accept(ticket, grant)) return false;
   for (proto::FetchedDirectory& each : directories) {
     const Capability capability = WICK_TRY(Capability::from_wire(each.capability()));
-    if (leases_.still_current(ticket.group, grant, capability.object))
-      WICK_TRY(keep(capability, each, fetch));
+    const bool is_current = leases_.still_current(ticket.group, grant, capability.object);
+    // A mirror must get on even if a notice overtakes every reply.
+    if (!is_current && (!each.has_changes() || directories_.find(capability) == nullptr)) continue;
+    if (!is_current) each.mutable_changes()->clear_covered();
+    const Finally then([&] { forget_own_changes(capability, fetch); });
+    if (each.has_changes()) WICK_TRY(keep_in_mirror(capability, each, ticket.sent));
+    if (is_current) WICK_TRY(keep(capability, each));
   }
   if (releaser_.size() == 0) releaser_.spawn([this] { release_unused(); });
   return true;
@@ -33,17 +38,33 @@ void LeasedNames::release_unused() {
   }
 }
 
-Result<void> LeasedNames::keep(const Capability& directory, proto::FetchedDirectory& fetched,
-                               const Fetch& fetch) {
+// Takes the page out of `fetched`.
+Result<void> LeasedNames::keep_in_mirror(const Capability& directory, proto::FetchedDirectory& fetched,
+                                         Instant sent) {
+  proto::FetchedDirectory::Changes& changes = *fetched.mutable_changes();
+  std::vector<Entry> page = WICK_TRY(name_calls::entries_from(*fetched.mutable_entries()));
+  std::vector<Entry> changed = WICK_TRY(name_calls::entries_from(*changes.mutable_changed()));
+  directories_.update(directory, [&](CachedDirectory& cached) {
+    const uint64_t index = cached.mirror ? cached.mirror->index() : 0;
+    if (index < changes.since() || index > changes.index()) return;
+    if (changes.since() == 0) cached.mirror = std::make_shared<Mirror>(directory);
+    cached.mirror->catch_up(fetched, std::move(changed), std::move(page), sent);
+    if (changes.covered() && !changes.time_hidden()) cached.modified = fetched.modified();
+  });
+  fetched.clear_page();
+  fetched.clear_entries();
+  return {};
+}
+
+Result<void> LeasedNames::keep(const Capability& directory, proto::FetchedDirectory& fetched) {
   std::vector<Entry> entries = WICK_TRY(name_calls::entries_from(*fetched.mutable_entries()));
   std::vector<Entry> found = WICK_TRY(name_calls::entries_from(*fetched.mutable_found()));
   const proto::FetchedDirectory::Page& page = fetched.page();
-  if (page.has_through() && page.through() <= page.after())
-    return fail(Code::corrupt, "the reply is malformed");
   directories_.update(directory, [&](CachedDirectory& cached) {
     if (fetched.has_page() && !page.open()) {
       cached.set_page(page.after(), page.has_through() ? std::optional(page.through()) : std::nullopt,
                       std::exchange(entries, {}));
+      cached.mirror = nullptr;
     }
     if ((fetched.has_page() && !page.open()) || cached.whole() || !cached.through().empty())
       cached.modified = fetched.modified();
@@ -53,6 +74,13 @@ Result<void> LeasedNames::keep(const Capability& directory, proto::FetchedDirect
       cached.set(name, std::move(entry));
     }
     for (const std::string& name : fetched.absent()) cached.set(name, std::nullopt);
+  });
+  return {};
+}
+
+void LeasedNames::forget_own_changes(const Capability& directory, const Fetch& fetch) {
+  if (directories_.find(directory) == nullptr) return;
+  directories_.update(directory, [&](CachedDirectory& cached) {
     for (const auto& [object, changed] : fetch.own_changes) {
       if (object == directory.object) cached.forget(changed);
     }
@@ -61,7 +89,6 @@ Result<void> LeasedNames::keep(const Capability& directory, proto::FetchedDirect
       cached.forget(each->first.second);
     }
   });
-  return {};
 }
 
 Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> touched,

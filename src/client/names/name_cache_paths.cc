@@ -74,6 +74,10 @@ class CallPlanner {
 Result<void> LeasedNames::fetch_paths(const Client& client, const Port& port, GroupId group,
                                       proto::PathsRequest& request) {
   ++misses_;
+  for (proto::PathsRequest::Start& start : *request.mutable_starts()) {
+    const Mirror* mirror = mirror_of(WICK_TRY(Capability::from_wire(start.capability())));
+    if (mirror != nullptr && mirror->whole()) start.set_mirrored_at(mirror->index());
+  }
   const std::shared_ptr<Fetch> record = begin_fetch({});
   const Leases::Ticket ticket = leases_.ask(group, *request.mutable_lease());
   const proto::PathsReply reply = WICK_TRY(

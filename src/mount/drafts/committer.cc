@@ -147,7 +147,7 @@ void Committer::note_saved(const Capability& directory, const Entry& entry) {
 }
 
 Result<Leased<std::vector<Entry>>> Committer::list_page(const Client& reader, const Capability& directory,
-                                                        std::string_view after) {
+                                                        std::string_view after, Instant began) {
   for (;;) {
     if (const ClaimedRef own = WICK_TRY(claimed_.find_confirmed(directory, reader.deadline()))) {
       std::vector<Entry> page;
@@ -156,7 +156,7 @@ Result<Leased<std::vector<Entry>>> Committer::list_page(const Client& reader, co
         page.push_back(each->second);
       return Leased{std::move(page), claimed_.fresh_until(*own)};
     }
-    auto page = client_.session.name_cache().list_page(reader, directory, after);
+    auto page = client_.session.name_cache().list_page(reader, directory, after, began);
     if (page && !page->coming.empty() && WICK_TRY(await_outputs(directory, page->coming))) continue;
     if (!claimed_.includes(directory.object)) return page;
   }

@@ -55,7 +55,7 @@ class Committer {
   Result<Leased<std::optional<Entry>>> lookup(const Client& reader, const Capability& directory,
                                               std::string_view name);
   Result<Leased<std::vector<Entry>>> list_page(const Client& reader, const Capability& directory,
-                                               std::string_view after);
+                                               std::string_view after, Instant began = kNever);
   Result<Leased<int64_t>> directory_time(const Client& reader, const Capability& directory);
   std::optional<Leased<int64_t>> known_directory_time(const Capability& directory);
   // What the name stands for, if anything, for a caller that caches nothing. Blocks.

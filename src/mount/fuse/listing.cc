@@ -83,7 +83,7 @@ Result<void> Listing::fetch_page(Tree& tree) {
   if (others_write()) tree.drafts.wait_for_closes();
   changes_ = directory_->directory->changes;
   auto page = WICK_TRY(tree.read([&](const Client& client) {
-    return tree.committer.list_page(client, directory_->entry.capability, after_);
+    return tree.committer.list_page(client, directory_->entry.capability, after_, began_);
   }));
   tree.inputs.saw_entries(*directory_, page.value);
   add_drafts();
@@ -109,6 +109,7 @@ Result<void> Listing::seek(Tree& tree, uint64_t offset) {
   if (offset == 0 || offset < offset_ || is_shed_) {
     // An offset that was never given here is taken as a count of entries.
     const uint64_t known = std::min(offset, last_offset());
+    began_ = tree.loop.now();
     start_after(known == 0 ? "" : given_[known - forgotten_ - 1]);
     offset = offset_ + (offset - known);
   }

@@ -53,6 +53,7 @@ class Listing final : public OpenDirectory {
   std::string after_;
   size_t dots_ = 2;  // How many of "." and ".." come before the next page.
   bool complete_ = false;
+  Instant began_ = kNever;  // When the program last sought, or started.
   Instant fresh_until_ = {};
   uint64_t changes_ = 0;
 

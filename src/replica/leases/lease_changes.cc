@@ -22,6 +22,7 @@ constexpr size_t kHeatSlots = 1021;
 void LeaseTable::changed(uint64_t index, std::span<const Topic> topics, uint64_t changer) {
   if (!leading_) return;
   for (const Topic& topic : topics) {
+    recent_changes_.note(index, topic);
     if (topic.name.empty()) {
       object_changed(index, topic);
     } else {
@@ -89,7 +90,9 @@ std::shared_ptr<void> LeaseTable::forewarn(uint64_t directory, std::string_view 
   for (LeaseHolder* holder : others_covering(one, changer)) {
     if (uint64_t& warned = holder->covered_names.at(one).warning; warned == 0) warned = warn(*holder, topic);
   }
-  return too_hot(directory) ? nullptr : warn_all(topic, others_covering(big_endian(directory), changer));
+  return forewarn_mirrors(
+      directory, changer,
+      too_hot(directory) ? nullptr : warn_all(topic, others_covering(big_endian(directory), changer)));
 }
 
 std::shared_ptr<void> LeaseTable::forewarn(const Topic& object) {
@@ -138,8 +141,10 @@ void LeaseTable::name_changed(uint64_t index, const Topic& topic, uint64_t chang
   const std::string whole = big_endian(topic.object);
   const std::string one = whole + topic.name;
   const std::vector<LeaseHolder*> of_whole = others_covering(whole, informed);
-  const std::vector<LeaseHolder*> of_name = others_covering(one, informed);
-  add_heat(topic.object, changer, !of_whole.empty() || !of_name.empty());
+  const std::vector<LeaseHolder*> of_name =
+      topic.name == kDirectoryTime ? std::vector<LeaseHolder*>() : others_covering(one, informed);
+  const bool is_mirrored = tell_mirrors(index, topic.object, informed);
+  add_heat(topic.object, changer, is_mirrored || !of_whole.empty() || !of_name.empty());
 
   for (LeaseHolder* holder : of_name) {
     const uint64_t warning = holder->covered_names.at(one).warning;

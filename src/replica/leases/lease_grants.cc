@@ -40,6 +40,7 @@ void LeaseTable::stop_leading() {
   reign_ended_.notify_all();
   holders_.clear();
   unsettled_.clear();
+  recent_changes_.clear();
 }
 
 Instant LeaseTable::last_grant() const { return last_grant_; }

@@ -118,8 +118,9 @@ struct LeaseHolder {
   ObjectFilter objects;
   std::array<uint64_t, 31> covers{};  // Objects share these counters, which at worst costs a second notice.
   std::unordered_map<std::string, Cover> covered_names;
-  std::optional<size_t> usual_covers;  // How many it had once its cache was warm.
-  bool departed = false;               // It is no longer a holder, and its covers are being erased.
+  std::optional<size_t> usual_covers;   // How many it had once its cache was warm.
+  bool departed = false;                // It is no longer a holder, and its covers are being erased.
+  std::weak_ptr<void> foretold_change;  // The last one of which a mirror of its was forewarned.
   Signal has_news;
 };
 

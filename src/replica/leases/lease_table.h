@@ -18,6 +18,7 @@
 #include "protocol/lease.pb.h"
 #include "replica/group.h"
 #include "replica/leases/lease_holder.h"
+#include "replica/leases/recent_changes.h"
 
 namespace wick {
 
@@ -66,6 +67,14 @@ class LeaseTable {
   // Those of the directory's entries that have no later version than this, each until it next changes. New
   // names cause no notices, so this suits a directory that is being filled.
   void cover_entries(LeaseHolder& holder, uint64_t directory, uint64_t version);
+
+  // A cover of the name `kDirectoryTime` is a mirror's. It lasts until anything in the directory next
+  // changes.
+  bool has_room_for_mirror(uint64_t directory);
+  // Blocks briefly while a change of which the holder's mirror was forewarned is being committed. A mirror
+  // that caught up before that would at once be outdated again, and the change would have to wait for it.
+  void wait_for_foretold_change(const proto::LeaseRequest& request);
+  RecentChanges& recent_changes() { return recent_changes_; }
 
   // Whether the directory changes so often that leasing it whole would cost more calls than it saves.
   bool too_hot(uint64_t directory) const;
@@ -117,6 +126,11 @@ class LeaseTable {
   uint64_t warn(LeaseHolder& holder, const Topic& topic);
   void wait_for_warning(uint64_t index, LeaseHolder& holder, uint64_t number);
   void rely_on_warnings(uint64_t index, const Topic& topic, std::vector<LeaseHolder*>& holders);
+  std::vector<LeaseHolder*> mirrors_of(uint64_t directory, uint64_t changer);
+  std::shared_ptr<void> forewarn_mirrors(uint64_t directory, uint64_t changer,
+                                         std::shared_ptr<void> other_warnings);
+  // False if there are none.
+  bool tell_mirrors(uint64_t index, uint64_t directory, uint64_t changer);
   const std::shared_ptr<UnsettledChange>& change_at(uint64_t index);
   void add_heat(uint64_t directory, uint64_t changer, bool notifies);
   void notify(uint64_t index, const Topic& topic, const std::vector<LeaseHolder*>& holders);
@@ -142,6 +156,8 @@ class LeaseTable {
   std::deque<std::shared_ptr<UnsettledChange>> unsettled_;
   std::list<Warning> warnings_;
   std::vector<Heat> heat_;  // By hash of the directory; a collision only forgets some heat.
+  RecentChanges recent_changes_;
+  Signal change_made_{loop_};
   Signal reign_ended_;
   Threads eraser_{loop_};
 };

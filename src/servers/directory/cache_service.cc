@@ -38,6 +38,14 @@ Result<void> add_subtree(LeasedRead& read, std::vector<Capability> subdirectorie
   return {};
 }
 
+LeasedRead::MirrorRequest mirror_of(const proto::FetchRequest& request) {
+  return {.mirrored_at = request.mirrored_at(),
+          .suffices = request.mirror_suffices(),
+          .whole_limit = request.name().empty() ? 0 : request.whole_limit(),
+          .lists_after = request.lists() ? std::optional(request.page_after()) : std::nullopt,
+          .claimant = request.claimant()};
+}
+
 Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,
                        const proto::FetchRequest& request) {
   if (const Listing* listing = WICK_TRY(read.add_whole(directory, request.whole_limit()))) {
@@ -47,6 +55,8 @@ Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,
   }
   const std::string_view name = request.name();
   const std::span names(&name, name.empty() ? 0 : 1);
+  if (request.has_mirrored_at() && WICK_TRY(read.add_for_mirror(directory, names, mirror_of(request))))
+    return {};
   if (request.lists()) return read.add_part(directory, names, request.page_after(), request.page_limit());
   // A prefetch is not worth waiting for a held name, or recalling a claim.
   if (!directory.record.held().empty() || read.is_claimed(directory)) return read.add_part(directory, names);
@@ -58,11 +68,12 @@ Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,
   return read.add_part(directory, names, request.name(), reads ? request.page_limit() : 0);
 }
 
-void add_coming_outputs(NameGroup& names, const View& view, uint64_t directory,
-                        const proto::FetchRequest& request, proto::FetchReply& reply) {
+void add_passed_claims(NameGroup& names, const View& view, uint64_t directory,
+                       const proto::FetchRequest& request, proto::FetchReply& reply) {
   if (request.name().empty() && !request.lists()) return;
   int digests = 0;
   for (const stored::Claim* claim : names.claims().in_directory(directory, request.name())) {
+    if (hides_names(*claim) && claim->claimant() == request.claimant()) reply.set_passed_own_claims(true);
     if (!is_intent(*claim)) continue;
     // Nothing else would end a dead processor's intent, which keeps the name out of the caches.
     if (Duration(claim->granted()) + kIntentDoubtedAfter < view.time()) names.recalls().contest(claim->id());
@@ -80,13 +91,14 @@ void add_coming_outputs(NameGroup& names, const View& view, uint64_t directory,
 struct Visit {
   Capability directory;
   std::vector<std::string_view> paths;
+  uint64_t mirrored_at = 0;
 };
 
 Result<std::deque<Visit>> visits_of(const proto::PathsRequest& request) {
   std::deque<Visit> visits;
   for (const proto::PathsRequest::Start& start : request.starts()) {
     const Capability directory = WICK_TRY(Capability::from_wire(start.capability()));
-    visits.push_back({directory, {}});
+    visits.push_back({directory, {}, start.mirrored_at()});
     for (std::string_view rest = start.paths(); rest.contains('\0');
          rest.remove_prefix(rest.find('\0') + 1)) {
       if (visits.back().paths.size() == kPathsInAVisit) visits.push_back({directory, {}});
@@ -96,22 +108,30 @@ Result<std::deque<Visit>> visits_of(const proto::PathsRequest& request) {
   return visits;
 }
 
+Result<void> add_visited(LeasedRead& read, const LeasedRead::Opened& directory,
+                         std::span<const std::string_view> names, bool lists, uint64_t mirrored_at) {
+  const size_t limit = lists ? kMostEntries : kEntriesSentAnyway + kEntriesForEachName * names.size();
+  if (WICK_TRY(read.add_whole(directory, limit)) != nullptr) return {};
+  if (lists && WICK_TRY(read.add_for_mirror(directory, names, {mirrored_at, true, limit}))) return {};
+  const bool is_claimed = read.is_claimed(directory);
+  if (is_claimed && names.empty()) return {};
+  return read.add_part(directory, names, {},
+                       lists && !is_claimed && !read.is_hot(directory) ? kMostEntries : 0);
+}
+
 Result<void> pay_visit(LeasedRead& read, const Visit& visit, std::deque<Visit>& later) {
   const LeasedRead::Opened directory = WICK_TRY(read.open(visit.directory));
-  if (read.is_claimed(directory)) return {};
   std::map<std::string_view, std::vector<std::string_view>> below;
   std::vector<std::string_view> names;
   bool lists = false;
   for (const std::string_view path : visit.paths) {
     const std::string_view name = path.substr(0, path.find('/'));
     lists |= name.empty();
-    if (name.empty()) continue;
+    if (name.empty() || !read.is_settled(directory, name)) continue;
     if (names.empty() || names.back() != name) names.push_back(name);
     if (name.size() < path.size()) below[name].push_back(path.substr(name.size() + 1));
   }
-  const size_t limit = lists ? kMostEntries : kEntriesSentAnyway + kEntriesForEachName * names.size();
-  if (WICK_TRY(read.add_whole(directory, limit)) == nullptr)
-    WICK_TRY(read.add_part(directory, names, {}, lists && !read.is_hot(directory) ? kMostEntries : 0));
+  WICK_TRY(add_visited(read, directory, names, lists, visit.mirrored_at));
   for (auto& [name, paths] : below) {
     if (const auto child = WICK_TRY(read.subdirectory(directory, name)))
       later.push_back({*child, std::move(paths)});
@@ -127,6 +147,7 @@ Result<void> CacheService::verify(Call& call) {
 
 Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequest& request) {
   ++fetches_;
+  if (request.has_mirrored_at()) names_.group().leases().wait_for_foretold_change(request.lease());
   return names_.read(
       [&](View& view) -> Result<proto::FetchReply> {
         LeasedRead read(names_, view);
@@ -134,10 +155,12 @@ Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequ
         WICK_TRY(add_asked(read, directory, request));
         proto::FetchReply reply = read.finish(
             request.unless_hot() && read.is_hot(directory) ? proto::LeaseRequest() : request.lease());
-        add_coming_outputs(names_, view, call.object(), request, reply);
+        add_passed_claims(names_, view, call.object(), request, reply);
         return reply;
       },
-      Asker{.claimant = request.claimant(), .wants_only_time = request.name().empty() && !request.lists()});
+      Asker{.claimant = request.claimant(),
+            .wants_only_time = request.name().empty() && !request.lists(),
+            .wants_only_names = request.has_mirrored_at() && !request.name().empty() && !request.lists()});
 }
 
 Result<proto::PathsReply> CacheService::fetch_paths(Call& /*call*/, const proto::PathsRequest& request) {

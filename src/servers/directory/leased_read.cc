@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replica/leases/lease_table.h"
+#include "servers/directory/keys.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -12,6 +13,7 @@ constexpr size_t kPageBytes = 1 << 20;
 // What a lookup costs, in entries.
 constexpr size_t kCostOfALookup = 4;
 constexpr size_t kKeptEntriesForTheCostOfOne = 16;
+constexpr int kMostHidden = 1024;
 
 proto::FetchedDirectory head_of(const LeasedRead::Opened& directory) {
   proto::FetchedDirectory head;
@@ -35,6 +37,15 @@ bool LeasedRead::is_claimed(const Opened& directory) const {
 
 bool LeasedRead::is_hot(const Opened& directory) const {
   return names_.group().leases().too_hot(directory.capability.object);
+}
+
+bool LeasedRead::is_busy(const Opened& directory) const {
+  return names_.claims().on_directory(directory.capability.object) == nullptr &&
+         (is_hot(directory) || is_claimed(directory));
+}
+
+bool LeasedRead::is_settled(const Opened& directory, std::string_view name) const {
+  return !is_held(directory.record, name) && !names_.claims().hides(directory.capability.object, name);
 }
 
 Result<const Listing*> LeasedRead::page(const Opened& directory, const std::string& after, size_t limit) {
@@ -79,8 +90,8 @@ Result<const Listing*> LeasedRead::add_whole(const Opened& directory, size_t lim
   return listing;
 }
 
-Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::string_view> names,
-                                  const std::string& page_after, size_t page_limit) {
+Result<proto::FetchedDirectory> LeasedRead::answer(const Opened& directory,
+                                                   std::span<const std::string_view> names) {
   const auto& [capability, record] = directory;
   proto::FetchedDirectory head = head_of(directory);
   for (const std::string_view name : names) {
@@ -94,6 +105,13 @@ Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::
     covered_.push_back({capability.object, std::string(name)});
     shows_claimed_names_ |= names_.claims().hides(capability.object, name);
   }
+  return head;
+}
+
+Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::string_view> names,
+                                  const std::string& page_after, size_t page_limit) {
+  const auto& [capability, record] = directory;
+  proto::FetchedDirectory head = WICK_TRY(answer(directory, names));
   if (names.empty()) view_.observe({capability.object});
   objects_.push_back(capability.object);
   if (page_limit == 0) {
@@ -112,6 +130,68 @@ Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::
   }
   reply_.add_directories(head.SerializeAsString() + listing.entries);
   return {};
+}
+
+proto::FetchedDirectory::Changes LeasedRead::hidden_in(const Opened& directory,
+                                                       const MirrorRequest& wanted) const {
+  proto::FetchedDirectory::Changes changes;
+  *changes.mutable_hidden() = directory.record.held();
+  changes.set_recalled_all(wanted.lists_after && changes.hidden().empty());
+  for (const stored::Claim* claim : names_.claims().in_directory(directory.capability.object, {})) {
+    if (!forbids_caching(*claim)) continue;
+    changes.add_hidden(claim->name());
+    if (hides_names(*claim) && !sets_time_when_granted(*claim) && !is_guard(*claim))
+      changes.set_time_hidden(true);
+    if (!hides_names(*claim) || claim->claimant() == wanted.claimant) changes.set_recalled_all(false);
+    if (changes.hidden_size() > kMostHidden) break;
+  }
+  return changes;
+}
+
+Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const std::string_view> names,
+                                        const MirrorRequest& wanted) {
+  if (!is_busy(directory)) return false;
+  const auto& [capability, record] = directory;
+  LeaseTable& leases = names_.group().leases();
+  const auto changed = leases.recent_changes().since(capability.object, wanted.mirrored_at);
+  // Only a scan waits for a held name, which a listing must do and a guess must not.
+  const bool has_held = !record.held().empty();
+  const bool has_page = changed && wanted.suffices;
+  const bool sends_page = wanted.lists_after ? !has_page || has_held : !has_page && wanted.whole_limit > 0;
+  if (sends_page && !wanted.lists_after &&
+      (has_held || record.entries() >= std::min(wanted.whole_limit, kMostEntries)))
+    return false;
+  proto::FetchedDirectory::Changes changes = hidden_in(directory, wanted);
+  if (changes.hidden_size() > kMostHidden) return false;
+
+  proto::FetchedDirectory head = WICK_TRY(answer(directory, names));
+  view_.observe({capability.object});
+  view_.forbid_reuse();
+  changes.set_index(view_.index());
+  if (changed) changes.set_since(wanted.mirrored_at);
+  for (const std::string& name : changed.value_or(std::set<std::string>())) {
+    cost_ += kCostOfALookup;
+    if (const auto entry = get_record<stored::Entry>(view_, key::entry(capability.object, name))) {
+      export_entry(names_.keys(), record, capability.rights, name, *entry, *changes.add_changed());
+    } else {
+      changes.add_removed(name);
+    }
+  }
+  std::string entries;
+  if (sends_page) {
+    head.mutable_page()->set_after(wanted.lists_after.value_or(""));
+    const Listing& listing = *WICK_TRY(page(directory, head.page().after(), kMostEntries));
+    if (listing.through) head.mutable_page()->set_through(*listing.through);
+    entries = listing.entries;
+  }
+  leases.recent_changes().watch(capability.object, view_.index());
+  changes.set_covered(leases.has_room_for_mirror(capability.object));
+  if (changes.covered()) covered_.push_back({capability.object, std::string(kDirectoryTime)});
+  objects_.push_back(capability.object);
+  ++names_.loop().counter(changed ? "directory_mirrors_caught_up_total" : "directory_mirrors_begun_total");
+  *head.mutable_changes() = std::move(changes);
+  reply_.add_directories(head.SerializeAsString() + entries);
+  return true;
 }
 
 Result<bool> LeasedRead::has(const Opened& directory, std::string_view name) {

@@ -20,12 +20,25 @@ class LeasedRead {
     stored::Directory record;
   };
 
+  struct MirrorRequest {
+    uint64_t mirrored_at = 0;
+    bool suffices = false;   // As `FetchRequest::mirror_suffices`.
+    size_t whole_limit = 0;  // If it has fewer entries, they are all wanted. With 0, none are.
+    // For a listing, which has recalled the claims of all but this claimant.
+    std::optional<std::string> lists_after = std::nullopt;
+    uint64_t claimant = 0;
+  };
+
   LeasedRead(NameGroup& names, View& view) : names_(names), view_(view) {}
 
   Result<Opened> open(const Capability& capability);
   // Whether a claim hides any of its names.
   bool is_claimed(const Opened& directory) const;
   bool is_hot(const Opened& directory) const;
+  // Whether it cannot be leased whole just now, although no claim hides all of it.
+  bool is_busy(const Opened& directory) const;
+  // Whether the name can be read at once, and leased.
+  bool is_settled(const Opened& directory, std::string_view name) const;
 
   // Adds all of a directory that has fewer entries than the limit, and seldom changes; otherwise gives null.
   // The result lasts until the next call.
@@ -33,6 +46,10 @@ class LeasedRead {
   // Adds the answers for these names and, unless the limit is 0, a page of entries.
   Result<void> add_part(const Opened& directory, std::span<const std::string_view> names,
                         const std::string& page_after = {}, size_t page_limit = 0);
+  // Adds the answers for these names, and what a mirror of a busy directory needs. False if it has added
+  // nothing, since that would not pay.
+  Result<bool> add_for_mirror(const Opened& directory, std::span<const std::string_view> names,
+                              const MirrorRequest& wanted);
   Result<bool> has(const Opened& directory, std::string_view name);
   // The capability that the name gives for a directory of this group, if it does.
   Result<std::optional<Capability>> subdirectory(const Opened& directory, std::string_view name);
@@ -44,6 +61,8 @@ class LeasedRead {
 
  private:
   Result<const Listing*> page(const Opened& directory, const std::string& after, size_t limit);
+  Result<proto::FetchedDirectory> answer(const Opened& directory, std::span<const std::string_view> names);
+  proto::FetchedDirectory::Changes hidden_in(const Opened& directory, const MirrorRequest& wanted) const;
 
   NameGroup& names_;
   View& view_;

@@ -14,6 +14,8 @@ struct Asker {
   uint64_t claimant = 0;
 
   bool wants_only_time = false;
+  bool wants_only_names =
+      false;  // What it reads of a whole directory is for a mirror, which knows of claims.
   // A claim that is granted after this log index hides only changes that overlap the call.
   std::optional<uint64_t> began = std::nullopt;
   std::set<uint64_t> met = {};
@@ -40,6 +42,7 @@ class ClaimWatch final : public View {
   void observe(const Topic& topic) override {
     view_.observe(topic);
     asker_.ended_at_whole_object = topic.name.empty();
+    if (asker_.wants_only_names && topic.name.empty()) return forbid_reuse();
     for (const stored::Claim* claim : claims_.in_directory(topic.object, topic.name)) {
       if (asker_.wants_only_time && (sets_time_when_granted(*claim) || is_guard(*claim))) continue;
       if (!forbids_caching(*claim)) continue;
