@@ -26,7 +26,7 @@ namespace {
 using Finding = Result<std::string>;
 
 constexpr int kWantedBuffer = 4 << 20;
-constexpr int kWantedMtu = kMaxDatagram + 28;  // The IPv4 and UDP headers.
+constexpr int kWantedMtu = kSafeDatagram + 28;  // The IPv4 and UDP headers.
 constexpr size_t kLargeRequest = 16 << 10;
 
 class Report {

@@ -39,7 +39,15 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
   const std::span header = datagram.first(kSealedHeaderSize);
   const std::span text = datagram.first(datagram.size() - kTagSize).subspan(kSealedHeaderSize);
   const auto number = get_big_endian<uint64_t>(&header[kPrefixSize]);
-  if (!arrived_.is_new(number) || !opener_->open(number, header, text)) return false;
+  const bool is_probe = number >= kFirstProbe;
+  const bool is_new = is_probe ? number >= next_probe_heard_ : arrived_.is_new(number);
+  if (!is_new || !opener_->open(number, header, text)) return false;
+  if (is_probe) {
+    next_probe_heard_ = number + 1;
+    Writer out = add_frame(1 + sizeof(uint16_t));
+    write_type(out, FrameType::fits).number(static_cast<uint16_t>(datagram.size()));
+    return true;
+  }
   Reader reader(view_of(text));
   const bool after_gap = number > arrived_.newest() + 1;
   arrived_.add(number);
@@ -53,7 +61,8 @@ bool ChannelEnd::receive(std::span<uint8_t> datagram) {
       on_ack(frame.ack);
       continue;
     }
-    if (frame.type == FrameType::chunk || frame.type == FrameType::last_chunk) note_chunk(frame);
+    if (frame.type == FrameType::fits && outflow_) outflow_->on_fits(frame.total);
+    if (frame.is_bulk()) note_chunk(frame);
     on_frame(frame);
   }
   if (outflow_) outflow_->on_peer_heard();
@@ -83,12 +92,12 @@ uint32_t ChannelEnd::server_clock() const {
 void ChannelEnd::note_chunk(const Frame& chunk) {
   if (chunk.total > kChunkSize) {
     earn_spare_copies(last_heard_);
-    message_tail_heard_ |= chunk.index + 1 >= chunks_in(chunk.total);
+    message_tail_heard_ |= chunk.is_parity() || chunk.offset + chunk.data.size() == chunk.total;
   }
   if (arrived_.newest() - newest_acknowledged_ >= kPacketsPerAck) {
     ack_due_ = true;
     flush();
-  } else if (chunk.type == FrameType::last_chunk) {
+  } else if (chunk.type == FrameType::last_chunk || chunk.type == FrameType::last_parity) {
     acknowledge_soon();
   }
 }
@@ -139,6 +148,14 @@ void ChannelEnd::add_close(size_t slots, size_t first, std::span<const uint32_t>
   write_type(out, FrameType::close).number(static_cast<uint16_t>(slots)).number(static_cast<uint16_t>(first));
   out.number(static_cast<uint16_t>(started.size_bytes()));
   for (const uint32_t sequence : started) out.number(sequence);
+}
+
+void ChannelEnd::probe_size(size_t size) {
+  std::vector<uint8_t> packet(size);
+  write_prefix(packet.data(), sends_, id_).number(next_probe_);
+  const std::span bytes = std::span(packet).first(size - kTagSize);
+  sealer_->seal(next_probe_++, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
+  endpoint_.send(peer_, view_of(packet));
 }
 
 void ChannelEnd::add_ack() {

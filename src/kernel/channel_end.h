@@ -97,6 +97,7 @@ class ChannelEnd : public Flushable {
   // In microseconds, as of the last packet heard.
   uint32_t server_clock() const;
   void note_chunk(const Frame& chunk);
+  void probe_size(size_t size);
   void add_ack();
   void send_gathered(bool more_follow);
 
@@ -113,6 +114,8 @@ class ChannelEnd : public Flushable {
   Instant last_heard_;
   RoundTrip round_trip_;
   uint64_t next_packet_ = 1;
+  uint64_t next_probe_ = kFirstProbe;
+  uint64_t next_probe_heard_ = kFirstProbe;
   size_t gathered_size_ = 0;
   std::vector<char> gathered_;
   std::unique_ptr<Outflow> outflow_;

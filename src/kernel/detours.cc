@@ -110,9 +110,9 @@ void Detours::send_many(Address to, std::span<const uint8_t> bytes, size_t size)
     send_round(*peer, bytes.subspan(at, std::min(size, bytes.size() - at)));
 }
 
-void Detours::send_written(Address to, size_t size, BurstWriter write) {
-  if (needing_detour(to) != nullptr) return write_and_send(to, size, write);
-  socket_->send_written(to, size, std::move(write));
+void Detours::send_written(Address to, size_t size, size_t each, BurstWriter write) {
+  if (needing_detour(to) != nullptr) return write_and_send(to, size, each, write);
+  socket_->send_written(to, size, each, std::move(write));
 }
 
 // Until a detour has been seen to work the link gets every packet too, since the peer may only be down.

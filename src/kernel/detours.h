@@ -30,7 +30,7 @@ class Detours final : public Socket {
   void favour(std::span<const Address> senders) override;
   void send(Address to, std::span<const uint8_t> datagram) override;
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override;
-  void send_written(Address to, size_t size, BurstWriter write) override;
+  void send_written(Address to, size_t size, size_t each, BurstWriter write) override;
   bool sending() const override { return socket_->sending(); }
   void set_rush(bool rush) override { socket_->set_rush(rush); }
 

@@ -39,23 +39,24 @@ char* Endpoint::next_packet(Address to) {
 
 void Endpoint::add_to_burst(size_t size) {
   burst_size_ += size;
-  if (size < kMaxDatagram || burst_size_ == kMaxBurst * kMaxDatagram) send_burst();
+  if (size < kSafeDatagram || burst_size_ == kMaxBurst * kSafeDatagram) send_burst();
 }
 
 void Endpoint::send_burst() {
   const std::string_view burst(burst_.get(), std::exchange(burst_size_, 0));
   if (burst.empty()) return;
-  if (burst.size() <= kMaxDatagram) return send(burst_to_, burst);
-  counters_.packets_sent += static_cast<int64_t>((burst.size() + kMaxDatagram - 1) / kMaxDatagram);
+  if (burst.size() <= kSafeDatagram) return send(burst_to_, burst);
+  counters_.packets_sent += static_cast<int64_t>((burst.size() + kSafeDatagram - 1) / kSafeDatagram);
   counters_.bytes_sent += std::ssize(burst);
-  socket_->send_many(burst_to_, as_octets(burst), kMaxDatagram);
+  socket_->send_many(burst_to_, as_octets(burst), kSafeDatagram);
 }
 
 void Endpoint::send_chunks(Address to, ChunkBurst burst) {
   const size_t size = burst.size();
   counters_.packets_sent += static_cast<int64_t>(burst.packets());
   counters_.bytes_sent += static_cast<int64_t>(size);
-  socket_->send_written(to, size, [burst = std::move(burst)](uint8_t* out) { burst.write(out); });
+  const size_t each = burst.datagram_size();
+  socket_->send_written(to, size, each, [burst = std::move(burst)](uint8_t* out) { burst.write(out); });
 }
 
 void Endpoint::flush_all() {

@@ -74,6 +74,8 @@ class Endpoint {
   }
 
  private:
+  static constexpr size_t kMaxBurst = kMaxBurstBytes / kSafeDatagram;
+
   void flush_all();
 
   Counters counters_;
@@ -83,7 +85,7 @@ class Endpoint {
   Duration lag_{};
   Instant lag_ends_;
   Ephemerals ephemerals_{counters_.loop};
-  std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kMaxDatagram);
+  std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kSafeDatagram);
   size_t burst_size_ = 0;
   Address burst_to_;
   List<Flushable> unflushed_;

@@ -60,6 +60,10 @@ struct Tuning {
   // After this long with nothing to send, rate control starts again as on a new path.
   Duration bulk_idle_after = 200ms;
   Duration longest_chunk_probe_gap = 100ms;
+  // The pause before a channel looks for a larger size of packets: after a search, and after losing large
+  // ones.
+  Duration size_search_gap = 60s;
+  Duration small_packets_for = 250ms;
 
   // Holding calls back. While round trips show a queue this long, background calls wait to share packets.
   Duration long_queue = 5ms;

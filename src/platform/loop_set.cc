@@ -53,8 +53,8 @@ class SteeredSocket final : public Socket {
   void send_many(Address to, std::span<const uint8_t> bytes, size_t size) override {
     socket_->send_many(to, bytes, size);
   }
-  void send_written(Address to, size_t size, BurstWriter write) override {
-    socket_->send_written(to, size, std::move(write));
+  void send_written(Address to, size_t size, size_t each, BurstWriter write) override {
+    socket_->send_written(to, size, each, std::move(write));
   }
   bool sending() const override { return socket_->sending(); }
   // Only the first loop hands its sending to other cores. The other loops are already on those cores.

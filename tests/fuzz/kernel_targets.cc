@@ -54,7 +54,7 @@ void with_server(const std::function<void(Loop&, RawPeer&, Address)>& script) {
 
 void check_datagrams(std::string_view input) {
   with_server([&](Loop& loop, RawPeer& peer, Address server) {
-    peer.send_datagram(server, input.substr(0, kMaxDatagram));
+    peer.send_datagram(server, input.substr(0, kSafeDatagram));
     loop.sleep_for(1ms);
     for (const std::string& reply : peer.heard) WICK_CHECK(reply.size() <= input.size());
     WICK_CHECK(!kernel::ClientHandshake(kernel::Ephemerals::make(loop), key().port).accept(input));

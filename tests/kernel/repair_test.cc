@@ -82,27 +82,75 @@ TEST_F(LossRepair, OfALoneMessageUsuallyCostsNothing) {
   EXPECT_LT(percentile(80, 1000), 1.3);
 }
 
-TEST(Parity, RebuildsAnyOneChunkOfAStripeAndNeverTwo) {
+// Whether the message is whole without these cells and these rows, both given as bits.
+bool survives(const kernel::Grid& grid, const Bytes& message, uint64_t lost_cells, uint32_t lost_rows) {
   using namespace kernel;
-  const Bytes message = pattern(9 * kChunkSize + 5, 1);
-  const auto size = static_cast<uint32_t>(message.size());
-  const uint32_t chunks = chunks_in(size);
-  const uint32_t stripes = stripes_in(size);
-  const auto chunk = [&](uint32_t index) { return message.slice(index * kChunkSize, kChunkSize).view(); };
-  for (uint32_t pair = 0; pair < chunks * chunks; ++pair) {
-    const uint32_t one = pair / chunks;
-    const uint32_t other = pair % chunks;
-    Assembly assembly(size);
-    std::vector<Parity> parities(stripes);
-    for (uint32_t index = 0; index < chunks; ++index) {
-      add_to_parity(parities[index % stripes], chunk(index));
-      if (index != one && index != other) assembly.add({.total = size, .index = index, .data = chunk(index)});
+  Assembly assembly(grid.total);
+  std::vector<Parity> stripes(grid.stripes(), Parity(grid));
+  bool whole = false;
+  for (uint32_t index = 0; index < grid.cells(); ++index) {
+    const Extent cell = grid.cell(index);
+    const std::string_view bytes = message.view().substr(cell.offset, cell.size);
+    stripes[index % stripes.size()].add(bytes);
+    if ((lost_cells >> index & 1) == 0)
+      whole = assembly.add({.total = grid.total, .offset = cell.offset, .data = bytes});
+  }
+  for (uint32_t index = 0; index < grid.rows() * grid.stripes(); ++index) {
+    const size_t row = index / stripes.size();
+    if ((lost_rows >> row & 1) != 0) continue;
+    whole = assembly.add({.type = FrameType::parity,
+                          .total = grid.total,
+                          .offset = grid.first,
+                          .index = index,
+                          .data = stripes[index % stripes.size()].row(row)});
+  }
+  EXPECT_TRUE(!whole || assembly.bytes().view() == message.view());
+  return whole;
+}
+
+TEST(Parity, AnyRowsRebuildAsManyCellsOfTheirStripeAndNoMore) {
+  for (const uint32_t cells : {3, 9, 26, 50}) {
+    const kernel::Grid grid{.total = 7 + (cells - 2) * 35 + 5, .stride = 35, .first = 7};
+    const Bytes message = pattern(grid.total, cells);
+    const uint64_t first_stripe = grid.stripes() == 1 ? UINT64_MAX : UINT64_MAX / 3;
+    for (uint32_t choice = 0; choice < cells * cells * cells; ++choice) {
+      const std::array three = {choice % cells, choice / cells % cells, choice / cells / cells};
+      if (!std::ranges::is_sorted(three)) continue;
+      const uint64_t lost = 1ULL << three[0] | 1ULL << three[1] | 1ULL << three[2];
+      const uint32_t needed =
+          std::max(std::popcount(lost & first_stripe), std::popcount(lost & ~first_stripe));
+      for (uint32_t rows = 0; rows < 1U << grid.rows(); ++rows)
+        ASSERT_EQ(survives(grid, message, lost, rows), needed + std::popcount(rows) <= grid.rows());
     }
-    bool whole = false;
-    for (uint32_t stripe = 0; stripe < stripes; ++stripe)
-      whole = assembly.add({.total = size, .index = chunks + stripe, .data = view_of(parities[stripe])});
-    ASSERT_EQ(whole, one == other || one % stripes != other % stripes);
-    ASSERT_TRUE(!whole || assembly.bytes().view() == message.view());
+  }
+}
+
+TEST(Parity, AddsLittleToRangesThatAreReadOneByOne) {
+  Rig rig;
+  rig.world->network() = {.loss = 0.02, .delay = kRoundTrip / 2};
+  sim::Machine& server = rig.add_server();
+  rig.add_client({address_of(server)}, [&](Client& client) {
+    for (int call = 0; call < 500; ++call) ASSERT_TRUE(rig.logged_call(client, 30s, 64 << 10));
+    EXPECT_LT(server.loop().counter("kernel_bytes_sent_total"), 500 * (64 << 10) * 1.18);
+  });
+  rig.run();
+}
+
+TEST(Assembly, IsWholeExactlyWhenOverlappingChunksCoverIt) {
+  constexpr uint32_t kSize = 60;
+  const Bytes message = pattern(kSize, 1);
+  const Rig rig;
+  Loop& loop = rig.world->loop();
+  for (int trial = 0; trial < 1000; ++trial) {
+    kernel::Assembly assembly(kSize);
+    for (uint64_t covered = 0; std::popcount(covered) < int{kSize};) {
+      const auto offset = static_cast<uint32_t>(loop.random_below(kSize));
+      const std::string_view bytes = message.view().substr(offset, 2 + loop.random_below(12));
+      covered |= ((1ULL << bytes.size()) - 1) << offset;
+      ASSERT_EQ(assembly.add({.total = kSize, .offset = offset, .data = bytes}),
+                std::popcount(covered) == kSize);
+    }
+    ASSERT_EQ(assembly.bytes().view(), message.view());
   }
 }
 

@@ -23,18 +23,18 @@ TEST(SendLanes, EveryBurstArrivesWholeThoughItsSenderClosesAtOnce) {
     std::multiset<uint8_t> seen;
     Signal arrived(*loop);
     receiver->set_receiver([&](Address, std::span<uint8_t> datagram) {
-      EXPECT_EQ(std::ranges::count(datagram, datagram[0]), kMaxDatagram);
+      EXPECT_EQ(std::ranges::count(datagram, datagram[0]), kSafeDatagram);
       seen.insert(datagram[0]);
       arrived.notify_all();
     });
     auto sender = loop->bind(kLoopback).value();
     std::atomic<int> written_elsewhere = 0;
     for (uint8_t burst = 0; burst < 8; ++burst) {
-      sender->send_written(receiver->address(), kPackets * kMaxDatagram,
+      sender->send_written(receiver->address(), kPackets * kSafeDatagram, kSafeDatagram,
                            [&, burst, own = std::this_thread::get_id()](uint8_t* out) {
                              written_elsewhere += std::this_thread::get_id() == own ? 0 : 1;
                              std::this_thread::sleep_for(200us);
-                             std::memset(out, burst, kPackets * kMaxDatagram);
+                             std::memset(out, burst, kPackets * kSafeDatagram);
                            });
     }
     const bool lent = sender->sending() || written_elsewhere > 0;
@@ -62,7 +62,7 @@ TEST(ReadAhead, KeepsTheOrderAndLeavesTheRestInTheSocketWhenItEnds) {
   const auto check = [&](std::span<const Arrival> batch) {
     for (const Arrival& arrival : batch) {
       EXPECT_EQ(arrival.from, from_linux(address));
-      EXPECT_EQ(arrival.bytes.size(), kMaxDatagram);
+      EXPECT_EQ(arrival.bytes.size(), kSafeDatagram);
       EXPECT_EQ(get_big_endian<uint32_t>(arrival.bytes.data()), taken++);
     }
     return !batch.empty();
@@ -70,7 +70,7 @@ TEST(ReadAhead, KeepsTheOrderAndLeavesTheRestInTheSocketWhenItEnds) {
   while (taken < kDatagrams && !HasFailure()) {
     const auto reader = ReadAhead::start(socket.get(), cores);
     while (!reader->ended()) {
-      for (std::array<uint8_t, kMaxDatagram> datagram{}; sent < std::min(kDatagrams, taken + kMostUnread);) {
+      for (std::array<uint8_t, kSafeDatagram> datagram{}; sent < std::min(kDatagrams, taken + kMostUnread);) {
         put_big_endian(datagram.data(), sent++);
         sendto(socket.get(), datagram.data(), datagram.size(), 0, generic, size);
         if (sent % 5000 == 0 && sent < kDatagrams) reader->stop();

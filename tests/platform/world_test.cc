@@ -80,9 +80,9 @@ TEST(WorldTest, AFullLinkDropsPackets) {
   const auto world = World::create(1);
   Machine& machine = world->add_machine("flooded");
   const auto socket = world->loop().bind({}).value();
-  const std::vector<uint8_t> datagram(kMaxDatagram);
+  const std::vector<uint8_t> datagram(kSafeDatagram);
   for (int i = 0; i < 2000; ++i) socket->send({machine.ip(), kPort}, datagram);
-  EXPECT_NEAR(world->total("link_drops_total"), 2000 - (2 << 20) / (kMaxDatagram + 66.0), 5);
+  EXPECT_NEAR(world->total("link_drops_total"), 2000 - (2 << 20) / (kSafeDatagram + 66.0), 5);
 }
 
 TEST(WorldTest, LosingPowerKeepsWhatWasSyncedAndAnyPartOfTheRest) {

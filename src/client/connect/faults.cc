@@ -16,7 +16,7 @@ namespace wick {
 namespace {
 
 constexpr Duration kReorderHold = 1ms;
-constexpr size_t kMostHeldBytes = (1 << 16) * kMaxDatagram;
+constexpr size_t kMostHeldBytes = (1 << 16) * kSafeDatagram;
 
 class FaultySocket final : public Socket {
  public:
@@ -32,9 +32,9 @@ class FaultySocket final : public Socket {
   Duration waited() override { return socket_->waited(); }
   void favour(std::span<const Address> senders) override { socket_->favour(senders); }
 
-  void send_written(Address to, size_t size, BurstWriter write) override {
-    if (is_spared(to)) return socket_->send_written(to, size, std::move(write));
-    Held burst(to, size, kMaxDatagram);
+  void send_written(Address to, size_t size, size_t each, BurstWriter write) override {
+    if (is_spared(to)) return socket_->send_written(to, size, each, std::move(write));
+    Held burst(to, size, each);
     write(burst.buffer.get());
     sift(std::move(burst));
   }
@@ -124,7 +124,7 @@ class FaultySocket final : public Socket {
 
   void hold(Held held, Duration delay) {
     if (held_bytes_ >= kMostHeldBytes) return;
-    held_bytes_ += std::max(held.bytes.size(), kMaxDatagram);
+    held_bytes_ += std::max(held.bytes.size(), kSafeDatagram);
     const auto added = held_.emplace(loop_.now() + delay, std::move(held));
     if (added == held_.begin()) timer_.start(added->first);
   }
@@ -132,7 +132,7 @@ class FaultySocket final : public Socket {
   void send_due() {
     for (const Instant now = loop_.now(); !held_.empty() && held_.begin()->first <= now;) {
       const Held due = std::move(held_.extract(held_.begin()).mapped());
-      held_bytes_ -= std::max(due.bytes.size(), kMaxDatagram);
+      held_bytes_ -= std::max(due.bytes.size(), kSafeDatagram);
       send_now(due);
     }
     if (!held_.empty()) timer_.start(held_.begin()->first);

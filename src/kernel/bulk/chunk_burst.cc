@@ -4,37 +4,37 @@
 
 namespace wick::kernel {
 
-void ChunkBurst::hold(const Bytes& bulk) {
-  if (held_.empty() || held_.back().data() != bulk.data()) held_.push_back(bulk);
-}
-
-void ChunkBurst::add(uint64_t number, std::string_view lead, std::string_view bulk, size_t copies) {
+void ChunkBurst::add(std::string_view lead, std::string_view bulk, const Bytes& owner) {
+  if (!bulk.empty() && (held_.empty() || held_.back().data() != owner.data())) held_.push_back(owner);
   leads_ += lead;
-  packets_.push_back({number, lead.size(), bulk, copies});
-  count_ += copies;
+  parts_.push_back({lead.size(), bulk});
+  filled_ += lead.size() + bulk.size();
 }
 
-size_t ChunkBurst::size() const {
-  const Packet& last = packets_.back();
-  const size_t last_size = last.copies > 1 ? kMaxDatagram : last.lead_size + last.bulk.size() + kTagSize;
-  return (count_ - 1) * kMaxDatagram + last_size;
+void ChunkBurst::end_packet(uint64_t number, size_t copies) {
+  packets_.push_back({number, parts_.size(), copies});
+  count_ += copies;
+  last_size_ = std::exchange(filled_, 0) + kTagSize;
+  datagram_size_ = std::max(datagram_size_, last_size_);
+  if (copies > 1) last_size_ = datagram_size_;
 }
 
 void ChunkBurst::write(uint8_t* out) const {
   std::span room(out, size());
   Reader leads(leads_);
+  size_t part = 0;
   for (const Packet& packet : packets_) {
-    const std::span bytes = room.first(std::min(room.size(), kMaxDatagram) - kTagSize);
-    Writer(bytes.data())
-        .bytes(leads.bytes(packet.lead_size))
-        .bytes(packet.bulk)
-        .zeros(bytes.size() - packet.lead_size - packet.bulk.size());
-    if (&packet != &packets_.back()) warm((&packet + 1)->bulk);
+    const std::span bytes = room.first(std::min(room.size(), datagram_size_) - kTagSize);
+    Writer filling(bytes.data());
+    for (; part < packet.parts_end; ++part)
+      filling.bytes(leads.bytes(parts_[part].lead_size)).bytes(parts_[part].bulk);
+    filling.zeros(view_of(bytes).end() - filling.position());
+    if (part < parts_.size()) warm(parts_[part].bulk);
     sealer_->seal(packet.number, bytes.first(kSealedHeaderSize), bytes.subspan(kSealedHeaderSize));
     for (size_t copy = 1; copy < packet.copies; ++copy) {
-      std::memcpy(&room[copy * kMaxDatagram], room.data(), kMaxDatagram);
+      std::memcpy(&room[copy * datagram_size_], room.data(), datagram_size_);
     }
-    room = room.subspan(std::min(room.size(), packet.copies * kMaxDatagram));
+    room = room.subspan(std::min(room.size(), packet.copies * datagram_size_));
   }
 }
 

@@ -8,41 +8,49 @@
 namespace wick::kernel {
 namespace {
 
-constexpr size_t kShortMessage = 64 << 10;
+// One burst in this many is for the oldest message.
+constexpr size_t kOldestsTurn = 4;
+// Less room than this in a packet is not worth a chunk.
+constexpr uint32_t kLeastRoom = 64;
 // In a burst of this many packets, one more costs little.
 constexpr uint32_t kLongRun = 16;
 // With more than this to protect, parity takes about as long to send as a repair would, and often falls
 // short.
-constexpr size_t kMostChunksWithParity = 320;
-constexpr size_t kTailChunks = 456;
+constexpr size_t kMostWithParity = 400 << 10;
+static_assert(kMostWithParity <= kMaxSizeWithParity);
+constexpr size_t kTailBytes = 532 << 10;
 // How long a path counts as reordering, in retry times. It is short, because a path that does reorder soon
 // shows it again, and waiting slows every repair.
 constexpr int kReorderingMemory = 4;
 // After this many unanswered probes the peer is taken to be away, and sending waits until it is heard again.
 constexpr unsigned kMostProbes = 50;
 
+// Rate control counts in chunks of the safe size.
+double in_chunks(size_t bytes) { return static_cast<double>(bytes) / kChunkSize; }
+
 }  // namespace
 
 Outflow::Outflow(ChannelEnd& channel)
     : channel_(channel),
+      path_(channel.endpoint().tuning()),
       pump_timer_(channel.endpoint().loop(), [this] { pump(); }),
       loss_timer_(channel.endpoint().loop(), [this] { probe(); }) {}
 
-void Outflow::send(Ticket ticket, const Encoded& message) {
+void Outflow::send(Ticket ticket, const Encoded& message, Urgency urgency) {
   const auto [entry, added] =
       transfers_.try_emplace(ticket.slot, Transfer{ticket.sequence, message.head(), message.bulk()});
   WICK_CHECK(added);
   channel_.on_outflow_resized(static_cast<int64_t>(message.size()));
   if (message.size() <= kChunkSize) {
-    entry->second.sent = 1;
-    return send_with_small_frames({ticket, 0});
+    entry->second.sent = message.size();
+    return send_with_small_frames({{0, entry->second.sent}, ticket});
   }
   if (lost_.empty() && fresh_ == 0) {
     if (channel_.now() >= idle_at_) rate_.on_idle();
     if (in_flight_.empty()) rate_.on_busy(channel_.now());
   }
-  fresh_ += entry->second.chunks();
-  waiting_[message.size() <= kShortMessage ? 0 : 1].push_back(ticket);
+  fresh_ += message.size();
+  entry->second.place = waiting_.add(ticket, message.size(), urgency);
   if (!pump_timer_.running()) pump_timer_.start_when_idle();
 }
 
@@ -50,15 +58,16 @@ bool Outflow::withdraw(uint16_t slot) {
   const auto entry = transfers_.find(slot);
   if (entry == transfers_.end()) return false;
   const Transfer& transfer = entry->second;
-  const bool incomplete = transfer.sent < transfer.chunks();
-  if (transfer.sent < transfer.to_send()) {
-    fresh_ -= transfer.to_send() - transfer.sent;
-    for (auto& queue : waiting_) std::erase(queue, Ticket{slot, transfer.sequence});
-  }
+  const bool incomplete = transfer.sent < transfer.size();
+  fresh_ -= transfer.unsent();
+  waiting_.remove(transfer.place);
   channel_.on_outflow_resized(-static_cast<int64_t>(transfer.size()));
   transfers_.erase(entry);
   if (transfers_.empty()) {
+    // The peer's answer has come before its acknowledgement.
+    if (!in_flight_.empty()) path_.on_delivered(in_flight_.front().datagram_size);
     in_flight_.clear();
+    load_ = 0;
     lost_.clear();
     loss_timer_.stop();
   }
@@ -70,134 +79,182 @@ Outflow::Transfer* Outflow::find(Ticket ticket) {
   return entry != transfers_.end() && entry->second.sequence == ticket.sequence ? &entry->second : nullptr;
 }
 
-// While more is waiting to be sent, the path is not idle during a repair.
-bool Outflow::deserves_parity(const Transfer& transfer) const {
-  return fresh_ == 0 && channel_.endpoint().loss.lossy() && !rate_.flooded() &&
-         std::max<size_t>(in_flight_.size(), transfer.chunks()) <= kMostChunksWithParity;
+bool Outflow::needs_repair(Chunk chunk) {
+  const Transfer* transfer = find(chunk.ticket);
+  return transfer != nullptr && chunk.offset < transfer->size();
 }
 
-std::optional<Outflow::Chunk> Outflow::take_fresh(std::deque<Ticket>& queue) {
-  if (queue.empty()) return std::nullopt;
-  Transfer& transfer = *find(queue.front());
-  const Chunk chunk{queue.front(), transfer.sent++};
-  --fresh_;
-  if (transfer.sent == transfer.chunks() && deserves_parity(transfer))
-    fresh_ = transfer.stripes = stripes_in(transfer.size());
-  if (transfer.sent == transfer.to_send()) queue.pop_front();
+bool Outflow::has_more() {
+  while (!lost_.empty() && !needs_repair(lost_.front())) lost_.pop_front();
+  return !lost_.empty() || fresh_ > 0;
+}
+
+// While more is waiting to be sent, the path is not idle during a repair.
+bool Outflow::deserves_parity(const Transfer& transfer, uint32_t capacity) const {
+  return fresh_ == 0 && channel_.endpoint().loss.lossy() && !rate_.flooded() &&
+         transfer.size() > 2 * capacity && std::max<size_t>(load_, transfer.size()) <= kMostWithParity;
+}
+
+std::optional<Outflow::Chunk> Outflow::take_lost(uint32_t room, uint32_t capacity) {
+  if (!has_more() || lost_.empty()) return std::nullopt;
+  Chunk& rest = lost_.front();
+  const Chunk chunk{{rest.offset, std::min(rest.size, capacity)}, rest.ticket};
+  if (chunk.size > room) return std::nullopt;
+  rest = {{chunk.end(), rest.size - chunk.size}, rest.ticket};
+  if (rest.size == 0) lost_.pop_front();
+  ++channel_.endpoint().counters().retransmissions;
   return chunk;
 }
 
-std::optional<Outflow::Chunk> Outflow::take_next() {
-  while (!lost_.empty()) {
-    const Chunk chunk = lost_.front();
-    lost_.pop_front();
-    const Transfer* transfer = find(chunk.ticket);
-    if (transfer == nullptr || chunk.index >= transfer->chunks()) continue;
-    ++channel_.endpoint().counters().retransmissions;
-    return chunk;
+std::optional<Outflow::Chunk> Outflow::take_fresh(uint32_t room, uint32_t capacity) {
+  if (waiting_.empty()) return std::nullopt;
+  const Ticket ticket = bursts_ % kOldestsTurn == 0 ? waiting_.oldest() : waiting_.shortest();
+  Transfer& transfer = *find(ticket);
+  Chunk chunk{{transfer.sent, std::min(room, transfer.unsent())}, ticket};
+  // A row of parity cannot be cut. If packets have become too small for it, the rest is dropped.
+  const bool is_dropped = transfer.grid.stride > capacity;
+  if (!transfer.parity.empty()) chunk.size = is_dropped ? transfer.unsent() : transfer.grid.stride;
+  if (chunk.size > room && !is_dropped) return std::nullopt;
+  transfer.sent += chunk.size;
+  fresh_ -= chunk.size;
+  if (transfer.sent == transfer.size() && deserves_parity(transfer, capacity)) {
+    transfer.grid = {transfer.size(), capacity, (chunk.offset - 1) % capacity + 1};
+    transfer.make_parity();
+    fresh_ += transfer.unsent();
   }
-  const auto chunk = take_fresh(waiting_[turn_]);
-  return chunk ? chunk : take_fresh(waiting_[1 - turn_]);
+  if (transfer.unsent() == 0) waiting_.remove(transfer.place);
+  return is_dropped ? std::nullopt : std::optional(chunk);
 }
 
-std::pair<std::string_view, std::string_view> Outflow::Transfer::parts_of(uint32_t index) const {
-  const size_t offset = index * kChunkSize;
-  const size_t length = size_of_chunk(size(), index);
-  const size_t head_offset = std::min(offset, head.size());
-  const std::string_view from_head = std::string_view(head).substr(head_offset, length);
-  return {from_head, bulk.view().substr(offset - head_offset, length - from_head.size())};
+std::pair<std::string_view, std::string_view> Outflow::Transfer::parts_of(Extent extent) const {
+  const size_t head_offset = std::min<size_t>(extent.offset, head.size());
+  const std::string_view from_head = std::string_view(head).substr(head_offset, extent.size);
+  return {from_head, bulk.view().substr(extent.offset - head_offset, extent.size - from_head.size())};
 }
 
-Parity Outflow::Transfer::parity_of(uint32_t stripe) const {
-  Parity parity{};
-  for (uint32_t index = stripe; index < chunks(); index += stripes) {
-    const auto [from_head, from_bulk] = parts_of(index);
-    add_to_parity(parity, from_head);
-    add_to_parity(std::span(parity).subspan(from_head.size()), from_bulk);
+void Outflow::Transfer::make_parity() {
+  std::vector<Parity> stripes(grid.stripes(), Parity(grid));
+  for (uint32_t index = 0; index < grid.cells(); ++index) {
+    const auto [from_head, from_bulk] = parts_of(grid.cell(index));
+    Parity& stripe = stripes[index % stripes.size()];
+    from_head.empty() ? stripe.add(from_bulk) : stripe.add(std::string(from_head).append(from_bulk));
   }
-  return parity;
+  std::string rows;
+  for (uint32_t row = 0; row < grid.rows(); ++row) {
+    for (const Parity& stripe : stripes) rows += stripe.row(row);
+  }
+  parity = Bytes(std::move(rows));
 }
 
-std::string_view Outflow::write_chunk(Writer& out, FrameType type, Chunk chunk) {
-  const Transfer& transfer = *find(chunk.ticket);
-  write_ticket(out, type, chunk.ticket).number(static_cast<uint32_t>(transfer.size())).number(chunk.index);
-  out.number(static_cast<uint16_t>(size_of_chunk(transfer.size(), chunk.index)));
-  if (chunk.index >= transfer.chunks()) {
-    out.bytes(view_of(transfer.parity_of(chunk.index - transfer.chunks())));
-    return {};
+std::string_view Outflow::write_chunk(Writer& out, const Transfer& transfer, Chunk chunk, bool wants_ack) {
+  if (chunk.offset >= transfer.size()) {
+    const uint32_t offset = chunk.offset - transfer.size();
+    write_ticket(out, wants_ack ? FrameType::last_parity : FrameType::parity, chunk.ticket)
+        .number(transfer.size());
+    for (const uint32_t field : {offset / chunk.size, transfer.grid.first, chunk.size})
+      out.number(static_cast<uint16_t>(field));
+    return transfer.parity.view().substr(offset, chunk.size);
   }
-  const auto [from_head, from_bulk] = transfer.parts_of(chunk.index);
-  out.bytes(from_head);
+  write_ticket(out, wants_ack ? FrameType::last_chunk : FrameType::chunk, chunk.ticket)
+      .number(transfer.size());
+  const auto [from_head, from_bulk] = transfer.parts_of(chunk);
+  out.number(chunk.offset).number(static_cast<uint16_t>(chunk.size)).bytes(from_head);
   return from_bulk;
 }
 
+// It goes in packets of the safe size.
 void Outflow::send_with_small_frames(Chunk chunk) {
-  const size_t size = size_of_chunk(find(chunk.ticket)->size(), chunk.index);
-  Writer out = channel_.add_frame(kChunkHeaderSize + size);
-  const std::string_view bulk = write_chunk(out, FrameType::last_chunk, chunk);
-  out.bytes(bulk);
-  in_flight_.push_back({chunk, channel_.next_packet_, channel_.now()});
+  for (uint32_t offset = chunk.offset; offset < chunk.end(); offset += kChunkSize) {
+    const Chunk part{{offset, std::min<uint32_t>(chunk.end() - offset, kChunkSize)}, chunk.ticket};
+    Writer out = channel_.add_frame(kChunkHeaderSize + part.size);
+    const std::string_view bulk = write_chunk(out, *find(chunk.ticket), part, true);
+    out.bytes(bulk);
+    in_flight_.push_back({part, channel_.next_packet_, channel_.now()});
+  }
+  load_ += chunk.size;
   if (!loss_timer_.running()) watch_for_loss();
 }
 
-void Outflow::add_to_burst(ChunkBurst& burst, FrameType type, Chunk chunk, size_t copies, Instant now) {
+// False if that ends the burst, which may have `most` packets and a copy of the last.
+bool Outflow::add_packet(ChunkBurst& burst, uint32_t capacity, size_t most) {
+  const size_t first = in_flight_.size();
+  for (uint32_t used = 0; used + kLeastRoom <= capacity;) {
+    std::optional<Chunk> chunk = take_lost(capacity - used, capacity);
+    if (!chunk) chunk = take_fresh(capacity - used, capacity);
+    if (!chunk) break;
+    in_flight_.push_back({*chunk, channel_.next_packet_, burst_began_});
+    load_ += chunk->size;
+    used += chunk->size + kChunkHeaderSize;
+  }
+  if (in_flight_.size() == first) return false;
+  const bool last = burst.packets() + (fresh_ == 0 ? 2 : 1) >= most || !has_more();
+
   std::array<char, kMaxDatagram> lead;
-  const uint64_t number = channel_.write_header(lead.data(), now);
+  const uint64_t number = channel_.write_header(lead.data(), burst_began_);
   Writer out(&lead[kFramesOffset]);
-  const std::string_view bulk = write_chunk(out, type, chunk);
-  burst.hold(find(chunk.ticket)->bulk);
-  burst.add(number, {lead.data(), out.position()}, bulk, copies);
-  in_flight_.push_back({chunk, number, now});
-  channel_.earn_spare_copies(now);
+  bool is_parity = false;
+  for (const Flight& flight : in_flight_ | std::views::drop(first)) {
+    const Transfer& transfer = *find(flight.chunk.ticket);
+    is_parity = flight.chunk.offset >= transfer.size();
+    const bool ends_message = flight.chunk.end() == transfer.size() + transfer.parity.size();
+    const std::string_view bulk = write_chunk(out, transfer, flight.chunk, last || ends_message);
+    burst.add({lead.data(), out.position()}, bulk, is_parity ? transfer.parity : transfer.bulk);
+    out = Writer(lead.data());
+  }
+  // At the end of a message no later packet would reveal a lost chunk in time, and the whole message would
+  // wait for it.
+  const bool exposed = fresh_ == 0 || (last && fresh_ < kTailBytes && burst.packets() >= kLongRun);
+  burst.end_packet(number, exposed && !is_parity && !rate_.flooded() && channel_.take_spare_copy() ? 2 : 1);
+  channel_.earn_spare_copies(burst_began_);
+  return !last;
 }
 
-size_t Outflow::send_burst(size_t most) {
+// Gives the bytes of its chunks.
+size_t Outflow::send_burst(uint32_t capacity, size_t most) {
   // Small frames are sent first, both to overtake the burst and because they have been promised the next
   // packet number.
   channel_.flush();
-  const Instant now = channel_.now();
+  ++bursts_;
+  burst_began_ = channel_.now();
+  const size_t first = in_flight_.size();
+  const size_t load_before = load_;
   ChunkBurst burst(channel_.sealer_);
-  size_t chunks = 0;
-  for (bool last = false; !last; ++chunks) {
-    const std::optional<Chunk> chunk = take_next();
-    if (!chunk) break;
-    const uint32_t length = find(chunk->ticket)->to_send();
-    const bool is_parity = chunk->index >= find(chunk->ticket)->chunks();
-    const bool ends_message = chunk->index + 1 == length;
-    // A burst can continue after a message's last chunk only if that chunk is padded to full size, which
-    // would waste too much for a short message.
-    last = burst.packets() + (fresh_ == 0 ? 2 : 1) >= most || (lost_.empty() && fresh_ == 0) ||
-           (ends_message && length < kLongRun);
-    // At the end of a message no later packet would reveal a lost chunk in time, and the whole message would
-    // wait for it.
-    const bool exposed = fresh_ == 0 || (last && fresh_ < kTailChunks && chunks >= kLongRun);
-    const size_t copies = exposed && !is_parity && !rate_.flooded() && channel_.take_spare_copy() ? 2 : 1;
-    add_to_burst(burst, last || ends_message ? FrameType::last_chunk : FrameType::chunk, *chunk, copies, now);
+  while (add_packet(burst, capacity, most)) {
   }
-  if (chunks > 0) channel_.endpoint().send_chunks(channel_.peer(), std::move(burst));
+  if (burst.packets() == 0) return 0;
+  for (Flight& flight : in_flight_ | std::views::drop(first))
+    flight.datagram_size =
+        flight.packet + 1 == channel_.next_packet_ ? burst.last_size() : burst.datagram_size();
+  channel_.endpoint().send_chunks(channel_.peer(), std::move(burst));
   if (channel_.endpoint().socket().sending()) {
-    for (Flight& flight : in_flight_ | std::views::reverse | std::views::take(chunks))
-      flight.rivals_from = channel_.next_packet_;
+    for (Flight& flight : in_flight_ | std::views::drop(first)) flight.rivals_from = channel_.next_packet_;
   }
-  turn_ = 1 - turn_;
-  return chunks;
+  return load_ - load_before;
 }
 
 // Sends one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
 void Outflow::pump() {
-  if (lost_.empty() && fresh_ == 0) return;
-  const size_t window = rate_.window();
-  const size_t most = std::min(kMaxBurst - 1, rate_.burst());  // The last packet may go twice.
+  if (!has_more()) return;
+  const size_t window = rate_.window() * kChunkSize;
+  // A small window gets small packets, since a few large ones would be too coarse a measure of the path.
+  const size_t capacity = std::clamp(window / 8, kChunkSize, path_.datagram() - kChunkOverhead);
+  // The last packet may go twice.
+  const size_t most = capacity * std::clamp<size_t>(rate_.burst() * kChunkSize / capacity, 1,
+                                                    kMaxBurstBytes / (capacity + kChunkOverhead) - 1);
   // Waits for some room in the window, because filling each small gap as it opens would break the stream into
   // ever shorter bursts.
-  const size_t least = std::clamp<size_t>(window / 8, 1, std::min(most, lost_.size() + fresh_));
-  if (in_flight_.size() + least > window) return rate_.on_window_full();
+  const size_t least = std::min({std::max(window / 8, capacity), most, lost_.size() * capacity + fresh_});
+  if (load_ + least > window) return rate_.on_window_full();
   const Instant now = channel_.now();
   if (next_burst_at_ > now + channel_.endpoint().tuning().pace_slack)
     return pump_timer_.start(next_burst_at_);
-  const size_t sent = send_burst(std::min(most, window - in_flight_.size()));
-  rate_.on_sent(sent, channel_.next_packet_);
-  next_burst_at_ = std::max(next_burst_at_, now) + rate_.spacing() * static_cast<int64_t>(sent);
+  const size_t sent = send_burst(capacity, std::min(most, window - load_) / capacity);
+  for (const size_t size :
+       path_.probes_after(sent, now, 2 * std::max(channel_.retry_time(now), rate_.shortest())))
+    channel_.probe_size(size);
+  rate_.on_sent(in_chunks(sent), channel_.next_packet_);
+  next_burst_at_ =
+      std::max(next_burst_at_, now) + std::chrono::duration_cast<Duration>(rate_.spacing() * in_chunks(sent));
   idle_at_ = next_burst_at_ + channel_.endpoint().tuning().bulk_idle_after;
   watch_for_loss();
   pump_timer_.start(now);
@@ -228,19 +285,26 @@ void Outflow::judge_flights(const Ack& ack) {
   const Instant now = channel_.last_heard();
   const Instant overdue = now - channel_.retry_time(now);
   std::vector<Flight> undecided;
+  uint16_t largest_delivered = 0;
+  uint16_t largest_lost = 0;
   while (!in_flight_.empty() && in_flight_.front().packet <= ack.newest) {
     Flight flight = in_flight_.front();
     in_flight_.pop_front();
     if (ack.covers(flight.packet)) {
       if (flight.overtaken) note_reordering();
-      rate_.on_delivered(flight.packet);
+      rate_.on_delivered(flight.packet, in_chunks(flight.chunk.size));
+      largest_delivered = std::max(largest_delivered, flight.datagram_size);
+      load_ -= flight.chunk.size;
       deliver(flight.chunk);
+      if (transfers_.empty()) undecided.clear();
       continue;
     }
     flight.overtaken = ack.covers_any(flight.packet, flight.rivals_from);
     if ((flight.overtaken && now >= reordering_until_) || flight.sent_at <= overdue ||
         ack.has_passed(flight.packet)) {
-      rate_.on_lost(flight.packet);
+      rate_.on_lost(flight.packet, in_chunks(flight.chunk.size));
+      largest_lost = std::max(largest_lost, flight.datagram_size);
+      load_ -= flight.chunk.size;
       lost_.push_back(flight.chunk);
       if (flight.overtaken) given_up_.push_back(flight.packet);
     } else {
@@ -248,12 +312,23 @@ void Outflow::judge_flights(const Ack& ack) {
     }
   }
   in_flight_.insert(in_flight_.begin(), undecided.begin(), undecided.end());
+  path_.on_delivered(largest_delivered);
+  if (largest_lost > largest_delivered) note_loss(largest_lost);
 }
+
+void Outflow::note_loss(size_t datagram_size) {
+  if (!path_.on_lost(datagram_size, channel_.now())) return;
+  ++channel_.endpoint().counters().path_shrinks;
+  rate_.forgive();
+}
+
+void Outflow::on_fits(size_t datagram) { path_.on_fits(datagram, channel_.last_heard()); }
 
 void Outflow::deliver(Chunk chunk) {
   last_delivery_ = channel_.last_heard();
   Transfer* transfer = find(chunk.ticket);
-  if (transfer != nullptr && chunk.index < transfer->chunks() && ++transfer->delivered == transfer->chunks())
+  if (transfer != nullptr && chunk.offset < transfer->size() &&
+      (transfer->delivered += chunk.size) == transfer->size())
     withdraw(chunk.ticket.slot);
 }
 
@@ -284,9 +359,11 @@ void Outflow::probe() {
   while (!in_flight_.empty()) {
     const Flight flight = in_flight_.back();
     in_flight_.pop_back();
-    if (find(flight.chunk.ticket) == nullptr) continue;
+    load_ -= flight.chunk.size;
+    if (!needs_repair(flight.chunk)) continue;
     ++channel_.endpoint().counters().retransmissions;
-    if (unanswered_probes_ > 1) rate_.on_lost(flight.packet);
+    if (unanswered_probes_ > 1) rate_.on_lost(flight.packet, in_chunks(flight.chunk.size));
+    note_loss(flight.datagram_size);
     return send_with_small_frames(flight.chunk);
   }
   pump();

@@ -1,14 +1,14 @@
 // Sends messages as chunks until each has been acknowledged, within the window and at the pace that rate
 // control allows.
 //
-// Every chunk of a live message is in exactly one place: not yet sent, in flight, lost, or delivered.
-// Repairs go first, then short and long messages take turns, each kind in order of arrival.
+// Every byte of a live message is in exactly one place: not yet sent, in flight, lost, or delivered. Chunks
+// are cut to fill each packet, so several messages may share one, and a lost chunk is cut again if packets
+// have become smaller. Repairs go first.
 //
 // A chunk is lost once a packet that left after it has arrived. On a path that has been seen to reorder
 // packets, it must also be overdue. Parity counts as chunks do, except that its loss is not repaired.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -16,7 +16,9 @@
 
 #include "kernel/bulk/chunk_burst.h"
 #include "kernel/bulk/parity.h"
+#include "kernel/bulk/path_size.h"
 #include "kernel/bulk/rate_control.h"
+#include "kernel/bulk/send_queue.h"
 #include "kernel/wire/envelope.h"
 #include "kernel/wire/packet.h"
 #include "wick/loop.h"
@@ -30,7 +32,7 @@ class Outflow {
   explicit Outflow(ChannelEnd& channel);
 
   // The slot must have no message here.
-  void send(Ticket ticket, const Encoded& message);
+  void send(Ticket ticket, const Encoded& message, Urgency urgency);
   // True if part of the slot's message has never been sent.
   bool withdraw(uint16_t slot);
   bool empty() const { return transfers_.empty(); }
@@ -40,26 +42,28 @@ class Outflow {
   void on_ack(const Ack& ack);
   void on_round_trip(Duration sample);
   void on_peer_heard();
+  void on_fits(size_t datagram);
 
  private:
   struct Transfer {
     uint32_t sequence = 0;
     std::string head;
     Bytes bulk;
+    SendQueue::Place place = {};
     uint32_t sent = 0;
     uint32_t delivered = 0;
-    uint32_t stripes = 0;  // Above 0 once it has been decided to send parity.
+    // Both are set once it has been decided to send parity, whose offsets follow the message's own.
+    Grid grid = {};
+    Bytes parity = {};
 
-    size_t size() const { return head.size() + bulk.size(); }
-    uint32_t chunks() const { return chunks_in(size()); }
-    uint32_t to_send() const { return chunks() + stripes; }
-    // The part of one of its own chunks that lies in the head, and the part in the bulk.
-    std::pair<std::string_view, std::string_view> parts_of(uint32_t index) const;
-    Parity parity_of(uint32_t stripe) const;
+    uint32_t size() const { return head.size() + bulk.size(); }
+    uint32_t unsent() const { return size() + parity.size() - sent; }
+    // The part that lies in the head, and the part in the bulk.
+    std::pair<std::string_view, std::string_view> parts_of(Extent extent) const;
+    void make_parity();
   };
-  struct Chunk {
+  struct Chunk : Extent {
     Ticket ticket;
-    uint32_t index = 0;
   };
   struct Flight {
     Chunk chunk;
@@ -68,19 +72,24 @@ class Outflow {
     // Packets from this number on may have left before this one, so their arrival does not show that it is
     // lost.
     uint64_t rivals_from = UINT64_MAX;
+    uint16_t datagram_size = 0;
     bool overtaken = false;
   };
 
   Transfer* find(Ticket ticket);
-  bool deserves_parity(const Transfer& transfer) const;
-  std::optional<Chunk> take_next();
-  std::optional<Chunk> take_fresh(std::deque<Ticket>& queue);
-  // Leaves out the part that lies in the bulk, and returns it.
-  std::string_view write_chunk(Writer& out, FrameType type, Chunk chunk);
+  bool needs_repair(Chunk chunk);
+  bool has_more();
+  bool deserves_parity(const Transfer& transfer, uint32_t capacity) const;
+  // `capacity` is the largest chunk that fits an empty packet, and `room` the largest that fits this one.
+  std::optional<Chunk> take_lost(uint32_t room, uint32_t capacity);
+  std::optional<Chunk> take_fresh(uint32_t room, uint32_t capacity);
+  // Leaves out the part that lies in the bulk or the parity, and returns it.
+  static std::string_view write_chunk(Writer& out, const Transfer& transfer, Chunk chunk, bool wants_ack);
   void send_with_small_frames(Chunk chunk);
-  void add_to_burst(ChunkBurst& burst, FrameType type, Chunk chunk, size_t copies, Instant now);
-  size_t send_burst(size_t most);
+  bool add_packet(ChunkBurst& burst, uint32_t capacity, size_t most);
+  size_t send_burst(uint32_t capacity, size_t most);
   void pump();
+  void note_loss(size_t datagram_size);
   void judge_flights(const Ack& ack);
   void review_verdicts(const Ack& ack);
   void note_reordering();
@@ -90,16 +99,19 @@ class Outflow {
 
   ChannelEnd& channel_;
   RateControl rate_;
+  PathSize path_;
   std::map<uint16_t, Transfer> transfers_;
-  std::array<std::deque<Ticket>, 2> waiting_;
-  size_t fresh_ = 0;  // Chunks that have never been sent.
-  size_t turn_ = 0;
+  SendQueue waiting_;
+  size_t fresh_ = 0;  // Bytes that have never been sent.
+  size_t bursts_ = 0;
   std::deque<Chunk> lost_;
   std::deque<Flight> in_flight_;
+  size_t load_ = 0;  // The bytes in flight.
   // Packets that were taken for lost, kept for as long as an acknowledgement could still show that they
   // arrived.
   std::deque<uint64_t> given_up_;
   Instant reordering_until_;
+  Instant burst_began_;
   Instant next_burst_at_;
   Instant last_delivery_ = Instant::min();
   Instant idle_at_ = Instant::min();

@@ -1,31 +1,66 @@
 // A message that is alone on a lossy path would wait a whole round trip for any one chunk to be sent again.
-// So it is followed by parity, from which the receiver rebuilds a lost chunk at once. See journal/parity.md.
+// So it is followed by parity, from which the receiver rebuilds what is lost at once. See journal/parity.md.
 //
-// The chunks are dealt in turn into stripes, so a run of losses falls into different ones. A stripe's parity
-// is the exclusive or of its chunks, and travels as one more full chunk, numbered after the message's own.
+// The message is divided into cells where its packets ended, and those are dealt in turn into stripes. A
+// stripe has up to three rows of a Reed-Solomon code, as in RAID-Z3, and any n of them rebuild any n cells.
 #pragma once
 
-#include <cstring>
+#include <algorithm>
+#include <array>
+#include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
-
-#include "kernel/wire/packet.h"
+#include <vector>
 
 namespace wick::kernel {
 
-using Parity = std::array<char, kChunkSize>;
+inline constexpr size_t kMostParityRows = 3;
 
-inline void add_to_parity(std::span<char> parity, std::string_view bytes) {
-  size_t at = 0;
-  using Words = uint64_t __attribute__((vector_size(16)));
-  for (Words sum, more; at + sizeof sum <= bytes.size(); at += sizeof sum) {
-    std::memcpy(&sum, &parity[at], sizeof sum);
-    std::memcpy(&more, &bytes[at], sizeof more);
-    sum ^= more;
-    std::memcpy(&parity[at], &sum, sizeof sum);
+struct Extent {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+
+  uint32_t end() const { return offset + size; }
+};
+
+struct Grid {
+  static constexpr uint32_t kWidestStripe = 48;
+
+  uint32_t total = 0;
+  uint32_t stride = 0;  // The size of a full cell, and of a row of parity.
+  uint32_t first = 0;   // The size of the first cell, which may have shared its packet.
+
+  bool operator==(const Grid&) const = default;
+
+  uint32_t cells() const { return 1 + (total - first + stride - 1) / stride; }
+  Extent cell(uint32_t index) const {
+    const uint32_t offset = index == 0 ? 0 : first + (index - 1) * stride;
+    return {offset, std::min(first + index * stride, total) - offset};
   }
-  for (; at < bytes.size(); ++at) parity[at] = static_cast<char>(parity[at] ^ bytes[at]);
-}
+  uint32_t stripes() const { return (cells() + kWidestStripe - 1) / kWidestStripe; }
+  // At 2% loss, these fall short for under 2% of stripes.
+  uint32_t rows() const { return 1 + (cells() > 8 ? 1 : 0) + (cells() > 24 ? 1 : 0); }
+};
+
+// The parity of one stripe.
+class Parity {
+ public:
+  using Rows = std::array<std::string, kMostParityRows>;
+
+  explicit Parity(const Grid& grid);
+
+  // Takes the stripe's cells in order. A lost one is given as empty.
+  void add(std::string_view cell);
+  std::string_view row(size_t index) const { return std::string_view(rows_[index]).substr(0, stride_); }
+  // The lost cells, padded with zeros. `received` has a row for each, and its other rows are empty.
+  std::vector<std::string> rebuild(const Rows& received) const;
+
+ private:
+  size_t stride_;
+  std::vector<std::string> rows_;
+  std::vector<uint8_t> lost_;  // For each lost cell, its factor in row 1.
+};
 
 // Whether packets have been going missing lately, on any channel of a kernel.
 class LossGauge {

@@ -56,23 +56,23 @@ size_t RateControl::burst() const {
   return std::max<int64_t>(1, kBurstTime / std::max(spacing(), 1ns));
 }
 
-void RateControl::on_delivered(uint64_t packet) {
+void RateControl::on_delivered(uint64_t packet, double chunks) {
   if (packet < forgiven_below_) return;
-  ++delivered_;
+  delivered_ += chunks;
   loss_ -= loss_ / kLossMemory;
 }
 
-void RateControl::on_lost(uint64_t packet) {
+void RateControl::on_lost(uint64_t packet, double chunks) {
   if (packet < forgiven_below_) return;
-  ++lost_;
+  lost_ += chunks;
   loss_ += (1 - loss_) / kLossMemory;
   if (packet < opening_ends_at_ && overflowing()) on_flooded();
 }
 
-void RateControl::on_sent(size_t chunks, uint64_t next_packet) {
+void RateControl::on_sent(double chunks, uint64_t next_packet) {
   next_packet_ = next_packet;
   if (!opening_) return;
-  opening_size_ += static_cast<double>(chunks);
+  opening_size_ += chunks;
   opening_ends_at_ = next_packet;
 }
 
@@ -82,6 +82,10 @@ void RateControl::on_flooded() {
   flooded_ = true;
   opening_ = starting_ = false;
   window_ = kWindowAfterFlood;
+  forgive();
+}
+
+void RateControl::forgive() {
   forgiven_below_ = round_ends_at_ = next_packet_;
   loss_ = delivered_ = lost_ = 0;
 }
@@ -128,7 +132,7 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
   if (newest_acked < round_ends_at_ || delivered_ == 0 || least_in_round_ == Duration::max()) return;
   const Duration least = std::exchange(least_in_round_, Duration::max());
   round_trip_ = std::min(least, std::exchange(least_in_last_round_, least));
-  const double arrived = static_cast<double>(delivered_) / (delivered_ + lost_);
+  const double arrived = delivered_ / (delivered_ + lost_);
   const Duration allowed = shortest_ / 4 + std::max(kQueueAllowance, kJitters * jitter_);
   starting_ = starting_ && std::ranges::min(latest_) - shortest_ < allowed / 8;
   double room = starting_ ? 2 : ratio(shortest_ + allowed, least);
@@ -170,7 +174,8 @@ void RateControl::on_idle() {
   opening_ = !std::exchange(flooded_, false);
   window_ = opening_ ? kOpeningWindow : std::clamp(window_, kCautiousWindow, kLeastAfterOpening);
   opening_size_ = 0;
-  round_ends_at_ = delivered_ = lost_ = 0;
+  round_ends_at_ = 0;
+  delivered_ = lost_ = 0;
   least_in_round_ = Duration::max();
   round_trip_ = least_in_last_round_ = {};
   starting_ = true;

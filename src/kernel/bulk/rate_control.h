@@ -1,4 +1,4 @@
-// How many chunks a channel may have in flight. Once each round trip,
+// How much a channel may have in flight, in chunks of the safe size. Once each round trip,
 //
 //   window = delivery rate x (5/4 of the shortest round trip + a queue allowance) + a few chunks
 //
@@ -32,10 +32,12 @@ class RateControl {
 
   // `server_clock` is in microseconds.
   void on_round_trip(Duration sample, Instant now, uint32_t server_clock);
-  void on_sent(size_t chunks, uint64_t next_packet);
+  void on_sent(double chunks, uint64_t next_packet);
   void on_window_full() { window_was_full_ = true; }
-  void on_delivered(uint64_t packet);
-  void on_lost(uint64_t packet);
+  void on_delivered(uint64_t packet, double chunks);
+  void on_lost(uint64_t packet, double chunks);
+  // What becomes of the packets that have been sent says nothing about the next.
+  void forgive();
   // Ends the round if the packet that began it has been answered.
   void on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now);
   // Not even a probe has been answered.
@@ -72,8 +74,8 @@ class RateControl {
   double best_rate_ = 0;  // In chunks a millisecond.
   Instant round_began_;
   uint64_t round_ends_at_ = 0;
-  uint32_t delivered_ = 0;
-  uint32_t lost_ = 0;
+  double delivered_ = 0;
+  double lost_ = 0;
   double loss_ = 0;  // Smoothed, because a small window's rounds are too short to tell.
   bool window_was_full_ = false;
   bool flooded_ = false;

@@ -115,7 +115,7 @@ void ClientChannel::launch(Exchange& exchange, Instant now) {
   if (exchange.is_bulk()) {
     move_to(exchange, Stage::entrusted);
     exchange.request_.set_terms(exchange.urgency_, exchange.demand_, exchange.deadline_, now);
-    outflow().send(exchange.ticket_, exchange.request_);
+    outflow().send(exchange.ticket_, exchange.request_, exchange.urgency_);
     return expect_answer(now);
   }
   state_.budget.earn();
@@ -208,12 +208,15 @@ void ClientChannel::on_frame(const Frame& frame) {
       return move_to(*exchange, Stage::entrusted);
     case FrameType::chunk:
     case FrameType::last_chunk:
+    case FrameType::parity:
+    case FrameType::last_parity:
       if (frame.data.size() == frame.total) return on_reply(*exchange, frame.data, nullptr);
       move_to(*exchange, Stage::entrusted);
       server_.last_chunk = last_heard();
       server_.last_chunks_call = exchange->begun_;
       if (!exchange->assembly_) exchange->assembly_ = std::make_unique<Assembly>(frame.total);
       if (exchange->assembly_->add(frame)) {
+        if (exchange->assembly_->was_rebuilt()) add_ticket_frame(FrameType::cancel, frame.ticket);
         const Bytes whole = exchange->assembly_->bytes();
         on_reply(*exchange, whole.view(), &whole);
       }

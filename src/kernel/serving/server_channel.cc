@@ -45,6 +45,8 @@ void ServerChannel::on_frame(const Frame& frame) {
       return on_message(frame);
     case FrameType::chunk:
     case FrameType::last_chunk:
+    case FrameType::parity:
+    case FrameType::last_parity:
       return on_chunk(frame);
     case FrameType::cancel:
       return on_cancel(frame.ticket);
@@ -181,7 +183,7 @@ void ServerChannel::reply(Ticket ticket, const Result<Message>& result, TimeAtSe
   const Encoded encoded(result, inbox_->stamp(), stay, gap);
   if (slot.promised || encoded.size() > kMaxWholeMessage) {
     slot.promised = true;
-    return outflow().send(ticket, encoded);
+    return outflow().send(ticket, encoded, slot.urgency);
   }
   const size_t capacity = slot.kept_reply.capacity();
   slot.kept_reply.resize(encoded.size());

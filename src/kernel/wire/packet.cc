@@ -17,10 +17,20 @@ void read_data(Reader& reader, Frame& frame) { frame.data = reader.bytes(reader.
 
 bool read_chunk(Reader& reader, Frame& frame) {
   frame.total = reader.number<uint32_t>();
-  frame.index = reader.number<uint32_t>();
+  frame.offset = reader.number<uint32_t>();
   read_data(reader, frame);
-  return frame.total <= kMaxEncodedSize && frame.index < chunks_in(frame.total) + stripes_in(frame.total) &&
-         frame.data.size() == size_of_chunk(frame.total, frame.index);
+  return frame.total <= kMaxEncodedSize && !frame.data.empty() &&
+         frame.offset + frame.data.size() <= frame.total;
+}
+
+bool read_parity(Reader& reader, Frame& frame) {
+  frame.total = reader.number<uint32_t>();
+  frame.index = reader.number<uint16_t>();
+  frame.offset = reader.number<uint16_t>();
+  read_data(reader, frame);
+  const Grid grid = frame.grid();
+  return grid.total <= kMaxSizeWithParity && grid.stride >= kChunkSize && grid.stride < grid.total &&
+         grid.first > 0 && grid.first <= grid.stride && frame.index < grid.rows() * grid.stripes();
 }
 
 bool read_fields(Reader& reader, Frame& frame) {
@@ -32,6 +42,12 @@ bool read_fields(Reader& reader, Frame& frame) {
     case FrameType::chunk:
     case FrameType::last_chunk:
       return read_ticket(reader, frame.ticket) && read_chunk(reader, frame);
+    case FrameType::parity:
+    case FrameType::last_parity:
+      return read_ticket(reader, frame.ticket) && read_parity(reader, frame);
+    case FrameType::fits:
+      frame.total = reader.number<uint16_t>();
+      return frame.total <= kMaxDatagram;
     case FrameType::ack:
       frame.ack.newest = reader.number<uint64_t>();
       for (uint64_t& word : frame.ack.words) word = reader.number<uint64_t>();

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "kernel/bulk/parity.h"
 #include "kernel/wire/wire.h"
 #include "platform/socket.h"
 
@@ -49,7 +50,7 @@ inline constexpr size_t kTagSize = 16;
 inline constexpr size_t kSealedHeaderSize = kPrefixSize + 8;
 // The frames follow the header and two timestamps.
 inline constexpr size_t kFramesOffset = kSealedHeaderSize + 8;
-inline constexpr size_t kMaxFrames = kMaxDatagram - kFramesOffset - kTagSize;
+inline constexpr size_t kMaxFrames = kSafeDatagram - kFramesOffset - kTagSize;
 
 struct Prefix {
   PacketType type{};
@@ -81,26 +82,23 @@ enum class FrameType : uint8_t {
   ping = 7,
   pong = 8,
   close = 9,
+  parity = 10,  // See kernel/bulk/parity.h.
+  last_parity = 11,
+  fits = 12,  // A probe of this size has arrived.
 };
 
 inline constexpr size_t kTicketFrameSize = 7;
 inline constexpr size_t kMessageHeaderSize = kTicketFrameSize + 2;
 inline constexpr size_t kChunkHeaderSize = kTicketFrameSize + 10;
 inline constexpr size_t kMaxWholeMessage = kMaxFrames - kMessageHeaderSize;
+// The largest chunk that every path carries, and what a datagram has besides.
 inline constexpr size_t kChunkSize = kMaxFrames - kChunkHeaderSize;
+inline constexpr size_t kChunkOverhead = kSafeDatagram - kChunkSize;
+inline constexpr size_t kMaxSizeWithParity = 1 << 20;
 inline constexpr size_t kCloseHeaderSize = 7;
 
-constexpr uint32_t chunks_in(size_t size) { return (size + kChunkSize - 1) / kChunkSize; }
-
-// How many chunks of parity may follow a message's own. See kernel/bulk/parity.h.
-constexpr uint32_t stripes_in(size_t size) {
-  constexpr uint32_t kStripeWidth = 4;
-  return size <= kChunkSize ? 0 : (chunks_in(size) + kStripeWidth - 1) / kStripeWidth;
-}
-
-constexpr size_t size_of_chunk(size_t size, uint32_t index) {
-  return index + 1 == chunks_in(size) ? size - index * kChunkSize : kChunkSize;
-}
+// Probes of a path's size have numbers of their own, so that one which is too large leaves no gap.
+inline constexpr uint64_t kFirstProbe = uint64_t{1} << 63;
 
 // Which recent packets have arrived. The last word of the bitmap is the one that holds `newest`.
 struct Ack {
@@ -126,15 +124,21 @@ struct Ack {
 // Each type uses some of the fields.
 struct Frame {
   FrameType type{};
-  Ticket ticket;       // In `close`, the slot is the first that `data` describes.
-  uint32_t total = 0;  // Chunks: the size of the whole message. `close`: the number of slots.
-  uint32_t index = 0;
+  Ticket ticket;  // In `close`, the slot is the first that `data` describes.
+  // Chunks and parity: the size of the whole message. `close`: the number of slots. `fits`: the probe's size.
+  uint32_t total = 0;
+  uint32_t offset = 0;  // For parity, that of the second cell.
+  uint32_t index = 0;   // Of parity: its row times the number of stripes, plus its stripe.
   uint64_t stamp = 0;
   std::string_view data;
   Ack ack;
+
+  bool is_parity() const { return type == FrameType::parity || type == FrameType::last_parity; }
+  bool is_bulk() const { return type == FrameType::chunk || type == FrameType::last_chunk || is_parity(); }
+  Grid grid() const { return {total, static_cast<uint32_t>(data.size()), offset}; }
 };
 
-// False if the frame is malformed. A chunk that passes fits its message exactly.
+// False if the frame is malformed. A chunk that passes lies within its message.
 bool read_frame(Reader& reader, Frame& frame);
 
 inline Writer& write_type(Writer& out, FrameType type) { return out.number(std::to_underlying(type)); }

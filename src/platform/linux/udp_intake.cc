@@ -81,7 +81,7 @@ class UdpIntake::Lane final : public Pollable {
   }
 
   void on_behind(const Arrival& latest) {
-    if (latest.bytes.size() != kMaxDatagram) return;
+    if (latest.datagram_size < kSafeDatagram || latest.bytes.size() != latest.datagram_size) return;
     const Instant now = intake_.loop_.now();
     if (now - behind_since_ > kBehindMemory) {
       behind_since_ = now;

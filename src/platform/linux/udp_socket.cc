@@ -63,9 +63,9 @@ class UdpSocket final : public Socket {
     }
   }
 
-  void send_written(Address to, size_t size, BurstWriter write) override {
-    lanes_.send(size / kMaxDatagram,
-                [this, to, size, write = std::move(write)] { write_and_send(to, size, write); });
+  void send_written(Address to, size_t size, size_t each, BurstWriter write) override {
+    lanes_.send(size / each,
+                [this, to, size, each, write = std::move(write)] { write_and_send(to, size, each, write); });
   }
 
   bool sending() const override { return lanes_.busy(); }

@@ -84,6 +84,10 @@ void NetworkCard::send(Address from, Address to, std::span<const uint8_t> bytes)
 
   const auto found = wires_.cards.find(to.ip);
   if (found == wires_.cards.end() || !reaches(*found->second)) return;
+  const auto own_mtu = wires_.conditions.mtu_into.find(found->second->ip());
+  if (bytes.size() + 28 >
+      (own_mtu != wires_.conditions.mtu_into.end() ? own_mtu->second : wires_.conditions.mtu))
+    return;
   if (wires_.random.chance(wires_.conditions.loss)) return;
   found->second->accept(from, to, bytes);
   if (wires_.random.chance(wires_.conditions.duplicate)) found->second->accept(from, to, bytes);

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct Network {
   Duration jitter = 10us;
   uint64_t link_bytes_per_second = 1'250'000'000;  // Into each machine, behind a queue that drops when full.
   uint64_t link_queue_bytes = 2 << 20;
+  size_t mtu = 1500;                         // Larger packets vanish.
+  std::map<uint32_t, size_t> mtu_into = {};  // By address, for the machines that differ.
 };
 
 class Machine {
