@@ -50,8 +50,12 @@ Result<void> SnapshotFetcher::install(ServerId source) {
   uint32_t generation = 0;
   while (generation == 0 || generation == state_.applied().generation())
     generation = context_.loop.random_below(UINT32_MAX);
+  // A needless copy would fill the link, and so make the member fall behind again.
+  const auto is_needless = [&, before = raft_.commit()] {
+    return raft_.snapshot_source() == 0 && raft_.commit() > before;
+  };
   const SnapshotPart last = WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source,
-                                                   group_, generation, raft_.committed()));
+                                                   group_, generation, raft_.committed(), is_needless));
   const Applied& copied = last.applied();
   Terms terms = read_terms(context_.store, group_, copied);
   const Semaphore::Held alone = state_.lock();

@@ -92,7 +92,8 @@ void SnapshotSource::close_idle() {
 }
 
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
-                                   GroupId group, uint32_t generation, Position committed) {
+                                   GroupId group, uint32_t generation, Position committed,
+                                   const std::function<bool()>& is_needless) {
   const std::string prefix = state_prefix(group, generation);
   SnapshotPart part;
   part.mutable_next()->set_group(group);
@@ -100,6 +101,7 @@ Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers,
   part.mutable_next()->set_committed_term(committed.term);
   part.mutable_next()->set_committed_index(committed.index);
   while (!part.last()) {
+    if (is_needless()) return fail(Code::exists, "the log got there first");
     const Instant asked = loop.now();
     part = WICK_TRY(peers.read_snapshot(source, part.next()));
     const size_t size = std::max<size_t>(part.next().bytes(), kLeastPartBytes);

@@ -33,9 +33,10 @@ class SnapshotSource {
 };
 
 // Copies the group's state into `generation`, and returns the last part, with `applied` naming that
-// generation. It fails unless the source has the entry at `committed`.
+// generation. It fails unless the source has the entry at `committed`, and gives up once `is_needless`.
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
-                                   GroupId group, uint32_t generation, Position committed);
+                                   GroupId group, uint32_t generation, Position committed,
+                                   const std::function<bool()>& is_needless);
 
 // Erases the group's keys in every generation but this one.
 void sweep(Loop& loop, SharedStore& store, GroupId group, uint32_t generation);
