@@ -46,7 +46,10 @@ void Outflow::send(Ticket ticket, const Encoded& message, Urgency urgency) {
     return send_with_small_frames({{0, entry->second.sent}, ticket});
   }
   if (lost_.empty() && fresh_ == 0) {
-    if (channel_.now() >= idle_at_) rate_.on_idle();
+    if (channel_.now() >= idle_at_) {
+      rate_.on_idle();
+      patience_ = kLeastPatience;
+    }
     if (in_flight_.empty()) rate_.on_busy(channel_.now());
   }
   fresh_ += message.size();
@@ -274,6 +277,11 @@ void Outflow::note_reordering() {
 }
 
 void Outflow::review_verdicts(const Ack& ack) {
+  if (timed_out_ && *timed_out_ <= ack.newest) {
+    patience_ =
+        std::clamp(ack.covers(*timed_out_) ? patience_ + 1 : patience_ / 2, kLeastPatience, kMostPatience);
+    timed_out_.reset();
+  }
   std::erase_if(given_up_, [&](uint64_t packet) {
     if (!ack.covers(packet)) return ack.has_passed(packet);
     note_reordering();
@@ -347,7 +355,7 @@ void Outflow::watch_for_loss() {
   if (in_flight_.empty() || unanswered_probes_ >= kMostProbes) return loss_timer_.stop();
   const Instant now = channel_.now();
   // The retry time of a quiet channel may be a guess, and too short for its path.
-  const Duration first = std::max(channel_.retry_time(now), rate_.shortest() * 5 / 4);
+  const Duration first = std::max(channel_.retry_time(now), rate_.shortest() * 5 / 4) * patience_ / 4;
   loss_timer_.start(now + doubled(first, unanswered_probes_,
                                   std::max(first, channel_.endpoint().tuning().longest_chunk_probe_gap)));
 }
@@ -364,6 +372,7 @@ void Outflow::probe() {
     ++channel_.endpoint().counters().retransmissions;
     if (unanswered_probes_ > 1) rate_.on_lost(flight.packet, in_chunks(flight.chunk.size));
     note_loss(flight.datagram_size);
+    timed_out_ = flight.packet;
     return send_with_small_frames(flight.chunk);
   }
   pump();

@@ -45,6 +45,9 @@ class Outflow {
   void on_fits(size_t datagram);
 
  private:
+  static constexpr int kLeastPatience = 4;
+  static constexpr int kMostPatience = 16;
+
   struct Transfer {
     uint32_t sequence = 0;
     std::string head;
@@ -116,6 +119,9 @@ class Outflow {
   Instant last_delivery_ = Instant::min();
   Instant idle_at_ = Instant::min();
   unsigned unanswered_probes_ = 0;
+  // The timer runs for this many quarters of the retry time, and for more after each needless repair.
+  int patience_ = kLeastPatience;
+  std::optional<uint64_t> timed_out_;  // The packet that it last gave up.
   Timer pump_timer_;
   Timer loss_timer_;
 };
