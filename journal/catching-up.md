@@ -21,3 +21,12 @@ the kernel's rate control, which had just changed. It was the log, twice over:
   again, every 50 ms. A heartbeat now asks only about entries that have had time to arrive.
 - Entries could ride in the reply to the follower's own call, whose deadline allowed for no such size. More than 128 KiB
   now go in a call of the leader's, with a deadline to match.
+
+When packets grew, that test failed in 4 seeds of 8. Before, it had failed in 1 of 8, though not in its own.
+
+| Cause | Fix | Seeds that fail |
+| --- | --- | --- |
+| A copy went on after the log had overtaken it, filled the link, and made the member fall behind again | It is given up at its next part | 3 of 12 |
+| The kernel's timer sent nearly two chunks again for each change, with none lost | It waits longer after each needless repair | 0 of 16 |
+
+The brake still comes on now and then there, since four entries are over half of that test's tiny log.

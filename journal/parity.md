@@ -26,5 +26,17 @@ Round trips for a call with a reply of that size, in the simulator, at 2% loss a
 whenever more is waiting to be sent. A channel in occasional use sees too few packets to measure loss, so the measure is the
 whole kernel's, and is of the packets that it receives.
 
-The sender does not learn that a chunk was rebuilt, and sends it again as before. That wastes one packet and keeps
-acknowledgements as they were.
+## Three rows in place of one
+
+Once frames read tiles of 4 to 64 KiB, most replies were lone messages, and a quarter more bytes became the rule. Three rows of a Reed-Solomon code need only
+doubling in GF(256), so they need no library after all. ISA-L was the alternative.
+
+| Replies of 64 KiB, one at a time, at 2% loss and MTU 1,500 | Packets of parity | Falls short, by arithmetic | Bytes on the wire for each useful one |
+| --- | --- | --- | --- |
+| One in four, in packets of 1,252 | 14 | 5% | 1.38 |
+| Three in 48, in packets of 1,472 | 3 | 2% | 1.21 |
+
+A client that has rebuilt a reply now cancels the call, so that the server does not send the lost chunks again.
+
+The first version let the timer send a row of parity again, cut to the safe size. The pieces passed for rows, and a reply was rebuilt wrongly. The seeded test of
+at-most-once found it. The timer now sends only chunks.

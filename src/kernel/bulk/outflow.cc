@@ -82,13 +82,13 @@ Outflow::Transfer* Outflow::find(Ticket ticket) {
   return entry != transfers_.end() && entry->second.sequence == ticket.sequence ? &entry->second : nullptr;
 }
 
-bool Outflow::needs_repair(Chunk chunk) {
+bool Outflow::is_awaited(Chunk chunk) {
   const Transfer* transfer = find(chunk.ticket);
   return transfer != nullptr && chunk.offset < transfer->size();
 }
 
 bool Outflow::has_more() {
-  while (!lost_.empty() && !needs_repair(lost_.front())) lost_.pop_front();
+  while (!lost_.empty() && !is_awaited(lost_.front())) lost_.pop_front();
   return !lost_.empty() || fresh_ > 0;
 }
 
@@ -334,10 +334,10 @@ void Outflow::on_fits(size_t datagram) { path_.on_fits(datagram, channel_.last_h
 
 void Outflow::deliver(Chunk chunk) {
   last_delivery_ = channel_.last_heard();
-  Transfer* transfer = find(chunk.ticket);
-  if (transfer != nullptr && chunk.offset < transfer->size() &&
-      (transfer->delivered += chunk.size) == transfer->size())
-    withdraw(chunk.ticket.slot);
+  if (!is_awaited(chunk)) return;
+  Transfer& transfer = *find(chunk.ticket);
+  transfer.delivered += chunk.size;
+  if (transfer.delivered == transfer.size()) withdraw(chunk.ticket.slot);
 }
 
 void Outflow::on_round_trip(Duration sample) {
@@ -368,7 +368,7 @@ void Outflow::probe() {
     const Flight flight = in_flight_.back();
     in_flight_.pop_back();
     load_ -= flight.chunk.size;
-    if (!needs_repair(flight.chunk)) continue;
+    if (!is_awaited(flight.chunk)) continue;
     ++channel_.endpoint().counters().retransmissions;
     if (unanswered_probes_ > 1) rate_.on_lost(flight.packet, in_chunks(flight.chunk.size));
     note_loss(flight.datagram_size);

@@ -80,7 +80,7 @@ class Outflow {
   };
 
   Transfer* find(Ticket ticket);
-  bool needs_repair(Chunk chunk);
+  bool is_awaited(Chunk chunk);
   bool has_more();
   bool deserves_parity(const Transfer& transfer, uint32_t capacity) const;
   // `capacity` is the largest chunk that fits an empty packet, and `room` the largest that fits this one.
