@@ -39,8 +39,10 @@ on record, so there it waits for two of a waiter's calls in a row. The second wa
 
 The first build told of intents only with a listing's first page. On the writer's own node that page can come from the cache, and two frames got one number in 10 of 28 runs. With every page telling, none of 21 did.
 
-Frames that list their folder under a common lock make the same calls as tasks that count its files for a ticket. So they wait for each other's ends, and one fails if that
-takes 30 s. Frames with no common lock do neither.
+Listings waited too at first, so that tasks which count a folder's files under a lock each got a new number. An independent check then found that ordinary renders failed.
+Python lists its script's folder at each import. With the outputs beside the script, six frames under `flock` took 25.7 s instead of 5.6, chunks of three deadlocked until
+half the frames had failed, and even `mkdir -p tmp; python3 render.py; rmdir tmp` failed the next frame. The two kinds of listing make the same calls, so only one can be
+served. Listings now show what has been published, as they did in 0.2.0.
 
 ## Tokens
 

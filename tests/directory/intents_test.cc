@@ -75,13 +75,10 @@ TEST(Intents, AnyOtherLaterChangeRefusesTheWriteEvenAfterAFailover) {
   });
 }
 
-TEST(Intents, EveryLookHearsOfTheLocksAlthoughTheNameWasCached) {
+TEST(Intents, EveryLookupHearsOfTheLocksAlthoughTheNameWasCached) {
   with_names([](SimCluster& cluster, NameSpace&) {
     const Client reader = cluster.client();
-    const auto list = [&] {
-      return must(reader.session.name_cache().list_page(reader, reader.login.root, {}));
-    };
-    EXPECT_TRUE(list().coming.empty());
+    EXPECT_TRUE(look(reader).coming.empty());
     cluster.on("w0", [&](Client& client) {
       Writer task(client);
       EXPECT_CODE(task.write(std::vector<uint64_t>(kMostLockDigests + 2, 7)), Code::too_large);
@@ -89,29 +86,10 @@ TEST(Intents, EveryLookHearsOfTheLocksAlthoughTheNameWasCached) {
       task.intent.abandon();
     });
     for (int turn = 0; turn < 2; ++turn) {
-      for (const auto& coming : {look(reader).coming, list().coming}) {
-        ASSERT_EQ(coming.size(), 1);
-        EXPECT_THAT(coming.front().locks, testing::ElementsAre(7, 9));
-      }
+      const auto coming = look(reader).coming;
+      ASSERT_EQ(coming.size(), 1);
+      EXPECT_THAT(coming.front().locks, testing::ElementsAre(7, 9));
     }
-  });
-}
-
-TEST(Intents, SoDoesAListingOnTheWritersNodeThatBeginsInItsCache) {
-  with_names([](SimCluster& cluster, NameSpace& names) {
-    EXPECT_OK(names.put("/earlier", "value"));
-    const Client reader = cluster.client();
-    const auto hears = [&] {
-      for (std::string after;;) {
-        const auto page = must(reader.session.name_cache().list_page(reader, reader.login.root, after));
-        if (!page.coming.empty() || page.value.empty()) return !page.coming.empty();
-        after = page.value.back().name;
-      }
-    };
-    EXPECT_FALSE(hears());
-    Writer task(reader);
-    EXPECT_OK(task.write({7}));
-    EXPECT_TRUE(hears());
   });
 }
 

@@ -134,12 +134,14 @@ class OrderTest(RaceTest):
             self.end(task)
         self.assertEqual(shell("cat b c", self.b), "newnew")
 
-    def test_frames_that_count_each_others_outputs_under_a_lock_get_each_number_once(self):
+    def test_frames_whose_imports_list_their_folder_under_a_lock_neither_wait_nor_fail(self):
         for _, take, release in (FLOCK, MKDIR):
-            shell("rm -rf ./*; mkdir v", self.a)
-            self.job(f"{take}; n=$(ls v | wc -l); echo $n > v/{{frame}}; {release}; sleep 0.1",
-                     "--frames=1-12", "--output=v/{frame}")
-            self.assertCountEqual(map(int, shell("cat v/*", self.b).split()), range(12))
+            shell("rm -rf ./*", self.a)
+            (self.a / "render.py").write_text("import json, sys\nopen(sys.argv[1], 'w').write('x')")
+            tasks = [self.ready(name, f"{take}; python3 render.py $0; {release}", name) for name in "abc"]
+            for task in reversed(tasks):
+                self.end(task)
+            self.assertEqual(shell("cat a b c", self.b), "xxx")
 
     def test_the_look_goes_on_if_the_other_task_fails(self):
         (self.a / "a").write_text("old")

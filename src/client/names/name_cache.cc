@@ -168,9 +168,7 @@ Result<Leased<std::vector<Entry>>> LeasedNames::fetch_page(const Client& client,
   request.clear_mirror_suffices();
   if (fetched.lacks_page) fetched = WICK_TRY(fetch(client, directory, std::move(request)));
   if (fetched.lacks_page) return fail(Code::corrupt, "the reply is malformed");
-  if (shared.use_count() > 2 && !fetched.passed_own_claims)
-    shared->page = {fetched.page.value, {}, fetched.coming};
-  fetched.page.coming = std::move(fetched.coming);
+  if (shared.use_count() > 2 && !fetched.passed_own_claims) shared->page = {fetched.page.value, {}};
   return std::move(fetched.page);
 }
 

@@ -157,7 +157,6 @@ Result<Leased<std::vector<Entry>>> Committer::list_page(const Client& reader, co
       return Leased{std::move(page), claimed_.fresh_until(*own)};
     }
     auto page = client_.session.name_cache().list_page(reader, directory, after, began);
-    if (page && !page->coming.empty() && WICK_TRY(await_outputs(directory, page->coming))) continue;
     if (!claimed_.includes(directory.object)) return page;
   }
 }
