@@ -22,10 +22,11 @@ struct Mapping {
   uint64_t size = 0;
   uint64_t offset = 0;
   int protection = 0;
+  bool is_as_in_file = false;
 };
 
 std::vector<Mapping> mappings_of(const std::string& path) {
-  std::istringstream lines(read_file(AT_FDCWD, "/proc/self/maps"));
+  std::istringstream lines(read_file(AT_FDCWD, "/proc/self/smaps"));
   // Linux escapes a newline there, and nothing else.
   std::string ending = " ";
   for (const char each : path) ending += each == '\n' ? "\\012" : std::string(1, each);
@@ -40,6 +41,8 @@ std::vector<Mapping> mappings_of(const std::string& path) {
     mapping.size = end - mapping.start;
     mapping.protection = (rights.contains('r') ? PROT_READ : 0) | (rights.contains('w') ? PROT_WRITE : 0) |
                          (rights.contains('x') ? PROT_EXEC : 0);
+    while (std::getline(lines, line) && !line.starts_with("Anonymous:")) continue;
+    mapping.is_as_in_file = rights.contains('x') || (!rights.contains('w') && line.ends_with(" 0 kB"));
   }
   return mappings;
 }
@@ -60,10 +63,10 @@ Descriptor open_twin(const std::string& path) {
   return same ? std::move(twin) : Descriptor();
 }
 
-// Code is mapped from the twin, so that its pages stay shared. The rest may have been written to, and is
-// copied. These are raw calls, because a sanitizer would object to them.
+// Code and constants are mapped from the twin, so that their pages stay shared, and a fork need not visit
+// them. The rest is copied. These are raw calls, because a sanitizer would object to them.
 Result<void> map_again(const Mapping& mapping, const Descriptor& twin, const Descriptor& memory) {
-  if (twin && (mapping.protection & PROT_EXEC) != 0) {
+  if (twin && mapping.is_as_in_file) {
     return must(syscall(SYS_mmap, mapping.start, mapping.size, mapping.protection, MAP_PRIVATE | MAP_FIXED,
                         twin.get(), mapping.offset),
                 "map the program again");
