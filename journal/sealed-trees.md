@@ -16,6 +16,9 @@ and h5py sent 7,187 requests: 1,604 opens, 1,412 releases, 816 lookups, 690 read
 | At the first lookup, in the background | That walk is often the `exec` of the largest file, which is then not shared |
 | **At the first lookup, which gets `ESTALE`** | Chosen. The second walk revalidates the tree's name with no lock, and can wait there. Other jobs pay nothing |
 
+The first version let Linux remove a binding whose name had changed. An independent check found that `cat ../../config` inside the tree then read the
+tree's own `config`, since `..` stops at a detached mount's root. A mount under a shared parent cannot be moved aside either. So such an attempt is lost.
+
 ## How to revoke
 
 Invalidating a name takes its directory's lock and breaks `getcwd`. Expiring it needs Linux 6.2, and a late reply undoes that.

@@ -85,6 +85,12 @@ class SealedTrees(MountTest):
         self.cluster.run("rm", "-r", f"{self.name}/kit")
         self.assertIn("No such file", ask("cat kit/lib/small"))
 
+    def test_but_nothing_leaves_one_that_is_inside_it_then(self):
+        ask = self.start_shell()
+        self.assertEqual(ask("cd kit/lib; cat small"), "one")
+        shell("echo outer > link; mv kit old", self.b)
+        self.assertEqual(ask(f"mkdir /wick{self.name}/kit/d; cat ../../link"), "")
+
     def test_so_can_its_mode(self):
         ask = self.start_shell()
         self.assertEqual(ask("cat kit/lib/small"), "one")
@@ -93,7 +99,8 @@ class SealedTrees(MountTest):
 
     def test_the_job_itself_can_rename_it_or_remove_a_link_to_it(self):
         self.cluster.run("ln", f"{self.name}/kit", f"{self.name}/alias")
-        done = self.job(f"{BOUND}; {ENTER.format('alias')}; rmdir alias; mv kit moved; cat moved/lib/small")
+        done = self.job(f"{BOUND}; {ENTER.format('alias')}; (cd kit; mv ../kit ../no || :);"
+                        "rmdir alias; mv kit moved; cat moved/lib/small")
         self.assertEqual((done.stdout, sorted(os.listdir(self.b))), (b"one\n", ["d", "moved"]))
 
     def test_a_revocation_reaches_a_running_job_and_a_later_one(self):

@@ -1,6 +1,7 @@
 #include "mount/sealed/bindings.h"
 
 #include "client/leases/output_gate.h"
+#include "mount/fuse/lookups.h"
 #include "mount/fuse/open_files.h"
 #include "mount/sealed/sealed_trees.h"
 #include "mount/tree.h"
@@ -11,6 +12,21 @@ namespace {
 constexpr size_t kMostBindings = 32;
 // After this long the walk goes on through the job's own mount.
 constexpr Duration kPatienceWithBinding = 250ms;
+constexpr Duration kPatienceWithSandbox = 10s;
+
+struct Attachment {
+  explicit Attachment(Loop& loop) : changing(loop, 1) {}
+
+  // The path of a mount that has been removed is "/".
+  bool is_cut_off() const {
+    std::array<char, 2> path = {};
+    return mount &&
+           readlink(fmt::format("/proc/self/fd/{}", mount.get()).c_str(), path.data(), path.size()) == 1;
+  }
+
+  Descriptor mount;
+  Semaphore changing;
+};
 
 }  // namespace
 
@@ -20,6 +36,7 @@ class Bindings::Binding final : public TreeUser {
   Binding(Bindings& all, InodeRef covered)
       : place(std::move(covered)),
         awaited_until(all.tree_.loop.now() + kPatienceWithBinding),
+        attachment(std::make_shared<Attachment>(all.tree_.loop)),
         all_(all),
         tree_(all.tree_) {}
   ~Binding() override {
@@ -61,6 +78,7 @@ class Bindings::Binding final : public TreeUser {
   Instant awaited_until;
   std::shared_ptr<SealedTree> shared;  // Null until the job may be using it.
   uint64_t missed_before = 0;
+  std::shared_ptr<Attachment> attachment;
 
  private:
   // What the job's own mount would show there. Null if that is very deep.
@@ -97,7 +115,9 @@ void Bindings::allow(const std::string& directory) {
 bool Bindings::hides_use_of(const Entry& entry) const { return allowed_ && shared_->is_in_linux(entry); }
 
 bool Bindings::sends_back(pid_t thread, const InodeRef& parent, const std::string& name) {
-  if (!allowed_ || tree_.processes.is_sandbox_keeper(thread) || tree_.inputs.is_lister(thread)) return false;
+  if (!allowed_ || tree_.processes.is_sandbox_keeper(thread)) return false;
+  unbind_if_changed(parent, name);
+  if (tree_.inputs.is_lister(thread)) return false;
   if (!parent->entry.sealed) {
     const auto found = std::ranges::find_if(bindings_, [&](const auto& each) {
       return each->awaited_until != Instant() && each->place->parent == parent &&
@@ -114,7 +134,7 @@ bool Bindings::sends_back(pid_t thread, const InodeRef& parent, const std::strin
     top = top->parent;
   if (!top->parent || top->parent->entry.sealed || top->bound_mode || bindings_.size() == kMostBindings)
     return false;
-  // Linux cuts off whoever is inside a binding that it removes, so `..` would no longer lead out.
+  // Somebody would be inside for as long as the job runs.
   if (directory_.starts_with(Place{top->parent, top->entry.name}.path() + '/')) return false;
   top->bound_mode = top->entry.mode;
   threads_.spawn([this, &binding = *bindings_.emplace_back(std::make_unique<Binding>(*this, top))] {
@@ -145,23 +165,54 @@ Result<void> Bindings::bind(Binding& binding) {
   binding.missed_before = shared->revocations().missed();
   shared->add_user(binding);
   binding.shared = std::move(shared);
-  return order_(order) ? Result<void>() : fail(Code::io);
+  const Semaphore::Held turn = binding.attachment->changing.acquire();
+  binding.attachment->mount = order_(order).value_or(Descriptor());
+  return binding.attachment->mount ? Result<void>() : fail(Code::io);
+}
+
+void Bindings::unbind_each(const std::function<bool(const Inode&)>& is_wanted) {
+  for (size_t index = 0; index < bindings_.size(); ++index) {  // NOLINT(modernize-loop-convert): it can grow.
+    const Binding& binding = *bindings_[index];
+    if (!is_wanted(*binding.place)) continue;
+    Attachment& attachment = *binding.attachment;
+    // The sandbox may be waiting for the caller's own lookup.
+    const Semaphore::Held turn = attachment.changing.acquire(1, tree_.loop.now() + kPatienceWithSandbox);
+    if (!turn || !attachment.mount) continue;
+    Threads asking(tree_.loop);
+    asking.spawn([&] {
+      if (order_({TreeOrder::Kind::unbind, binding.place->id, binding.shared->top()->id}))
+        attachment.mount = {};
+    });
+    asking.join(tree_.loop.now() + kPatienceWithSandbox);
+  }
 }
 
 void Bindings::unbind(uint64_t number) {
-  for (size_t index = 0; index < bindings_.size(); ++index) {  // NOLINT(modernize-loop-convert): it can grow.
-    if (const Inode& place = *bindings_[index]->place; place.number == number)
-      order_({TreeOrder::Kind::unbind, place.id});
-  }
+  unbind_each([number](const Inode& place) { return place.number == number; });
+}
+
+void Bindings::unbind_if_changed(const InodeRef& parent, const std::string& name) {
+  std::optional<InodeRef> present;
+  unbind_each([&](const Inode& place) {
+    const Inode* step = &place;
+    while (step != nullptr && step->parent != parent) step = step->parent.get();
+    if (step == nullptr || step->entry.name != name) return false;
+    if (!present) present = find(tree_, parent, name).value_or(Found()).inode;
+    return present->get() != step;
+  });
 }
 
 // The mount may end while this waits.
 Result<void> Bindings::confirm(Instant made, Instant deadline) {
-  std::vector<std::pair<std::shared_ptr<SealedTree>, uint64_t>> used;
+  std::vector<std::tuple<std::shared_ptr<SealedTree>, uint64_t, std::shared_ptr<Attachment>>> used;
   for (const auto& binding : bindings_) {
-    if (binding->shared) used.emplace_back(binding->shared, binding->missed_before);
+    if (binding->shared) used.emplace_back(binding->shared, binding->missed_before, binding->attachment);
   }
-  for (const auto& [shared, missed_before] : used) {
+  for (const auto& [shared, missed_before, attachment] : used) {
+    if (!attachment->changing.acquire(1, deadline))
+      return fail(Code::unavailable, "the sandbox does not answer");
+    if (attachment->is_cut_off())
+      return fail(Code::fenced, "a sealed tree was moved or replaced while it may have been inside");
     if (!shared->revocations().confirm(made, deadline)) return fail(Code::unavailable, "no server answers");
     if (shared->revocations().missed() != missed_before)
       return fail(

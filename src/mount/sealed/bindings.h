@@ -3,12 +3,17 @@
 // Nothing is guessed. The first lookup in a tree is sent back with ESTALE, and Linux's second walk waits at
 // the tree's name until the sandbox has covered that. Linux goes on asking the job's mount for the name, and
 // removes the binding once it stands for anything else. Whatever is not bound is served by the job's mount.
+//
+// Whoever is inside a binding that Linux removes is cut off: `..` stops at the tree's top, and /proc gives
+// paths from there. So a binding is given up first if nobody is inside, and any other removal loses the
+// attempt.
 #pragma once
 
 #include <functional>
 #include <set>
 
 #include "mount/fuse/inodes.h"
+#include "platform/linux/descriptor.h"
 #include "protocol/sealed_trees.h"
 
 namespace wick::mount {
@@ -18,8 +23,8 @@ struct Tree;
 
 class Bindings {
  public:
-  // Blocks until the sandbox has obeyed, and says whether that succeeded.
-  using Order = std::function<bool(const TreeOrder&)>;
+  // Blocks until the sandbox has obeyed, and gives the mount that it has made, if any. Nothing if it failed.
+  using Order = std::function<std::optional<Descriptor>(const TreeOrder&)>;
 
   Bindings(Tree& tree, SealedTrees* shared, Order order);
   ~Bindings();
@@ -39,6 +44,8 @@ class Bindings {
   class Binding;
 
   Result<void> bind(Binding& binding);
+  void unbind_each(const std::function<bool(const Inode& place)>& is_wanted);
+  void unbind_if_changed(const InodeRef& parent, const std::string& name);
   Result<void> confirm(Instant made, Instant deadline);
   void shed();
 

@@ -225,15 +225,16 @@ class LinuxSandbox final : public Sandbox {
     stop_or_continue();
   }
 
-  bool change_trees(const TreeOrder& order) {
+  std::optional<Descriptor> change_trees(const TreeOrder& order) {
     Result<DescriptorPair> ends = make_note_sockets();
     if (!ends || write(ends->front().get(), &order, sizeof order) < 0 ||
         !send_note(socket_.get(), {.kind = Note::Kind::change_trees}, {ends->back().get()}))
-      return false;
+      return std::nullopt;
     ends->back() = {};
     loop_.wait_readable(ends->front().get());
-    char done = 0;
-    return read(ends->front().get(), &done, 1) == 1;
+    std::optional<Received> done = receive_note(ends->front().get());
+    if (!done) return std::nullopt;
+    return done->descriptors.empty() ? Descriptor() : std::move(done->descriptors.front());
   }
 
   void stop_or_continue() { tell({Note::Kind::signal_all, paused_ || stalled_ ? SIGSTOP : SIGCONT}); }

@@ -33,7 +33,7 @@ struct FuseConnection {
   int lister_descriptor;  // The mount takes these two over.
   int turns_descriptor;
   std::function<void(bool)> set_stalled;
-  std::function<bool(const TreeOrder&)> change_trees;
+  std::function<std::optional<Descriptor>(const TreeOrder&)> change_trees;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

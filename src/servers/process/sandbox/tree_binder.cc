@@ -8,10 +8,17 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <set>
+
+#include "platform/linux/mount_table.h"
+#include "servers/process/sandbox/notes.h"
+#include "servers/process/sandbox/proc_folders.h"
+
 namespace wick::process {
 namespace {
 
 const std::string kName = "trees";
+constexpr const char* kType = "fuse.wick-sealed";
 
 uint32_t minor_of(const Descriptor& folder) {
   struct statx status{};
@@ -27,6 +34,32 @@ uint64_t fuse_id_of(const Descriptor& folder) {
   return uint64_t{handle[2]} << 32 | handle[3];
 }
 
+std::set<uint64_t> mounts_of(uint64_t tree) {
+  std::set<uint64_t> ids;
+  for (const MountRecord& mount : read_mount_table()) {
+    if (mount.type == kType && mount.root == fmt::format("/{}", tree)) ids.insert(number_after(mount.id, ""));
+  }
+  return ids;
+}
+
+// Whether a process has its program or a directory there, from which it could make other paths. One that
+// cannot be inspected counts.
+bool is_anybody_inside(const std::set<uint64_t>& mounts) {
+  using std::filesystem::path;
+  const auto leads_inside = [&](const path& link) {
+    struct statx file{};
+    if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MNT_ID, &file) != 0)
+      return errno == EACCES;
+    return mounts.contains(file.stx_mnt_id) && (S_ISDIR(file.stx_mode) || link.filename() == "exe");
+  };
+  return any_numbered_in("/proc", [&](const path& process) {
+    return process.filename() != "1" &&
+           (leads_inside(process / "exe") || any_numbered_in(process / "fd", leads_inside) ||
+            any_numbered_in(process / "task",
+                            [&](const path& thread) { return leads_inside(thread / "cwd"); }));
+  });
+}
+
 }  // namespace
 
 Result<void> mount_sealed_trees(int fuse, Identity owner) {
@@ -35,9 +68,9 @@ Result<void> mount_sealed_trees(int fuse, Identity owner) {
       fmt::format("fd={},rootmode=40555,user_id={},group_id={},allow_other,default_permissions", fuse,
                   owner.uid, owner.gid);
   WICK_TRY(make_unsynced_folders(path));
-  return must(mount("wick", path.c_str(), "fuse.wick-sealed", MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOATIME,
-                    options.c_str()),
-              "mount the sealed trees");
+  return must(
+      mount("wick", path.c_str(), kType, MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOATIME, options.c_str()),
+      "mount the sealed trees");
 }
 
 Result<void> TreeBinder::start(int all_segments) {
@@ -52,8 +85,10 @@ void TreeBinder::obey(int socket) {
   TreeOrder order;
   if (recv(socket, &order, sizeof order, MSG_DONTWAIT) != sizeof order) return;
   using Kind = TreeOrder::Kind;
-  if (order.kind == Kind::bind ? bind(order) : order.kind == Kind::unbind ? unbind(order) : shed())
-    send(socket, "", 1, MSG_NOSIGNAL);
+  if (order.kind == Kind::bind ? bind(order) : order.kind == Kind::unbind ? unbind(order) : shed()) {
+    std::ignore = send_note(socket, {.kind = Note::Kind::ready},
+                            {order.kind == Kind::bind ? bound_.at(order.inode).get() : -1});
+  }
 }
 
 bool TreeBinder::bind(const TreeOrder& order) {
@@ -73,8 +108,11 @@ bool TreeBinder::bind(const TreeOrder& order) {
 }
 
 bool TreeBinder::unbind(const TreeOrder& order) {
+  const std::set<uint64_t> mounts = mounts_of(order.tree);
+  if (!bound_.contains(order.inode) || is_anybody_inside(mounts)) return false;
   const auto tree = bound_.extract(order.inode);
-  return tree && umount2(fmt::format("/proc/self/fd/{}", tree.mapped().get()).c_str(), MNT_DETACH) == 0;
+  return umount2(fmt::format("/proc/self/fd/{}", tree.mapped().get()).c_str(), MNT_DETACH) == 0 &&
+         !is_anybody_inside(mounts);
 }
 
 // A remount drops every name that is not in use, and takes no lock that a request could hold.

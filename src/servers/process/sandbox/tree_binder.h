@@ -18,12 +18,13 @@ class TreeBinder {
   Result<void> start(int all_segments);
   // The minor numbers of the processor's connection and of the job's own, for the preloaded library.
   const std::string& devices() const { return devices_; }
-  // Reads one order from the socket, and sends a byte if it has succeeded.
+  // Reads one order from the socket, and sends a note if it has succeeded. For `bind`, the new mount comes
+  // with that.
   void obey(int socket);
 
  private:
   bool bind(const TreeOrder& order);
-  bool unbind(const TreeOrder& order);
+  bool unbind(const TreeOrder& order);  // It fails if a process is inside the tree.
   bool shed() const;
 
   Descriptor all_trees_;
