@@ -28,3 +28,15 @@ A sender with a small window keeps to small packets, so that a crowd still share
 | 1 of 64 KiB | 2.7 | 2.3 | 6.4 | 6.5 |
 | 8 of 64 KiB | 1.8 | 1.2 | 4.6 | 4.4 |
 | 16 of 256 KiB | 1.1 | 0.86 | 4.3 | 4.1 |
+
+## Short calls beside bulk
+
+| Queue | Before | Now |
+| --- | --- | --- |
+| A channel's messages | Those up to 64 KiB in one line, so a header waited behind every tile | Shorter first, in classes a factor of 4 apart |
+| A loop's bursts | One for each channel in each turn | About 64 packets in a turn, and little replies at once |
+| A socket's intake | 256 arrivals in a turn, which with offload is 16 MB | Half a megabyte. Not measured by itself |
+| Send lanes, offload pools | Short bursts bypass the lanes, and each piece of offloaded work has a thread | Unchanged |
+
+In the simulator, a server that takes 3 µs for a packet served 32 streams. Bounding its bursts cut the p90 of an 8 KiB reply from 1,361 to 338 µs, and raised its p50 from 276
+to 320. The streams got 36 or 37 pieces each, and before from 17 to 66.

@@ -4,6 +4,7 @@
 import argparse
 import json
 import os
+import re
 import sys
 import tempfile
 import time
@@ -59,6 +60,7 @@ def main() -> None:
     parser.add_argument("--megabytes", type=int, default=400)
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--loss", type=int, default=0, help="percent of packets; any loss turns offload off")
+    parser.add_argument("--server-cores", type=int, default=2)
     options, for_up = parser.parse_known_args()
     enter_private_network()
     run("ip", "link", "set", "lo", "mtu", options.mtu)
@@ -66,6 +68,11 @@ def main() -> None:
         os.environ["WICK_DIR"] = f"{scratch}/cluster"
         run(WICK, "up", "--processors", options.processors, "--slots", "1", *for_up)
         try:
+            run(WICK, "down")
+            settings = Path(scratch) / "cluster/wick.toml"
+            others = re.sub(r"(?m)^server_cores.*", "", settings.read_text())
+            settings.write_text(f"server_cores = {options.server_cores}\n{others}")
+            run(WICK, "up")
             sums = save_files(Path(scratch), options)
             set_loss(options.loss)
             for turn in range(min(options.processors, 3)):

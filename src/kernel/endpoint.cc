@@ -55,6 +55,7 @@ void Endpoint::send_chunks(Address to, ChunkBurst burst) {
   const size_t size = burst.size();
   counters_.packets_sent += static_cast<int64_t>(burst.packets());
   counters_.bytes_sent += static_cast<int64_t>(size);
+  burst_turns_.on_sent(burst.packets(), loop().now());
   const size_t each = burst.datagram_size();
   socket_->send_written(to, size, each, [burst = std::move(burst)](uint8_t* out) { burst.write(out); });
 }

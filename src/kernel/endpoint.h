@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "kernel/bulk/burst_turns.h"
 #include "kernel/bulk/chunk_burst.h"
 #include "kernel/bulk/parity.h"
 #include "kernel/counters.h"
@@ -38,6 +39,7 @@ class Endpoint {
   Address address() const { return socket_->address(); }
   Counters& counters() { return counters_; }
   const Tuning& tuning() const { return tuning_; }
+  BurstTurns& burst_turns() { return burst_turns_; }
   PortKey take_ephemeral() { return ephemerals_.take(); }
 
   void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
@@ -84,6 +86,7 @@ class Endpoint {
   std::vector<Address> favoured_;
   Duration lag_{};
   Instant lag_ends_;
+  BurstTurns burst_turns_{counters_.loop};
   Ephemerals ephemerals_{counters_.loop};
   std::unique_ptr<char[]> burst_ = std::make_unique_for_overwrite<char[]>(kMaxBurst * kSafeDatagram);
   size_t burst_size_ = 0;

@@ -30,12 +30,14 @@ constexpr Duration kBadSectorMemory = 3s;
 // Files' bytes come and go at the server's own port. Their shards are extra to those for calls, since both
 // kinds sleep when they have no work.
 shards::ShardPlan plan_shards(const NodeConfig& config) {
-  // More shards would only wait for the first loop. Fewer than three would not make up for the cost of
-  // passing calls to it.
+  // More shards for calls would only wait for the first loop. Fewer than three would not make up for the cost
+  // of passing calls to it.
   constexpr size_t kMostCores = 8;
   constexpr size_t kFewestCoresForCalls = 4;
+  // Without offload, this many fill a link of 50 Gbit/s.
+  constexpr size_t kMostForBulk = 16;
   const size_t cores = std::min<size_t>(config.cores, kMostCores);
-  return {.for_bulk = cores > 1 ? std::max<size_t>(cores / 2, 2) : 0,
+  return {.for_bulk = cores > 1 ? std::clamp<size_t>(config.cores / 2, 2, kMostForBulk) : 0,
           .for_calls = cores >= kFewestCoresForCalls ? cores - 1 : 0,
           .bulk_port = config.key().port,
           .class_of = class_of_call};

@@ -10,6 +10,8 @@ namespace {
 
 // One burst in this many is for the oldest message.
 constexpr size_t kOldestsTurn = 4;
+// A channel that has no more than this to send does not wait for other channels' bursts.
+constexpr size_t kLittleToSend = 20 << 10;
 // Less room than this in a packet is not worth a chunk.
 constexpr uint32_t kLeastRoom = 64;
 // In a burst of this many packets, one more costs little.
@@ -235,7 +237,7 @@ size_t Outflow::send_burst(uint32_t capacity, size_t most) {
   return load_ - load_before;
 }
 
-// Sends one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
+// Sends at most one burst in each turn of the loop, so that bulk never keeps other work waiting for long.
 void Outflow::pump() {
   if (!has_more()) return;
   const size_t window = rate_.window() * kChunkSize;
@@ -244,13 +246,15 @@ void Outflow::pump() {
   // The last packet may go twice.
   const size_t most = capacity * std::clamp<size_t>(rate_.burst() * kChunkSize / capacity, 1,
                                                     kMaxBurstBytes / (capacity + kChunkOverhead) - 1);
+  const size_t unsent = lost_.size() * capacity + fresh_;
   // Waits for some room in the window, because filling each small gap as it opens would break the stream into
   // ever shorter bursts.
-  const size_t least = std::min({std::max(window / 8, capacity), most, lost_.size() * capacity + fresh_});
+  const size_t least = std::min({std::max(window / 8, capacity), most, unsent});
   if (load_ + least > window) return rate_.on_window_full();
   const Instant now = channel_.now();
   if (next_burst_at_ > now + channel_.endpoint().tuning().pace_slack)
     return pump_timer_.start(next_burst_at_);
+  if (unsent > kLittleToSend && !channel_.endpoint().burst_turns().admits(sender_)) return;
   const size_t sent = send_burst(capacity, std::min(most, window - load_) / capacity);
   for (const size_t size :
        path_.probes_after(sent, now, 2 * std::max(channel_.retry_time(now), rate_.shortest())))

@@ -14,6 +14,7 @@
 #include <optional>
 #include <string>
 
+#include "kernel/bulk/burst_turns.h"
 #include "kernel/bulk/chunk_burst.h"
 #include "kernel/bulk/parity.h"
 #include "kernel/bulk/path_size.h"
@@ -122,6 +123,7 @@ class Outflow {
   // The timer runs for this many quarters of the retry time, and for more after each needless repair.
   int patience_ = kLeastPatience;
   std::optional<uint64_t> timed_out_;  // The packet that it last gave up.
+  BurstTurns::Sender sender_{[this] { pump(); }};
   Timer pump_timer_;
   Timer loss_timer_;
 };

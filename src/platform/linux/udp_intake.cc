@@ -11,6 +11,8 @@ namespace wick {
 namespace {
 
 constexpr int kMostBatchesInTurn = 16;
+// A batch of whole bursts is a megabyte, and the loop's other work must not wait for many.
+constexpr size_t kMostBytesInTurn = 512 << 10;
 // A loop that is behind for this many whole turns of full packets, within this time, is given help.
 constexpr int kTurnsBehind = 12;
 constexpr Duration kBehindMemory = 30ms;
@@ -59,10 +61,12 @@ class UdpIntake::Lane final : public Pollable {
       return false;
     }
     intake_.hot_.on_received(*this);
+    size_t bytes = 0;
     for (int batches = 1;
          intake_.deliver(batch) && !batch.empty() && (ahead_ || batch.size() == Arrivals::kBatch);
          ++batches) {
-      if (batches == kMostBatchesInTurn) {
+      for (const Arrival& arrival : batch) bytes += arrival.bytes.size();
+      if (batches == kMostBatchesInTurn || bytes >= kMostBytesInTurn) {
         on_behind(batch.back());
         break;
       }
