@@ -17,6 +17,7 @@
 #include "mount/drafts/output_updates.h"
 #include "mount/drafts/processes.h"
 #include "mount/freshness/kernel_cache.h"
+#include "mount/freshness/renewals.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/entry_replies.h"
 #include "mount/fuse/inodes.h"
@@ -46,6 +47,7 @@ struct Tree {
   Inodes inodes;
   KernelCache kernel_cache;
   KernelTurns kernel_turns;
+  Renewals renewals;
   Client client;
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;

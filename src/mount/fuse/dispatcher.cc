@@ -284,8 +284,9 @@ void on_opendir(fuse_req_t raw, fuse_ino_t id, fuse_file_info* /*file*/) {
     if (!request.answer_with(fuse_open_out{.fh = handle})) return Result<void>();
     tree.walks.opened(handle, request.thread(), inode);
     tree.link_removals.opened(request.thread(), *inode);
-    if (tree.inputs.is_lister(request.thread())) {
-      owner.listings[handle] = std::make_shared<Prefill>(inode);
+    auto renewed = tree.renewals.take_names(request.thread(), *inode);
+    if (renewed || tree.inputs.is_lister(request.thread())) {
+      owner.listings[handle] = std::make_shared<Prefill>(inode, std::move(renewed));
     } else {
       owner.listings[handle] = std::make_shared<Listing>(inode, /*gives_inodes=*/!tree.inputs.listed(*inode),
                                                          owner.listing_memory);

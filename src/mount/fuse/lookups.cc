@@ -215,6 +215,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
   }
+  if (found.inode) tree.renewals.looked_up(request.thread(), *found.inode);
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
   if (!request.is_answered()) tree.replies.answer(request, parent, name, found);

@@ -12,7 +12,7 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
   const auto yielding = tree.lock_holders.add(request);
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *directory_);
   const uint64_t changes = directory_->directory->changes;
-  std::deque<PrefillQueue::Name>& waiting = tree.inputs.to_prefill(*directory_);
+  std::deque<PrefillQueue::Name>& waiting = renewed_ ? *renewed_ : tree.inputs.to_prefill(*directory_);
   std::vector<Found> answers;
   for (size_t used = 0; !waiting.empty();) {
     used += ListingReply::record_size(waiting.front().name, plus);

@@ -8,13 +8,16 @@ namespace wick::mount {
 
 class Prefill final : public OpenDirectory {
  public:
-  explicit Prefill(InodeRef directory) : directory_(std::move(directory)) {}
+  // On a workstation the lister is a helper of `Renewals`, and the names are given here.
+  Prefill(InodeRef directory, std::optional<Renewals::Names> renewed)
+      : directory_(std::move(directory)), renewed_(std::move(renewed)) {}
 
   Result<void> read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) override;
   void closed(Tree& tree) override;
 
  private:
   InodeRef directory_;
+  std::optional<Renewals::Names> renewed_;
   std::vector<InodeRef> to_be_read_;
 };
 

@@ -1,17 +1,8 @@
 #include "mount/prefetch/inputs.h"
 
+#include "mount/fuse/inode_path.h"
+
 namespace wick::mount {
-namespace {
-
-// Gives nothing if the inode is very deep, or if it or a directory above it no longer has a name.
-std::optional<std::string> path_of(const Inode& inode) {
-  const Inode* top = &inode;
-  for (size_t depth = 0; top->parent && depth < kDeepestHinted; ++depth) top = top->parent.get();
-  if (top->id != FUSE_ROOT_ID) return std::nullopt;
-  return inode.parent ? Place{inode.parent, inode.entry.name}.path().substr(1) : "";
-}
-
-}  // namespace
 
 void Inputs::start(CommandLine command) {
   if (caches_ == nullptr) return;

@@ -1,0 +1,127 @@
+#include "mount/freshness/renewals.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "client/names/cached_directories.h"
+#include "mount/drafts/proc_folder.h"
+#include "mount/fuse/inode_path.h"
+#include "platform/linux/relist.h"
+#include "platform/linux/turn_helper.h"
+#include "protocol/prefill.h"
+
+namespace wick::mount {
+namespace {
+
+constexpr size_t kMissesOfAScan = 4;
+// A thread that is slower spends little of its time on names, and they would expire before it came to them.
+constexpr Duration kLongestTimeForAName = 200us;
+constexpr Duration kLongestPause = 2ms;
+constexpr size_t kLeastWindow = 128;
+constexpr size_t kLargestWindow = 1024;
+// Listing a folder takes three trips through FUSE.
+constexpr size_t kLeastInAFolder = 3;
+
+// The next of the names that Linux knows, depth first.
+const Inode* next_after(const Inode* inode) {
+  if (inode->directory && !inode->directory->children.empty())
+    return inode->directory->children.begin()->second;
+  for (size_t depth = 0; inode->parent && depth < kDeepestHinted; ++depth, inode = inode->parent.get()) {
+    const auto& siblings = inode->parent->directory->children;
+    if (const auto next = siblings.upper_bound(inode->entry.name); next != siblings.end())
+      return next->second;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Renewals::Scan* Renewals::helped_by(pid_t thread) {
+  for (size_t slot = 0; orders_ && thread != 0 && slot < kMostScans; ++slot) {
+    if (scans_[slot].is_ordered && (*orders_)[slot].helper == thread) return &scans_[slot];
+  }
+  return nullptr;
+}
+
+Renewals::Scan* Renewals::scan_of(pid_t thread) {
+  if (const auto own = std::ranges::find(scans_, thread, &Scan::thread); own != scans_.end()) return own;
+  Scan& oldest = *std::ranges::min_element(scans_, {}, &Scan::last_miss);
+  return oldest.is_ordered ? nullptr : &(oldest = {.thread = thread});
+}
+
+void Renewals::looked_up(pid_t thread, const Inode& inode) {
+  if (!place_ || thread == 0 || inode.lookups == 0 || helped_by(thread) != nullptr) return;
+  Scan* scan = scan_of(thread);
+  std::optional<std::string> path = path_of(inode);
+  if (scan == nullptr || !path) return;
+  const Duration pause = loop_.now() - std::exchange(scan->last_miss, loop_.now());
+  if (*path <= scan->last_path ||
+      pause > kLongestPause + static_cast<int64_t>(scan->window) * kLongestTimeForAName)
+    scan->misses_in_order = scan->window = 0;
+  scan->last_path = *std::move(path);
+  if (++scan->misses_in_order >= kMissesOfAScan && !scan->is_ordered) order(*scan, inode);
+}
+
+// A guess must not make the mount call the servers.
+bool Renewals::is_due(const Inode& inode) const {
+  if (inode.writing || kernel_cache_.holds(*inode.parent, inode.entry.name)) return false;
+  const CachedDirectory* cached = cache_.cached(inode.parent->entry.capability);
+  return cached != nullptr && cached->find(inode.entry.name) != nullptr;
+}
+
+void Renewals::order(Scan& scan, const Inode& after) {
+  scan.window = std::clamp(2 * scan.window, kLeastWindow, kLargestWindow);
+  scan.names.clear();
+  std::vector<const Inode*> directories;
+  const Inode* inode = next_after(&after);
+  for (size_t count = 0; inode != nullptr && count < scan.window; ++count, inode = next_after(inode)) {
+    if (!is_due(*inode)) continue;
+    Names& names = scan.names[inode->parent->id];
+    if (names.empty()) directories.push_back(inode->parent.get());
+    names.push_back({inode->entry.name});
+  }
+  std::vector<std::string> folders;
+  for (const Inode* directory : directories) {
+    if (const auto path =
+            scan.names[directory->id].size() >= kLeastInAFolder ? path_of(*directory) : std::nullopt)
+      folders.push_back("./" + *path);
+  }
+  if (folders.empty() || !start_helpers()) {
+    scan.misses_in_order = scan.window = 0;
+    return;
+  }
+  const TurnOrder sent = {.token = &scan - scans_.data()};
+  (*orders_)[sent.token].folders = std::move(folders);
+  scan.is_ordered = send(helpers_.get(), &sent, sizeof sent, MSG_DONTWAIT | MSG_NOSIGNAL) == sizeof sent;
+}
+
+bool Renewals::start_helpers() {
+  if (helpers_) return true;
+  orders_ = std::make_shared<Orders>();
+  auto started = start_turn_helper([orders = orders_, place = *place_](const TurnOrder& sent) {
+    Order& order = (*orders)[sent.token];
+    const Descriptor root(open(place.folder.c_str(), O_PATH | O_CLOEXEC));
+    if (device_at(root.get(), "") != place.device) return;
+    order.helper = gettid();
+    for (const std::string& folder : order.folders) relist(root.get(), folder.c_str(), kMoreToPrefill);
+    order.helper = 0;
+  });
+  if (!started) return false;
+  helpers_ = *std::move(started);
+  watch_ = loop_.watch(helpers_.get(), [this] { receive(); });
+  return true;
+}
+
+void Renewals::receive() {
+  for (TurnOrder done; recv(helpers_.get(), &done, sizeof done, MSG_DONTWAIT) == sizeof done;)
+    scans_.at(done.token).is_ordered = false;
+}
+
+std::optional<Renewals::Names> Renewals::take_names(pid_t thread, const Inode& directory) {
+  Scan* scan = helped_by(thread);
+  if (scan == nullptr) return std::nullopt;
+  return std::exchange(scan->names[directory.id], {});
+}
+
+}  // namespace wick::mount
