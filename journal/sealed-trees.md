@@ -31,8 +31,9 @@ lost only if a lapse and a revocation coincide.
 
 ## Locks
 
-With no opens Linux sends no release, so a lock could never be given back. Letting Linux grant `flock` would make it hold on one processor only,
-silently. So an exclusive `flock` of a sealed file is refused on every mount, and shared ones are then always right.
+With no opens Linux sends no release, and so never gives a lock back. Letting Linux grant `flock` would make it hold on one processor only, silently.
+Refusing exclusive ones, as NFS does for a reader, was built first, and broke `flock "$0"`. Waiting until the job has the file open nowhere would deadlock
+that very script. So the open file is marked with a local lock of one byte, which Linux removes at its last close, and the mount polls for that.
 
 ## Read-only trees that can change were not built
 

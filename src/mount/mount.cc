@@ -47,6 +47,7 @@ class FuseMount final : public Mount {
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.coming_outputs.stop_waiting();
+    tree.bindings.release_locks();
     SettledFiles files = mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
       const Result<void> guarded = tree.output_updates.guard();

@@ -135,9 +135,17 @@ class SealedTrees(MountTest):
 
     def test_no_job_can_shut_another_out_of_a_sealed_file(self):
         lease = "import fcntl; fcntl.fcntl(open('kit/lib/small'), fcntl.F_SETLEASE, fcntl.F_WRLCK)"
-        locks = "flock -s kit/tool echo shared; flock kit/tool echo exclusive || :"
-        self.assertEqual(self.job(f'{BOUND}; {locks}; ! python3 -c "{lease}"').stdout, b"shared\n")
-        self.assertEqual(shell(locks, self.a), "shared\n")
+        self.job(f'{BOUND}; ! python3 -c "{lease}"')
+
+    def test_a_lock_in_it_holds_across_the_cluster_until_its_own_last_close(self):
+        ask = self.start_shell()
+        self.assertEqual(ask("exec 8< kit/tool 9< kit/tool; flock kit/tool echo one; flock 9 && echo two"),
+                         "one two")
+        self.assertEqual(ask("flock -n 8 || echo held"), "held")
+        self.assertEqual(shell("flock -sn kit/tool true || echo held", self.a), "held\n")
+        self.assertEqual(self.job(f"{BOUND}; flock -nE 7 kit/tool true || echo $?").stdout, b"7\n")
+        ask("exec 9<&-")
+        shell("flock kit/tool true", self.a)
 
     def test_linux_forgets_what_is_unused_once_it_knows_too_much(self):
         cluster = self.new_cluster().up(processors=1)

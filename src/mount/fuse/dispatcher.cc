@@ -1,7 +1,6 @@
 #include "mount/fuse/dispatcher.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -17,7 +16,6 @@
 #include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
-#include "mount/sealed/sealed_trees.h"
 #include "protocol/saving.h"
 
 namespace wick::mount {
@@ -333,14 +331,7 @@ void add_lock_operations(fuse_lowlevel_ops& on) {
     start_locking(raw, id, call);
   };
   on.flock = [](fuse_req_t raw, fuse_ino_t id, fuse_file_info* file, int how) {
-    if (inode_at(raw, id)->entry.sealed) return answer_sealed_flock(raw, how);
-    const LockMode mode = (how & LOCK_EX) != 0 ? LockMode::exclusive : LockMode::shared;
-    start_locking(raw, id,
-                  {.kind = proto::LockRequest::FLOCK,
-                   .owner = file->lock_owner,
-                   .handle = file->fh,
-                   .range = {.mode = (how & LOCK_UN) != 0 ? LockMode::none : mode},
-                   .waits = (how & LOCK_NB) == 0});
+    start_locking(raw, id, flock_call(file->lock_owner, file->fh, how));
   };
 }
 

@@ -30,8 +30,8 @@ void add_handle(Tree& tree, Inode& inode) {
 }
 
 fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int flags) {
-  const uint64_t handle = tree.inodes.number_open() << 30 | static_cast<uint64_t>(request.thread()) << 8 |
-                          ((flags & O_TRUNC) != 0 ? kTruncatingHandle : 0);
+  const uint64_t handle =
+      new_handle(tree, request.thread()) | ((flags & O_TRUNC) != 0 ? kTruncatingHandle : 0);
   const int mode = flags & O_ACCMODE;
   const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
   inode.may_have_pages = true;

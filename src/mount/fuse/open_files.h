@@ -19,6 +19,9 @@ enum class Access : uint8_t { read = 0, write = 1, append = 2 };
 
 // A handle has its access and `kTruncatingHandle` in the low 8 bits, its opener's thread in the next 22, and
 // then a count that tells it from others. So nothing need be kept for it.
+inline uint64_t new_handle(Tree& tree, pid_t opener) {
+  return tree.inodes.number_open() << 30 | static_cast<uint64_t>(opener) << 8;
+}
 inline Access access_in(uint64_t handle) { return static_cast<Access>(handle & 0x7f); }
 inline pid_t opener_in(uint64_t handle) { return static_cast<pid_t>(handle >> 8 & 0x3fffff); }
 

@@ -22,7 +22,9 @@ namespace wick::mount {
 
 class Request {
  public:
-  Request(Loop& loop, const Processes& processes, fuse_req_t request);
+  // `thread` is for a request from a connection of another pid namespace.
+  Request(Loop& loop, const Processes& processes, fuse_req_t request,
+          std::optional<pid_t> thread = std::nullopt);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   ~Request();

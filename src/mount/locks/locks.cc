@@ -1,6 +1,7 @@
 #include "mount/locks/locks.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <cerrno>
 #include <list>
@@ -91,6 +92,15 @@ void Locks::release_idle() {
       return file.use_count() == 1 && file->holders.empty() && file->last_used + kept < tree_.loop.now();
     });
   }
+}
+
+LockCall flock_call(FileLock::Owner owner, uint64_t handle, int how) {
+  const LockMode mode = (how & LOCK_EX) != 0 ? LockMode::exclusive : LockMode::shared;
+  return {.kind = kFlock,
+          .owner = owner,
+          .handle = handle,
+          .range = {.mode = (how & LOCK_UN) != 0 ? LockMode::none : mode},
+          .waits = (how & LOCK_NB) == 0};
 }
 
 Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall& call) {

@@ -25,6 +25,8 @@ struct LockCall {
   bool waits = false;
 };
 
+LockCall flock_call(FileLock::Owner owner, uint64_t handle, int how);
+
 class Locks {
  public:
   explicit Locks(Tree& tree);

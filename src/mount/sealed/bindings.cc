@@ -3,6 +3,7 @@
 #include "client/leases/output_gate.h"
 #include "mount/fuse/lookups.h"
 #include "mount/fuse/open_files.h"
+#include "mount/sealed/bound_locks.h"
 #include "mount/sealed/sealed_trees.h"
 #include "mount/tree.h"
 
@@ -69,6 +70,13 @@ class Bindings::Binding final : public TreeUser {
     Inputs::read(*own, offset, size);
   }
 
+  bool takes_lock(fuse_req_t raw, pid_t own_id, const Inode& file, uint64_t owner, int how) override {
+    const InodeRef own = own_inode(file);
+    if (own)
+      all_.locks_->set(std::make_unique<Request>(tree_.loop, tree_.processes, raw, own_id), own, owner, how);
+    return own != nullptr;
+  }
+
   void waited(Waits::Kind kind, const Inode& inode, Instant began) override {
     if (const InodeRef own = own_inode(inode); own && own->parent)
       tree_.waits.add_request(kind, Place{own->parent, own->entry.name}.path(), began, tree_.loop.now());
@@ -99,7 +107,12 @@ class Bindings::Binding final : public TreeUser {
 };
 
 Bindings::Bindings(Tree& tree, SealedTrees* shared, Order order)
-    : tree_(tree), shared_(shared), order_(std::move(order)), settled_(tree.loop), threads_(tree.loop) {}
+    : tree_(tree),
+      shared_(shared),
+      order_(std::move(order)),
+      locks_(std::make_unique<BoundLocks>(tree, order_)),
+      settled_(tree.loop),
+      threads_(tree.loop) {}
 
 Bindings::~Bindings() {
   if (allowed_) OutputGate::of(tree_.client)->confirm_reads = nullptr;
@@ -221,6 +234,8 @@ Result<void> Bindings::confirm(Instant made, Instant deadline) {
   }
   return {};
 }
+
+void Bindings::release_locks() { locks_->release_closed(); }
 
 void Bindings::shed() {
   if (shared_->is_due_for_shedding()) threads_.spawn([this] { order_({TreeOrder::Kind::shed}); });

@@ -18,6 +18,7 @@
 
 namespace wick::mount {
 
+class BoundLocks;
 class SealedTrees;
 struct Tree;
 
@@ -39,6 +40,8 @@ class Bindings {
   bool sends_back(pid_t thread, const InodeRef& parent, const std::string& name);
   // For the trees whose top has this number. Blocks.
   void unbind(uint64_t number);
+  // For when the job's processes have gone. Blocks.
+  void release_locks();
 
  private:
   class Binding;
@@ -56,6 +59,7 @@ class Bindings {
   std::string directory_;  // It ends with a slash.
   std::vector<std::unique_ptr<Binding>> bindings_;
   std::set<pid_t> sent_back_;
+  std::unique_ptr<BoundLocks> locks_;
   Signal settled_;
   Threads threads_;
 };

@@ -9,8 +9,11 @@ namespace {
 constexpr Duration kKeepingPeriod = 100ms;
 static_assert(kKeepingPeriod < kRenewWhenLeft && 2 * kKeepingPeriod + kHeartbeat < kShortestUsualCacheLease);
 
-// Its id in its own pid namespace, which is the last on that line.
-pid_t own_id_in(std::string_view status) {
+}  // namespace
+
+pid_t own_id_of(const ProcFolder& proc, pid_t thread) {
+  const std::string text = proc.read(thread, "status");
+  std::string_view status = text;
   const size_t line = status.find("\nNSpid:");
   if (line == std::string_view::npos) return 0;
   status = status.substr(0, status.find('\n', line + 1));
@@ -18,8 +21,6 @@ pid_t own_id_in(std::string_view status) {
   std::from_chars(status.begin() + status.rfind('\t') + 1, status.end(), id);
   return id;
 }
-
-}  // namespace
 
 SealedTree::SealedTree(Session& session, std::shared_ptr<fuse_session> fuse, InodeRef top)
     : client_{session, {}},
@@ -52,9 +53,7 @@ void SealedTree::remove_user(TreeUser& user) {
 
 TreeUser* SealedTree::user_of(const ProcFolder& proc, pid_t thread) {
   if (users_.size() <= 1) return users_.empty() ? nullptr : users_.front();
-  const auto has_it = [id = own_id_in(proc.read(thread, "status"))](const TreeUser* user) {
-    return user->has_thread(id);
-  };
+  const auto has_it = [id = own_id_of(proc, thread)](const TreeUser* user) { return user->has_thread(id); };
   const auto found = std::ranges::find_if(users_, has_it);
   return found != users_.end() && std::none_of(std::next(found), users_.end(), has_it) ? *found : nullptr;
 }

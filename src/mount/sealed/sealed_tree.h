@@ -11,6 +11,9 @@
 
 namespace wick::mount {
 
+// A thread's id in its own pid namespace, or 0.
+pid_t own_id_of(const ProcFolder& proc, pid_t thread);
+
 // A job that has the tree bound. It hears only of the requests that its own threads cause. None of these
 // blocks.
 class TreeUser {
@@ -21,6 +24,8 @@ class TreeUser {
   virtual void looked_up(const Inode& parent, const std::string& name, bool exists) = 0;
   virtual void listed(const Inode& directory, std::span<const Entry> page) = 0;
   virtual void reads(const Inode& file, uint64_t offset, size_t size) = 0;
+  // False unless it will answer this `flock`.
+  virtual bool takes_lock(fuse_req_t raw, pid_t own_id, const Inode& file, uint64_t owner, int how) = 0;
   virtual void waited(Waits::Kind kind, const Inode& inode, Instant began) = 0;
 };
 

@@ -231,6 +231,14 @@ Result<void> SealedTrees::read(const Call& call, uint64_t offset, size_t size) {
   return {};
 }
 
+void SealedTrees::lock(fuse_req_t raw, uint64_t id, uint64_t owner, int how) {
+  const ProcFolder& proc = *processes_.folder();
+  const pid_t thread = fuse_req_ctx(raw)->pid;
+  TreeUser* user = known_.at(id).tree->user_of(proc, thread);
+  if (user == nullptr || !user->takes_lock(raw, own_id_of(proc, thread), *inodes_.at(id), owner, how))
+    fuse_reply_err(raw, ENOLCK);
+}
+
 template <typename... Arguments>
 void SealedTrees::start(fuse_req_t raw, fuse_ino_t id,
                         Result<void> (SealedTrees::*operation)(const Call&, Arguments...),
@@ -281,7 +289,9 @@ const fuse_lowlevel_ops& SealedTrees::operations() {
     on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
       start(raw, id, &SealedTrees::read, offset, size);
     };
-    on.flock = [](fuse_req_t raw, Id, fuse_file_info*, int how) { answer_sealed_flock(raw, how); };
+    on.flock = [](fuse_req_t raw, Id id, fuse_file_info* file, int how) {
+      owner_of(raw).lock(raw, id, file->lock_owner, how);
+    };
     return on;
   }();
   return table;

@@ -8,8 +8,6 @@
 // lock, and show it with no permissions from then on.
 #pragma once
 
-#include <sys/file.h>
-
 #include <unordered_set>
 
 #include "mount/drafts/processes.h"
@@ -19,12 +17,6 @@
 #include "mount/sealed/sealed_tree.h"
 
 namespace wick::mount {
-
-// A lock ends with a close, and the processor's connection hears of none. So no mount locks a sealed file
-// exclusively, which NFS too does only for a writer, and a shared lock then has nothing to wait for.
-inline void answer_sealed_flock(fuse_req_t raw, int how) {
-  fuse_reply_err(raw, (how & LOCK_EX) != 0 ? EBADF : 0);
-}
 
 class SealedTrees {
  public:
@@ -66,6 +58,7 @@ class SealedTrees {
   Result<void> describe(const Call& call);
   Result<void> list(const Call& call, uint64_t offset, size_t size);
   Result<void> read(const Call& call, uint64_t offset, size_t size);
+  void lock(fuse_req_t raw, uint64_t id, uint64_t owner, int how);
   void note_read(const Inode& inode);
   Result<void> check(const Inode& inode);
   TreeUser* user_of(const Call& call) const;

@@ -9,8 +9,10 @@
 #include <sys/syscall.h>
 
 #include <set>
+#include <sstream>
 
 #include "platform/linux/mount_table.h"
+#include "platform/linux/read_file.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/proc_folders.h"
 
@@ -60,6 +62,29 @@ bool is_anybody_inside(const std::set<uint64_t>& mounts) {
   });
 }
 
+// Gives another open file of the same inode, through which the mark can be looked for.
+Descriptor mark(const TreeOrder& order) {
+  constexpr int kMostLooks = 10'000;
+  const std::string thread = fmt::format("/proc/{}/", order.thread);
+  std::string call;
+  // The thread may have sent its request and not yet gone to sleep.
+  for (int looks = 0; looks < kMostLooks; ++looks, usleep(500)) {
+    call = read_file(AT_FDCWD, thread + "syscall");
+    if (!call.starts_with("running")) break;
+  }
+  long number = -1;
+  uint64_t descriptor = 0;
+  if (!(std::istringstream(call) >> number >> std::hex >> descriptor) || number != SYS_flock) return {};
+  const uint64_t process_id = number_after(read_file(AT_FDCWD, thread + "status"), "\nTgid:");
+  const Descriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  const Descriptor file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), descriptor, 0)));
+  struct flock lock = {.l_type = F_RDLCK, .l_start = order.mark, .l_len = 1};
+  if (!file || fcntl(file.get(), F_OFD_SETLK, &lock) != 0) return {};
+  // Closing `file` teaches Linux that this connection takes no FLUSH, so the node's close cannot wait for the
+  // node.
+  return must_open(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()), O_RDONLY).value_or(Descriptor());
+}
+
 }  // namespace
 
 Result<void> mount_sealed_trees(int fuse, Identity owner) {
@@ -85,6 +110,11 @@ void TreeBinder::obey(int socket) {
   TreeOrder order;
   if (recv(socket, &order, sizeof order, MSG_DONTWAIT) != sizeof order) return;
   using Kind = TreeOrder::Kind;
+  if (order.kind == Kind::mark) {
+    if (const Descriptor probe = mark(order))
+      std::ignore = send_note(socket, {.kind = Note::Kind::ready}, {probe.get()});
+    return;
+  }
   if (order.kind == Kind::bind ? bind(order) : order.kind == Kind::unbind ? unbind(order) : shed()) {
     std::ignore = send_note(socket, {.kind = Note::Kind::ready},
                             {order.kind == Kind::bind ? bound_.at(order.inode).get() : -1});
