@@ -9,6 +9,9 @@
 
 #include "cli/output.h"
 #include "client/connect/connect.h"
+#include "client/connect/faults.h"
+#include "client/files/file_cache.h"
+#include "platform/linux/loop_set.h"
 
 namespace wick::cli {
 namespace {
@@ -132,6 +135,14 @@ Result<void> Command::with_client(const std::function<Result<void>(Client&)>& bo
     session->leave();
     return outcome;
   });
+}
+
+Result<void> Command::use_cores(Session& session, size_t cores) {
+  const auto prepare = [faults = WICK_TRY(read_client_settings(folder_)).faults](LinuxLoop& each) {
+    return obey_faults(each, faults);
+  };
+  session.file_cache().couriers.allow(cores, linux_loop_sets(loop(), prepare));
+  return {};
 }
 
 int Command::finish(const Result<void>& outcome, Effect effect) const {

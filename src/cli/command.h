@@ -90,6 +90,8 @@ class Command {
   Result<void> on_loop(const std::function<Result<void>()>& body);
   // The same, with the user's login on $WICK_NODE. Nothing has been sent yet. Leave `options.address` alone.
   Result<void> with_client(const std::function<Result<void>(Client&)>& body, SessionOptions options = {});
+  // Lets the session's large transfers use several of this many cores.
+  Result<void> use_cores(Session& session, size_t cores);
   // Made on first use, so a command may fork until then.
   LinuxLoop& loop();
 

@@ -17,6 +17,7 @@
 #include "mount/mount_point.h"
 #include "node/memory/usage.h"
 #include "platform/linux/descriptor.h"
+#include "platform/linux/spare_cores.h"
 #include "wick/names.h"
 #include "wick/threads.h"
 
@@ -58,6 +59,7 @@ Result<void> serve_folder(Command& command, const Wanted& wanted, const Descript
     WICK_TRY(Names(client).directory_time(client.login.root));
     WICK_TRY(client.session.locator().map(client.deadline()));
     keep_channels_open(client.session);
+    WICK_TRY(command.use_cores(client.session, SpareCores::allowed() + 1));
     const Descriptor proc(open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC));
     const Attachment attachment =
         WICK_TRY(attach_mount(wanted.folder, mount_source(client.login.root), wanted.allow_other));

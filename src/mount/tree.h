@@ -31,6 +31,7 @@
 #include "mount/mount.h"
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
+#include "mount/prefetch/playback.h"
 #include "mount/sealed/bindings.h"
 #include "mount/waits.h"
 #include "protocol/outage.h"
@@ -52,6 +53,7 @@ struct Tree {
   ClaimedDirectories claimed;
   ClaimedNames claimed_names;
   Committer committer;
+  Playback playback{client};
   NameReserver reserver{client};  // For a workstation. A job claims its directories instead.
   Publisher publisher;
   DeclaredOutputs outputs{client, committer};

@@ -5,11 +5,8 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/connect/connect.h"
-#include "client/connect/faults.h"
 #include "client/files/file_cache.h"
 #include "platform/linux/clock.h"
-#include "platform/linux/loop_set.h"
 #include "platform/linux/spare_cores.h"
 #include "wick/names.h"
 
@@ -81,9 +78,7 @@ Result<void> bench_cold_command(Command& command) {
   command.parse();
   return command.with_client(
       [&](Client& client) -> Result<void> {
-        const auto prepare = [faults = WICK_TRY(read_client_settings(command.folder())).faults](
-                                 LinuxLoop& loop) { return obey_faults(loop, faults); };
-        client.session.file_cache().couriers.allow(cores, linux_loop_sets(command.loop(), prepare));
+        WICK_TRY(command.use_cores(client.session, cores));
         const Json figures = WICK_TRY(measure(client, WICK_TRY(Names(client).target(directory))));
         if (command.json()) return print_json(figures);
         return print_line(fmt::format("{:.1f} MB in {:.1f} ms, at {:.2f} ns of CPU a byte",

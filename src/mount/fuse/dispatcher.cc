@@ -438,6 +438,7 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (is_direct) WICK_TRY(collect_stores(tree, *inode, offset, size));
       const auto in_hand = tree.connection.reads().add(inode);
+      if (!tree.processes.for_job()) tree.playback.note_read(*inode, offset, size);
       return read_file(tree, request, inode, offset, size);
     };
     start(raw, read, inode_at(raw, id));
