@@ -20,3 +20,19 @@ then made 2,005 calls. Now any name gets its own lease at its ninth use.
 
 **A trap.** A cover cannot end when its notice is sent. A second change, to another name, would be acknowledged while that notice was still on its way.
 The tests catch that bug when it is planted. They also catch a reply that a notice has overtaken being trusted, and a node's own change being missed.
+
+## What it gained
+
+`bench/programs/busy_folder.py all --jobs 24 --jobs-per-second 12 --processors 6` ran once with each build, side by side on a very busy 32-core machine. Other changes
+lie between the builds too, so the last column is the control. Times are medians, in ms.
+
+| Kind | Waits for names, before | After | Time before | After | With the outputs elsewhere, before and after |
+| --- | --- | --- | --- | --- | --- |
+| `python` | 72 | 2.4 | 278 | 114 | 114; 111 |
+| `gcc` | 5.3 | 2.2 | 85 | 79 | 91; 95 |
+| `g++` | 15 | 3.1 | 447 | 415 | 410; 408 |
+| `make` | 13 | 2.3 | 132 | 101 | 110; 98 |
+| `java` | 10 | 8.9 | 1,357 | 1,304 | 1,281; 1,200 |
+| `shell` | 16 | 5.3 | 101 | 54 | 51; 52 |
+
+Over all 14 kinds, a busy folder added 30 ms before and 6 after. What is left is mostly one `stat` of the folder after each change, and listings that meet a claim.
