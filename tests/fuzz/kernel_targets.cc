@@ -31,6 +31,7 @@ void play(Loop& loop, std::string_view input, const std::function<void(std::stri
 // Runs `script` beside an echo service, which must still answer a proper call afterwards.
 void with_server(const std::function<void(Loop&, RawPeer&, Address)>& script) {
   const auto world = sim::World::create(1);
+  world->network().mtu = 9000;
   world->run([&] {
     Loop& loop = world->loop();
     const auto kernel = Kernel::open(loop, {}, {.assembly_bytes = 1 << 20}).value();
@@ -54,7 +55,7 @@ void with_server(const std::function<void(Loop&, RawPeer&, Address)>& script) {
 
 void check_datagrams(std::string_view input) {
   with_server([&](Loop& loop, RawPeer& peer, Address server) {
-    peer.send_datagram(server, input.substr(0, kSafeDatagram));
+    peer.send_datagram(server, input.substr(0, kMaxDatagram));
     loop.sleep_for(1ms);
     for (const std::string& reply : peer.heard) WICK_CHECK(reply.size() <= input.size());
     WICK_CHECK(!kernel::ClientHandshake(kernel::Ephemerals::make(loop), key().port).accept(input));

@@ -68,7 +68,7 @@ TEST(Noise, RefusesAResponderThatLacksTheSecretOrAnyChangedBit) {
 }
 
 TEST(Cipher, TheLibrariesAgreeAtEverySizeAndRefuseChanges) {
-  for (size_t size = 0; size <= kSafeDatagram; ++size) {
+  for (size_t size = 0; size <= kMaxDatagram; ++size) {
     const std::string text(testing::pattern(size, size).view());
     const std::string expected = sealed(Library::openssl, filled(7), size << 30, "header", text);
     for (const Library library :
