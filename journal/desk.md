@@ -44,3 +44,15 @@ Forty frames of 12 MB, and a save of 100 MiB, twice each on that machine:
 | Couriers and the next frames | 1,253, 1,240 | 0.24, 0.19 | 371, 462 |
 
 Minutes later, with the machine busier, all three played at 210 to 310 and saved at 130 to 200. The gain needs idle cores.
+
+## Both together
+
+On a quiet 32-core virtual machine, three runs of each in turn: the median, and the range.
+
+| | Before | After |
+| --- | --- | --- |
+| `tar x`, ms a file | 8.1 (8.0 to 8.4) | 5.2 (4.9 to 5.2) |
+| `cp -r` | 7.6 (7.3 to 7.8) | 4.5 (4.1 to 4.6) |
+| `rm -r` | 3.6 (3.4 to 3.7) | 3.7 (3.4 to 3.9) |
+| Saving 200 MB, MB/s | 429 (416 to 432) | 561 (525 to 615) |
+| Playing 12 MB frames, MB/s | 557 (462 to 578) | 1,427 (1,423 to 1,545) |
