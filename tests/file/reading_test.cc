@@ -127,18 +127,20 @@ TEST(Reading, APrefetchPassesOverASilentHolderInAFewRoundTrips) {
   }
 }
 
-TEST(Reading, ScatteredReadsBringTheWholeFileOnceThatIsCheaper) {
+TEST(Reading, ScatteredReadsBringAWholeProgramOnceThatIsCheaper) {
   SimCluster cluster(10);
   cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, 40 * kChunk);
+    const File program =
+        must(Files(cluster.client()).create(Bytes("\177ELF" + random_bytes(1, 40 * kChunk - 4))));
     Fresh cold(cluster);
     const auto chunks_served_after = [&](std::initializer_list<uint64_t> chunks) {
-      for (const uint64_t chunk : chunks) EXPECT_OK(cold.files().read(saved.file, chunk * kChunk + 1, 10));
+      for (const uint64_t chunk : chunks) EXPECT_OK(cold.files().read(program, chunk * kChunk, 10));
       cluster.loop().sleep_for(1s);
       return cluster.world().total("file_bytes_served_total") / kChunk;
     };
-    EXPECT_EQ(chunks_served_after({30, 7, 7, 30, 19}), 3);
-    EXPECT_EQ(chunks_served_after({2}), 40);
+    const auto at_its_start = chunks_served_after({0});
+    EXPECT_EQ(chunks_served_after({30, 7, 7, 30, 19}), at_its_start + 3);
+    EXPECT_EQ(chunks_served_after({12}), 40);
   });
 }
 

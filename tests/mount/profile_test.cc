@@ -8,6 +8,8 @@ namespace wick::mount {
 namespace {
 
 using testing::ElementsAre;
+using testing::Key;
+using testing::Pair;
 
 // Each run goes through the wire format, as it does between two jobs.
 bool learn(Profile& profile, const std::vector<PathUse>& uses,
@@ -27,8 +29,23 @@ std::vector<std::string> likely_paths(const Profile& profile) {
 }
 
 PathUse file(std::string path) { return {std::move(path), Need::contents}; }
-PathUse large(ChunkSet missed) {
-  return {"big", Need::contents, std::make_shared<ChunkSet>(std::move(missed))};
+PathUse large(std::initializer_list<files::Extent> reads, bool is_program = false) {
+  const auto read = std::make_shared<ChunkSet>();
+  read->is_program = is_program;
+  for (uint32_t turn = 0; const files::Extent extent : reads) read->add(extent, turn++);
+  return {"big", Need::contents, read};
+}
+PathUse program(auto... chunks) {
+  return large({files::Extent::of_leaves(chunks, 1)...}, /*is_program=*/true);
+}
+
+std::map<uint64_t, files::Leaves> likely_parts(const Profile& profile) {
+  std::map<uint64_t, files::Leaves> parts;
+  const Profile::Use& use = *profile.likely().front();
+  for (const auto& [chunk, history] : use.chunks) {
+    if (const files::Leaves leaves = use.likely_leaves(history)) parts[chunk] = leaves;
+  }
+  return parts;
 }
 
 TEST(Profile, ExpectsWhatRecursAndForgetsWhatHasStopped) {
@@ -51,20 +68,33 @@ TEST(Profile, KeepsANameThatItsOwnSuccessHides) {
   EXPECT_THAT(likely_paths(profile), ElementsAre("a"));
 }
 
-TEST(Profile, GathersAFilesChunksInOrderOfUseUnlessEachRunWantsOthers) {
+TEST(Profile, GathersAProgramsChunksUnlessEachRunWantsOthers) {
   Profile profile;
-  for (const ChunkSet& missed : {ChunkSet{7, 0}, {}, {900, 7, 3}}) learn(profile, {large(missed)});
-  EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(7, 0, 900, 3));
-  for (uint64_t run = 1; run < 100; ++run) learn(profile, {large({1000 * run, 1000 * run + 1})});
-  EXPECT_LE(profile.likely().front()->chunks.size(), 9);
+  for (const PathUse& run : {program(7, 0), program(), program(900, 7, 3)}) learn(profile, {run});
+  EXPECT_THAT(likely_parts(profile), ElementsAre(Key(0), Key(3), Key(7), Key(900)));
+  for (uint64_t run = 1; run < 100; ++run) {
+    learn(profile, {program(1000 * run, 1000 * run + 1)});
+    EXPECT_LE(likely_parts(profile).size(), 9);
+  }
+}
+
+TEST(Profile, ExpectsOnlyTheLeavesOfOtherFilesThatRecur) {
+  Profile profile;
+  learn(profile, {large({files::Extent::of_leaves(9, 0b0110), files::Extent::of_leaves(2, 1)})});
+  EXPECT_THAT(likely_parts(profile), ElementsAre(Pair(2, 1), Pair(9, 0b0110)));
+  EXPECT_LT(profile.likely().front()->chunks.at(9).turn, profile.likely().front()->chunks.at(2).turn);
+  learn(profile, {large({files::Extent::of_leaves(9, 0b1100), files::Extent::of_leaves(5, 1)})});
+  EXPECT_THAT(likely_parts(profile), ElementsAre(Pair(9, 0b0100)));
+  for (int run = 0; run < 8; ++run) learn(profile, {large({files::Extent::of_chunk(4)})});
+  EXPECT_FALSE(learn(profile, {large({files::Extent::of_chunk(4)})}));
+  EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(Key(4)));
 }
 
 TEST(Profile, ANewOneExpectsTheChunksThatWereReadButNoOperand) {
   Profile profile;
-  const PathUse program = large({5});
-  learn(profile, {program, {.path = "frame1", .need = Need::contents, .operand = true}});
+  learn(profile, {program(5), {.path = "frame1", .need = Need::contents, .operand = true}});
   EXPECT_THAT(likely_paths(profile), ElementsAre("big"));
-  EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(5));
+  EXPECT_THAT(likely_parts(profile), ElementsAre(Pair(5, files::kAllLeaves)));
 }
 
 }  // namespace

@@ -121,8 +121,8 @@ class Prefetch(ClusterTest):
             self.assertEqual(self.ask(job, b"/wick/plates/a.%d.exr\n" % frame), "1")
         fetched()
 
-    def test_a_file_that_is_mapped_and_closed_is_still_read_ahead(self):
-        self.w.save("/closed", data := self.random.randbytes(LARGE))
+    def test_a_program_that_is_mapped_and_closed_is_still_read_ahead(self):
+        self.w.save("/closed", data := b"\x7fELF" + self.random.randbytes(LARGE - 4))
         fetched, job = self.wait_for_cache(LARGE * 3 // 4), self.talk_to(LOADER)
         self.assertEqual(self.ask(job, b"/wick/closed\n"), "closed")
         self.assertEqual(self.ask(job), data[::2 << 20].hex())

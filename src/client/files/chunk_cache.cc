@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "client/files/extent.h"
+
 namespace wick::files {
 namespace {
 
@@ -32,22 +34,28 @@ struct ChunkCache::SharedBuffer {
   Instant arrived = cache.loop_.now();
 };
 
-size_t ChunkCache::Entry::memory() const { return slice_of ? kOverhead : memory_for(bytes); }
+size_t ChunkCache::Entry::memory() const {
+  size_t sum = slice_of ? kOverhead : memory_for(bytes);
+  for (const auto& [offset, piece] : pieces) sum += memory_for(piece);
+  return sum;
+}
 
 struct ChunkCache::Flight {
-  Flight(ChunkCache& cache, const ChunkKey& key, Duration timeout)
-      : cache(cache), key(key), timeout(timeout), landed(cache.loop_) {
-    cache.flights_[key] = this;
+  Flight(ChunkCache& cache, const ChunkKey& key, Duration timeout, Leaves leaves)
+      : cache(cache), key(key), timeout(timeout), leaves(leaves), landed(cache.loop_) {
+    cache.flights_.emplace(key, this);
   }
   ~Flight() {
-    const auto found = cache.flights_.find(key);
-    if (found != cache.flights_.end() && found->second == this) cache.flights_.erase(found);
+    auto listed = cache.flights_.equal_range(key).first;
+    while (listed->second != this) ++listed;
+    cache.flights_.erase(listed);
     landed.notify_all();
   }
 
   ChunkCache& cache;
   ChunkKey key;
   Duration timeout;
+  Leaves leaves;
   Signal landed;
 };
 
@@ -61,7 +69,7 @@ ChunkCache::ChunkCache(Loop& loop, size_t capacity)
 
 std::optional<Bytes> ChunkCache::find(const ChunkKey& key) {
   const auto found = kept_.find(key);
-  if (found == kept_.end()) return std::nullopt;
+  if (found == kept_.end() || !found->second->pieces.empty()) return std::nullopt;
   if (const Entry& entry = *found->second;
       entry.slice_of && loop_.now() > entry.slice_of->arrived + kSliceLife) {
     Bytes copy{std::string(entry.bytes.view())};
@@ -75,20 +83,64 @@ std::optional<Bytes> ChunkCache::find(const ChunkKey& key) {
 std::optional<Bytes> ChunkCache::await(const ChunkKey& key, Instant deadline) {
   while (true) {
     if (auto bytes = find(key)) return bytes;
-    const auto flight = flights_.find(key);
-    if (flight == flights_.end() || deadline <= loop_.now()) return std::nullopt;
-    flight->second->landed.wait(deadline);
+    Flight* flight = flight_of(key, kAllLeaves);
+    if (flight == nullptr || deadline <= loop_.now()) return std::nullopt;
+    flight->landed.wait(deadline);
   }
 }
 
-ChunkCache::Claim ChunkCache::claim(const ChunkKey& key, Duration timeout) {
-  planned_.erase(key);
-  return std::make_shared<Flight>(*this, key, timeout);
+std::optional<Bytes> ChunkCache::find_part(const ChunkKey& key, size_t offset, size_t size) {
+  const auto found = kept_.find(key);
+  if (found == kept_.end() || (leaves_of(offset, size) & ~found->second->leaves) != 0) return std::nullopt;
+  if (const auto whole = find(key)) return whole->slice(offset, size);
+  order_.splice(order_.begin(), order_, found->second);
+  std::string joined;
+  for (const auto& [start, piece] : found->second->pieces) {
+    if (start > offset + joined.size()) break;
+    Bytes next = piece.slice(offset + joined.size() - start, size - joined.size());
+    if (next.size() == size) return next;
+    joined += next.view();
+  }
+  return Bytes(std::move(joined));
 }
 
-void ChunkCache::outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline) {
-  const auto flight = flights_.find(key);
-  if (flight != flights_.end() && flight->second->timeout <= timeout) flight->second->landed.wait(deadline);
+std::optional<Bytes> ChunkCache::await_part(const ChunkKey& key, size_t offset, size_t size,
+                                            Instant deadline) {
+  while (true) {
+    if (auto bytes = find_part(key, offset, size)) return bytes;
+    Flight* flight = flight_of(key, leaves_of(offset, size) & ~held(key));
+    if (flight == nullptr || deadline <= loop_.now()) return std::nullopt;
+    flight->landed.wait(deadline);
+  }
+}
+
+Leaves ChunkCache::held(const ChunkKey& key) const {
+  const auto found = kept_.find(key);
+  return found == kept_.end() ? 0 : found->second->leaves;
+}
+
+Leaves ChunkCache::expected(const ChunkKey& key) const {
+  Leaves leaves = 0;
+  for (auto [each, end] = flights_.equal_range(key); each != end; ++each) leaves |= each->second->leaves;
+  return leaves;
+}
+
+ChunkCache::Flight* ChunkCache::flight_of(const ChunkKey& key, Leaves leaves) const {
+  for (auto [each, end] = flights_.equal_range(key); each != end; ++each) {
+    if ((each->second->leaves & leaves) != 0) return each->second;
+  }
+  return nullptr;
+}
+
+ChunkCache::Claim ChunkCache::claim(const ChunkKey& key, Duration timeout, Leaves leaves) {
+  if (leaves == Extent{0, key.file_size}.leaves_in(key.position.index) || leaves == kAllLeaves)
+    planned_.erase(key);
+  return std::make_shared<Flight>(*this, key, timeout, leaves);
+}
+
+void ChunkCache::outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline, Leaves leaves) {
+  Flight* flight = flight_of(key, leaves & ~held(key));
+  if (flight != nullptr && flight->timeout <= timeout) flight->landed.wait(deadline);
 }
 
 std::shared_ptr<ChunkCache::SharedBuffer> ChunkCache::share(const Bytes& buffer) {
@@ -99,6 +151,23 @@ void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuf
   take(key);
   used_ += order_.emplace_front(key, std::move(bytes), std::move(slice_of)).memory();
   kept_[key] = order_.begin();
+  set_capacity(capacity_);
+}
+
+void ChunkCache::put_part(const ChunkKey& key, size_t offset, Bytes bytes) {
+  const Leaves leaves = leaves_of(offset, bytes.size());
+  if ((leaves & ~held(key)) == 0) return;
+  const auto [found, is_new] = kept_.try_emplace(key);
+  if (is_new) {
+    found->second = order_.insert(order_.begin(), {key, {}, nullptr, {}, 0});
+  } else {
+    used_ -= found->second->memory();
+    order_.splice(order_.begin(), order_, found->second);
+  }
+  Entry& entry = *found->second;
+  entry.pieces[offset] = std::move(bytes);
+  entry.leaves |= leaves;
+  used_ += entry.memory();
   set_capacity(capacity_);
 }
 

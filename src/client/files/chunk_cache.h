@@ -3,12 +3,13 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <unordered_map>
 #include <unordered_set>
 
-#include "client/files/hash_tree.h"
+#include "client/files/leaves.h"
 #include "wick/threads.h"
 
 namespace wick::files {
@@ -44,10 +45,14 @@ class ChunkCache {
   size_t window() const { return std::min<size_t>(32 << 20, capacity_ / 4); }
   static size_t charge_for(size_t bytes) { return std::max<size_t>(bytes, 4 << 10); }
 
-  bool has_or_expects(const ChunkKey& key) const { return kept_.contains(key) || flights_.contains(key); }
+  bool has_or_expects(const ChunkKey& key) const { return (held(key) | expected(key)) == kAllLeaves; }
+  Leaves held(const ChunkKey& key) const;
+  Leaves expected(const ChunkKey& key) const;
   std::optional<Bytes> find(const ChunkKey& key);
   // As `find`, but first waits for a claim on the chunk to end.
   std::optional<Bytes> await(const ChunkKey& key, Instant deadline);
+  std::optional<Bytes> find_part(const ChunkKey& key, size_t offset, size_t size);
+  std::optional<Bytes> await_part(const ChunkKey& key, size_t offset, size_t size, Instant deadline);
 
   // Marks a chunk as one to fetch later. False if it is already cached or expected. A claim on the chunk ends
   // the plan.
@@ -56,12 +61,14 @@ class ChunkCache {
   bool end_plan(const ChunkKey& key) { return planned_.erase(key) > 0 && !has_or_expects(key); }
 
   // The claimant gives up once it has made no progress for `timeout`.
-  Claim claim(const ChunkKey& key, Duration timeout);
+  Claim claim(const ChunkKey& key, Duration timeout, Leaves leaves = kAllLeaves);
   // Waits for the chunk's present claim to end, if that has no longer a timeout than this.
-  void outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline);
+  void outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline, Leaves leaves = kAllLeaves);
   // For chunks that are slices of one buffer, which counts in full for as long as any of them is kept.
   std::shared_ptr<SharedBuffer> share(const Bytes& buffer);
   void put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of = nullptr);
+  // For whole leaves, or the end of a file.
+  void put_part(const ChunkKey& key, size_t offset, Bytes bytes);
   std::optional<Bytes> take(const ChunkKey& key);
 
  private:
@@ -70,10 +77,14 @@ class ChunkCache {
     ChunkKey key;
     Bytes bytes;
     std::shared_ptr<SharedBuffer> slice_of;
+    std::map<size_t, Bytes> pieces = {};  // By offset, in place of `bytes`. They may overlap.
+    Leaves leaves = kAllLeaves;
 
     size_t memory() const;
   };
   using Order = std::list<Entry>;
+
+  Flight* flight_of(const ChunkKey& key, Leaves leaves) const;
 
   Loop& loop_;
   int64_t& gauge_;
@@ -81,7 +92,7 @@ class ChunkCache {
   size_t used_ = 0;
   Order order_;
   std::unordered_map<ChunkKey, Order::iterator, ChunkKey::Hasher> kept_;
-  std::unordered_map<ChunkKey, Flight*, ChunkKey::Hasher> flights_;
+  std::unordered_multimap<ChunkKey, Flight*, ChunkKey::Hasher> flights_;
   std::unordered_set<ChunkKey, ChunkKey::Hasher> planned_;
 };
 

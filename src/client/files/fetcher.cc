@@ -1,5 +1,7 @@
 #include "client/files/fetcher.h"
 
+#include "client/files/leaf_hashes.h"
+
 namespace wick::files {
 namespace {
 
@@ -7,6 +9,9 @@ constexpr uint64_t kLeastStripedSize = 8 << 20;
 constexpr size_t kMaxMovedFiles = 4096;
 // This size covers every node of a hash tree, for which all the chunks below it wait.
 constexpr size_t kShortRead = kFanOut * sizeof(Hash);
+
+// The first of the leaves, and those that follow it with no gap.
+Leaves first_run(Leaves leaves) { return leaves & ~(leaves + (leaves & -leaves)); }
 
 }  // namespace
 
@@ -16,11 +21,15 @@ struct Fetcher::Wanted {
   Duration timeout;
   Instant asked;
   Instant finish_by = kNever;
+  Leaves leaves = kAllLeaves;    // With no gap.
+  std::string leaf_hashes = {};  // Of a part, as a holder gave them.
   proto::ReadRequest request = {};
   proto::ReadReply referral = {};
   std::optional<Bytes> bytes = std::nullopt;
 
-  size_t size() const { return file.shape().size_at(position); }
+  Extent in_chunk() const { return Extent::of_leaves(0, leaves).within({0, file.shape().size_at(position)}); }
+  size_t size() const { return in_chunk().size(); }
+  bool is_part() const { return size() < file.shape().size_at(position); }
 };
 
 Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher& hasher, Couriers& couriers)
@@ -45,20 +54,75 @@ Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration tim
   return fetch(std::move(wanted));
 }
 
+Result<Bytes> Fetcher::get_part(const OpenFile& file, Extent part, Duration timeout, Instant finish_by) {
+  const uint64_t chunk = part.begin / kChunkSize;
+  const size_t offset = part.begin % kChunkSize;
+  // A small file may still be in its commit, where nobody vouches for parts of it.
+  if (file.size <= kChunkSize) return WICK_TRY(get(file, {}, timeout, finish_by)).slice(offset, part.size());
+  const ChunkKey key = file.key({0, chunk});
+  if (auto bytes = chunks_.find_part(key, offset, part.size())) return std::move(*bytes);
+  const Leaves leaves = part.leaves_in(chunk);
+  Wanted wanted{file, key.position, timeout, loop_.now(), finish_by, leaves};
+  // One call brings all that is lacking, and whatever lies between.
+  const Leaves gaps = lacking(file, chunk, leaves);
+  const Leaves own = gaps == 0 ? 0 : Extent::of_leaves(0, gaps).leaves_in(0);
+  if (own != leaves) {
+    if (own != 0) {
+      const ChunkCache::Claim claim = chunks_.claim(key, timeout, own);
+      WICK_TRY(fetch({file, key.position, timeout, wanted.asked, finish_by, own}));
+    }
+    chunks_.outwait_claim(key, timeout, finish_by, leaves);
+    if (auto bytes = chunks_.await_part(key, offset, part.size(), deadline_of(wanted)))
+      return std::move(*bytes);
+  }
+  const ChunkCache::Claim claim = chunks_.claim(key, timeout, leaves);
+  return WICK_TRY(fetch(std::move(wanted))).slice(offset % kLeafSize, part.size());
+}
+
+Result<void> Fetcher::bring(const OpenFile& file, uint64_t chunk, Leaves leaves, Duration timeout) {
+  while (const Leaves run = first_run(lacking(file, chunk, leaves))) {
+    leaves &= ~run;
+    const ChunkCache::Claim claim = chunks_.claim(file.key({0, chunk}), timeout, run);
+    WICK_TRY(fetch({file, {0, chunk}, timeout, loop_.now(), kNever, run}));
+  }
+  return {};
+}
+
+Leaves Fetcher::lacking(const OpenFile& file, uint64_t chunk, Leaves leaves) const {
+  const ChunkKey key = file.key({0, chunk});
+  return leaves & Extent{0, file.size}.leaves_in(chunk) & ~chunks_.held(key) & ~chunks_.expected(key);
+}
+
+bool Fetcher::lacks(const OpenFile& file, Extent extent) const {
+  return std::ranges::any_of(
+      extent.chunks(), [&](uint64_t chunk) { return lacking(file, chunk, extent.leaves_in(chunk)) != 0; });
+}
+
 // For a step that begins now. The steps before it may rightly have outlasted the timeout.
 Instant Fetcher::deadline_of(const Wanted& wanted) const {
   return std::min(std::max(wanted.asked, last_arrival_) + wanted.timeout, wanted.finish_by);
 }
 
 void Fetcher::get_soon(const OpenFile& file, Position position, Duration timeout) {
-  if (chunks_.has_or_expects(file.key(position))) return;
-  const size_t charge = ChunkCache::charge_for(file.shape().size_at(position));
+  if (!chunks_.has_or_expects(file.key(position))) fetch_soon(file, position, kAllLeaves, timeout);
+}
+
+void Fetcher::get_soon(const OpenFile& file, Extent extent, Duration timeout) {
+  for (const uint64_t chunk : extent.chunks()) {
+    for (Leaves left = lacking(file, chunk, extent.leaves_in(chunk)); left != 0; left &= ~first_run(left))
+      fetch_soon(file, {0, chunk}, first_run(left), timeout);
+  }
+}
+
+void Fetcher::fetch_soon(const OpenFile& file, Position position, Leaves leaves, Duration timeout) {
+  const size_t charge =
+      ChunkCache::charge_for(std::min(file.shape().size_at(position), std::popcount(leaves) * kLeafSize));
   if (position.level == 0 && bytes_on_the_way_ + charge > chunks_.window()) return;
   bytes_on_the_way_ += charge;
-  ChunkCache::Claim claim = chunks_.claim(file.key(position), timeout);
-  background_.spawn([this, file, position, timeout, charge, claim = std::move(claim)] {
+  ChunkCache::Claim claim = chunks_.claim(file.key(position), timeout, leaves);
+  background_.spawn([this, file, position, leaves, timeout, charge, claim = std::move(claim)] {
     // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
-    std::ignore = fetch({file, position, timeout, loop_.now()});
+    std::ignore = fetch({file, position, timeout, loop_.now(), kNever, leaves});
     bytes_on_the_way_ -= charge;
   });
 }
@@ -70,6 +134,7 @@ Result<Bytes> Fetcher::fetch(Wanted wanted) {
   if (!is_root) get_soon(file, position.parent(), wanted.timeout);
   const Position named = is_root ? position : position.parent();
   wanted.request.set_is_short(wanted.size() <= kShortRead);
+  if (wanted.is_part()) wanted.request.set_leaves(wanted.leaves);
   proto::ChunkRequest& chunk = *wanted.request.add_chunks();
   if (is_root || chunks_.find(file.key(named))) {
     chunk = file.request_for(WICK_TRY(hash_above(wanted, position)));
@@ -78,9 +143,13 @@ Result<Bytes> Fetcher::fetch(Wanted wanted) {
     chunk.set_child(position.slot());
   }
 
-  const auto name = peers_ && position.level == 0 ? peers_->share(file) : std::nullopt;
+  const auto name = peers_ && position.level == 0 && !wanted.is_part() ? peers_->share(file) : std::nullopt;
   WICK_TRY(name ? as_peer(wanted, *name) : race_holders(wanted, places_of(file), true));
-  chunks_.put(file.key(position), *wanted.bytes);
+  if (wanted.is_part()) {
+    chunks_.put_part(file.key(position), wanted.in_chunk().begin, *wanted.bytes);
+  } else {
+    chunks_.put(file.key(position), *wanted.bytes);
+  }
   return std::move(*wanted.bytes);
 }
 
@@ -95,9 +164,15 @@ Result<Hash> Fetcher::hash_above(const Wanted& wanted, Position position) {
   return child_hash(node, position.slot());
 }
 
-Result<void> Fetcher::accept(Wanted& wanted, const Bytes& bytes) {
+Result<bool> Fetcher::is_right(Wanted& wanted, const Bytes& bytes) {
+  if (bytes.size() != wanted.size()) return false;
+  if (wanted.is_part()) return leaf_hashes_of(bytes) == wanted.leaf_hashes;
   const Hash expected = WICK_TRY(hash_above(wanted, wanted.position));
-  if (bytes.size() != wanted.size() || hasher_.hash(bytes) != expected) {
+  return hasher_.hash(bytes) == expected;
+}
+
+Result<void> Fetcher::accept(Wanted& wanted, const Bytes& bytes) {
+  if (!WICK_TRY(is_right(wanted, bytes))) {
     ++loop_.counter("file_bad_chunks_received_total");
     return fail(Code::corrupt, "every copy of the file that can be reached is damaged");
   }
@@ -163,6 +238,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
       stub_for(holder, copy + kCopies * stripe, wanted.size()).read({holder.port}, wanted.request, via));
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
+  wanted.leaf_hashes = reply.leaf_hashes();
   if (reply.has_queue()) holders_.note_queue(holder.port);
   if (reply.has_company()) crowd_.note_company(wanted.file);
   if (reply.peers_size() > 0 && !wanted.request.peer_port().empty()) {

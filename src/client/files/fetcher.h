@@ -1,5 +1,6 @@
-// Brings verified chunks into the cache: from a holder, the other holder, wherever the catalogue says the
-// copies are now, or a peer. Every chunk that it fetches, a holder has just checked the capability for.
+// Brings verified chunks, or parts of them, into the cache: from a holder, the other holder, wherever the
+// catalogue says the copies are now, or a peer. Every chunk that it fetches, a holder has just checked the
+// capability for.
 #pragma once
 
 #include <memory>
@@ -7,6 +8,7 @@
 
 #include "client/files/couriers.h"
 #include "client/files/crowd.h"
+#include "client/files/extent.h"
 #include "client/files/hasher.h"
 #include "client/files/holders.h"
 #include "client/files/open_file.h"
@@ -21,10 +23,18 @@ class Fetcher {
   // From the cache if it is there or on its way, in which case no capability has been checked.
   // On a slow link a chunk waits behind others, so the timeout counts from the last progress.
   Result<Bytes> get(const OpenFile& file, Position position, Duration timeout, Instant finish_by = kNever);
+  // The same for bytes within one chunk. Only the leaves that are lacking are fetched.
+  Result<Bytes> get_part(const OpenFile& file, Extent part, Duration timeout, Instant finish_by = kNever);
+  // Fetches those of the leaves that are lacking.
+  Result<void> bring(const OpenFile& file, uint64_t chunk, Leaves leaves, Duration timeout);
+  // Those that are neither in the cache nor on their way.
+  Leaves lacking(const OpenFile& file, uint64_t chunk, Leaves leaves) const;
+  bool lacks(const OpenFile& file, Extent extent) const;
   // A chunk's hash, from the nodes above it.
   Result<Hash> hash_at(const OpenFile& file, Position position, Duration timeout);
   // Starts `get` in the background, unless too much is on its way already. Never blocks.
   void get_soon(const OpenFile& file, Position position, Duration timeout);
+  void get_soon(const OpenFile& file, Extent extent, Duration timeout);
   // The holder that `get` would ask first for the file's first chunk.
   std::optional<Candidate> first_holder(const OpenFile& file, Instant deadline);
   // For a read of so many bytes, which the hasher must be expecting. `lane` is the holder's place in the
@@ -37,7 +47,9 @@ class Fetcher {
   struct Wanted;
 
   Instant deadline_of(const Wanted& wanted) const;
+  void fetch_soon(const OpenFile& file, Position position, Leaves leaves, Duration timeout);
   Result<Bytes> fetch(Wanted wanted);
+  Result<bool> is_right(Wanted& wanted, const Bytes& bytes);
   Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);

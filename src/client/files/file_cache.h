@@ -10,6 +10,7 @@
 #include "client/files/holders.h"
 #include "client/files/holds.h"
 #include "client/files/prefetcher.h"
+#include "client/files/read_patterns.h"
 #include "client/files/small_stores.h"
 #include "wick/session.h"
 
@@ -27,12 +28,15 @@ class FileCache {
   files::Couriers couriers;
   files::Fetcher fetcher;
   files::Prefetcher prefetcher;
+  files::ReadPatterns patterns;
   files::Holds holds;
   files::SmallStores small_stores;
   files::DraftMemory draft_memory;
   files::GroupChoice groups;
   // Each draft holds a copy from its upload until it has been saved.
   std::shared_ptr<void> saves_in_progress = std::make_shared<int>();
+  // Each job holds a copy while it fetches ahead by a profile, since they share the room for guesses.
+  std::shared_ptr<void> profiles_followed = std::make_shared<int>();
   Semaphore spill_slots;  // One for each chunk on its way to the servers.
   Semaphore large_trees;  // Held while a large draft has the hashes of all its chunks.
   Threads errands;        // Calls whose answer nobody waits for.

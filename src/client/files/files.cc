@@ -1,5 +1,4 @@
-// Reading and committing files. Each read has its capability checked once, after it began: by the holder
-// that sends its first chunk or, if the cache has that already, through the node's permits.
+// All of `Files` but drafts and reading.
 #include "wick/files.h"
 
 #include "client/files/file_cache.h"
@@ -14,45 +13,9 @@
 namespace wick {
 namespace {
 
-using files::kChunkSize;
 using files::OpenFile;
 
-// In chunks. The first window covers a typical scene file, and it widens as the reader keeps going.
-constexpr uint64_t kFirstWindow = 16;
-constexpr uint64_t kWidestWindow = 64;
 constexpr Duration kSpaceTime = 500ms;
-
-uint64_t end_of(const File& file, uint64_t offset, uint64_t size) {
-  return offset >= file.size ? offset : offset + std::min(size, file.size - offset);
-}
-
-// Starts on the chunks that follow this one.
-void read_ahead(const Client& client, const OpenFile& file, uint64_t index, uint64_t end_offset) {
-  const uint64_t window = std::min(kWidestWindow, kFirstWindow + 4 * index);
-  const uint64_t end = std::min(files::TreeShape(end_offset).count(0), index + 1 + window);
-  while (++index < end) client.session.file_cache().fetcher.get_soon(file, {0, index}, client.timeout);
-}
-
-// The caller must ask for the range's first chunk before it blocks.
-Result<OpenFile> open_range(const Client& client, const File& saved, uint64_t offset, uint64_t end) {
-  const auto check = [&] {
-    return client.session.permits().check(saved.capability, ObjectKind::file, kRead, client.deadline());
-  };
-  // An entry that lacks the read right has no description either, so this check comes first and gives the
-  // better error.
-  if (!saved.capability.allows(kRead)) WICK_TRY(check());
-  OpenFile file = WICK_TRY(OpenFile::from(saved));
-  if (offset == end || client.session.file_cache().chunks.has_or_expects(file.key({0, offset / kChunkSize})))
-    WICK_TRY(check());
-  return file;
-}
-
-// From `offset` to `end`, or to the end of that chunk.
-Result<Bytes> get_part(const Client& client, const OpenFile& file, uint64_t offset, uint64_t end) {
-  files::Fetcher& fetcher = client.session.file_cache().fetcher;
-  return WICK_TRY(fetcher.get(file, {0, offset / kChunkSize}, client.timeout, client.finish_by))
-      .slice(offset % kChunkSize, end - offset);
-}
 
 // A file that came with its commit takes a moment to reach its holders.
 Result<OpenFile> open_once_held(const Client& client, const Capability& capability) {
@@ -104,58 +67,13 @@ Result<File> Files::open(const Capability& capability) {
       proto::FileCatalogueStub(client_.session.kernel()).open(capability, {}, {client_.deadline()})));
 }
 
-Result<Bytes> Files::read(const File& saved, uint64_t offset, size_t size) {
-  const uint64_t end = end_of(saved, offset, size);
-  const OpenFile file = WICK_TRY(open_range(client_, saved, offset, end));
-  if (offset == end) return Bytes();
-  FileCache& cache = client_.session.file_cache();
-  const uint64_t first = offset / kChunkSize;
-  const uint64_t last = (end - 1) / kChunkSize;
-  if (cache.prefetcher.note_miss(file, first)) {
-    for (uint64_t each = 0; each < file.shape().count(0); ++each)
-      cache.prefetcher.add(file, each, client_.timeout);
-  }
-  const bool sequential =
-      first < last ||
-      (offset % kChunkSize == 0 && (first == 0 || cache.chunks.has_or_expects(file.key({0, first - 1}))));
-  const auto part_in = [&](uint64_t index) {
-    if (sequential && index == last) read_ahead(client_, file, last, file.size);
-    return get_part(client_, file, std::max(offset, index * kChunkSize), end);
-  };
-  if (first == last) return part_in(first);
-
-  // The parts go straight to their places, so even a small cache is no limit on how many are on their way.
-  const auto whole = std::make_shared_for_overwrite<char[]>(end - offset);
-  WICK_TRY(parallel_for(
-      client_.session.loop(), last - first + 1, kWidestWindow, [&](size_t count) -> Result<void> {
-        const Bytes part = WICK_TRY(part_in(first + count));
-        std::ranges::copy(part.view(),
-                          whole.get() + (std::max(offset, (first + count) * kChunkSize) - offset));
-        return {};
-      }));
-  return Bytes(whole, {whole.get(), end - offset});
-}
-
-Result<void> Files::stream(const File& saved, uint64_t offset, uint64_t size,
-                           const std::function<Result<void>(const Bytes&)>& sink) {
-  const uint64_t end = end_of(saved, offset, size);
-  const OpenFile file = WICK_TRY(open_range(client_, saved, offset, end));
-  while (offset < end) {
-    read_ahead(client_, file, offset / kChunkSize, end);
-    const Bytes part = WICK_TRY(get_part(client_, file, offset, end));
-    offset += part.size();
-    WICK_TRY(sink(part));
-  }
-  return {};
-}
-
 void Files::prefetch(std::span<const File> files) {
   std::vector<Capability> capabilities;
   for (const File& saved : files) {
     const auto file = OpenFile::from(saved);
     if (!file || !saved.capability.allows(kRead)) continue;
     capabilities.push_back(saved.capability);
-    for (uint64_t index = 0; index < std::min(file->shape().count(0), kFirstWindow); ++index)
+    for (const uint64_t index : files::Extent{0, std::min(file->size, files::kBytesPrefetched)}.chunks())
       client_.session.file_cache().prefetcher.add(*file, index, client_.timeout);
   }
   Session& session = client_.session;

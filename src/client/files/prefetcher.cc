@@ -6,11 +6,6 @@ namespace wick::files {
 namespace {
 
 constexpr size_t kMaxQueued = 256 << 20;
-// About this many chunks can arrive in the time that a reader waits for one.
-constexpr uint64_t kChunksForAMiss = 10;
-// A single miss may be only a look at the file's header.
-constexpr uint64_t kFewestMisses = 2;
-constexpr size_t kMaxFilesMissed = 4096;
 constexpr size_t kBatchFiles = 128;
 constexpr size_t kBatchBytes = 512 << 10;
 
@@ -38,17 +33,6 @@ void Prefetcher::add(const OpenFile& file, uint64_t chunk, Duration timeout) {
   if (runner_.size() == 0) runner_.spawn([this] { run(); });
 }
 
-bool Prefetcher::note_miss(const OpenFile& file, uint64_t chunk) {
-  if (file.size <= kChunkSize || file.size > chunks_.capacity() / 4 ||
-      chunks_.has_or_expects(file.key({0, chunk})))
-    return false;
-  if (misses_.size() >= kMaxFilesMissed) misses_.clear();
-  const uint64_t misses = ++misses_[file.capability.object];
-  if (misses < kFewestMisses || misses * kChunksForAMiss < file.shape().count(0)) return false;
-  misses_.erase(file.capability.object);
-  return true;
-}
-
 void Prefetcher::run() {
   while (!queue_.empty()) {
     // Waits until half the window is free, because filling each small gap as it opened would make ever
@@ -73,8 +57,9 @@ void Prefetcher::start_some() {
     on_the_way_ += guess.charge();
     if (guess.file.size > kChunkSize || !holder) {
       // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
-      start(guess.charge(),
-            [this, guess] { std::ignore = fetcher_.get(guess.file, guess.position, guess.timeout); });
+      start(guess.charge(), [this, guess] {
+        std::ignore = fetcher_.bring(guess.file, guess.position.index, kAllLeaves, guess.timeout);
+      });
       continue;
     }
     guess.claim = chunks_.claim(guess.key(), guess.timeout);

@@ -15,9 +15,6 @@ class Prefetcher {
 
   // Never blocks. It leaves out only what would push earlier guesses out of the cache before they are read.
   void add(const OpenFile& file, uint64_t chunk, Duration timeout);
-  // Call it before a reader waits for a chunk. True once the file's misses have taken about as long as
-  // fetching all of it would, so that doing so now can at worst double the cost.
-  bool note_miss(const OpenFile& file, uint64_t chunk);
 
  private:
   struct Guess {
@@ -52,7 +49,6 @@ class Prefetcher {
   std::deque<Guess> queue_;
   size_t queued_ = 0;  // This and the next are sums of charges.
   size_t on_the_way_ = 0;
-  std::unordered_map<uint64_t, uint64_t> misses_;  // By object.
   Signal changed_;
   Threads calls_;
   Threads runner_;

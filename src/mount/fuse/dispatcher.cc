@@ -437,6 +437,9 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const bool is_direct = file->lock_owner != 0;
     const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (is_direct) WICK_TRY(collect_stores(tree, *inode, offset, size));
+      if (!is_direct && !inode->writing && !inode->follows &&
+          tree.inputs.declines(*inode, {static_cast<uint64_t>(offset), offset + size}))
+        return request.refuse(EAGAIN);
       const auto in_hand = tree.connection.reads().add(inode);
       if (!tree.processes.for_job()) tree.playback.note_read(*inode, offset, size);
       return read_file(tree, request, inode, offset, size);

@@ -5,12 +5,11 @@
 
 #include <cerrno>
 
-#include "client/files/hash_tree.h"
+#include "client/files/reading.h"
 #include "client/leases/permits.h"
 #include "mount/fuse/followers.h"
 #include "mount/fuse/mapped_logs.h"
 #include "mount/fuse/permissions.h"
-#include "mount/fuse/saved_bytes.h"
 #include "mount/locks/refresh.h"
 
 namespace wick::mount {
@@ -280,11 +279,11 @@ Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint
   }
   const std::shared_ptr<Draft> draft = inode->writing ? inode->writing->draft : nullptr;
   const File file = inode->entry.file();
-  Inputs::read(*inode, offset, size);
+  tree.inputs.read(*inode, {offset, offset + size});
   tree.output_looks.note_read(*inode);
   const auto parts = tree.read_bytes([&](const Client& client) -> Result<std::vector<Bytes>> {
     if (draft != nullptr) return std::vector{WICK_TRY(draft->read(offset, size))};
-    return read_saved(client, file, offset, size);
+    return files::read_parts(client, file, offset, size);
   });
   if (!parts && parts.error().code == Code::not_found) return request.refuse(ESTALE);
   request.answer_in_parts(WICK_TRY(parts));

@@ -1,5 +1,6 @@
 #include "mount/prefetch/inputs.h"
 
+#include "client/files/file_cache.h"
 #include "mount/fuse/inode_path.h"
 
 namespace wick::mount {
@@ -48,11 +49,32 @@ bool Inputs::opened(Inode& inode) {
   return prefetcher_->opened(*path, inode.entry, inode.chunks_read);
 }
 
-void Inputs::read(const Inode& file, uint64_t offset, size_t size) {
+bool Inputs::declines(const Inode& file, files::Extent read) {
+  if (!file.chunks_read) return false;
+  const auto saved = files::OpenFile::from(file.entry.file());
+  if (!saved) return false;
+  FileCache& cache = client_.session.file_cache();
+  const uint64_t object = saved->capability.object;
+  const bool is_costly = read.begin > 0 && cache.fetcher.lacks(*saved, read) &&
+                         !cache.patterns.is_program(object) &&
+                         !cache.patterns.continues_stream(object, read.begin);
+  if (is_costly && saved->size <= allowance_for_whole_files_) {
+    allowance_for_whole_files_ -= saved->size;
+    cache.fetcher.get_soon(*saved, read, client_.timeout);
+    cache.fetcher.get_soon(*saved, files::Extent{0, saved->size}, client_.timeout);
+    return false;
+  }
+  if (!guesses_.declines(object, read, is_costly)) return false;
+  ++client_.session.loop().counter("prefetch_guesses_declined_total");
+  return true;
+}
+
+void Inputs::read(const Inode& file, files::Extent read) {
   if (!file.chunks_read) return;
-  const uint64_t end = std::min(offset + size, file.entry.size);
-  for (uint64_t chunk = offset / files::kChunkSize; chunk * files::kChunkSize < end; ++chunk)
-    file.chunks_read->add(chunk);
+  const uint64_t object = file.entry.capability.object;
+  file.chunks_read->add(read.within({0, file.entry.size}), reads_++);
+  file.chunks_read->is_program |= client_.session.file_cache().patterns.is_program(object);
+  if (prefetcher_) prefetcher_->read(object, read);
 }
 
 }  // namespace wick::mount

@@ -2,12 +2,15 @@
 // this does nothing.
 #pragma once
 
+#include <unistd.h>
+
 #include <memory>
 #include <optional>
 
 #include "mount/behind/claimed_directories.h"
 #include "mount/fuse/inodes.h"
 #include "mount/prefetch/job_caches.h"
+#include "mount/prefetch/linux_guesses.h"
 #include "mount/prefetch/prefetcher.h"
 
 namespace wick::mount {
@@ -36,13 +39,20 @@ class Inputs {
   bool listed(const Inode& directory);
   // For a saved file that is being opened for reading. False if nothing has fetched it ahead.
   bool opened(Inode& file);
-  static void read(const Inode& file, uint64_t offset, size_t size);
+  // Whether a read of a saved file into Linux's pages should be refused, as a guess that will not pay.
+  bool declines(const Inode& file, files::Extent read);
+  void read(const Inode& file, files::Extent read);
 
  private:
   Client client_;
   const ClaimedDirectories& claimed_;
   JobCaches* caches_;
   PrefillQueue prefill_;
+  LinuxGuesses guesses_{static_cast<size_t>(getpagesize())};
+  // A short job reads all over a few archives or databases, and cares more for round trips than for bytes. So
+  // any job has this much fetched as whole files, at their first scattered read.
+  uint64_t allowance_for_whole_files_ = 12 << 20;
+  uint32_t reads_ = 0;
   std::optional<Prefetcher> prefetcher_;
 };
 

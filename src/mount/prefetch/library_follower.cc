@@ -42,8 +42,9 @@ void LibraryFollower::follow(const std::string& path, const File& file) {
     std::string bytes;
     for (uint64_t at = extent.offset; at < file.size && bytes.size() < extent.size;
          at = extent.offset + bytes.size()) {
+      const files::Extent whole = files::Extent::of_chunk(at / kChunkSize).within({0, file.size});
       const Bytes chunk =
-          WICK_TRY(client.session.file_cache().fetcher.get(*open, {0, at / kChunkSize}, client.timeout));
+          WICK_TRY(client.session.file_cache().fetcher.get_part(*open, whole, client.timeout));
       bytes += chunk.view().substr(at % kChunkSize, extent.size - bytes.size());
     }
     return Bytes(std::move(bytes));
@@ -66,11 +67,13 @@ void LibraryFollower::follow(const std::string& path, const File& file) {
 
 void LibraryFollower::fetch_start(const files::OpenFile& file, const ElfLayout& layout) {
   const Client& client = fetcher_.client();
-  ChunkSet chunks;
+  std::vector<uint64_t> chunks;
   const auto add = [&](ElfLayout::Extent extent) {
     const uint64_t end = std::min(extent.offset + std::min(extent.size, kLongestExtent), file.size);
-    for (uint64_t at = extent.offset; at < end; at += kChunkSize - at % kChunkSize)
-      chunks.add(at / kChunkSize);
+    for (uint64_t at = extent.offset; at < end; at += kChunkSize - at % kChunkSize) {
+      if (std::ranges::count(chunks, at / kChunkSize) == 0 && chunks.size() < kMostBytes / kChunkSize)
+        chunks.push_back(at / kChunkSize);
+    }
   };
   if (file.size <= kFetchedWhole) add({0, file.size});
   std::ranges::for_each(layout.read_at_start(), add);

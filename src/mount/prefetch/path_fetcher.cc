@@ -11,10 +11,13 @@
 namespace wick::mount {
 namespace {
 
-constexpr size_t kFilesAtOnce = 16;
 constexpr size_t kMostEntriesOfATree = 4096;
 constexpr uint64_t kMostBytesOfATree = 32 << 20;
-constexpr size_t kChunksOfAFileAtOnce = 8;
+constexpr size_t kPartsAtOnce = 64;
+// A wrong profile wastes this much, and a right one hides a stall of a tenth of a second.
+constexpr uint64_t kLongestLead = 32 << 20;
+// A sequence's guesses run ahead by three files for each that is read.
+constexpr uint64_t kCreditForAByteRead = 3;
 // Most programs have started by then, and their own reads keep the leases running.
 constexpr Duration kKeptFreshFor = 3s;
 
@@ -45,28 +48,74 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
                         std::span<const std::optional<Entry>> entries) {
   std::vector<File> small;
   std::vector<Capability> capabilities;
-  std::vector<size_t> large;
+  LargeFiles large;
+  std::vector<PartPlan::Part> parts;
   for (size_t index = 0; index < uses.size(); ++index) {
     const std::optional<Entry>& entry = entries[index];
     if (uses[index]->need != Need::contents || !entry || entry->kind != EntryKind::file) continue;
     if (!is_large(entry->file())) {
       small.push_back(entry->file());
-    } else if (entry->capability.allows(kRead)) {
-      large.push_back(index);
-      capabilities.push_back(entry->capability);
+      continue;
+    }
+    const auto file = files::OpenFile::from(entry->file());
+    const uint64_t object = entry->capability.object;
+    if (!file || !entry->capability.allows(kRead) || !large.emplace(object, *file).second) continue;
+    capabilities.push_back(entry->capability);
+    for (const auto& [chunk, history] : uses[index]->chunks) {
+      if (const files::Leaves leaves =
+              uses[index]->likely_leaves(history) & files::Extent{0, file->size}.leaves_in(chunk))
+        parts.push_back({history.turn, object, chunk, leaves});
     }
   }
   client_.session.permits().prefetch(capabilities);
   Files(client_).prefetch(small);
-  // No chunk can be verified before the root of its file's tree has come.
-  for (const size_t index : large | std::views::take(kFilesAtOnce)) {
-    if (const auto file = files::OpenFile::from(entries[index]->file()))
-      client_.session.file_cache().fetcher.get_soon(*file, file->shape().root(), client_.timeout);
+  follow(PartPlan(std::move(parts)), large);
+}
+
+void PathFetcher::follow(PartPlan plan, const LargeFiles& files) {
+  FileCache& cache = client_.session.file_cache();
+  const std::shared_ptr<void> sharers = cache.profiles_followed;
+  const auto lead = [&] {
+    return std::min(kLongestLead, cache.chunks.capacity() / 2 / static_cast<uint64_t>(sharers.use_count()));
+  };
+  Signal moved_on(client_.session.loop());
+  const auto listed = followings_.insert(followings_.end(), {&plan, &moved_on});
+  const Finally ended([&] { followings_.erase(listed); });
+  Semaphore slots(client_.session.loop(), kPartsAtOnce);
+  Threads calls(client_.session.loop());
+  for (const PartPlan::Part& part : plan.parts()) {
+    moved_on.wait_for([&] { return plan.is_due(part, lead()); });
+    const files::OpenFile& file = files.at(part.object);
+    if (cache.fetcher.lacking(file, part.chunk, part.unread) == 0) continue;
+    calls.spawn([&, slot = slots.acquire()] {
+      std::ignore = cache.fetcher.bring(file, part.chunk, part.unread, client_.timeout);
+    });
   }
-  std::ignore = parallel_for(client_.session.loop(), large.size(), kFilesAtOnce, [&](size_t each) {
-    fetch_chunks(entries[large[each]]->file(), *uses[large[each]]);
-    return Result<void>();
+  calls.join();
+}
+
+void PathFetcher::note_read(uint64_t object, files::Extent read) {
+  for (const Following& following : followings_) {
+    if (following.plan->note_read(object, read)) following.moved_on->notify_one();
+  }
+  const auto unread = unread_starts_.find(object);
+  if (unread == unread_starts_.end()) return;
+  const uint64_t bytes = std::min(unread->second, read.within({0, files::kBytesPrefetched}).size());
+  credit_for_starts_ += kCreditForAByteRead * bytes;
+  unread->second -= bytes;
+  if (unread->second == 0) unread_starts_.erase(unread);
+}
+
+void PathFetcher::guess_starts(std::vector<File> files) {
+  std::erase_if(files, [this](const File& file) {
+    if (!is_large(file)) return false;
+    const uint64_t bytes = std::min(file.size, files::kBytesPrefetched);
+    if (bytes > credit_for_starts_ || !unread_starts_.emplace(file.capability.object, bytes).second)
+      return true;
+    credit_for_starts_ -= bytes;
+    return false;
   });
+  Files(client_).prefetch(files);
 }
 
 void PathFetcher::keep_fresh(std::span<const Profile::Use* const> uses, std::string_view hints) const {
@@ -96,15 +145,15 @@ void PathFetcher::keep_fresh(std::span<const Profile::Use* const> uses, std::str
   }
 }
 
-void PathFetcher::fetch_starts(std::span<const std::string> paths) const {
+void PathFetcher::fetch_starts(std::span<const std::string> paths) {
   std::vector<File> files;
   for (const std::optional<Entry>& entry : resolve(paths).entries) {
     if (entry && entry->kind == EntryKind::file) files.push_back(entry->file());
   }
-  Files(client_).prefetch(files);
+  guess_starts(std::move(files));
 }
 
-void PathFetcher::fetch_tree(const std::string& top) const {
+void PathFetcher::fetch_tree(const std::string& top) {
   size_t entries = 0;
   uint64_t bytes = 0;
   const auto has_room = [&] { return entries < kMostEntriesOfATree && bytes < kMostBytesOfATree; };
@@ -123,26 +172,7 @@ void PathFetcher::fetch_tree(const std::string& top) const {
         return has_room();
       });
     }
-    Files(client_).prefetch(files);
-  }
-}
-
-void PathFetcher::fetch_chunks(const File& file, const Profile::Use& use) {
-  FileCache& cache = client_.session.file_cache();
-  const uint64_t budget = cache.chunks.capacity() / 2;
-  std::vector<uint64_t> chunks;
-  for (const uint64_t chunk : use.chunks) {
-    if (chunk >= files::TreeShape(file.size).count(0) || bytes_guessed_ >= budget) continue;
-    bytes_guessed_ += files::kChunkSize;
-    chunks.push_back(chunk);
-  }
-  if (chunks.empty()) return;
-  if (const auto open = files::OpenFile::from(file)) {
-    std::ignore = parallel_for(client_.session.loop(), chunks.size(), kChunksOfAFileAtOnce,
-                               [&](size_t each) -> Result<void> {
-                                 WICK_TRY(cache.fetcher.get(*open, {0, chunks[each]}, client_.timeout));
-                                 return {};
-                               });
+    guess_starts(std::move(files));
   }
 }
 

@@ -1,11 +1,15 @@
 // Brings names and bytes into a processor's caches ahead of a job, with that job's own authority.
 #pragma once
 
+#include <list>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
+#include "client/files/open_file.h"
 #include "client/names/name_cache.h"
+#include "mount/prefetch/part_plan.h"
 #include "mount/prefetch/profile.h"
 
 namespace wick::mount {
@@ -19,30 +23,42 @@ class PathFetcher {
   PathFetcher detached() const { return {client_, mounted_at_, nullptr}; }
 
   const Client& client() const { return client_; }
+  // For each of the job's reads of a large file.
+  void note_read(uint64_t object, files::Extent read);
 
   // All of these block, and leave out what they cannot get: the job will hear why if it asks.
 
   // One entry for each path.
   PrefetchedPaths resolve(std::span<const std::string> paths, std::string_view hints = {}) const;
   PrefetchedPaths resolve(std::span<const Profile::Use* const> uses, std::string_view hints = {}) const;
-  // `entries` are those of `uses`.
+  // `entries` are those of `uses`. It keeps pace with the job, so it may last as long.
   void fetch(std::span<const Profile::Use* const> uses, std::span<const std::optional<Entry>> entries);
   // Blocks for a few seconds, in which it renews the leases, and fetches again the names and verdicts that a
   // change of leader has voided. Otherwise a job that is slow to start would ask for them one at a time.
   void keep_fresh(std::span<const Profile::Use* const> uses, std::string_view hints) const;
 
   // Fetches the first megabytes of those that are files.
-  void fetch_starts(std::span<const std::string> paths) const;
+  void fetch_starts(std::span<const std::string> paths);
   // Fetches the files below a folder, the nearest first, up to a bound.
-  void fetch_tree(const std::string& top) const;
+  void fetch_tree(const std::string& top);
 
  private:
-  void fetch_chunks(const File& file, const Profile::Use& use);
+  using LargeFiles = std::unordered_map<uint64_t, files::OpenFile>;  // By object.
+  struct Following {
+    PartPlan* plan;
+    Signal* moved_on;
+  };
+
+  void follow(PartPlan plan, const LargeFiles& files);
+  void guess_starts(std::vector<File> files);
 
   Client client_;
   std::vector<std::string> mounted_at_;
   ClaimedLookup claimed_;
-  uint64_t bytes_guessed_ = 0;
+  std::list<Following> followings_;
+  // The starts of large files are guessed only as far as the job reads those that were guessed before.
+  uint64_t credit_for_starts_ = 16 << 20;
+  std::unordered_map<uint64_t, uint64_t> unread_starts_;  // Their bytes, by object.
 };
 
 }  // namespace wick::mount

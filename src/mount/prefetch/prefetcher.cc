@@ -86,7 +86,7 @@ void Prefetcher::follow(Lesson& lesson) {
     if (found.entries[index]) prefill_.expect(likely[index]->path, likely[index]->need == Need::contents);
   }
   prefill_.start();
-  fetcher_.fetch(likely, found.entries);
+  threads_.spawn([this, likely, entries = found.entries] { fetcher_.fetch(likely, entries); });
   if (lesson.audience == Audience::owner) fetcher_.keep_fresh(likely, found.hints);
 }
 

@@ -32,6 +32,7 @@ class Prefetcher {
   // These two return false if no profile had expected it.
   bool listed(std::string folder);
   bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
+  void read(uint64_t object, files::Extent extent) { fetcher_.note_read(object, extent); }
 
   const AccessLog& log() const { return log_; }
   // Stops fetching, and adds this run to its profiles in the background.

@@ -13,13 +13,49 @@ constexpr uint32_t kRunsRemembered = 8;
 constexpr size_t kMostChunks = 1 << 15;
 constexpr size_t kLongestPath = 4096;
 
-// A file of which each run wants other parts starts afresh once its set has outgrown any one run's.
-bool learn_chunks(Profile::Use& use, const ChunkSet& read) {
-  if (use.chunks.contains_all(read)) return false;
-  use.most_chunks = std::max<uint64_t>(use.most_chunks, read.size());
-  use.chunks.add_all(read);
-  if (use.chunks.size() > 3 * use.most_chunks) use.chunks = read;
+Profile::ChunkHistory always_whole(uint32_t turn) {
+  Profile::ChunkHistory history{turn};
+  history.leaves.fill(files::kAllLeaves);
+  return history;
+}
+
+// Each run takes other branches, so a program's chunks are gathered until they have outgrown any one run's.
+bool learn_program(Profile::Use& use, const ChunkSet& read) {
+  const size_t known = use.chunks.size();
+  use.most_chunks = std::max<uint64_t>(use.most_chunks, read.visits.size());
+  for (const auto& [chunk, visit] : read.visits) use.chunks[chunk] = always_whole(visit.turn);
+  if (use.chunks.size() == known) return false;
+  if (use.chunks.size() > 3 * use.most_chunks)
+    std::erase_if(use.chunks, [&](const auto& each) { return !read.visits.contains(each.first); });
   return true;
+}
+
+bool learn_chunks(Profile::Use& use, const ChunkSet& read) {
+  // Linux may have had the pages already.
+  if (read.visits.empty()) return false;
+  if (read.is_program) return learn_program(use, read);
+  for (const auto& [chunk, visit] : read.visits) use.chunks[chunk].turn = visit.turn;
+  bool changed = false;
+  for (auto& [chunk, history] : use.chunks) {
+    const auto before = history.leaves;
+    std::shift_right(history.leaves.begin(), history.leaves.end(), 1);
+    history.leaves.front() = read.visits.contains(chunk) ? read.visits.at(chunk).leaves : 0;
+    changed |= history.leaves != before;
+  }
+  std::erase_if(use.chunks, [](const auto& each) { return std::ranges::max(each.second.leaves) == 0; });
+  return changed;
+}
+
+// Earlier releases stored only the chunks' numbers, in the order of their use.
+void parse_chunks(const proto::Profile::Use& stored, Profile::Use& use) {
+  uint64_t chunk = 0;
+  for (int index = 0, next_leaves = 0; index < stored.chunk_steps_size(); ++index) {
+    Profile::ChunkHistory history = always_whole(index < stored.turns_size() ? stored.turns(index) : index);
+    for (files::Leaves& leaves : history.leaves) {
+      if (next_leaves < stored.leaves_size()) leaves = stored.leaves(next_leaves++);
+    }
+    use.chunks[chunk += stored.chunk_steps(index)] = history;
+  }
 }
 
 }  // namespace
@@ -42,7 +78,7 @@ Result<Profile> Profile::parse(const Bytes& wire) {
     Use& use = profile.uses_.emplace_back(path, static_cast<Need>(each.kind()), each.history());
     use.most_chunks = each.most_chunks();
     use.operand = each.operand();
-    for (uint64_t chunk = 0; const int64_t step : each.chunk_steps()) use.chunks.add(chunk += step);
+    parse_chunks(each, use);
   }
   return profile;
 }
@@ -52,6 +88,7 @@ Bytes Profile::wire() const {
   message.set_runs(runs_);
   message.set_hints(hints);
   std::string_view before;
+  size_t chunks = 0;
   for (const Use& use : uses_) {
     proto::Profile::Use& each = *message.add_uses();
     each.set_shared(std::ranges::mismatch(before, use.path).in1 - before.begin());
@@ -60,11 +97,26 @@ Bytes Profile::wire() const {
     each.set_history(use.history);
     each.set_most_chunks(use.most_chunks);
     each.set_operand(use.operand);
-    for (uint64_t last = 0; const uint64_t chunk : use.chunks | std::views::take(kMostChunks))
+    for (uint64_t last = 0; const auto& [chunk, history] : use.chunks) {
+      if (++chunks > kMostChunks) break;
       each.add_chunk_steps(static_cast<int64_t>(chunk - std::exchange(last, chunk)));
+      each.add_turns(history.turn);
+      for (const files::Leaves leaves : history.leaves) each.add_leaves(static_cast<int64_t>(leaves));
+    }
     before = use.path;
   }
   return Bytes(message.SerializeAsString());
+}
+
+// Those that two runs have read, or the only run that has used the file.
+files::Leaves Profile::Use::likely_leaves(const ChunkHistory& chunk) const {
+  files::Leaves once = 0;
+  files::Leaves twice = 0;
+  for (const files::Leaves leaves : chunk.leaves) {
+    twice |= once & leaves;
+    once |= leaves;
+  }
+  return std::popcount(history) == 1 ? once : twice;
 }
 
 // A wrong guess of a name or a small file costs a hundredth of a miss, so it need only have been used again.

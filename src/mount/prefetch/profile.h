@@ -1,6 +1,8 @@
 // What the last few runs of similar jobs read, and so what the next one is likely to.
 #pragma once
 
+#include <array>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,13 +15,19 @@ namespace wick::mount {
 
 class Profile {
  public:
+  struct ChunkHistory {
+    uint32_t turn = 0;
+    std::array<files::Leaves, 4> leaves{};  // For each of the last runs that used the file, the latest first.
+  };
   struct Use {
     std::string path;
     Need need = Need::name;
     uint8_t history = 0;  // A bit for each of the last runs, the latest lowest, set if it was used.
-    ChunkSet chunks;
+    std::map<uint64_t, ChunkHistory> chunks;
     uint64_t most_chunks = 0;
     bool operand = false;
+
+    files::Leaves likely_leaves(const ChunkHistory& chunk) const;
   };
   // The mount does not see the use of a name that it gave to Linux in advance. So only some runs count such a
   // name as unused.

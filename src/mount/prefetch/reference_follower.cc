@@ -15,8 +15,8 @@ constexpr size_t kTriesAtFirst = 1024;
 constexpr size_t kTriesForEachFind = 64;
 constexpr uint64_t kMostBytes = 64 << 20;
 constexpr size_t kMostSearchFolders = 32;
-// `Files::prefetch` takes no more of one file.
-constexpr uint64_t kBytesOfALargeFile = 4 << 20;
+// A scene mentions all its textures, and a frame may read only a few tiles of each.
+constexpr uint64_t kMostBytesOfLargeMentions = 8 << 20;
 
 size_t hash_of_stem(std::string_view path) {
   const size_t name = path.rfind('/') + 1;
@@ -84,7 +84,12 @@ std::vector<ReferenceFollower::Found> ReferenceFollower::fetch_bytes(std::vector
     if (bytes_ >= kMostBytes) break;
     prefill_.expect(each.path, /*will_be_read=*/true);
     if (is_expected_(each.path) || !followed_.insert(each.file.capability.object).second) continue;
-    bytes_ += std::min(each.file.size, kBytesOfALargeFile);
+    const uint64_t bytes = std::min(each.file.size, files::kBytesPrefetched);
+    if (is_large(each.file) && !is_in_command(each.path)) {
+      if (bytes_of_large_mentions_ + bytes > kMostBytesOfLargeMentions) continue;
+      bytes_of_large_mentions_ += bytes;
+    }
+    bytes_ += bytes;
     files.push_back(each.file);
     if (!is_large(each.file)) found.push_back(std::move(each));
   }

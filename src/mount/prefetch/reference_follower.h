@@ -62,6 +62,7 @@ class ReferenceFollower {
   std::unordered_set<uint64_t> followed_;  // By object.
   size_t finds_ = 0;                       // The tried paths that were files.
   uint64_t bytes_ = 0;
+  uint64_t bytes_of_large_mentions_ = 0;
 };
 
 }  // namespace wick::mount

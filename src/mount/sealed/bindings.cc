@@ -67,7 +67,7 @@ class Bindings::Binding final : public TreeUser {
     if (is_new) own = own_inode(file);
     if (!own) return;
     if (is_new && !tree_.inputs.opened(*own) && !is_large(own->entry.file())) fetch_siblings(tree_, *own);
-    Inputs::read(*own, offset, size);
+    tree_.inputs.read(*own, {offset, offset + size});
   }
 
   bool takes_lock(fuse_req_t raw, pid_t own_id, const Inode& file, uint64_t owner, int how) override {

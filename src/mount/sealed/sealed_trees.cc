@@ -5,9 +5,9 @@
 
 #include <ranges>
 
+#include "client/files/reading.h"
 #include "client/leases/permits.h"
 #include "client/names/name_cache.h"
-#include "mount/fuse/saved_bytes.h"
 
 namespace wick::mount {
 namespace {
@@ -218,7 +218,7 @@ Result<void> SealedTrees::read(const Call& call, uint64_t offset, size_t size) {
   const bool is_trusted = call.tree->revocations().trusts(inode.id, file.capability);
   if (!is_trusted) client_.session.permits().prefetch({&file.capability, 1});
   const auto parts =
-      read_bytes_([&](const Client& client) { return read_saved(client, file, offset, size); });
+      read_bytes_([&](const Client& client) { return files::read_parts(client, file, offset, size); });
   const Result<void> valid = !parts ? fail(parts.error()) : is_trusted ? Result<void>() : check(inode);
   if (call.request.is_answered()) return {};
   if (!valid) {

@@ -230,14 +230,15 @@ Result<std::vector<bool>> Holdings::borrow(const BlobId& blob, const BlobId& len
   return shared_chunks_.borrow(blob, lender, hashes);
 }
 
-Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority priority) {
+Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
   const bool recovered = shared_chunks_.recovered();
-  Result<Bytes> bytes = read_indexed(blob, hash, priority);
+  Result<Bytes> bytes = read_indexed(blob, hash, priority, part);
   if (bytes || bytes.error().code != Code::corrupt || (recovered && shared_chunks_.recovered())) return bytes;
   return fail(Code::unavailable, "a server is still reading its volumes");
 }
 
-Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority) {
+Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority,
+                                     Extent part) {
   const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   std::optional<Location> tried;
   while (true) {
@@ -245,7 +246,9 @@ Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash, DiskP
     const std::optional<Location> location =
         seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
     if (!location || location == tried) return lacking();
-    Result<Bytes> bytes = access.volumes().read(*location, priority);
+    const Extent stored = part.within({0, location->size});
+    Result<Bytes> bytes = access.volumes().read(
+        {location->volume, location->offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
     if (bytes || bytes.error().code == Code::unavailable) return bytes;
     // Compaction may have just moved it.
     tried = location;
@@ -332,7 +335,7 @@ Result<void> Holdings::tidy_one(const BlobId& blob) {
 
 Result<std::vector<BlobId>> Holdings::tidy() {
   WICK_TRY(shared_chunks_.recover([this](const BlobId& blob, const Hash& hash) -> Result<Bytes> {
-    Bytes node = WICK_TRY(read_indexed(blob, hash, DiskPriority::read));
+    Bytes node = WICK_TRY(read_indexed(blob, hash, DiskPriority::read, Extent::of_chunk(0)));
     if (hash_of(loop_, node) != hash) return lacking();
     return node;
   }));

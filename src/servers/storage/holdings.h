@@ -11,6 +11,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "client/files/extent.h"
 #include "servers/storage/shared_chunks.h"
 
 namespace wick::files {
@@ -41,7 +42,8 @@ class Holdings {
   Result<std::vector<bool>> borrow(const BlobId& blob, const BlobId& lender, std::span<const Hash> hashes);
 
   // Unverified. `corrupt` if it is not here.
-  Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority = DiskPriority::read);
+  Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority = DiskPriority::read,
+                     Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash,
                               DiskPriority priority = DiskPriority::read);
 
@@ -99,7 +101,7 @@ class Holdings {
                           std::span<const Chunk> arriving, Hashes* below = nullptr);
   Result<void> erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
                             const std::optional<Seal>& seal);
-  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority);
+  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part);
   Result<bool> awaits_writer(ChunkIndex& index, const BlobId& blob);
   Result<void> tidy_one(const BlobId& blob);
 

@@ -241,11 +241,21 @@ Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
   return std::pair(blob, WICK_TRY(child_hash(WICK_TRY(Result<Bytes>(node)), request.child())));
 }
 
-Result<Bytes> Storage::read_chunk(const ChunkId& chunk, bool complaint) {
+Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest& request) {
   const auto& [blob, hash] = chunk;
-  Result<Bytes> bytes = complaint ? holdings_.read_verified(blob, hash) : holdings_.read(blob, hash);
+  if (request.complaint()) leaf_hashes_.forget(blob, hash);
+  const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves());
+  Result<Bytes> bytes = request.complaint() ? holdings_.read_verified(blob, hash)
+                                            : holdings_.read(blob, hash, DiskPriority::read, part);
   if (!bytes && bytes.error().code == Code::corrupt) repairer_.report(blob);
-  return complaint ? Bytes() : bytes;
+  return request.complaint() ? Bytes() : bytes;
+}
+
+Result<std::string> Storage::vouch_for(const ChunkId& chunk, Leaves leaves) {
+  const auto& [blob, hash] = chunk;
+  Result<std::string> hashes = leaf_hashes_.get(blob, hash, leaves);
+  if (!hashes && hashes.error().code == Code::corrupt) repairer_.report(blob);
+  return hashes;
 }
 
 // Spreads reads over turns of the loop. A job asks for many megabytes at once, and while those were being
@@ -304,8 +314,9 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   // Checking the files has brought this server up to date on removed accounts.
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
-  if (chunks.size() == 1 && chunks[0] && !request.peer_port().empty() && !request.complaint()) {
-    reply = WICK_TRY(referral(call, request, *chunks[0], called));
+  if (chunks.size() == 1 && chunks[0] && !request.complaint()) {
+    if (!request.peer_port().empty()) reply = WICK_TRY(referral(call, request, *chunks[0], called));
+    if (request.leaves() != 0) reply.set_leaf_hashes(WICK_TRY(vouch_for(*chunks[0], request.leaves())));
     if (reply.peers_size() > 0) return reply;
   }
 
@@ -315,8 +326,7 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   size_t bytes_found = 0;
   WICK_TRY(parallel_for(context_.loop(), found.size(), kReadWidth, [&](size_t index) -> Result<void> {
     if (bytes_found > kMaxBytesRead) return fail(Code::too_large, "one call reads at most 4 MiB");
-    Result<Bytes> bytes =
-        chunks[index] ? read_chunk(*chunks[index], request.complaint()) : fail(chunks[index].error());
+    Result<Bytes> bytes = chunks[index] ? read_chunk(*chunks[index], request) : fail(chunks[index].error());
     proto::ChunkOutcome& outcome = *reply.mutable_chunks(static_cast<int>(index));
     if (bytes) {
       outcome.set_size(bytes->size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/file.wick.h"
+#include "servers/storage/leaf_hash_cache.h"
 #include "servers/storage/records.wick.h"
 #include "servers/storage/repairer.h"
 #include "servers/storage/tracker.h"
@@ -41,13 +42,15 @@ class Storage : public proto::StorageService {
   Result<proto::ReadReply> referral(const Call& call, const proto::ReadRequest& request, const ChunkId& chunk,
                                     Instant called);
   void await_turn();
-  Result<Bytes> read_chunk(const ChunkId& chunk, bool complaint);
+  Result<Bytes> read_chunk(const ChunkId& chunk, const proto::ReadRequest& request);
+  Result<std::string> vouch_for(const ChunkId& chunk, Leaves leaves);
 
   ServerContext& context_;
   Holdings& holdings_;
   Repairer& repairer_;
   Signer signer_;
   Tracker tracker_;
+  LeafHashCache leaf_hashes_{context_.loop(), holdings_};
   Semaphore readers_;
   size_t bytes_since_yield_ = 0;
 };

@@ -1,0 +1,38 @@
+// The parts of large files that a profile expects a job to read, in order, and how far ahead of the job they
+// may be fetched. Only the job's reads of those parts move the plan on. So a wrong profile wastes little, and
+// a right one does not push its own first guesses out of the cache.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "client/files/extent.h"
+
+namespace wick::mount {
+
+class PartPlan {
+ public:
+  struct Part {
+    uint32_t turn = 0;
+    uint64_t object = 0;
+    uint64_t chunk = 0;
+    files::Leaves unread = 0;
+    uint64_t bytes_before = 0;  // In the whole plan.
+  };
+
+  explicit PartPlan(std::vector<Part> parts);
+
+  const std::vector<Part>& parts() const { return parts_; }
+  // Whether the part is less than `lead` bytes ahead of the job.
+  bool is_due(const Part& part, uint64_t lead) const;
+  // True if any of it was in the plan.
+  bool note_read(uint64_t object, files::Extent read);
+
+ private:
+  std::vector<Part> parts_;
+  std::map<std::pair<uint64_t, uint64_t>, size_t> places_;  // By object and chunk.
+  uint64_t bytes_read_ = 0;
+  uint64_t furthest_read_ = 0;
+};
+
+}  // namespace wick::mount

@@ -1,0 +1,31 @@
+// The hashes of the leaves of chunks that this server has lately verified. With them at hand, a part of a
+// chunk costs no more to serve than its own bytes do.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client/files/leaves.h"
+#include "servers/storage/holdings.h"
+
+namespace wick::files {
+
+class LeafHashCache {
+ public:
+  LeafHashCache(Loop& loop, Holdings& holdings) : loop_(loop), holdings_(holdings) {}
+
+  // From the first of these leaves to the last. `corrupt` if the chunk had to be read, and is damaged.
+  Result<std::string> get(const BlobId& blob, const Hash& chunk, Leaves leaves);
+  void forget(const BlobId& blob, const Hash& chunk) { kept_.erase({blob, chunk}); }
+
+ private:
+  // The blob is in the key, so that a reader learns nothing of other files' chunks.
+  using Key = std::pair<BlobId, Hash>;
+
+  Loop& loop_;
+  Holdings& holdings_;
+  std::map<Key, Bytes> kept_;
+  std::deque<Key> oldest_first_;
+};
+
+}  // namespace wick::files
