@@ -44,6 +44,8 @@ void ClockCheck::compare(ServerClock& clock, const Timestamps& packet, bool inde
     ++loop_.counter("kernel_clock_stops_total");
     ClockStops::of(loop_).report({lost, relied_until_ > clock.compared_at()}, now);
   }
+  // After a long quiet, a channel's margin would hide a stop that the witnesses can show.
+  if (clock.compared_at() + longest_lease_ < verified_to_) clock.begin_again(now);
   const bool knew_before =
       clock.first_compared_at() <= std::max({relied_since_, verified_to_, now - longest_lease_});
   clock.note(packet, now);

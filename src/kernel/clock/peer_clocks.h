@@ -47,6 +47,9 @@ class ServerClock {
     if (between(most_ahead_, least_ahead) > 0ns) most_ahead_ = least_ahead;
   }
 
+  // From now on it vouches only for later times.
+  void begin_again(Instant now) { first_compared_at_ = std::max(first_compared_at_, now); }
+
   Instant first_compared_at() const { return first_compared_at_; }
   Instant compared_at() const { return compared_at_; }
 
