@@ -1,26 +1,34 @@
 #include "client/files/chunk_cache.h"
 
 #include <bit>
-
-#include "client/files/extent.h"
+#include <ranges>
 
 namespace wick::files {
 namespace {
 
-// The memory that each chunk costs beyond its bytes: the list node, the table's node and the buffer's header.
+// The memory that each piece costs beyond its bytes: the table's node and the buffer's header.
 constexpr size_t kOverhead = 320;
 // A chunk that came in a reply shares its buffer with the reply's header.
 constexpr size_t kReplyHeader = 64;
+constexpr size_t kPageSize = 4096;
 // A slice of a larger buffer is usually read once, straight away. One that is read after this long is copied,
 // or it would keep its whole buffer in the cache.
 constexpr Duration kSliceLife = 1s;
+constexpr int kSampled = 16;
+// A chunk counts as reused until this many times the capacity has arrived since its last use.
+constexpr uint64_t kTurnoversOfAReuse = 32;
+constexpr size_t kDepartedRemembered = 1 << 14;
 
-// The memory that the allocator really uses. It has four sizes between one power of two and the next, and a
-// whole chunk with its header is just over one of them.
+// The allocator has four sizes between one power of two and the next, but pages that nothing has written take
+// no memory.
 size_t memory_for(const Bytes& bytes) {
   const size_t asked = bytes.size() + kReplyHeader;
-  const size_t step = std::bit_floor(asked) / 4;
+  const size_t step = std::min(std::bit_floor(asked) / 4, kPageSize);
   return (asked + step - 1) / step * step + kOverhead;
+}
+
+size_t size_of(const ChunkKey& key) {
+  return key.file_size == 0 ? kChunkSize : TreeShape(key.file_size).size_at(key.position);
 }
 
 }  // namespace
@@ -35,9 +43,24 @@ struct ChunkCache::SharedBuffer {
 };
 
 size_t ChunkCache::Entry::memory() const {
-  size_t sum = slice_of ? kOverhead : memory_for(bytes);
-  for (const auto& [offset, piece] : pieces) sum += memory_for(piece);
+  if (slice_of) return kOverhead;
+  size_t sum = 0;
+  for (const Piece& piece : pieces) sum += memory_for(piece.bytes);
   return sum;
+}
+
+Bytes ChunkCache::Entry::part(size_t offset, size_t size) const {
+  for (const Piece& piece : pieces) {
+    if (is_whole || (piece.offset <= offset && offset + size <= piece.offset + piece.bytes.size()))
+      return piece.bytes.slice(offset - piece.offset, size);
+  }
+  std::string joined(size, '\0');
+  for (const Piece& piece : pieces) {
+    const size_t from = std::max(offset, piece.offset);
+    if (from < offset + size)
+      piece.bytes.slice(from - piece.offset).view().copy(&joined[from - offset], offset + size - from);
+  }
+  return Bytes(std::move(joined));
 }
 
 struct ChunkCache::Flight {
@@ -46,9 +69,8 @@ struct ChunkCache::Flight {
     cache.flights_.emplace(key, this);
   }
   ~Flight() {
-    auto listed = cache.flights_.equal_range(key).first;
-    while (listed->second != this) ++listed;
-    cache.flights_.erase(listed);
+    const auto [first, last] = cache.flights_.equal_range(key);
+    cache.flights_.erase(std::find_if(first, last, [this](const auto& each) { return each.second == this; }));
     landed.notify_all();
   }
 
@@ -60,131 +82,174 @@ struct ChunkCache::Flight {
 };
 
 size_t ChunkKey::Hasher::operator()(const ChunkKey& key) const noexcept {
-  return FirstWord()(key.root) + key.object * 0x9e3779b97f4a7c15 + key.position.index * 4 +
+  return FirstWord()(key.root) + key.object * 0x9e3779b97f4a7c15 + key.position.index * 5 +
          key.position.level;
 }
 
 ChunkCache::ChunkCache(Loop& loop, size_t capacity)
     : loop_(loop), gauge_(loop.counter("file_cache_bytes")), capacity_(capacity) {}
 
-std::optional<Bytes> ChunkCache::find(const ChunkKey& key) {
-  const auto found = kept_.find(key);
-  if (found == kept_.end() || !found->second->pieces.empty()) return std::nullopt;
-  if (const Entry& entry = *found->second;
-      entry.slice_of && loop_.now() > entry.slice_of->arrived + kSliceLife) {
-    Bytes copy{std::string(entry.bytes.view())};
-    put(key, copy);
-    return copy;
-  }
-  order_.splice(order_.begin(), order_, found->second);
-  return found->second->bytes;
-}
-
-std::optional<Bytes> ChunkCache::await(const ChunkKey& key, Instant deadline) {
-  while (true) {
-    if (auto bytes = find(key)) return bytes;
-    Flight* flight = flight_of(key, kAllLeaves);
-    if (flight == nullptr || deadline <= loop_.now()) return std::nullopt;
-    flight->landed.wait(deadline);
-  }
-}
-
-std::optional<Bytes> ChunkCache::find_part(const ChunkKey& key, size_t offset, size_t size) {
-  const auto found = kept_.find(key);
-  if (found == kept_.end() || (leaves_of(offset, size) & ~found->second->leaves) != 0) return std::nullopt;
-  if (const auto whole = find(key)) return whole->slice(offset, size);
-  order_.splice(order_.begin(), order_, found->second);
-  std::string joined;
-  for (const auto& [start, piece] : found->second->pieces) {
-    if (start > offset + joined.size()) break;
-    Bytes next = piece.slice(offset + joined.size() - start, size - joined.size());
-    if (next.size() == size) return next;
-    joined += next.view();
-  }
-  return Bytes(std::move(joined));
-}
-
-std::optional<Bytes> ChunkCache::await_part(const ChunkKey& key, size_t offset, size_t size,
-                                            Instant deadline) {
-  while (true) {
-    if (auto bytes = find_part(key, offset, size)) return bytes;
-    Flight* flight = flight_of(key, leaves_of(offset, size) & ~held(key));
-    if (flight == nullptr || deadline <= loop_.now()) return std::nullopt;
-    flight->landed.wait(deadline);
-  }
-}
-
 Leaves ChunkCache::held(const ChunkKey& key) const {
   const auto found = kept_.find(key);
-  return found == kept_.end() ? 0 : found->second->leaves;
+  return found == kept_.end() ? 0 : found->second.held;
 }
 
 Leaves ChunkCache::expected(const ChunkKey& key) const {
   Leaves leaves = 0;
-  for (auto [each, end] = flights_.equal_range(key); each != end; ++each) leaves |= each->second->leaves;
+  for (auto [each, last] = flights_.equal_range(key); each != last; ++each) leaves |= each->second->leaves;
   return leaves;
 }
 
-ChunkCache::Flight* ChunkCache::flight_of(const ChunkKey& key, Leaves leaves) const {
-  for (auto [each, end] = flights_.equal_range(key); each != end; ++each) {
+bool ChunkCache::has_or_expects(const ChunkKey& key) const {
+  return (leaves_of(0, size_of(key)) & ~held(key) & ~expected(key)) == 0;
+}
+
+ChunkCache::Flight* ChunkCache::flight_with(const ChunkKey& key, Leaves leaves) const {
+  for (auto [each, last] = flights_.equal_range(key); each != last; ++each) {
     if ((each->second->leaves & leaves) != 0) return each->second;
   }
   return nullptr;
 }
 
+std::optional<Bytes> ChunkCache::find(const ChunkKey& key) { return find_part(key, 0, size_of(key)); }
+
+std::optional<Bytes> ChunkCache::find_part(const ChunkKey& key, size_t offset, size_t size, Use use) {
+  const auto found = kept_.find(key);
+  const Leaves leaves = leaves_of(offset, size);
+  if (found == kept_.end() || (leaves & ~found->second.held) != 0) return std::nullopt;
+  Entry& entry = found->second;
+  if (entry.slice_of && loop_.now() > entry.slice_of->arrived + kSliceLife) {
+    entry.pieces[0].bytes = Bytes(std::string(entry.pieces[0].bytes.view()));
+    entry.slice_of = nullptr;
+    used_ += entry.memory() - kOverhead;
+  }
+  if (use == Use::own) {
+    // Two reads in a row may share a leaf, so only the one that has its start counts.
+    const Leaves begun = offset % kLeafSize == 0 ? leaves : leaves & (leaves - 1);
+    entry.is_reused |= (entry.read & begun) != 0;
+    entry.read |= begun;
+    entry.used_at = arrived_;
+  }
+  Bytes bytes = entry.part(offset, size);
+  set_capacity(capacity_);
+  return bytes;
+}
+
+std::optional<Bytes> ChunkCache::await(const ChunkKey& key, Instant deadline) {
+  return await_part(key, 0, size_of(key), deadline);
+}
+
+std::optional<Bytes> ChunkCache::await_part(const ChunkKey& key, size_t offset, size_t size, Instant deadline,
+                                            Use use) {
+  while (true) {
+    if (auto bytes = find_part(key, offset, size, use)) return bytes;
+    const Leaves lacking = leaves_of(offset, size) & ~held(key);
+    if (lacking == 0 || (lacking & ~expected(key)) != 0 || deadline <= loop_.now()) return std::nullopt;
+    flight_with(key, lacking)->landed.wait(deadline);
+  }
+}
+
 ChunkCache::Claim ChunkCache::claim(const ChunkKey& key, Duration timeout, Leaves leaves) {
-  if (leaves == Extent{0, key.file_size}.leaves_in(key.position.index) || leaves == kAllLeaves)
-    planned_.erase(key);
+  if ((leaves_of(0, size_of(key)) & ~leaves) == 0) planned_.erase(key);
   return std::make_shared<Flight>(*this, key, timeout, leaves);
 }
 
 void ChunkCache::outwait_claim(const ChunkKey& key, Duration timeout, Instant deadline, Leaves leaves) {
-  Flight* flight = flight_of(key, leaves & ~held(key));
-  if (flight != nullptr && flight->timeout <= timeout) flight->landed.wait(deadline);
+  while (Flight* flight = flight_with(key, leaves)) {
+    leaves &= ~flight->leaves;
+    if (flight->timeout <= timeout) flight->landed.wait(deadline);
+  }
 }
 
 std::shared_ptr<ChunkCache::SharedBuffer> ChunkCache::share(const Bytes& buffer) {
   return std::make_shared<SharedBuffer>(*this, memory_for(buffer));
 }
 
+ChunkCache::Entry& ChunkCache::entry_for_arrival(const ChunkKey& key, size_t bytes) {
+  const auto [found, is_new] = kept_.try_emplace(key);
+  Entry& entry = found->second;
+  entry.used_at = entry.arrived_at = arrived_ += charge_for(bytes);
+  if (!is_new) return entry;
+  entry.slot = slots_.size();
+  slots_.push_back(&*found);
+  const size_t hash = ChunkKey::Hasher()(key);
+  entry.is_reused =
+      !departed_.empty() && departed_[hash % kDepartedRemembered] == hash && key.file_size <= capacity_;
+  return entry;
+}
+
 void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of) {
-  take(key);
-  used_ += order_.emplace_front(key, std::move(bytes), std::move(slice_of)).memory();
-  kept_[key] = order_.begin();
+  Entry& entry = entry_for_arrival(key, bytes.size());
+  used_ -= entry.memory();
+  entry.pieces.assign(1, {0, std::move(bytes)});
+  entry.slice_of = std::move(slice_of);
+  entry.held = kAllLeaves;
+  entry.is_whole = true;
+  used_ += entry.memory();
   set_capacity(capacity_);
 }
 
 void ChunkCache::put_part(const ChunkKey& key, size_t offset, Bytes bytes) {
   const Leaves leaves = leaves_of(offset, bytes.size());
   if ((leaves & ~held(key)) == 0) return;
-  const auto [found, is_new] = kept_.try_emplace(key);
-  if (is_new) {
-    found->second = order_.insert(order_.begin(), {key, {}, nullptr, {}, 0});
-  } else {
-    used_ -= found->second->memory();
-    order_.splice(order_.begin(), order_, found->second);
-  }
-  Entry& entry = *found->second;
-  entry.pieces[offset] = std::move(bytes);
-  entry.leaves |= leaves;
+  Entry& entry = entry_for_arrival(key, bytes.size());
+  used_ -= entry.memory();
+  std::erase_if(entry.pieces,
+                [&](const Piece& old) { return (leaves_of(old.offset, old.bytes.size()) & ~leaves) == 0; });
+  entry.pieces.push_back({offset, std::move(bytes)});
+  entry.held |= leaves;
   used_ += entry.memory();
   set_capacity(capacity_);
 }
 
+void ChunkCache::note_peers_copy(const ChunkKey& key) {
+  if (const auto found = kept_.find(key); found != kept_.end()) found->second.is_peers_copy = true;
+}
+
+ChunkCache::Worth ChunkCache::worth_of(const ChunkKey& key, const Entry& entry) const {
+  const uint64_t age = arrived_ - entry.arrived_at;
+  if (age < window()) return Worth::just_arrived;
+  if ((entry.is_reused || key.position.level > 0) &&
+      arrived_ - entry.used_at < kTurnoversOfAReuse * capacity_)
+    return Worth::reused;
+  if (entry.read == 0 && key.object != 0 && age < capacity_ / 2) return Worth::unread;
+  if (!entry.is_whole) return Worth::picked_out;
+  if (key.file_size > capacity_) return entry.is_peers_copy ? Worth::copy_of_huge : Worth::huge;
+  return entry.is_peers_copy ? Worth::copy : Worth::read_once;
+}
+
 void ChunkCache::set_capacity(size_t capacity) {
   capacity_ = capacity;
-  while (used_ > capacity_ && !order_.empty()) take(ChunkKey(order_.back().key));
+  while (used_ > capacity_ && !slots_.empty()) {
+    const Table::value_type* least = nullptr;
+    for (int count = 0; count < kSampled; ++count) {
+      const Table::value_type* other = slots_[loop_.random_below(slots_.size())];
+      if (least == nullptr || worth_of(other->first, other->second) < worth_of(least->first, least->second))
+        least = other;
+    }
+    const size_t hash = ChunkKey::Hasher()(least->first);
+    departed_.resize(kDepartedRemembered);
+    departed_[hash % kDepartedRemembered] = hash;
+    if (on_evicted) on_evicted(least->first, least->second.pieces);
+    erase(kept_.find(least->first));
+  }
+  gauge_ = static_cast<int64_t>(used_);
+}
+
+void ChunkCache::erase(Table::iterator entry) {
+  used_ -= entry->second.memory();
+  slots_.back()->second.slot = entry->second.slot;
+  slots_[entry->second.slot] = slots_.back();
+  slots_.pop_back();
+  kept_.erase(entry);
   gauge_ = static_cast<int64_t>(used_);
 }
 
 std::optional<Bytes> ChunkCache::take(const ChunkKey& key) {
   const auto found = kept_.find(key);
-  if (found == kept_.end()) return std::nullopt;
-  used_ -= found->second->memory();
-  Bytes bytes = std::move(found->second->bytes);
-  order_.erase(found->second);
-  kept_.erase(found);
-  gauge_ = static_cast<int64_t>(used_);
+  if (found == kept_.end() || !found->second.is_whole) return std::nullopt;
+  Bytes bytes = found->second.pieces[0].bytes;
+  erase(found);
   return bytes;
 }
 
