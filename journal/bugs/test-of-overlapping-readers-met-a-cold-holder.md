@@ -9,4 +9,4 @@ tracker in one instant, as a crowd does. Which holder was cold depended on where
 seeds of 12, though not for its own.
 
 **Fix.** The test first warms every channel and verdict, with the same seed, spacing and assertion. It still fails for 1 seed of 16. A
-false crowd costs only time, and the cold case is kept as an expected failure.
+false crowd costs only time, and the guess has since been deleted: see [the pool as one cache](../pool-cache.md).

@@ -78,7 +78,7 @@ TEST(Couriers, TakeALongUploadThroughItsHoldersDeath) {
 TEST(Couriers, ServeACrowdAndEndWithTheirNodeWhileCallsAreInProgress) {
   SimCluster cluster(2, {.workstations = 12});
   cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, files::kLeastSharedSize);
+    const Saved saved = save(cluster.client(), 1, 8 << 20);
     cluster.world().network().loss = 0.02;
     Threads readers(cluster.loop());
     for (const std::string& name : cluster.names(Role::workstation)) {

@@ -1,11 +1,12 @@
-// A crowd that reads one large file gets it from itself.
+// Nodes get from each other whatever one of them has read.
 #include "client/files/file_cache.h"
 #include "file/file_testing.h"
+#include "support/seeds.h"
 
 namespace wick::test {
 namespace {
 
-constexpr size_t kSize = files::kLeastSharedSize;
+constexpr size_t kSize = 8 << 20;
 
 // Returns how many copies the servers sent.
 double read_together(SimCluster& cluster, const Saved& saved, const std::vector<std::string>& readers) {
@@ -15,7 +16,8 @@ double read_together(SimCluster& cluster, const Saved& saved, const std::vector<
                [&](Client& client) { EXPECT_TRUE(reads_as(client, saved.file, saved.data)); });
     return {};
   }));
-  return static_cast<double>(cluster.world().total("file_bytes_served_total") - before) / kSize;
+  return static_cast<double>(cluster.world().total("file_bytes_served_total") - before) /
+         static_cast<double>(saved.data.size());
 }
 
 TEST(Peers, TheServersSendFewCopiesToACrowd) {
@@ -54,53 +56,82 @@ Duration time_to_read(SimCluster& cluster, const Saved& saved, const std::string
   return cluster.loop().now() - started;
 }
 
-TEST(Peers, AReaderWhoComesAloneGoesStraightToTheHolders) {
-  SimCluster cluster(4, {.workstations = 5});
+class PeersOnAnySeed : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PeersOnAnySeed, testing::ValuesIn(seeds(2)));
+
+TEST_P(PeersOnAnySeed, TheServersSendAboutOneCopyWheneverTheReadersStart) {
+  SimCluster cluster(GetParam(), {.workstations = 8});
   cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, kSize);
+    cluster.world().network().delay = 500us;
+    for (const Duration gap : {Duration(5ms), Duration(10s)}) {
+      const Saved saved = save(cluster.client(), 1, 3 * kChunk + 5);
+      Threads readers(cluster.loop());
+      const int64_t before = cluster.world().total("file_bytes_served_total");
+      for (const std::string& name : cluster.names(Role::workstation)) {
+        readers.spawn([&, name] { read_together(cluster, saved, {name}); });
+        cluster.loop().sleep_for(gap);
+      }
+      readers.join();
+      EXPECT_LE(cluster.world().total("file_bytes_served_total") - before, 2 * saved.data.size());
+    }
+  });
+}
+
+TEST_P(PeersOnAnySeed, AFewReadersWhoOverlapAtAColdHolderLoseOnlyAFewRoundTrips) {
+  const auto slowest_of = [&](int count) {
+    SimCluster cluster(GetParam(), {.workstations = 5});
+    Duration slowest{};
+    cluster.run([&] {
+      const Saved saved = save(cluster.client(), 1, kSize);
+      Threads readers(cluster.loop());
+      for (int number = 0; number < count; ++number, cluster.loop().sleep_for(1ms)) {
+        readers.spawn([&, number] {
+          const Duration took = time_to_read(cluster, saved, "w" + std::to_string(number));
+          slowest = std::max(slowest, took);
+        });
+      }
+      readers.join();
+    });
+    return slowest;
+  };
+  EXPECT_LT((slowest_of(5) - slowest_of(1)) / 1ms, 20);
+}
+
+TEST_P(PeersOnAnySeed, ATileFromAPeerTakesOneRoundTrip) {
+  SimCluster cluster(GetParam(), {.workstations = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 2 * kSize);
+    cluster.world().network().delay = 5ms;
+    const auto time_for_tiles = [&](const std::string& reader) {
+      const Instant started = cluster.loop().now();
+      cluster.on(reader, [&](Client& client) {
+        for (size_t tile = 1; tile < 100; ++tile) {
+          const size_t offset = tile * 37 % 100 * 160'000;
+          EXPECT_TRUE(must(Files(client).read(saved.file, offset, 9000)).view() ==
+                      saved.data.substr(offset, 9000));
+        }
+      });
+      return (cluster.loop().now() - started) / 10ms;
+    };
+    const int64_t from_holders = time_for_tiles("w0");
+    const int64_t served = cluster.world().total("file_bytes_served_total");
+    EXPECT_LT(time_for_tiles("w1"), from_holders + 10);
+    EXPECT_LT(cluster.world().total("file_bytes_served_total") - served, served / 20);
+  });
+}
+
+TEST_P(PeersOnAnySeed, ThePoolKeepsAFileThatFitsNoSingleCache) {
+  SimCluster cluster(GetParam(), {.workstations = 12});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 2 * kSize);
+    double copies = 0;
     for (const std::string& reader : cluster.names(Role::workstation)) {
-      EXPECT_GE(read_together(cluster, saved, {reader}), 1);
-      cluster.loop().sleep_for(200ms);
+      cluster.on(reader, [&](Client& client) { client.session.file_cache().chunks.set_capacity(kSize); });
+      copies += read_together(cluster, saved, {reader});
     }
-    EXPECT_EQ(cluster.world().total("file_peer_bytes_sent_total"), 0);
-    EXPECT_EQ(cluster.world().total("file_peer_misses_total"), 0);
+    EXPECT_LT(copies, 3);
   });
-}
-
-int64_t peer_bytes_when_readers_overlap(SimCluster& cluster, const Saved& saved) {
-  cluster.world().network().delay = 10ms;
-  Threads readers(cluster.loop());
-  for (const std::string& name : cluster.names(Role::workstation)) {
-    readers.spawn([&, name] { read_together(cluster, saved, {name}); });
-    cluster.loop().sleep_for(25ms);
-  }
-  readers.join();
-  return cluster.world().total("file_peer_bytes_sent_total");
-}
-
-TEST(Peers, AFewReadersWhoOverlapAreNoCrowd) {
-  SimCluster cluster(7, {.workstations = 5});
-  cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, 3 * kSize);
-    // Otherwise the first readers would wait together for a holder's key exchanges and verdicts, and so
-    // arrive as a crowd does.
-    const Saved other = save(cluster.client(), 2, kSize);
-    ASSERT_TRUE(gets_third_copies(cluster));
-    for (const std::string& name : cluster.names(Role::workstation)) {
-      read_together(cluster, other, {name});
-      EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
-      cluster.loop().sleep_for(200ms);
-    }
-    EXPECT_EQ(peer_bytes_when_readers_overlap(cluster, saved), 0);
-  });
-}
-
-TEST(Peers, NorAreTheyIfAHolderIsCold) {
-  SimCluster cluster(7, {.workstations = 5});
-  int64_t sent = 0;
-  cluster.run([&] { sent = peer_bytes_when_readers_overlap(cluster, save(cluster.client(), 1, 3 * kSize)); });
-  if (sent != 0)
-    GTEST_SKIP() << "expected failure: readers whom a cold holder has kept waiting count as a crowd";
 }
 
 TEST(Peers, SilentPeersAndHoldersCostAFewRoundTrips) {
@@ -123,24 +154,24 @@ TEST(Peers, SilentPeersAndHoldersCostAFewRoundTrips) {
   });
 }
 
-TEST(Peers, AChunkThatIsDoneWithStaysOnlyWhileOthersMayWantIt) {
-  SimCluster cluster(6, {.workstations = 4});
+TEST(Peers, AnEmptiedOrLyingPeerIsNotNamedAgain) {
+  SimCluster cluster(6, {.workstations = 3});
   cluster.run([&] {
     const Saved saved = save(cluster.client(), 1, kSize);
-    const files::OpenFile file = must(files::OpenFile::from(saved.file));
-    const files::Position last{0, file.shape().count(0) - 1};
     read_together(cluster, saved, {"w0"});
     cluster.on("w0", [&](Client& client) {
-      client.session.file_cache().fetcher.done_with(file, last);
-      EXPECT_FALSE(client.session.file_cache().chunks.find(file.key(last)));
+      const files::OpenFile file = must(files::OpenFile::from(saved.file));
+      client.session.file_cache().chunks.take(file.key({0, 5}));
+      client.session.file_cache().chunks.put(file.key({0, 15}), Bytes(random_bytes(2, kChunk)));
     });
-    read_together(cluster, saved, {"w1", "w2", "w3"});
-    cluster.on("w1", [&](Client& client) {
-      client.session.file_cache().fetcher.done_with(file, last);
-      EXPECT_TRUE(client.session.file_cache().chunks.find(file.key(last)));
-      client.session.loop().sleep_for(files::kReferralLife + 1ms);
-      EXPECT_FALSE(client.session.file_cache().chunks.find(file.key(last)));
-    });
+    for (const char* reader : {"w1", "w2"}) {
+      cluster.on(reader, [&](Client& client) {
+        for (const size_t offset : {5 * kChunk + 5000, 15 * kChunk + 5000})
+          EXPECT_EQ(must(Files(client).read(saved.file, offset, 9)).view(), saved.data.substr(offset, 9));
+      });
+      EXPECT_EQ(cluster.world().total("file_peer_misses_total"), 2);
+      EXPECT_EQ(cluster.world().total("file_bad_chunks_received_total"), 1);
+    }
   });
 }
 

@@ -139,10 +139,10 @@ TEST(Removal, EndsFetchingFromPeers) {
   SimCluster cluster(1, {.processors = 1});
   cluster.run([&] {
     NameSpace names(cluster.client());
-    const Entry saved = must(names.write(names.at("/large"), std::string(files::kLeastSharedSize, 'x')));
+    const Entry saved = must(names.write(names.at("/large"), std::string(8 << 20, 'x')));
     const files::OpenFile file = must(files::OpenFile::from(saved.file()));
     Loop& loop = cluster.loop();
-    files::ChunkCache chunks(loop, files::kLeastSharedSize);
+    files::ChunkCache chunks(loop, 8 << 20);
     files::Peers peer(cluster.client().session, chunks);
     chunks.put(file.key({0, 0}), Bytes(std::string(files::kChunkSize, 'x')));
     proto::PeerRequest request;

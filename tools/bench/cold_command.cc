@@ -22,7 +22,7 @@ Result<void> fetch_large(const Client& client, const File& saved) {
   return parallel_for(client.session.loop(), file.shape().count(0), kChunksAtOnce,
                       [&](size_t index) -> Result<void> {
                         WICK_TRY(fetcher.get(file, {0, index}, client.timeout));
-                        fetcher.done_with(file, {0, index});
+                        client.session.file_cache().chunks.take(file.key({0, index}));
                         return {};
                       });
 }

@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kOverhead = 320;
 // A chunk that came in a reply shares its buffer with the reply's header.
 constexpr size_t kReplyHeader = 64;
-constexpr size_t kPageSize = 4096;
 // A slice of a larger buffer is usually read once, straight away. One that is read after this long is copied,
 // or it would keep its whole buffer in the cache.
 constexpr Duration kSliceLife = 1s;
@@ -19,13 +18,13 @@ constexpr int kSampled = 16;
 constexpr uint64_t kTurnoversOfAReuse = 32;
 constexpr size_t kDepartedRemembered = 1 << 14;
 
-// The allocator has four sizes between one power of two and the next, but pages that nothing has written take
-// no memory.
-size_t memory_for(const Bytes& bytes) {
-  const size_t asked = bytes.size() + kReplyHeader;
-  const size_t step = std::min(std::bit_floor(asked) / 4, kPageSize);
+// The memory that the allocator really uses. It has four sizes between one power of two and the next.
+size_t allocated_for(size_t asked) {
+  const size_t step = std::max<size_t>(std::bit_floor(asked) / 4, 16);
   return (asked + step - 1) / step * step + kOverhead;
 }
+
+size_t memory_for(const Bytes& bytes) { return allocated_for(bytes.size() + kReplyHeader); }
 
 size_t size_of(const ChunkKey& key) {
   return key.file_size == 0 ? kChunkSize : TreeShape(key.file_size).size_at(key.position);
@@ -45,7 +44,7 @@ struct ChunkCache::SharedBuffer {
 size_t ChunkCache::Entry::memory() const {
   if (slice_of) return kOverhead;
   size_t sum = 0;
-  for (const Piece& piece : pieces) sum += memory_for(piece.bytes);
+  for (const Piece& piece : pieces) sum += piece.memory;
   return sum;
 }
 
@@ -178,10 +177,21 @@ ChunkCache::Entry& ChunkCache::entry_for_arrival(const ChunkKey& key, size_t byt
   return entry;
 }
 
+// With its header, a chunk or a tile is just over one of the allocator's sizes. Where there is no room to
+// spare, a copy is cheaper than a fifth of the memory.
+ChunkCache::Piece ChunkCache::piece_of(size_t offset, Bytes bytes) const {
+  const size_t loose = memory_for(bytes);
+  const size_t tight = allocated_for(bytes.size());
+  if (tight == loose || used_ < capacity_ / 4) return {offset, std::move(bytes), loose};
+  const std::shared_ptr<char[]> copy = std::make_unique_for_overwrite<char[]>(bytes.size());
+  bytes.view().copy(copy.get(), bytes.size());
+  return {offset, Bytes(copy, {copy.get(), bytes.size()}), tight};
+}
+
 void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of) {
   Entry& entry = entry_for_arrival(key, bytes.size());
   used_ -= entry.memory();
-  entry.pieces.assign(1, {0, std::move(bytes)});
+  entry.pieces.assign(1, slice_of ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes)));
   entry.slice_of = std::move(slice_of);
   entry.held = kAllLeaves;
   entry.is_whole = true;
@@ -196,7 +206,7 @@ void ChunkCache::put_part(const ChunkKey& key, size_t offset, Bytes bytes) {
   used_ -= entry.memory();
   std::erase_if(entry.pieces,
                 [&](const Piece& old) { return (leaves_of(old.offset, old.bytes.size()) & ~leaves) == 0; });
-  entry.pieces.push_back({offset, std::move(bytes)});
+  entry.pieces.push_back(piece_of(offset, std::move(bytes)));
   entry.held |= leaves;
   used_ += entry.memory();
   set_capacity(capacity_);
@@ -230,7 +240,7 @@ void ChunkCache::set_capacity(size_t capacity) {
     const size_t hash = ChunkKey::Hasher()(least->first);
     departed_.resize(kDepartedRemembered);
     departed_[hash % kDepartedRemembered] = hash;
-    if (on_evicted) on_evicted(least->first, least->second.pieces);
+    if (on_evicted) on_evicted(least->first);
     erase(kept_.find(least->first));
   }
   gauge_ = static_cast<int64_t>(used_);

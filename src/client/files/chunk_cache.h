@@ -40,10 +40,6 @@ class ChunkCache {
   // Says that a chunk is being fetched, for as long as it lives.
   using Claim = std::shared_ptr<void>;
   struct SharedBuffer;
-  struct Piece {
-    size_t offset = 0;
-    Bytes bytes;
-  };
   // Only this node's own reads make a chunk worth more.
   enum class Use : uint8_t { own, peers };
 
@@ -89,7 +85,7 @@ class ChunkCache {
   std::optional<Bytes> take(const ChunkKey& key);
 
   // It must neither block nor change the cache.
-  std::function<void(const ChunkKey&, std::span<const Piece>)> on_evicted;
+  std::function<void(const ChunkKey&)> on_evicted;
 
  private:
   struct Flight;
@@ -103,6 +99,11 @@ class ChunkCache {
     unread,
     reused,
     just_arrived
+  };
+  struct Piece {
+    size_t offset = 0;
+    Bytes bytes;
+    size_t memory = 0;
   };
   struct Entry {
     std::vector<Piece> pieces;  // They may overlap, but each brought a new leaf.
@@ -122,6 +123,7 @@ class ChunkCache {
   using Table = std::unordered_map<ChunkKey, Entry, ChunkKey::Hasher>;
 
   Flight* flight_with(const ChunkKey& key, Leaves leaves) const;
+  Piece piece_of(size_t offset, Bytes bytes) const;
   Entry& entry_for_arrival(const ChunkKey& key, size_t bytes);
   Worth worth_of(const ChunkKey& key, const Entry& entry) const;
   void erase(Table::iterator entry);

@@ -21,10 +21,11 @@ struct Fetcher::Wanted {
   Duration timeout;
   Instant asked;
   Instant finish_by = kNever;
-  Leaves leaves = kAllLeaves;    // With no gap.
+  Leaves leaves = kAllLeaves;  // With no gap.
+  bool is_prefetch = false;
   std::string leaf_hashes = {};  // Of a part, as a holder gave them.
   proto::ReadRequest request = {};
-  proto::ReadReply referral = {};
+  proto::PeerAdvice advice = {};
   std::optional<Bytes> bytes = std::nullopt;
 
   Extent in_chunk() const { return Extent::of_leaves(0, leaves).within({0, file.shape().size_at(position)}); }
@@ -39,9 +40,9 @@ Fetcher::Fetcher(Session& session, ChunkCache& chunks, Holders& holders, Hasher&
       holders_(holders),
       hasher_(hasher),
       couriers_(couriers),
-      crowd_(session, chunks, holders, couriers),
       storage_(session.kernel()),
-      peers_(session.options().serve_peers ? std::make_unique<Peers>(session, chunks) : nullptr),
+      pool_(session.options().serve_peers ? std::make_unique<Pool>(session, chunks, holders, couriers)
+                                          : nullptr),
       background_(loop_) {}
 
 Result<Bytes> Fetcher::get(const OpenFile& file, Position position, Duration timeout, Instant finish_by) {
@@ -83,7 +84,7 @@ Result<void> Fetcher::bring(const OpenFile& file, uint64_t chunk, Leaves leaves,
   while (const Leaves run = first_run(lacking(file, chunk, leaves))) {
     leaves &= ~run;
     const ChunkCache::Claim claim = chunks_.claim(file.key({0, chunk}), timeout, run);
-    WICK_TRY(fetch({file, {0, chunk}, timeout, loop_.now(), kNever, run}));
+    WICK_TRY(fetch({file, {0, chunk}, timeout, loop_.now(), kNever, run, true}));
   }
   return {};
 }
@@ -143,13 +144,17 @@ Result<Bytes> Fetcher::fetch(Wanted wanted) {
     chunk.set_child(position.slot());
   }
 
-  const auto name = peers_ && position.level == 0 && !wanted.is_part() ? peers_->share(file) : std::nullopt;
-  WICK_TRY(name ? as_peer(wanted, *name) : race_holders(wanted, places_of(file), true));
+  // A reader who waits for a small file is spared a referral's round trip.
+  const bool is_shared = pool_ && position.level == 0 &&
+                         (file.size > kChunkSize || (wanted.is_prefetch && file.size >= kLeastSharedSize));
+  if (!is_shared) WICK_TRY(race_holders(wanted, places_of(file), true));
+  const bool is_peers_copy = is_shared && WICK_TRY(from_pool(wanted)) == Pool::Source::peer;
   if (wanted.is_part()) {
     chunks_.put_part(file.key(position), wanted.in_chunk().begin, *wanted.bytes);
   } else {
     chunks_.put(file.key(position), *wanted.bytes);
   }
+  if (is_peers_copy) chunks_.note_peers_copy(file.key(position));
   return std::move(*wanted.bytes);
 }
 
@@ -207,13 +212,13 @@ std::optional<Candidate> Fetcher::first_holder(const OpenFile& file, Instant dea
 }
 
 Result<void> Fetcher::race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue) {
-  const uint64_t turn = wanted.file.capability.object + wanted.position.index;
+  const uint64_t turn = wanted.file.turn(wanted.position.index);
   Race race{.candidates = WICK_TRY(holders_at(places, turn, deadline_of(wanted))),
             .patience = holders_.read_patience().for_bytes(wanted.size()),
             .retry_until = deadline_of(wanted),
             .silence = Race::Silence::probed};
   // When many nodes read one file, every read is slow, and asking both holders would only double the load.
-  if (crowd_.active()) race.patience = race.limit = crowd_.patience();
+  if (pool_ && pool_->in_crowd()) race.patience = race.limit = pool_->patience_in_crowd();
   if (may_ask_catalogue) race.candidates.push_back(Candidate::last_resort());
   return holders_.race(race, [&](const Candidate& candidate) {
     return candidate.kind == Candidate::Kind::holder ? from_holder(wanted, candidate)
@@ -240,10 +245,10 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
   holders_.heard_from(holder.port);
   wanted.leaf_hashes = reply.leaf_hashes();
   if (reply.has_queue()) holders_.note_queue(holder.port);
-  if (reply.has_company()) crowd_.note_company(wanted.file);
-  if (reply.peers_size() > 0 && !wanted.request.peer_port().empty()) {
+  const bool refers = wanted.request.has_offer() && !reply.advice().peers().empty();
+  if (refers || wanted.advice.peers().empty()) wanted.advice = std::move(*reply.mutable_advice());
+  if (refers) {
     holders_.learn_round_trip(loop_.now() - started);
-    wanted.referral = std::move(reply);
     return {};
   }
   for (const proto::ChunkOutcome& outcome : reply.chunks()) {
@@ -303,34 +308,24 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
     return race_holders(wanted, places, false);
   }
   if (others.empty()) return fail(Code::io, "the servers that held the file have gone");
-  // The other holders may only be slow. Then they must not be asked again, nor all their readers be taken for
-  // a crowd.
-  Wanted alone = wanted;
-  alone.request.clear_peer_port();
-  WICK_TRY(race_holders(alone, others, false));
+  // The other holders may only be slow. Then they must not be asked again.
+  WICK_TRY(race_holders(wanted, others, false));
   remember();
-  wanted.bytes = std::move(alone.bytes);
   return {};
 }
 
-// Reads the chunk while offering to pass it on. The holder may then refer this node to peers that have
-// offered the same.
-Result<void> Fetcher::as_peer(Wanted& wanted, const std::string& name) {
-  // The slot is taken before the holder is asked, so that no peer is referred to a chunk that is still
-  // waiting for a slot here.
-  const Semaphore::Held slot = crowd_.take_slot();
-  const auto from_holders = [&] { return race_holders(wanted, places_of(wanted.file), true); };
-  wanted.request.set_peer_port(peers_->port().wire());
-  wanted.request.set_peer_udp_port(session_.kernel().address().udp_port);
-  WICK_TRY(from_holders());
-  if (wanted.bytes) return {};
-  wanted.request.clear_peer_port();
-  proto::PeerRequest request;
-  request.set_name(name);
-  request.set_index(wanted.position.index);
-  return crowd_.fetch(
-      wanted.referral, request, deadline_of(wanted),
-      [&](const Bytes& bytes) { return accept(wanted, bytes); }, from_holders);
+Result<Pool::Source> Fetcher::from_pool(Wanted& wanted) {
+  const auto from_holders = [&](const proto::PeerOffer& offer) -> Result<proto::PeerAdvice> {
+    *wanted.request.mutable_offer() = offer;
+    WICK_TRY(race_holders(wanted, places_of(wanted.file), true));
+    if (wanted.bytes) wanted.advice.clear_peers();
+    if (!wanted.bytes && (offer.insists() || wanted.advice.peers().empty()))
+      return fail(Code::unavailable, "the file's holder sent no bytes");
+    return std::move(wanted.advice);
+  };
+  return pool_->fetch({wanted.file, wanted.position.index, wanted.is_part() ? wanted.leaves : kAllLeaves,
+                       [&] { return deadline_of(wanted); }, from_holders,
+                       [&](const Bytes& bytes) { return accept(wanted, bytes); }});
 }
 
 }  // namespace wick::files

@@ -7,12 +7,11 @@
 #include <unordered_map>
 
 #include "client/files/couriers.h"
-#include "client/files/crowd.h"
 #include "client/files/extent.h"
 #include "client/files/hasher.h"
 #include "client/files/holders.h"
 #include "client/files/open_file.h"
-#include "client/files/peers.h"
+#include "client/files/pool.h"
 
 namespace wick::files {
 
@@ -40,8 +39,7 @@ class Fetcher {
   // For a read of so many bytes, which the hasher must be expecting. `lane` is the holder's place in the
   // file's list, or that plus `kCopies` for a second channel.
   proto::StorageStub stub_for(const Candidate& holder, size_t lane, size_t bytes);
-  // Says that the caller has given the chunk to a cache of its own, so that its memory can be used again.
-  void done_with(const OpenFile& file, Position position) { crowd_.drop(file.key(position)); }
+  bool has_peers() const { return pool_ != nullptr; }
 
  private:
   struct Wanted;
@@ -55,7 +53,7 @@ class Fetcher {
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
   Result<Places> ask_catalogue(const Wanted& wanted, Bytes& carried);
   Result<void> from_new_places(Wanted& wanted, const Places& tried);
-  Result<void> as_peer(Wanted& wanted, const std::string& name);
+  Result<Pool::Source> from_pool(Wanted& wanted);
   Result<void> accept(Wanted& wanted, const Bytes& bytes);
 
   Places places_of(const OpenFile& file) const;
@@ -67,14 +65,13 @@ class Fetcher {
   Holders& holders_;
   Hasher& hasher_;
   Couriers& couriers_;
-  Crowd crowd_;
   proto::StorageStub storage_;
   std::unordered_map<uint64_t, Places> moved_;  // By object: where the catalogue last said the copies are.
   std::unordered_map<uint64_t, std::shared_ptr<std::optional<Places>>> questions_;  // Open ones, by object.
   Signal question_ended_{loop_};
   size_t bytes_on_the_way_ = 0;
-  Instant last_arrival_;  // Of any chunk.
-  std::unique_ptr<Peers> peers_;
+  Instant last_arrival_;        // Of any chunk.
+  std::unique_ptr<Pool> pool_;  // Only for a session that serves peers.
   Threads background_;
 };
 

@@ -19,6 +19,8 @@ struct OpenFile {
 
   TreeShape shape() const { return TreeShape(size); }
   ChunkKey key(Position position) const { return {capability.object, size, content.root, position}; }
+  // Says which holder is asked first. It is the same on every node.
+  uint64_t turn(uint64_t chunk) const { return capability.object + chunk; }
 
   proto::ChunkRequest request_for(const Hash& hash) const {
     proto::ChunkRequest request;

@@ -3,12 +3,18 @@
 #include <fmt/format.h>
 
 #include "capability/random_secret.h"
+#include "client/files/extent.h"
+#include "client/leases/leases.h"
 #include "client/leases/permits.h"
 
 namespace wick::files {
 namespace {
 
-constexpr size_t kMaxSharedFiles = 1024;
+constexpr size_t kMaxSharedFiles = 1 << 16;
+// About 125 MB/s, with bursts of 256 MB.
+constexpr Duration kTimePerByte = 8ns;
+constexpr Duration kLongestDebt = 2s;
+constexpr int kGivenForEachTaken = 3;
 constexpr Duration kServeTime = 10s;
 // A caller that is refused asks another peer or a holder, so it is not kept waiting through an election.
 constexpr Duration kVerdictPatience = 500ms;
@@ -25,21 +31,46 @@ Peers::Peers(Session& session, ChunkCache& chunks)
 
 std::optional<std::string> Peers::share(const OpenFile& file) {
   const std::optional<Capability> reader = file.capability.restricted(kRead);
-  if (file.size < kLeastSharedSize || !reader) return std::nullopt;
+  if (!reader) return std::nullopt;
   const Hash hash =
       sha256(fmt::format("peer name {} {}{}", file.size, reader->wire(), view_of(file.content.root)));
   std::string name(view_of(hash));
-  if (shared_.size() >= kMaxSharedFiles && !shared_.contains(name)) shared_.clear();
-  shared_.try_emplace(name, file);
+  const auto [entry, is_new] = shared_.try_emplace(name, file);
+  if (is_new) oldest_first_.push_back(name);
+  if (shared_.size() > kMaxSharedFiles) {
+    by_object_.erase(shared_.extract(oldest_first_.front()).mapped().capability.object);
+    oldest_first_.pop_front();
+  }
+  by_object_[file.capability.object] = &entry->second;
   return name;
+}
+
+const OpenFile* Peers::shared(uint64_t object) const {
+  const auto found = by_object_.find(object);
+  return found == by_object_.end() ? nullptr : found->second;
+}
+
+void Peers::note_taken(size_t bytes) {
+  paid_until_ = std::max(session_.loop().now(),
+                         paid_until_ - kGivenForEachTaken * static_cast<int64_t>(bytes) * kTimePerByte);
+}
+
+bool Peers::can_afford(size_t bytes) {
+  const Instant now = session_.loop().now();
+  if (paid_until_ > now + kLongestDebt) return false;
+  paid_until_ = std::max(paid_until_, now) + static_cast<int64_t>(bytes) * kTimePerByte;
+  return true;
 }
 
 bool Peers::may_serve(const Call& call, const OpenFile& file) {
   Permits& permits = session_.permits();
   const Instant deadline = session_.loop().now() + kVerdictPatience;
-  return call.pass &&
-         permits.check_visitor(*call.pass, port(), deadline, Permits::Visitors::users_and_processors) &&
-         permits.check(file.capability, ObjectKind::file, kRead, deadline);
+  const std::shared_ptr<void> leases_wanted = session_.leases().expect_use();
+  return call.pass && parallel_for(session_.loop(), 2, 2, [&](size_t which) {
+           return which == 0 ? permits.check(file.capability, ObjectKind::file, kRead, deadline)
+                             : permits.check_visitor(*call.pass, port(), deadline,
+                                                     Permits::Visitors::users_and_processors);
+         });
 }
 
 Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& request) {
@@ -47,11 +78,17 @@ Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& reques
   const auto found = shared_.find(request.name());
   if (found == shared_.end()) return lacking();
   const OpenFile file = found->second;
-  // The verdicts come while the chunk does, and are checked again since the wait may have been long.
-  if (!may_serve(call, file)) return lacking();
-  std::optional<Bytes> bytes =
-      chunks_.await(file.key({0, request.index()}), session_.loop().now() + kServeTime);
-  if (!bytes || !may_serve(call, file)) return lacking();
+  if (request.index() >= file.shape().count(0)) return lacking();
+  const ChunkKey key = file.key({0, request.index()});
+  const Extent part = Extent::of_leaves(0, request.leaves() == 0 ? kAllLeaves : request.leaves())
+                          .within({0, file.shape().size_at(key.position)});
+  std::optional<Bytes> bytes = chunks_.find_part(key, part.begin, part.size(), ChunkCache::Use::peers);
+  // The verdicts come while the bytes do, and are checked again since the wait may have been long.
+  if (!bytes && request.waits() && chunks_.expected(key) != 0 && may_serve(call, file)) {
+    bytes = chunks_.await_part(key, part.begin, part.size(), session_.loop().now() + kServeTime,
+                               ChunkCache::Use::peers);
+  }
+  if (!bytes || !may_serve(call, file) || !can_afford(bytes->size())) return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
   return proto::Nothing();

@@ -1,10 +1,10 @@
-// Nodes that want the same large file get it from each other. A holder checks each reader's capability and
-// then names earlier readers of the chunk; the reader verifies whatever they send.
+// Serves a node's cache to the others in the pool, who verify whatever they are sent.
 //
 // Peers never see a capability. They name a file by a hash of its read check, which only those who may read
 // it can work out. A peer serves only while its own capability for the file, and the caller's pass, are good.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,9 +15,6 @@
 
 namespace wick::files {
 
-// For a smaller file two servers are not the bottleneck, and a peer's extra round trips would only add delay.
-inline constexpr uint64_t kLeastSharedSize = 8 << 20;
-
 class Peers : private proto::PeerCacheService {
  public:
   Peers(Session& session, ChunkCache& chunks);
@@ -25,6 +22,11 @@ class Peers : private proto::PeerCacheService {
   const Port& port() const { return server_.port(); }
   // Starts serving the file's chunks, and returns its name among peers. Nothing if it cannot be shared.
   std::optional<std::string> share(const OpenFile& file);
+  // Null unless it is being served.
+  const OpenFile* shared(uint64_t object) const;
+  // Serving takes cores from the node's jobs. So beyond a modest rate, it gives only in proportion to what it
+  // takes.
+  void note_taken(size_t bytes);
 
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
@@ -32,10 +34,14 @@ class Peers : private proto::PeerCacheService {
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
   bool may_serve(const Call& call, const OpenFile& file);
+  bool can_afford(size_t bytes);
 
   Session& session_;
   ChunkCache& chunks_;
   std::unordered_map<std::string, OpenFile> shared_;
+  std::unordered_map<uint64_t, const OpenFile*> by_object_;
+  std::deque<std::string> oldest_first_;
+  Instant paid_until_{};  // When the modest rate will have covered what has been sent.
   Server server_;
 };
 

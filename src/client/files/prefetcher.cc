@@ -55,7 +55,10 @@ void Prefetcher::start_some() {
     const auto holder = fetcher_.first_holder(guess.file, loop_.now() + guess.timeout);
     if (!chunks_.end_plan(guess.key())) continue;
     on_the_way_ += guess.charge();
-    if (guess.file.size > kChunkSize || !holder) {
+    // Behind so much, a file loses nothing by a referral to peers, which a batch does not get.
+    const bool is_far_back =
+        on_the_way_ > 2 * kBatchBytes && guess.size() >= kLeastSharedSize && fetcher_.has_peers();
+    if (guess.file.size > kChunkSize || is_far_back || !holder) {
       // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
       start(guess.charge(), [this, guess] {
         std::ignore = fetcher_.bring(guess.file, guess.position.index, kAllLeaves, guess.timeout);

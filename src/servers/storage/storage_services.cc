@@ -287,37 +287,23 @@ std::vector<Result<Storage::ChunkId>> Storage::identify_all(const proto::ReadReq
   return chunks;
 }
 
-Result<proto::ReadReply> Storage::referral(const Call& call, const proto::ReadRequest& request,
-                                           const ChunkId& chunk, Instant called) {
-  const auto& [blob, hash] = chunk;
-  proto::ReadReply reply;
-  // The IP address is the caller's own, so nobody can point a crowd at a stranger.
-  const Tracker::Advice advice =
-      tracker_.refer(blob, hash,
-                     {WICK_TRY(Port::from_wire(request.peer_port())),
-                      {call.from.ip, static_cast<uint16_t>(request.peer_udp_port())}},
-                     called);
-  reply.set_has_company(advice.has_company);
-  for (const Tracker::Peer& earlier : advice.peers) {
-    proto::Peer& peer = *reply.add_peers();
-    peer.set_port(earlier.port.wire());
-    peer.set_address(earlier.address.packed());
-  }
-  return reply;
+Result<proto::PeerAdvice> Storage::advise(const Call& call, const proto::ReadRequest& request) {
+  return tracker_.advise(WICK_TRY(Capability::from_wire(request.chunks(0).capability())).object,
+                         request.leaves() == 0 ? kAllLeaves : request.leaves(),
+                         WICK_TRY(Port::from_wire(request.offer().port())), call.from.ip, request.offer());
 }
 
 Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& request) {
   if (request.chunks_size() > kMaxChunksRead)
     return fail(Code::too_large, "one call reads at most 256 chunks");
-  const Instant called = context_.loop().now();
   const std::vector<Result<ChunkId>> chunks = identify_all(request);
   // Checking the files has brought this server up to date on removed accounts.
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
   if (chunks.size() == 1 && chunks[0] && !request.complaint()) {
-    if (!request.peer_port().empty()) reply = WICK_TRY(referral(call, request, *chunks[0], called));
+    if (!request.offer().port().empty()) *reply.mutable_advice() = WICK_TRY(advise(call, request));
     if (request.leaves() != 0) reply.set_leaf_hashes(WICK_TRY(vouch_for(*chunks[0], request.leaves())));
-    if (reply.peers_size() > 0) return reply;
+    if (!reply.advice().peers().empty()) return reply;
   }
 
   if (!request.is_short() || chunks.size() > 1) await_turn();

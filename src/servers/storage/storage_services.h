@@ -39,8 +39,7 @@ class Storage : public proto::StorageService {
   Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
   Result<ChunkId> identify(const proto::ChunkRequest& request);
   std::vector<Result<ChunkId>> identify_all(const proto::ReadRequest& request);
-  Result<proto::ReadReply> referral(const Call& call, const proto::ReadRequest& request, const ChunkId& chunk,
-                                    Instant called);
+  Result<proto::PeerAdvice> advise(const Call& call, const proto::ReadRequest& request);
   void await_turn();
   Result<Bytes> read_chunk(const ChunkId& chunk, const proto::ReadRequest& request);
   Result<std::string> vouch_for(const ChunkId& chunk, Leaves leaves);

@@ -1,107 +1,150 @@
 #include "servers/storage/tracker.h"
 
-#include "client/files/crowd.h"
+#include <ranges>
+
+#include "client/files/peer_maps.h"
 
 namespace wick::files {
 namespace {
 
-// A reader counts as reading for this long after it has asked.
-constexpr Duration kReading = 100ms;
-// Readers who arrive within this time of each other have been started together, and more may follow.
-constexpr Duration kTogether = 50ms;
-
-// The thresholds of a kind of gathering. It begins once `newcomers` or `readers` is reached, and lasts for
-// `outlasts` after `remaining` was last reached.
-struct Gathering {
-  size_t newcomers;
-  size_t readers;
-  size_t remaining;
-  Duration outlasts;
-};
-// Two holders serve a few readers faster than peers would, and readers who merely overlap are soon gone.
-constexpr Gathering kCrowd{.newcomers = 4, .readers = 6, .remaining = 3, .outlasts = 1s};
-// At this smaller size, readers only keep their chunks, in case a crowd is forming.
-constexpr Gathering kCompany{.newcomers = 2, .readers = 3, .remaining = 2, .outlasts = kCrowd.outlasts};
-constexpr size_t kServedDirectly = 2;
-constexpr size_t kChildren = 3;
+constexpr uint32_t kChildren = 3;
 constexpr size_t kReferrals = 3;
-constexpr size_t kMaxCrowd = 1024;
-// Memory is counted in askers, and an entry of a table costs as much as several.
-constexpr size_t kMaxCost = 1 << 20;
-constexpr size_t kEntryCost = 6;
-
-template <typename Table>
-Table::mapped_type& renew(Table& recent, Table& older, const typename Table::key_type& key, size_t& cost) {
-  const auto [entry, is_new] = recent.try_emplace(key);
-  if (is_new) {
-    if (auto old = older.extract(key)) entry->second = std::move(old.mapped());
-    cost += kEntryCost;
-  }
-  return entry->second;
-}
+constexpr size_t kMostKeepers = 48;  // Of one chunk.
+constexpr size_t kMostNodes = 1 << 14;
+constexpr int64_t kMostEntries = 1 << 21;
+constexpr int kMostMapped = 256;
+// A node that asked longer ago than this is taken to have the bytes by now.
+constexpr Duration kArrivalTime = 500ms;
+// A node that one reader has found silent may only have been slow. Each further report counts for longer.
+constexpr Duration kFirstAbsence = 20ms;
+constexpr Duration kLongestAbsence = 30s;
 
 }  // namespace
 
-void Tracker::Readers::add(const Port& port, Instant called, Instant now) {
-  std::erase_if(latest, [&](const Reader& reader) { return reader.asked + kReading <= now; });
-  const auto own = std::ranges::find(latest, port, &Reader::port);
-  const Instant arrived = own == latest.end() ? called : own->arrived;
-  if (own != latest.end() || latest.size() == kCrowd.readers)
-    latest.erase(own != latest.end() ? own : latest.begin());
-  latest.push_back({port, arrived, now});
-
-  const auto newcomers = static_cast<size_t>(std::ranges::count_if(latest, [&](const Reader& reader) {
-    return reader.arrived <= called && called < reader.arrived + kTogether;
-  }));
-  const auto judge = [&](const Gathering& rule, Instant& until) {
-    const bool begins = newcomers >= rule.newcomers || latest.size() >= rule.readers;
-    if (begins || (now < until && latest.size() >= rule.remaining)) until = now + rule.outlasts;
-  };
-  judge(kCompany, company_until);
-  judge(kCrowd, crowded_until);
+Tracker::NodeRef Tracker::node_at(const Port& port, Address address) {
+  if (nodes_.size() >= kMostNodes) nodes_.clear();
+  NodeRef& node = nodes_[address.packed()];
+  // It has restarted, with an empty cache.
+  if (node && node->port != port) std::exchange(node, nullptr)->absent_until = kNever;
+  if (!node) node = std::make_shared<Node>();
+  *node = {port, address};
+  return node;
 }
 
-Tracker::Advice Tracker::refer(const BlobId& blob, const Hash& chunk, const Peer& peer, Instant called) {
-  const Instant now = loop_.now();
-  if (now > period_began_ + kReferralLife || recent_cost_ > kMaxCost) {
-    older_ = std::exchange(recent_, {});
-    recent_cost_ = 0;
-    period_began_ = now;
+Tracker::Region& Tracker::use_region(uint64_t file, uint64_t chunk) {
+  for (; entries_ > kMostEntries && !by_use_.empty(); by_use_.pop_front()) {
+    const auto oldest = regions_.extract(by_use_.front());
+    --entries_;
+    for (const Chunk& each : oldest.mapped().chunks | std::views::values)
+      entries_ -= 1 + std::ssize(each.keepers);
   }
-  Readers& readers = renew(recent_.readers, older_.readers, blob, recent_cost_);
-  readers.add(peer.port, called, now);
-  const bool crowded = now < readers.crowded_until;
-  Advice advice{.has_company = now < readers.company_until};
-
-  std::vector<Asker>& askers = renew(recent_.askers, older_.askers, {blob, chunk}, recent_cost_);
-  std::erase_if(askers, [&](const Asker& other) { return other.asked + kReferralLife <= now; });
-  const auto own = std::ranges::find(askers, peer.port, [](const Asker& other) { return other.peer.port; });
-  const std::span earlier(askers.begin(), own);
-  if (crowded && earlier.size() >= kServedDirectly) advice.peers = choose_parents(earlier, peer.port);
-  if (own == askers.end() && askers.size() < kMaxCrowd) {
-    askers.push_back({peer, now, advice.has_company});
-    ++recent_cost_;
+  const auto [found, is_new] = regions_.try_emplace({file, chunk / kChunksInRegion});
+  Region& region = found->second;
+  if (is_new) {
+    region.place = by_use_.insert(by_use_.end(), found->first);
+    ++entries_;
   }
-  return advice;
+  by_use_.splice(by_use_.end(), by_use_, region.place);
+  if (region.chunks.try_emplace(chunk).second) ++entries_;
+  return region;
 }
 
-// The nearest that have room. Distance is the same for every chunk, so a node deals with few others.
-std::vector<Tracker::Peer> Tracker::choose_parents(std::span<Asker> earlier, const Port& port) {
-  std::vector<Asker*> keepers;
-  for (Asker& other : earlier) {
-    if (other.keeps_chunk) keepers.push_back(&other);
+void Tracker::forget_keeper(uint64_t file, uint64_t chunk, const NodeRef& node) {
+  const auto region = regions_.find({file, chunk / kChunksInRegion});
+  if (region == regions_.end() || !region->second.chunks.contains(chunk)) return;
+  const auto is_it = [&](const Keeper& keeper) { return keeper.node->address == node->address; };
+  entries_ -= static_cast<int64_t>(std::erase_if(region->second.chunks[chunk].keepers, is_it));
+}
+
+void Tracker::take_reports(uint64_t file, const NodeRef& asker, const proto::PeerOffer& offer) {
+  for (const auto& gone : offer.evicted() | std::views::take(kMostEvictionsTold))
+    forget_keeper(gone.file(), gone.chunk(), asker);
+  for (const auto& miss : offer.misses() | std::views::take(kReferrals + 1)) {
+    const auto node = nodes_.find(miss.address());
+    if (node == nodes_.end() || node->second->port.wire() != miss.port()) continue;
+    forget_keeper(file, offer.chunk(), node->second);
+    Node& missed = *node->second;
+    if (!miss.was_silent() || loop_.now() < missed.absent_until) continue;
+    missed.absence = std::clamp(8 * missed.absence, kFirstAbsence, kLongestAbsence);
+    missed.absent_until = loop_.now() + missed.absence;
   }
-  if (keepers.empty()) return {};
-  const auto best = keepers.begin() + static_cast<ptrdiff_t>(std::min(kReferrals, keepers.size()));
-  std::ranges::partial_sort(keepers, best, {}, [&](const Asker* other) {
-    return std::pair(other->children >= kChildren,
-                     std::hash<Port>()(other->peer.port) ^ std::hash<Port>()(port));
+}
+
+// The nearest that have room come first. Distance is the same for every chunk, so a node deals with few
+// others.
+std::vector<Tracker::Keeper*> Tracker::keepers_for(Chunk& chunk, Leaves leaves, const Node& asker) const {
+  std::vector<Keeper*> found;
+  for (const Instant now = loop_.now(); Keeper & keeper : chunk.keepers) {
+    if ((leaves & ~keeper.leaves) == 0 && keeper.node->port != asker.port && keeper.node->absent_until <= now)
+      found.push_back(&keeper);
+  }
+  std::ranges::sort(found, {}, [&](const Keeper* keeper) {
+    return std::pair(keeper->children / kChildren,
+                     std::hash<Port>()(keeper->node->port) ^ std::hash<Port>()(asker.port));
   });
-  ++keepers.front()->children;
-  std::vector<Peer> peers;
-  std::transform(keepers.begin(), best, std::back_inserter(peers),
-                 [](const Asker* one) { return one->peer; });
-  return peers;
+  return found;
+}
+
+void Tracker::refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::PeerAdvice& advice) {
+  // If it was thought to have them, others may be waiting for it, and it must not wait for those.
+  const bool asks_again = std::ranges::any_of(chunk.keepers, [&](const Keeper& keeper) {
+    return keeper.node == asker && (keeper.leaves & leaves) != 0;
+  });
+  for (Keeper* keeper : keepers_for(chunk, leaves, *asker)) {
+    const bool may_be_waiting = loop_.now() < keeper->asked + kArrivalTime;
+    if (asks_again && may_be_waiting) continue;
+    if (advice.peers().empty()) ++keeper->children;
+    *advice.add_peers() = Peer{keeper->node->port, keeper->node->address}.wire();
+    if (may_be_waiting) advice.set_may_be_waiting(true);
+    if (advice.peers_size() == kReferrals) break;
+  }
+}
+
+void Tracker::add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node) {
+  std::vector<Keeper>& keepers = chunk.keepers;
+  entries_ -= std::ssize(keepers);
+  std::erase_if(keepers, [](const Keeper& keeper) { return keeper.node->absent_until == kNever; });
+  auto own = std::ranges::find(keepers, node, &Keeper::node);
+  if (own == keepers.end()) own = keepers.insert(own, {node});
+  own->leaves |= leaves;
+  own->asked = loop_.now();
+  if (keepers.size() > kMostKeepers) keepers.erase(std::ranges::max_element(keepers, {}, &Keeper::children));
+  entries_ += std::ssize(keepers);
+}
+
+void Tracker::draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map) {
+  map.set_version(region.version);
+  if (since == region.version) return;
+  if (since > region.version) since = 0;
+  std::unordered_map<const Node*, int> listed;
+  for (auto& [index, chunk] : region.chunks) {
+    if (chunk.version <= since) continue;
+    for (Leaves shown = 0; const Keeper* keeper : keepers_for(chunk, 0, asker)) {
+      if ((keeper->leaves & ~shown) == 0) continue;
+      if (map.parts_size() == kMostMapped) return;
+      shown |= keeper->leaves;
+      const auto [peer, is_new] = listed.emplace(keeper->node.get(), map.peers_size());
+      if (is_new) *map.add_peers() = Peer{keeper->node->port, keeper->node->address}.wire();
+      proto::PeerMap::Part& part = *map.add_parts();
+      part.set_chunk(index % kChunksInRegion);
+      part.set_leaves(keeper->leaves);
+      part.set_peer(peer->second);
+    }
+  }
+}
+
+proto::PeerAdvice Tracker::advise(uint64_t file, Leaves leaves, const Port& port, uint32_t ip,
+                                  const proto::PeerOffer& offer) {
+  const NodeRef asker = node_at(port, {ip, static_cast<uint16_t>(offer.udp_port())});
+  take_reports(file, asker, offer);
+  Region& region = use_region(file, offer.chunk());
+  Chunk& chunk = region.chunks[offer.chunk()];
+  proto::PeerAdvice advice;
+  if (!offer.insists()) refer(chunk, leaves, asker, advice);
+  if (advice.peers().empty()) region.version = chunk.version = ++version_;
+  add_keeper(chunk, leaves, asker);
+  if (offer.has_map_version()) draw_map(region, offer.map_version(), *asker, *advice.mutable_map());
+  return advice;
 }
 
 }  // namespace wick::files

@@ -1,64 +1,71 @@
-// Who is asking this server for each chunk of a large file. While a crowd is reading the file, the first few
-// get the bytes, and each later one is sent to earlier ones, so the askers of a chunk form a tree with no
-// cycle in it. At other times a referral would only add round trips, so everyone gets the bytes.
+// Which nodes have which parts of the chunks that this server holds. The first to ask for a part gets the
+// bytes. Each later one is sent to earlier ones, so those who wait for each other form a tree.
+//
+// All of it is hearsay: a wrong entry costs a reader a round trip, and that reader then has it removed.
 #pragma once
 
+#include <list>
 #include <map>
+#include <memory>
+#include <unordered_map>
 #include <vector>
 
-#include "client/files/content.h"
+#include "client/files/leaves.h"
+#include "protocol/file.pb.h"
+#include "wick/kernel.h"
 
 namespace wick::files {
 
 class Tracker {
  public:
-  struct Peer {
-    Port port;
-    Address address;
-  };
-  struct Advice {
-    std::vector<Peer> peers;   // To try, best first. If there are none, the asker is sent the bytes.
-    bool has_company = false;  // Later askers may be sent to this one.
-  };
-
   explicit Tracker(Loop& loop) : loop_(loop) {}
 
-  // Records the asker. Its call began at `called`, and may since have waited for a verdict together with
-  // others.
-  Advice refer(const BlobId& blob, const Hash& chunk, const Peer& peer, Instant called);
+  // Records an asker who may read the file. Its IP address is that of its call, so that nobody can point
+  // readers at a stranger.
+  proto::PeerAdvice advise(uint64_t file, Leaves leaves, const Port& port, uint32_t ip,
+                           const proto::PeerOffer& offer);
 
  private:
-  struct Asker {
-    Peer peer;
-    Instant asked;
-    bool keeps_chunk = false;
+  struct Node {
+    Port port;
+    Address address;
+    Instant absent_until = {};
+    Duration absence = {};
+  };
+  using NodeRef = std::shared_ptr<Node>;
+  struct Keeper {
+    NodeRef node;
+    Leaves leaves = 0;
+    Instant asked = {};
     uint32_t children = 0;
   };
-  struct Reader {
-    Port port;
-    Instant arrived;
-    Instant asked;
+  struct Chunk {
+    std::vector<Keeper> keepers;  // Earliest first.
+    uint64_t version = 0;         // Of the last asking that no keeper could answer.
   };
-  struct Readers {
-    std::vector<Reader> latest;  // A few that are reading now, with the latest to ask last.
-    Instant company_until{};
-    Instant crowded_until{};
-
-    void add(const Port& port, Instant called, Instant now);
-  };
-  struct Period {
-    std::map<BlobId, Readers> readers;
-    std::map<std::pair<BlobId, Hash>, std::vector<Asker>> askers;  // Earliest first.
+  using RegionKey = std::pair<uint64_t, uint64_t>;
+  struct Region {
+    std::map<uint64_t, Chunk> chunks;
+    uint64_t version = 0;
+    std::list<RegionKey>::iterator place;
   };
 
-  static std::vector<Peer> choose_parents(std::span<Asker> earlier, const Port& port);
+  NodeRef node_at(const Port& port, Address address);
+  Region& use_region(uint64_t file, uint64_t chunk);
+  void forget_keeper(uint64_t file, uint64_t chunk, const NodeRef& node);
+  void take_reports(uint64_t file, const NodeRef& asker, const proto::PeerOffer& offer);
+  std::vector<Keeper*> keepers_for(Chunk& chunk, Leaves leaves, const Node& asker) const;
+  void refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::PeerAdvice& advice);
+  void add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node);
+  void draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map);
 
   Loop& loop_;
-  // Whatever goes unused for a whole period is forgotten.
-  Period recent_;
-  Period older_;
-  size_t recent_cost_ = 0;
-  Instant period_began_{};
+  std::unordered_map<uint64_t, NodeRef> nodes_;  // By address.
+  std::map<RegionKey, Region> regions_;
+  std::list<RegionKey> by_use_;                               // The latest last.
+  int64_t& entries_ = loop_.counter("file_tracker_entries");  // Regions, chunks and keepers.
+  // It starts at random, so that a version from another holder or an earlier run is known for one.
+  uint64_t version_ = loop_.random_below(INT64_MAX);
 };
 
 }  // namespace wick::files

@@ -1,0 +1,197 @@
+#include "client/files/pool.h"
+
+#include "client/files/extent.h"
+
+namespace wick::files {
+namespace {
+
+// A live peer may itself be waiting for the chunk, behind a chain of others.
+constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kMostPatience = 5s;
+constexpr int kPatiencesInLimit = 8;
+// Among many readers, more chunks in flight than this only lengthen the peers' queues.
+constexpr size_t kChunksInACrowd = 32;
+constexpr uint64_t kLeastStreamedSize = 8 << 20;
+constexpr size_t kMostEvictionsNoted = 4096;  // For each holder.
+
+ServerId tracker_of(const OpenFile& file, uint64_t chunk) {
+  const Places& places = file.content.places;
+  return places.empty() ? 0 : places[file.turn(chunk) % std::min(kCopies, places.size())];
+}
+
+}  // namespace
+
+// One read's dealings with peers.
+class Pool::Search {
+ public:
+  Search(Pool& pool, const Read& read, std::string name) : pool_(pool), read_(read) {
+    request_.set_name(std::move(name));
+    request_.set_index(read.chunk);
+    request_.set_leaves(read.leaves);
+  }
+
+  Result<Source> run() {
+    // The slot is taken first, so that no peer is referred to a chunk that is still waiting for one here.
+    const Semaphore::Held slot = is_stream() && pool_.in_crowd() ? pool_.slots_.acquire() : Semaphore::Held();
+    offer_ = pool_.offer_for(spot_);
+    if (read_.leaves != kAllLeaves) start_guess();
+    const proto::PeerAdvice advice = WICK_TRY(read_.from_holders(offer_));
+    pool_.maps_.update(spot_, advice.map());
+    if (!advice.peers().empty()) WICK_TRY(race_peers(advice));
+    return source_;
+  }
+
+ private:
+  bool is_stream() const { return read_.leaves == kAllLeaves && read_.file.size >= kLeastStreamedSize; }
+  static Candidate candidate_for(const Peer& peer) {
+    return {.port = peer.port, .kind = Candidate::Kind::peer};
+  }
+
+  // The peer does not wait for what it lacks, since only a holder can tell that it is not waiting for this
+  // node.
+  void start_guess() {
+    offer_.set_map_version(pool_.maps_.version(spot_));
+    const std::optional<Peer> peer = pool_.maps_.guess(spot_, read_.leaves);
+    if (!peer) return;
+    if (pool_.holders_.suspected(candidate_for(*peer))) return offer_.set_map_version(0);
+    peers_.push_back(*peer);
+    has_guessed_ = true;
+    guessing_.spawn([this, peer = *peer, request = request_] {
+      guessed_ = ask(peer, request);
+      guess_answered_.notify_all();
+    });
+  }
+
+  Result<void> race_peers(const proto::PeerAdvice& advice) {
+    request_.set_waits(true);
+    if (advice.may_be_waiting() && is_stream()) pool_.crowded_until_ = loop_.now() + 4 * kLeastPatience;
+    for (const proto::Peer& peer : advice.peers()) peers_.push_back(WICK_TRY(Peer::from(peer)));
+    // A first call to a peer also waits for a channel and for verdicts.
+    const Duration usual =
+        2 * pool_.holders_.read_patience().for_bytes(Extent::of_leaves(0, read_.leaves).size());
+    const Duration patience = advice.may_be_waiting()
+                                  ? pool_.patience_in_crowd()
+                                  : std::clamp(2 * pool_.peer_time_.at(loop_.now()), usual, kMostPatience);
+    // At least half of the time is kept for the holders.
+    const Duration share = (read_.deadline() - loop_.now()) / (2 * std::ssize(peers_));
+    Race race{.patience = patience,
+              .limit = std::min(kPatiencesInLimit * patience, share),
+              .retry_until = {},
+              .silence = Race::Silence::probed};
+    for (const Peer& peer : peers_) {
+      // The node's own kernel sends the probes.
+      pool_.session_.kernel().hint(peer.port, peer.address);
+      race.candidates.push_back(candidate_for(peer));
+    }
+    race.candidates.push_back(Candidate::last_resort());
+    return pool_.holders_.race(race, [&](const Candidate& candidate) {
+      return candidate.kind == Candidate::Kind::peer
+                 ? from_peer(*std::ranges::find(peers_, candidate.port, &Peer::port))
+                 : insist();
+    });
+  }
+
+  Result<Bytes> ask(const Peer& peer, const proto::PeerRequest& request) {
+    Kernel& kernel = pool_.couriers_.kernel_for(std::hash<Port>()(peer.port), is_stream() ? kChunkSize : 0,
+                                                kChunksInACrowd * kChunkSize);
+    kernel.hint(peer.port, peer.address);
+    Bytes bytes;
+    const Instant asked = loop_.now();
+    WICK_TRY(proto::PeerCacheStub(kernel).fetch({peer.port}, request,
+                                                {.deadline = read_.deadline(), .reply_bulk = &bytes}));
+    pool_.peer_time_.add(loop_.now() - asked, loop_.now());
+    return bytes;
+  }
+
+  Result<void> from_peer(const Peer& peer) {
+    const bool is_guess = peer.port == peers_.front().port && std::exchange(has_guessed_, false);
+    ++loop_.counter(is_guess ? "file_peer_guesses_total" : "file_referrals_total");
+    if (is_guess) guess_answered_.wait_for([&] { return guessed_.has_value(); });
+    const Result<Bytes> sent = is_guess ? *guessed_ : ask(peer, request_);
+    if (sent && read_.accept(*sent)) {
+      source_ = Source::peer;
+      return {};
+    }
+    if (is_guess) pool_.maps_.doubt(spot_);
+    if (sent || sent.error().code != Code::io) pool_.holders_.shun(peer.port);
+    // A peer is not trusted, so its error is replaced by one that cannot end the race.
+    return fail(Code::io);
+  }
+
+  Result<void> insist() {
+    ++loop_.counter("file_peer_misses_total");
+    offer_.set_insists(true);
+    offer_.clear_evicted();
+    offer_.clear_map_version();
+    for (const Peer& peer : peers_) {
+      proto::Peer& miss = *offer_.add_misses() = peer.wire();
+      miss.set_was_silent(pool_.holders_.suspected(candidate_for(peer)));
+    }
+    WICK_TRY(read_.from_holders(offer_));
+    return {};
+  }
+
+  Pool& pool_;
+  Loop& loop_ = pool_.loop_;
+  const Read& read_;
+  const PeerMaps::Spot spot_{tracker_of(read_.file, read_.chunk), read_.file.capability.object, read_.chunk};
+  proto::PeerRequest request_;
+  proto::PeerOffer offer_;
+  std::vector<Peer> peers_;   // Best first.
+  bool has_guessed_ = false;  // The first has been asked already, and the race has yet to look at its answer.
+  std::optional<Result<Bytes>> guessed_;
+  Source source_ = Source::holder;
+  Signal guess_answered_{loop_};
+  Threads guessing_{loop_};
+};
+
+Pool::Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers)
+    : session_(session),
+      loop_(session.loop()),
+      chunks_(chunks),
+      holders_(holders),
+      couriers_(couriers),
+      peers_(session, chunks),
+      slots_(loop_, kChunksInACrowd) {
+  chunks.on_evicted = std::bind_front(&Pool::note_eviction, this);
+}
+
+Duration Pool::patience_in_crowd() const {
+  return std::clamp(2 * peer_time_.at(loop_.now()), kLeastPatience, kMostPatience);
+}
+
+Result<Pool::Source> Pool::fetch(const Read& read) {
+  std::optional<std::string> name = peers_.share(read.file);
+  if (!name) {
+    WICK_TRY(read.from_holders({}));
+    return Source::holder;
+  }
+  peers_.note_taken(Extent::of_leaves(0, read.leaves).size());
+  return Search(*this, read, *std::move(name)).run();
+}
+
+proto::PeerOffer Pool::offer_for(const PeerMaps::Spot& spot) {
+  proto::PeerOffer offer;
+  offer.set_port(peers_.port().wire());
+  offer.set_udp_port(session_.kernel().address().udp_port);
+  offer.set_chunk(spot.chunk);
+  for (auto& untold = evicted_[spot.holder]; !untold.empty() && offer.evicted_size() < kMostEvictionsTold;
+       untold.pop_front()) {
+    const auto [object, chunk] = untold.front();
+    const OpenFile* file = peers_.shared(object);
+    if (file != nullptr && chunks_.held(file->key({0, chunk})) != 0) continue;
+    proto::PeerOffer::Evicted& gone = *offer.add_evicted();
+    gone.set_file(object);
+    gone.set_chunk(chunk);
+  }
+  return offer;
+}
+
+void Pool::note_eviction(const ChunkKey& key) {
+  const OpenFile* file = peers_.shared(key.object);
+  if (file == nullptr || key.position.level > 0) return;
+  auto& untold = evicted_[tracker_of(*file, key.position.index)];
+  if (untold.size() < kMostEvictionsNoted) untold.emplace_back(key.object, key.position.index);
+}
+
+}  // namespace wick::files

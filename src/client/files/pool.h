@@ -1,0 +1,62 @@
+// A node's part in the pool's one cache. Every read goes to a holder, which checks the capability. The node
+// offers to pass the bytes on, and if others have made that offer before, it is sent to them.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "client/files/couriers.h"
+#include "client/files/holders.h"
+#include "client/files/peer_maps.h"
+#include "client/files/peers.h"
+
+namespace wick::files {
+
+// A smaller file costs a holder less in a batch than a referral does.
+inline constexpr uint64_t kLeastSharedSize = 64 << 10;
+
+class Pool {
+ public:
+  struct Read {
+    const OpenFile& file;
+    uint64_t chunk = 0;
+    Leaves leaves = kAllLeaves;
+    std::function<Instant()> deadline;
+    // Asks the holders. Unless the advice names peers, they have sent the bytes.
+    std::function<Result<proto::PeerAdvice>(const proto::PeerOffer&)> from_holders;
+    // Verifies what a peer has sent, and takes it if it is right.
+    std::function<Result<void>(const Bytes&)> accept;
+  };
+  enum class Source : uint8_t { holder, peer };
+
+  Pool(Session& session, ChunkCache& chunks, Holders& holders, Couriers& couriers);
+  ~Pool() { chunks_.on_evicted = nullptr; }
+
+  Result<Source> fetch(const Read& read);
+
+  // Whether this node has lately been sent to peers that were waiting for the same large file.
+  bool in_crowd() const { return loop_.now() < crowded_until_; }
+  // How long to wait then for a peer or a holder that is alive.
+  Duration patience_in_crowd() const;
+
+ private:
+  class Search;
+
+  proto::PeerOffer offer_for(const PeerMaps::Spot& spot);
+  void note_eviction(const ChunkKey& key);
+
+  Session& session_;
+  Loop& loop_;
+  ChunkCache& chunks_;
+  Holders& holders_;
+  Couriers& couriers_;
+  Peers peers_;
+  PeerMaps maps_;
+  Semaphore slots_;
+  Instant crowded_until_{};
+  RecentPeak peer_time_;
+  // Files and chunks, of which each holder is told with the next reads that it gets.
+  std::unordered_map<ServerId, std::deque<std::pair<uint64_t, uint64_t>>> evicted_;
+};
+
+}  // namespace wick::files
