@@ -1,6 +1,7 @@
 #include "client/files/reading.h"
 
 #include "client/files/file_cache.h"
+#include "client/leases/leases.h"
 #include "client/leases/permits.h"
 
 namespace wick {
@@ -38,7 +39,12 @@ Result<Bytes> get_part(const Client& client, const OpenFile& file, uint64_t chun
   files::Fetcher& fetcher = client.session.file_cache().fetcher;
   const Extent part = read.within(Extent::of_chunk(chunk));
   const bool is_miss = fetcher.lacks(file, part);
-  if (part.begin == read.begin && !is_miss) WICK_TRY(check(client, file.capability));
+  if (part.begin == read.begin && !is_miss) {
+    // Without a lease, each read of a stream would wait for a verdict, however far ahead its bytes had come.
+    const bool is_stream = wanted.end > read.end + kChunkSize;
+    const std::shared_ptr<void> expected = is_stream ? client.session.leases().expect_use() : nullptr;
+    WICK_TRY(check(client, file.capability));
+  }
   const Extent asked = is_miss ? wanted.within(Extent::of_chunk(chunk)) : part;
   fetcher.get_soon(file, Extent{asked.end, wanted.end}, client.timeout);
   return WICK_TRY(fetcher.get_part(file, asked, client.timeout, client.finish_by))
