@@ -4,7 +4,9 @@
 and h5py sent 7,187 requests: 1,604 opens, 1,412 releases, 816 lookups, 690 reads and 812 listings. It slept 3,166 times, against 7 on ext4.
 [Passthrough](profiles-and-shared-pages.md) had shared the pages, and was deleted for showing one user another's bytes.
 
-**The result** of [the design](../docs/internals/sealed-trees.md) is 204 sleeps, nearly all for the folders above the tree.
+**The result** of [the design](../docs/internals/sealed-trees.md) was 204 sleeps, nearly all for the folders above the tree, and 38 once busy folders were mirrored.
+System time fell from 258 to 188 ms, against 160 to 183 on ext4, on a VM at a load of 110. A cold processor sleeps 5,400 times instead of 4,400,
+since nothing gives it the names ahead. Warm jobs at first emptied their profiles, by making no requests.
 
 ## When to bind
 

@@ -4,6 +4,7 @@ import os
 import subprocess
 import unittest
 
+from cluster import eventually
 from mounts import MountTest, shell
 
 # A binding that is slow to come lets the job go on without it.
@@ -146,6 +147,17 @@ class SealedTrees(MountTest):
         self.assertEqual(self.job(f"{BOUND}; flock -nE 7 kit/tool true || echo $?").stdout, b"7\n")
         ask("exec 9<&-")
         shell("flock kit/tool true", self.a)
+
+    def test_warm_jobs_leave_a_profile_for_a_cold_processor(self):
+        cluster = self.new_cluster().up(processors=1)
+        shell("mkdir d; for n in $(seq 20); do head -c 100000 /dev/urandom > d/$n; done", cluster.scratch)
+        cluster.run("put", "-r", "d", "/d")
+        cluster.run("seal", "/d", "/kit")
+        for _ in range(12):
+            cluster.run("run", "--", "bash", input=f"{BOUND}; cksum kit/*".encode())
+        cluster.run("node", "restart", "p0")
+        with cluster.start("run", "--", "bash", stdin=subprocess.PIPE):
+            eventually(lambda: cluster.json("status", "--memory")["p0"].get("file_cache_bytes", 0) > 1e6)
 
     def test_linux_forgets_what_is_unused_once_it_knows_too_much(self):
         cluster = self.new_cluster().up(processors=1)

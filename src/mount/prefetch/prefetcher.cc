@@ -79,7 +79,13 @@ void Prefetcher::follow(Lesson& lesson) {
   got_expectations_.notify_all();
   if (likely.empty()) return;
   fetcher_.client().session.loop().counter("prefetch_paths_total") += std::ssize(likely);
-  const PrefetchedPaths found = fetcher_.resolve(likely, lesson.profile.hints);
+  PrefetchedPaths found = fetcher_.resolve(likely, lesson.profile.hints);
+  for (size_t index = 0; index < likely.size(); ++index) {
+    std::optional<Entry>& entry = found.entries[index];
+    if (!entry || !is_in_linux || !is_in_linux(*entry)) continue;
+    unseen_.emplace_back(likely[index]->path, likely[index]->need);
+    if (!is_large(entry->file())) entry.reset();
+  }
   lesson.has_stale_hints = found.hints != lesson.profile.hints;
   // Only the owner's own profiles are given to Linux, because a job can see which folders the lister opens.
   for (size_t index = 0; index < likely.size() && lesson.audience == Audience::owner; ++index) {
@@ -150,6 +156,7 @@ bool Prefetcher::opened(const std::string& path, const Entry& entry,
 
 void Prefetcher::learn() && {
   threads_.cancel();
+  for (PathUse& use : unseen_) log_.add(std::move(use.path), use.need);
   using enum Profile::UnseenNames;
   const auto unseen = fetcher_.client().session.loop().random_below(kRunsForEachAgeing) == 0 ? age : keep;
   fetcher_.client().session.background().spawn([&profiles = profiles_, fetcher = fetcher_.detached(), unseen,

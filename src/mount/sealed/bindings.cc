@@ -122,10 +122,11 @@ void Bindings::allow(const std::string& directory) {
   const std::shared_ptr<OutputGate> gate = OutputGate::of(tree_.client);
   allowed_ = shared_ != nullptr && gate;
   directory_ = directory + '/';
-  if (allowed_) gate->confirm_reads = std::bind_front(&Bindings::confirm, this);
+  if (!allowed_) return;
+  gate->confirm_reads = std::bind_front(&Bindings::confirm, this);
+  // The caller starts the prefetcher before this thread runs.
+  threads_.spawn([this] { tree_.inputs.rely_on_linux(std::bind_front(&SealedTrees::is_in_linux, shared_)); });
 }
-
-bool Bindings::hides_use_of(const Entry& entry) const { return allowed_ && shared_->is_in_linux(entry); }
 
 bool Bindings::sends_back(pid_t thread, const InodeRef& parent, const std::string& name) {
   if (!allowed_ || tree_.processes.is_sandbox_keeper(thread)) return false;

@@ -32,9 +32,6 @@ class Bindings {
 
   // For an isolated job, before it starts in that directory.
   void allow(const std::string& directory);
-  bool may_bind(const Entry& entry) const { return allowed_ && entry.sealed; }
-  // Whether the job could use the entry's names or bytes with no request.
-  bool hides_use_of(const Entry& entry) const;
 
   // Call it before each lookup. True if that must be refused with ESTALE. It may block briefly.
   bool sends_back(pid_t thread, const InodeRef& parent, const std::string& name);
