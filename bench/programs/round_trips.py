@@ -11,7 +11,6 @@ import contextlib
 import itertools
 import os
 import shlex
-import shutil
 import signal
 import statistics
 import subprocess
@@ -93,7 +92,7 @@ def overhead(program: Program, scratch: Path, mounted: Path) -> float:
     local = scratch / stem
     local.mkdir()
     shell(make, local)
-    shutil.copytree(local, mounted, dirs_exist_ok=True)
+    run("cp", "-a", *local.iterdir(), mounted)
     here, right = timed(local)
     there, made = timed(mounted, str(WICK.resolve()), "run", "--")
     if made != right:

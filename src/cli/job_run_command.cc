@@ -10,6 +10,7 @@
 #include "cli/job_options.h"
 #include "cli/job_output.h"
 #include "cli/signals.h"
+#include "client/connect/leaders_file.h"
 #include "platform/linux/descriptor.h"
 #include "protocol/cluster.h"
 #include "wick/processes.h"
@@ -180,6 +181,7 @@ Result<void> run_command(Command& command) {
   const Descriptor signals = catch_signals(signals_to_pass_on());
   int fatal_signal = 0;
   WICK_TRY(command.with_client([&](Client& client) -> Result<void> {
+    use_last_leaders(client, command.folder());
     Foreground foreground(command, client, request, signals.get());
     WICK_TRY(request.resolve(client));
     WICK_TRY(foreground.run());

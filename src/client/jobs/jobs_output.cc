@@ -231,6 +231,11 @@ bool Reader::has_news(const proto::TaskStatus& task) const {
 Result<void> Reader::look(const proto::JobStatus& status) {
   constexpr uint32_t kTasksAtOnce = 64;
   attempts_read_.resize(status.tasks());
+  if (status.tasks() == 1) {
+    const proto::TaskPage only = WICK_TRY(list(0, 1, true));
+    for (const proto::Attempt& attempt : only.attempts()) WICK_TRY(take(attempt));
+    return {};
+  }
   // Tasks that were done may have been retried by hand. If the counts do not show that, the last look does.
   if (status.finished() != 0 ||
       status.counts(proto::SUCCEEDED) + status.counts(proto::SKIPPED) < first_open_task_)

@@ -49,9 +49,17 @@ Result<void> choose_starting_place(const Client& client, JobRequest& request) {
   }
   process.cwd = request.cwd.value_or(".");
   if (!is_relative(process.cwd)) return {};
-  const std::optional<KnownFolder> here =
-      WICK_TRY(root ? present_folder_within(client, request.submitter, *root, *process.root)
-                    : present_folder(client, request.submitter, process.root.value_or(client.login.root)));
+  const Submitter& submitter = request.submitter;
+  const Capability top = process.root.value_or(client.login.root);
+  std::optional<KnownFolder> here;
+  // The processor checks the origin too, and whoever waits for the job hears its answer as soon.
+  if (const auto path = submitter.directory_under(top);
+      path && !root && !request.cwd && request.options.foreground) {
+    here = KnownFolder{*path, submitter.directory_inode};
+  } else {
+    here = WICK_TRY(root ? present_folder_within(client, submitter, *root, top)
+                         : present_folder(client, submitter, top));
+  }
   process.cwd = (here ? here->path : "") + "/" + process.cwd;
   // The root needs no check, since the job has it by its capability.
   if (here && here->path != "/" && is_within(path_of(WICK_TRY(Target::parse({}, process.cwd))), here->path))

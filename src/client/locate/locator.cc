@@ -110,7 +110,7 @@ class MapLocator final : public Locator {
 
   void present(const Capability& pass) override { pass_ = PresentedPass(pass); }
   const Capability* pass_for(const Port& port) const override {
-    return port == cluster_.port ? nullptr : pass_.for_port(port, *known());
+    return port == cluster_.port ? nullptr : pass_.for_port(port, presumed_ ? *presumed_ : *map_);
   }
 
   void keep_to_era(uint64_t era) override {
@@ -129,10 +129,9 @@ class MapLocator final : public Locator {
     auto merged = std::make_shared<proto::ClusterMap>(*map_);
     const bool changed = merge_map(*merged, news);
     const MapPointer old = std::exchange(map_, merged);
-    if (group_ports_.empty() && merged->group_ports_size() == kMostGroups) {
-      for (const std::string& port : merged->group_ports()) {
-        group_ports_.push_back(Port::from_wire(port).value_or(Port()));
-      }
+    if ((group_ports_.empty() || presumed_) && merged->group_ports_size() == kMostGroups) {
+      presumed_.reset();
+      take_group_ports(*merged);
     }
     if (!changed) return;
     for (const proto::ServerRecord& server : merged->servers()) {
@@ -147,6 +146,16 @@ class MapLocator final : public Locator {
     watch_.on_map_changed();
     map_changed_.notify_all();
     if (watcher_) watcher_(*merged);
+  }
+
+  void presume(const proto::ClusterMap& earlier) override {
+    if (!group_ports_.empty() || earlier.group_ports_size() != kMostGroups) return;
+    presumed_ = earlier;
+    take_group_ports(earlier);
+    for (int group = 0; group < std::min<int>(earlier.group_leaders_size(), kMostGroups); ++group) {
+      if (const proto::ServerRecord* leader = find_server(earlier, earlier.group_leaders(group)))
+        kernel_.hint(group_ports_[group], Address::unpack(leader->address()));
+    }
   }
 
   void on_change(std::function<void(const proto::ClusterMap&)> watcher) override {
@@ -206,6 +215,12 @@ class MapLocator final : public Locator {
   static std::unexpected<Error> no_server(const std::string& why = {}) {
     return fail(Code::unavailable, "no server of the cluster answers" +
                                        (why.empty() ? "" : " (" + why + ")") + "; see `wick status`");
+  }
+
+  void take_group_ports(const proto::ClusterMap& map) {
+    group_ports_.clear();
+    for (const std::string& port : map.group_ports())
+      group_ports_.push_back(Port::from_wire(port).value_or(Port()));
   }
 
   // A server that has gone back has restarted, and that changes the map.
@@ -310,6 +325,7 @@ class MapLocator final : public Locator {
   PresentedPass pass_;
   int64_t& queries_;
   MapPointer map_ = std::make_shared<proto::ClusterMap>();
+  std::optional<proto::ClusterMap> presumed_;  // Until there is a map.
   std::optional<uint64_t> era_;
   std::vector<Port> group_ports_;
   std::function<void(const proto::ClusterMap&)> watcher_;

@@ -46,6 +46,8 @@ class Locator : public Resolver {
 
   // Merges a map that came some other way. Servers start from their own settings like this.
   virtual void learn(const proto::ClusterMap& map) = 0;
+  // Calls the groups where an earlier session found their leaders, without waiting for a map.
+  virtual void presume(const proto::ClusterMap& earlier) = 0;
   // For a server, which takes no roster from another era than its data's. It gives up any that it has.
   virtual void keep_to_era(uint64_t era) = 0;
   // `watcher` must not block, and must stay valid until it is replaced.

@@ -337,10 +337,9 @@ class LinuxSandbox final : public Sandbox {
       if (note.kind == Note::Kind::no_directory) {
         cut_short = ending_for_directory(plan, note.value);
       } else if (note.kind == Note::Kind::other_directory) {
-        cut_short =
-            make_ending(Ending::REFUSED, fmt::format("it was submitted in {}, and that folder has since been "
-                                                     "moved or replaced",
-                                                     plan.origin().path()));
+        cut_short = make_ending(Ending::REFUSED,
+                                fmt::format("its submitter's present folder, {}, has been moved or replaced",
+                                            plan.origin().path()));
       } else if (note.kind == Note::Kind::over_memory) {
         cut_short = ending_for_memory(plan);
       } else {
