@@ -40,6 +40,18 @@ struct Point {
   bool operator==(const Point&) const = default;
 };
 
+// What a server's clock will show when a call that is sent now arrives, unless this machine's has stood
+// still.
+struct ClockForecast {
+  Address server;
+  uint32_t latest = 0;  // In microseconds, which wrap round.
+
+  bool is_met(Address own, Instant now) const {
+    constexpr uint32_t kMostEarly = 1'000'000;
+    return own == server && latest - static_cast<uint32_t>(now.time_since_epoch() / 1us) < kMostEarly;
+  }
+};
+
 struct Message {
   std::string body;
   Bytes bulk = {};  // Travels beside the body, so that large data is never copied into it.
@@ -217,6 +229,8 @@ class Kernel {
   virtual void settle_clock(const Request& request) = 0;
   // Blocks until any stop so far that may have stretched a lease has been noticed. False at the deadline.
   virtual bool verify_clock(Instant deadline) = 0;
+  // Lets the port's server make that check itself, for one call. Nothing unless it has been heard lately.
+  virtual std::optional<ClockForecast> forecast_clock(const Port& /*port*/) { return std::nullopt; }
 };
 
 }  // namespace wick

@@ -56,6 +56,14 @@ void SocketKernel::rely_on_clock(const Port& witness, Instant asked, Instant unt
   if (endpoint_.is_independent(route_to(witness).address())) clock_check_.add_witness(witness);
 }
 
+std::optional<ClockForecast> SocketKernel::forecast_clock(const Port& port) {
+  const ClientChannel* channel = route_to(port).present_channel();
+  if (channel == nullptr || !endpoint_.is_independent(channel->peer())) return std::nullopt;
+  return clock_check_.forecast(channel->server_clock()).transform([&](ClockReading latest) {
+    return ClockForecast{channel->peer(), latest};
+  });
+}
+
 Route& SocketKernel::route_to(const Port& port) {
   const auto [entry, added] = routes_.try_emplace(port, client_, lookups_, port);
   if (added && !tidy_timer_.running()) tidy_timer_.start(loop().now() + endpoint_.tuning().route_tidy_gap);

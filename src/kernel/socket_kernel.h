@@ -53,6 +53,7 @@ class SocketKernel final : public Kernel {
   void rely_on_clock(const Port& witness, Instant asked, Instant until) override;
   void settle_clock(const Request& request) override { clock_check_.settle(request.clock_level_since); }
   bool verify_clock(Instant deadline) override { return clock_check_.verify(deadline); }
+  std::optional<ClockForecast> forecast_clock(const Port& port) override;
 
  private:
   Route& route_to(const Port& port);

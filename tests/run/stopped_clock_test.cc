@@ -221,6 +221,24 @@ TEST_P(StoppedClock, NothingThatWasMadeFromAStaleNameLeavesTheProcessor) {
   });
 }
 
+TEST_P(StoppedClock, AChangeThatIsOnlyHeldUpOnItsWayIsMadeOnce) {
+  Studio::test(GetParam(), {.processors = 1}, [](Studio& studio) {
+    bool cut_off = false;
+    const Capability job = studio.submit([&](Execution& run) {
+      NameSpace own(run.process.client());
+      own.make("/first");
+      studio.cluster.partition({"p0"});
+      cut_off = true;
+      return own.mkdir(own.at("/second")) ? 0 : 1;
+    });
+    ASSERT_TRUE(studio.cluster.eventually([&] { return cut_off; }));
+    studio.sleep(50ms);
+    studio.cluster.world().heal();
+    EXPECT_EQ(studio.status_of(job), 0);
+    EXPECT_GT(studio.cluster.world().total("directory_forecasts_missed_total"), 0);
+  });
+}
+
 TEST_P(StoppedClock, NorDoesAFileOfASpawnedProcess) {
   bool saved = false;
   Studio::test(GetParam(), {.processors = 1}, [&](Studio& studio) {

@@ -76,6 +76,10 @@ class Claimant {
   void refuse_changes(Error cause) { refusal_ = std::move(cause); }
   const std::optional<Error>& refusal() const { return refusal_; }
 
+  // Counts the changes that have ended, other than taking claims.
+  void note_stored() { ++stored_; }
+  uint64_t stored() const { return stored_; }
+
  private:
   Result<void> check_not_fenced() const;
   Result<void> send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
@@ -90,6 +94,7 @@ class Claimant {
   std::function<void()> notice_refusal_;
   std::map<uint64_t, std::set<uint64_t>> sending_;  // The locks of each change, by its number.
   std::multimap<const Thread*, Operation*> operations_;
+  uint64_t stored_ = 0;
   uint64_t changes_ = 0;
   Signal change_ended_;
   std::optional<Error> refusal_;

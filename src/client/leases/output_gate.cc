@@ -7,16 +7,15 @@ OutputGate::OutputGate(Session& session)
         if (stop.leased && state_ == State::running) state_ = State::shut;
       }) {}
 
-Result<void> OutputGate::pass(Instant deadline) { return pass_made_by(kNever, deadline); }
+Result<void> OutputGate::pass(Instant deadline) {
+  if (needs_check() && !session_.kernel().verify_clock(deadline))
+    return fail(Code::unavailable, "no server answers");
+  return pass_but_for_clock(deadline);
+}
 
-Result<void> OutputGate::pass_made_by(Instant made, Instant deadline) {
-  if (state_ == State::running && made >= verified_to_) {
-    const Instant asked = session_.loop().now();
-    if (!session_.kernel().verify_clock(deadline)) return fail(Code::unavailable, "no server answers");
-    verified_to_ = std::max(verified_to_, asked);
-  }
+Result<void> OutputGate::pass_but_for_clock(Instant deadline) {
   if (const auto confirm = state_ == State::running ? confirm_reads : nullptr) {
-    const Result<void> confirmed = confirm(made, deadline);
+    const Result<void> confirmed = confirm(kNever, deadline);
     if (!confirmed && confirmed.error().code == Code::fenced && state_ == State::running) {
       state_ = State::shut;
       if (on_refusal) on_refusal(confirmed.error().message);

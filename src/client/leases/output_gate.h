@@ -22,13 +22,14 @@ class OutputGate {
   // Blocks until what the process has made so far may leave, which takes a packet from a server. Gives
   // `fenced` if nothing more ever may, or `unavailable` at the deadline.
   Result<void> pass(Instant deadline);
-  // The same for what it had made by the time `made`, which an earlier wait may have covered.
-  Result<void> pass_made_by(Instant made, Instant deadline);
-  // The same after the process has exited. Once it has succeeded, `pass` no longer waits.
+  // The same for a change whose server will check the clock.
+  Result<void> pass_but_for_clock(Instant deadline);
+  // As `pass`, after the process has exited. Once it has succeeded, `pass` no longer waits.
   Result<void> pass_for_good(Instant deadline);
+  bool needs_check() const { return state_ == State::running; }
   bool shut() const { return state_ == State::shut; }
 
-  // For what the process may have read with no lease. It is as `pass_made_by`, and `fenced` shuts the gate.
+  // For what the process may have read with no lease. It is as `pass`, and `fenced` shuts the gate.
   std::function<Result<void>(Instant made, Instant deadline)> confirm_reads;
   // Told why, if that happens. It must not block.
   std::function<void(const std::string& reason)> on_refusal;
@@ -38,7 +39,6 @@ class OutputGate {
 
   Session& session_;
   State state_ = State::open;
-  Instant verified_to_ = Instant::min();
   ClockStopWatch clock_stop_;
 };
 

@@ -4,6 +4,7 @@
 #include "client/leases/output_gate.h"
 #include "client/names/fences.h"
 #include "client/names/trails.h"
+#include "protocol/clock_forecast.h"
 #include "protocol/cluster.h"
 
 namespace wick::name_calls {
@@ -140,9 +141,28 @@ proto::ChangeOrigin origin_of(const Client& client) {
 }
 
 Result<void> send_change(const Client& client, std::span<TouchedName> touched,
-                         const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
-  WICK_TRY(pass_output_gate(client, client.deadline()));
-  return send_past_gate(client, touched, send);
+                         const std::function<Result<void>(const proto::ChangeOrigin&)>& send,
+                         std::optional<Port> to) {
+  const Finally count([&] {
+    if (client.claimant) client.claimant->note_stored();
+  });
+  const std::shared_ptr<OutputGate> gate = OutputGate::of(client);
+  if (!gate) return send_past_gate(client, touched, send);
+  if (!to && !touched.empty()) to = touched.back().directory.port;
+  const Instant deadline = client.deadline();
+  return send_past_gate(client, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    WICK_TRY(gate->pass_but_for_clock(deadline));
+    const auto forecast =
+        to && gate->needs_check() ? client.session.kernel().forecast_clock(*to) : std::nullopt;
+    if (forecast) {
+      proto::ChangeOrigin checked = origin;
+      checked.set_forecast_for(forecast->server.packed());
+      checked.set_forecast(forecast->latest);
+      if (Result<void> sent = send(checked); sent || !is_missed_forecast(sent.error())) return sent;
+    }
+    WICK_TRY(gate->pass(deadline));
+    return send(origin);
+  });
 }
 
 Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched,

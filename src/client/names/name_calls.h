@@ -50,9 +50,11 @@ Result<Capability> resolve_directory(const Client& client, const Capability& sta
 // The directory with the target's last name. `invalid` if it has no names.
 Result<Capability> resolve_parent(const Client& client, const Target& target);
 
-// `send` makes the call, with `origin` in its request.
+// `send` makes the call, with `origin` in its request. It calls `to`, or else the last name's group, and may
+// be asked again after a refusal.
 Result<void> send_change(const Client& client, std::span<TouchedName> touched,
-                         const std::function<Result<void>(const proto::ChangeOrigin& origin)>& send);
+                         const std::function<Result<void>(const proto::ChangeOrigin& origin)>& send,
+                         std::optional<Port> to = std::nullopt);
 // The same without waiting at a job's `OutputGate`, for a change that stores nothing, such as a reservation.
 Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched,
                             const std::function<Result<void>(const proto::ChangeOrigin& origin)>& send);

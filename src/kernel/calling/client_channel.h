@@ -67,6 +67,8 @@ class ClientChannel final : public ChannelEnd {
   bool on_cookie(std::string_view datagram);
   void on_hint(PacketType type, uint8_t version);
 
+  const ServerClock& server_clock() const { return server_.clock; }
+
  private:
   friend class Exchange;
   using Stage = Exchange::Stage;

@@ -67,6 +67,9 @@ class Route {
   void ping();
   // Where calls go now, if anywhere.
   Address address() const { return candidates_.empty() ? Address() : candidates_[current_].address; }
+  const ClientChannel* present_channel() const {
+    return candidates_.empty() ? nullptr : candidates_[current_].channel.get();
+  }
   void on_resolver_replaced();
 
   Absence absence() const;

@@ -11,6 +11,8 @@ constexpr Duration kFirstPingGap = 1ms;
 constexpr Duration kLongestPingGap = 200ms;
 // Clocks are rounded down at both ends.
 constexpr Duration kRounding = 2us;
+// Over a longer time, a clock that runs fast could hide a stop.
+constexpr Duration kLongestForecast = 250ms;
 
 }  // namespace
 
@@ -46,16 +48,25 @@ void ClockCheck::compare(ServerClock& clock, const Timestamps& packet, bool inde
   }
   // After a long quiet, a channel's margin would hide a stop that the witnesses can show.
   if (clock.compared_at() + longest_lease_ < verified_to_) clock.begin_again(now);
-  const bool knew_before =
-      clock.first_compared_at() <= std::max({relied_since_, verified_to_, now - longest_lease_});
+  const bool is_witness = knew_before(clock, now);
   clock.note(packet, now);
-  if (!packet.echo || !independent || !knew_before) return;
+  if (!packet.echo || !independent || !is_witness) return;
   verified_to_ =
       std::max(verified_to_, std::min(now, now - between(*packet.echo, reading_at(now)) + kRounding));
   publish();
   if (!next_ping_.running()) return;
   verified_.notify_all();
   if (covers(wanted_to_)) next_ping_.stop();
+}
+
+bool ClockCheck::knew_before(const ServerClock& clock, Instant now) const {
+  return clock.first_compared_at() <= std::max({relied_since_, verified_to_, now - longest_lease_});
+}
+
+std::optional<ClockReading> ClockCheck::forecast(const ServerClock& clock) const {
+  const Instant now = loop_.now();
+  if (!knew_before(clock, now) || now > clock.compared_at() + kLongestForecast) return std::nullopt;
+  return clock.latest_on_arrival(now);
 }
 
 void ClockCheck::begin(Instant time) { ask_until(time, std::min(relied_until_, time + longest_lease_)); }

@@ -34,8 +34,11 @@ class ClockCheck {
   bool is_settled(Instant time) const { return time <= settled_to_.load(std::memory_order_acquire); }
   // Blocks until any stop before now, while a lease was running, has been noticed. False at the deadline.
   bool verify(Instant deadline);
+  // As `ServerClock::latest_on_arrival`, if that server could witness a stop.
+  std::optional<ClockReading> forecast(const ServerClock& clock) const;
 
  private:
+  bool knew_before(const ServerClock& clock, Instant now) const;
   bool covers(Instant time) const { return verified_to_ >= std::min(time, relied_until_); }
   void publish();
   bool await(Instant time, Instant deadline);

@@ -50,6 +50,9 @@ class ServerClock {
   // From now on it vouches only for later times.
   void begin_again(Instant now) { first_compared_at_ = std::max(first_compared_at_, now); }
 
+  // The latest that it can show when a packet that leaves now arrives, if no time has been lost.
+  ClockReading latest_on_arrival(Instant now) const { return reading_at(now + kLeastStop) + most_ahead_; }
+
   Instant first_compared_at() const { return first_compared_at_; }
   Instant compared_at() const { return compared_at_; }
 

@@ -105,7 +105,9 @@ Result<std::vector<Entry>> BatchCall::send(const Client& client,
   const Via via{.deadline = client.deadline(), .bulk = bulk.empty() ? Bytes() : Bytes(std::move(bulk))};
   const proto::DirectoryStub stub(client.session.kernel());
   std::vector<Entry> entries;
-  WICK_TRY(name_calls::send_past_gate(client, cached, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+  const proto::ChangeOrigin own = request.origin();
+  const auto send_as = [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    *request.mutable_origin() = own;
     request.mutable_origin()->MergeFrom(origin);
     Result<proto::Changed> changed = stub.batch(addressee, request, via);
     while (!changed && files::was_upload_lost(changed.error(), client.session.loop().now(), via.deadline)) {
@@ -122,7 +124,8 @@ Result<std::vector<Entry>> BatchCall::send(const Client& client,
       ++touched;
     }
     return {};
-  }));
+  };
+  WICK_TRY(name_calls::send_change(client, cached, send_as, addressee.port));
   return entries;
 }
 

@@ -60,7 +60,6 @@ struct Batch {
   std::vector<ClaimedNameRef> names;  // The claims on single names that it rests on.
   size_t size = 0;                    // An upper bound on the number of its changes and parts.
   Instant due = kNever;
-  Instant sealed = kNever;
   // It has the job's declared outputs, which must be committed all together or not at all.
   bool has_outputs = false;
   // The reservations of names that the job has given up. Another machine may use such a name as a lock, so it
@@ -72,7 +71,6 @@ struct Batch {
 struct BatchCall {
   using Place = std::pair<Batch::Part*, std::pair<const std::string, Batch::Change>*>;
 
-  // The caller has passed the job's `OutputGate`.
   // The node's cache keeps only those of the new entries for which `may_cache` is true.
   Result<std::vector<Entry>> send(const Client& client,
                                   const std::function<bool(const TouchedName&)>& may_cache);

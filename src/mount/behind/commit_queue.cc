@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "client/leases/output_gate.h"
 #include "client/leases/permits.h"
 #include "mount/tree.h"
 #include "protocol/claim_limits.h"
@@ -72,7 +71,6 @@ void CommitQueue::rest_on(const ClaimedNameRef& name) {
 
 void CommitQueue::seal() {
   if (!open_) return;
-  open_->sealed = tree_.loop.now();
   sealed_.push_back(std::move(open_));
   changed_.notify_all();
 }
@@ -229,10 +227,7 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   std::vector<InodeRef> drafts;
   for (const Batch::Part& part : batch.parts | std::views::values)
     std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
-  const std::shared_ptr<OutputGate> gate = OutputGate::of(tree_.client);
-  WICK_TRY(parallel_for(tree_.loop, gate ? 2 : 1, 2, [&](size_t step) {
-    return step == 0 ? uploads_.finish(drafts) : gate->pass_made_by(batch.sealed, tree_.client.deadline());
-  }));
+  WICK_TRY(uploads_.finish(drafts));
   if (!batch.has_outputs) tree_.output_intents.catch_up();
   std::map<const Inode*, NameChange> changes;
   for (const InodeRef& inode : drafts)

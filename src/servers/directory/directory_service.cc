@@ -3,6 +3,7 @@
 #include "client/claims/claimant.h"
 #include "client/leases/permits.h"
 #include "protocol/claim_limits.h"
+#include "protocol/clock_forecast.h"
 #include "protocol/request_limits.h"
 #include "replica/leases/lease_table.h"
 #include "replica/skipped_numbers.h"
@@ -266,6 +267,7 @@ Result<proto::Info> DirectoryService::info(Call& call) {
 template <typename Reply, typename Request>
 Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& request,
                                                 Result<Plan> (Planner::*make_plan)(const Request&)) {
+  WICK_TRY(check_forecast(names_.context().kernel(), request.origin()));
   ++changes_;
   bool again = false;
   return names_.persist([&]() -> Result<Reply> {
@@ -295,6 +297,7 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
 }
 
 Result<proto::Changed> DirectoryService::batch(Call& call, const proto::BatchRequest& request) {
+  WICK_TRY(check_forecast(names_.context().kernel(), request.origin()));
   ++changes_;
   ++names_.loop().counter("directory_batches_total");
   proto::Changed changed = WICK_TRY(names_.persist([&]() -> Result<proto::Changed> {

@@ -2,6 +2,7 @@
 
 #include "client/leases/passes.h"
 #include "client/leases/permits.h"
+#include "client/names/last_known.h"
 #include "client/names/name_calls.h"
 #include "platform/clock_stops.h"
 #include "protocol/process_objects.h"
@@ -223,9 +224,12 @@ void Process::live() {
   if (order_.gateway) order_.gateway->conclude(ending);
   ending.set_input_read(sandbox_->input_read());
   ending.set_exited_us(age_in_microseconds());
-  await_last_pass();
+  // Its last changes pass the gate by themselves, so they need not wait for this.
+  Threads last_pass(loop_);
+  last_pass.spawn([this] { await_last_pass(); });
   for (const std::shared_ptr<SegmentMemory>& segment : order_.segments) segment->trim();
-  const std::string unfinished = judge_files(ending);
+  const std::string unfinished = judge_files(ending, last_pass);
+  last_pass.join();
   output_taken_.wait_for([this] { return out_.untaken() + err_.untaken() == 0; });
   if (terminated_) ending.MergeFrom(*terminated_);
   if (killed_) ending.MergeFrom(*killed_);
@@ -243,16 +247,26 @@ void Process::live() {
 // A directory that has been revoked can still be entered, and then only looks empty. If the servers are
 // silent, the command starts all the same, since it may need nothing of them.
 void Process::check_directory() {
+  const std::string& path = order_.plan.directory();
+  // Unlike a description, this recalls no other task's claim on a name there.
+  const auto judge = [&](const Capability& directory) {
+    return client_.session.permits().check(directory, ObjectKind::directory, 0, loop_.now() + kLookupTimeout);
+  };
+  const std::optional<Capability> likely =
+      last_known_directory(client_.session.name_cache(), client_.login.root, path);
+  Result<void> of_likely;
+  Threads judging(loop_);
+  if (likely) judging.spawn([&] { of_likely = judge(*likely); });
   const auto check = [&]() -> Result<void> {
-    const std::string& path = order_.plan.directory();
     Capability directory = client_.login.root;
     if (path != "/") {
       const std::optional<Entry> entry = WICK_TRY(follow(path, {}, loop_.now())).entry;
       if (!entry || entry->kind != EntryKind::directory) return {};  // The sandbox finds that out.
       directory = entry->capability;
     }
-    // Unlike a description, this recalls no other task's claim on a name there.
-    return client_.session.permits().check(directory, ObjectKind::directory, 0, loop_.now() + kLookupTimeout);
+    if (directory != likely) return judge(directory);
+    judging.join();
+    return of_likely;
   };
   const Result<void> checked = check();
   if (!checked && (checked.error().code == Code::bad_capability || checked.error().code == Code::not_found))
@@ -321,12 +335,13 @@ Ending Process::run() {
 }
 
 // Programs ignore errors from `close`, so an exit status of 0 is not enough.
-std::string Process::judge_files(Ending& ending) {
+std::string Process::judge_files(Ending& ending, Threads& last_pass) {
   Result<void> found;
   Result<void> ready;
   // The outputs may have to wait for a lock.
   Timer time_limit(loop_, [&] { kill(Ending::TIME_LIMIT, "its outputs waited past its time limit"); });
   const SettledFiles files = sandbox_->settle([&](const HeldOutputs& held) {
+    if (!held.empty() && held_output() > 0) last_pass.join();
     if (killed_ || terminated_) return false;
     found = check_outputs(held);
     if (found && !held.empty() && before_publishing_) ready = before_publishing_();

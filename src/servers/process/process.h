@@ -69,7 +69,7 @@ class Process {
   size_t held_output() const { return out_.held() + err_.held(); }
   void pace_output(bool taken);
   // Returns the line that names the unfinished ones.
-  std::string judge_files(proto::Ending& ending);
+  std::string judge_files(proto::Ending& ending, Threads& last_pass);
   Result<void> check_outputs(const HeldOutputs& held) const;
   // Whether an attempt has written that output without succeeding, and may have left a stamp.
   Result<bool> is_outdated(const std::string& path, Instant deadline) const;
