@@ -191,7 +191,9 @@ ChunkCache::Piece ChunkCache::piece_of(size_t offset, Bytes bytes) const {
 void ChunkCache::put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of) {
   Entry& entry = entry_for_arrival(key, bytes.size());
   used_ -= entry.memory();
-  entry.pieces.assign(1, slice_of ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes)));
+  // A sparse file's tree has many equal nodes, which share one buffer unless they are copied.
+  const bool shares = slice_of || key.position.level > 0;
+  entry.pieces.assign(1, shares ? Piece{0, bytes, memory_for(bytes)} : piece_of(0, std::move(bytes)));
   entry.slice_of = std::move(slice_of);
   entry.held = kAllLeaves;
   entry.is_whole = true;
