@@ -48,3 +48,19 @@ The changes went in together, and their shares are unknown. Peers did not serve 
 
 With one thread and tiles that no profile can foresee, the overhead is 3.4 s, since each tile waits for a round trip.
 The allowance of 12 MiB for whole files came afterwards, for short jobs, and was reasoned but not measured.
+
+## On a quiet machine
+
+`bench/frames/run.py --frames 48` ran three times on each of `646a6de` and `5791cf9`, in turns. The later one also has [the pool's cache](pool-cache.md) and
+[larger packets](packet-sizes.md), so these are their gains together. The default of 144 frames would have taken the earlier one too long.
+
+| | Before | After |
+| --- | --- | --- |
+| A frame's overhead at p50, s | 90.7, 66.2, 65.0 | 6.2, 5.1, 5.0 |
+| At p99 | 99.9, 75.5, 73.3 | 6.8, 5.9, 5.8 |
+| Useful MB/s | 57, 75, 77 | 737, 832, 832 |
+| Bytes on the wire for each useful one | 40, 38, 37 | 1.40, 1.39, 1.42 |
+| Core-seconds for each GB | 358, 296, 299 | 20, 19, 19 |
+| A compile's p99 beside them, ms | 211, 212, 173 | 296, 214, 214 |
+
+The later runs have only about 35 compiles, so their p99 is the slowest. Three quarters of the remaining core time is the processors'.
