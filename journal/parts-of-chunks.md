@@ -64,3 +64,5 @@ The allowance of 12 MiB for whole files came afterwards, for short jobs, and was
 | A compile's p99 beside them, ms | 211, 212, 173 | 296, 214, 214 |
 
 The later runs have only about 35 compiles, so their p99 is the slowest. Three quarters of the remaining core time is the processors'.
+
+With a server killed after 2 s, the later commit's p99 was 6.6 to 8.8 s in three runs, two of them on a busy host.

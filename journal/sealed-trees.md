@@ -48,3 +48,13 @@ But a reader of such a tree is promised more than fresh names, and each of these
 - A follower of a log sees it grow, and a declared output's time depends on which sources the job has read.
 
 So the index and the prefilling of names stay, for all that is not sealed.
+
+## Times
+
+`bench/programs/run.py imports --seal` ran three times on each of `646a6de` and `5791cf9`, in turns, on a 32-core virtual machine. Other changes lie between them too.
+
+| Milliseconds | Before | After |
+| --- | --- | --- |
+| Local | 581 to 688 | 626 to 716 |
+| Cold | 1,133 to 1,224 | 1,051 to 1,134 |
+| Warm | 1,046 to 1,186 | 732 to 760 |
