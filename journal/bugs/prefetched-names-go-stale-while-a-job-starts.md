@@ -12,3 +12,7 @@ just after the prefetch, which voided their names and verdicts. Third copies, th
 Six runs then waited 0 to 6 ms in all.
 
 **Cost.** Renewals during those seconds, in the background. A job that ends within 90 ms causes none.
+
+**What that left.** The test still failed 2 of 40 times on a busy machine, with waits of up to 230 ms. A job that is reading while a leader hands over must wait,
+whatever was fetched ahead. The test now starts its job once the leaders are spread again, and then had no slow wait in 120 such runs.
+So no test covers prefetching across a hand-over.

@@ -82,6 +82,13 @@ class Prefetch(ClusterTest):
         self.cluster.run("node", "restart", "s0", "s1", "s2", "p0")
         self.cluster.run("status", "--wait")
         eventually(lambda: " up " in self.cluster.text("pool"))
+        # A server that takes its groups back during a job makes the job wait, whatever was fetched ahead.
+        eventually(self.leaders_are_spread, 120)
+
+    def leaders_are_spread(self):
+        leaders = [group["leader"] for group in self.cluster.json("status")["groups"]]
+        counts = [leaders.count(server) for server in ("s0", "s1", "s2")]
+        return all(leaders) and max(counts) - min(counts) <= 1
 
     def talk_to(self, script, *words):
         job = self.cluster.start("run", "--", "/usr/bin/python3", "-c", script, *words,
