@@ -69,6 +69,8 @@ foreach(file ${system_tests})
 endforeach()
 set_tests_properties(system.moves PROPERTIES PROCESSORS 8) # It runs 700 clients.
 set_tests_properties(system.promises PROPERTIES TIMEOUT 1200 COST 200) # It applies 32 faults in turn.
+# These hold a lease of 0.2 s or time their commands, so they get a quiet machine.
+set_tests_properties(system.late_replies system.timeouts PROPERTIES PROCESSORS 16)
 # These mostly wait, so they start first.
 set_tests_properties(system.bad_sectors system.bad_sectors_at_start system.bad_volumes system.passing_errors
                      system.salvage system.salvage_names system.old_disks system.new_addresses system.twins

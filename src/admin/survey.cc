@@ -175,6 +175,34 @@ std::string trouble_in(const Survey& survey) {
   return {};
 }
 
+Result<Survey> look_once(LinuxLoop& loop, const Folder& folder, Duration patience) {
+  Survey survey;
+  for (const ListedNode& node : WICK_TRY(list_nodes(folder))) {
+    const auto pid = node_pid(folder, node.name);
+    survey.nodes.push_back({node, true, pid == 0 ? std::nullopt : pid, pid.has_value()});
+  }
+  Observer observer = WICK_TRY(Observer::open(loop, folder));
+  if (!is_made_by_up(folder)) WICK_TRY(add_other_machines(survey, loop, folder, patience));
+  question_nodes(survey, observer, patience);
+  // The settings may be unreadable, which must not hide the folder's own nodes.
+  if (is_made_by_up(folder) && add_joined_servers(survey, loop, folder, patience).value_or(false)) {
+    survey = {.nodes = std::move(survey.nodes)};
+    for (Survey::Node& node : survey.nodes) node.leads.clear();
+    question_nodes(survey, observer, patience);
+  }
+  return survey;
+}
+
+// On a busy machine a lease lapses, or a group is handed over, for a moment. That is no outage.
+bool is_between_leaders(const Survey& survey) {
+  const auto answered = [](const Survey::Node& node) {
+    return node.role != Role::server || !node.version.empty();
+  };
+  const auto led = [](const Survey::Group& group) { return group.leader.has_value(); };
+  return std::ranges::all_of(survey.nodes, answered) &&
+         !(survey.files_short_of_copies && std::ranges::all_of(survey.groups, led));
+}
+
 }  // namespace
 
 Result<void> add_servers(Survey& survey, const proto::ClusterMap& map) {
@@ -196,26 +224,17 @@ void question_nodes(Survey& survey, Observer& observer, Duration patience) {
 }
 
 Result<Survey> survey_cluster(LinuxLoop& loop, const Folder& folder, Duration patience) {
-  Survey survey;
-  for (const ListedNode& node : WICK_TRY(list_nodes(folder))) {
-    const auto pid = node_pid(folder, node.name);
-    survey.nodes.push_back({node, true, pid == 0 ? std::nullopt : pid, pid.has_value()});
+  const Instant deadline = loop.now() + 2 * patience;
+  while (true) {
+    Survey survey = WICK_TRY(look_once(loop, folder, patience));
+    if (!is_between_leaders(survey) || loop.now() >= deadline) return survey;
+    loop.sleep_for(100ms);
   }
-  Observer observer = WICK_TRY(Observer::open(loop, folder));
-  if (!is_made_by_up(folder)) WICK_TRY(add_other_machines(survey, loop, folder, patience));
-  question_nodes(survey, observer, patience);
-  // The settings may be unreadable, which must not hide the folder's own nodes.
-  if (is_made_by_up(folder) && add_joined_servers(survey, loop, folder, patience).value_or(false)) {
-    survey = {.nodes = std::move(survey.nodes)};
-    for (Survey::Node& node : survey.nodes) node.leads.clear();
-    question_nodes(survey, observer, patience);
-  }
-  return survey;
 }
 
 Result<Survey> survey_when_whole(LinuxLoop& loop, const Folder& folder, Instant deadline) {
   while (true) {
-    Survey survey = WICK_TRY(survey_cluster(loop, folder));
+    Survey survey = WICK_TRY(look_once(loop, folder, kUsualPatience));
     const std::string trouble = trouble_in(survey);
     if (trouble.empty()) return survey;
     if (loop.now() >= deadline) return fail(Code::timeout, "the cluster is not whole: " + trouble);

@@ -166,6 +166,18 @@ class Cluster:
     def nodes(self) -> dict[str, Any]:
         return {node["name"]: node for node in self.json("status")["nodes"]}
 
+    def full_status(self) -> Any:
+        """The first status that lacks no leader and no count. A server that stalls leaves gaps in one."""
+        def look() -> Any:
+            status = self.json("status")
+            led = all(group["leader"] for group in status["groups"])
+            return led and status["files_short_of_copies"] is not None and status
+        return eventually(look, what="a status with every leader and count")
+
+    def figures(self, flag: str = "--counters") -> Any:
+        """Each running node's figures. It waits for a node that stalls, so none may be paused."""
+        return self.json("status", flag, "--timeout", 30)
+
     def leader(self, group: str) -> str:
         """Waits until the group, such as "run" or "names-0", has a leader."""
         def look() -> str:

@@ -17,7 +17,7 @@ class Lifecycle(ClusterTest):
     def test_the_usual_cluster_serves_at_once_and_keeps_its_data(self) -> None:
         cluster = self.new_cluster()
         cluster.run("up")
-        status = cluster.json("status")
+        status = cluster.full_status()
         nodes = status["nodes"]
         self.assertEqual([node["name"] for node in nodes], "s0 s1 s2 p0 p1 p2 p3 w0".split())
         self.assertTrue(all(node["up"] for node in nodes))

@@ -32,13 +32,14 @@ class Memory(MountTest):
     shape = {"workstations": 2, "processors": 1}
 
     def figures(self, node: str) -> Any:
-        return self.cluster.json("status", "--memory")[node]
+        return self.cluster.figures("--memory")[node]
 
     def test_every_role_says_what_it_holds(self) -> None:
         for node in ("s0", "p0", "w0"):
             self.assertGreater(self.figures(node)["process_resident_bytes"], MIB)
         self.assertGreater(self.figures("s0")["replica_log_bytes"], 0)
-        self.assertRegex(self.cluster.text("status", "--memory"), r"\np0\n(  .*\n)*  process_stacks +\d+\n")
+        self.assertRegex(self.cluster.text("status", "--memory", "--timeout", 30),
+                         r"\np0\n(  .*\n)*  process_stacks +\d+\n")
 
     def test_an_index_of_files_that_keep_changing_stays_small(self) -> None:
         sizes = []
@@ -58,11 +59,11 @@ class Memory(MountTest):
     def test_the_file_cache_takes_no_more_than_its_setting(self) -> None:
         cluster = self.new_cluster().up(processors=1)
         cluster.configure(file_cache="16M")
-        before = cluster.json("status", "--memory")["p0"]["process_heap_bytes"]
+        before = cluster.figures("--memory")["p0"]["process_heap_bytes"]
         cluster.run("run", "--", "bash", "-euc", WRITE_IN_TWO_PARTS)
 
         def growth() -> int:
-            return int(cluster.json("status", "--memory")["p0"]["process_heap_bytes"] - before)
+            return int(cluster.figures("--memory")["p0"]["process_heap_bytes"] - before)
 
         eventually(lambda: growth() > 12 * MIB, 90, "a measure of the full cache")
         self.assertLess(growth(), 19 * MIB)

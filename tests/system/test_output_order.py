@@ -39,7 +39,7 @@ class OrderTest(RaceTest):
     def launch_waiter(self, name, script, *outputs):
         """Returns once the task has begun to wait for another's output."""
         def waits():
-            nodes = self.cluster.json("status", "--counters").values()
+            nodes = self.cluster.figures().values()
             return sum(node.get("mount_outputs_awaited_total", 0) for node in nodes)
 
         before = waits()

@@ -86,7 +86,7 @@ class Prefetch(ClusterTest):
         eventually(self.leaders_are_spread, 120)
 
     def leaders_are_spread(self):
-        leaders = [group["leader"] for group in self.cluster.json("status")["groups"]]
+        leaders = [group["leader"] for group in self.cluster.full_status()["groups"]]
         counts = [leaders.count(server) for server in ("s0", "s1", "s2")]
         return all(leaders) and max(counts) - min(counts) <= 1
 
@@ -103,7 +103,7 @@ class Prefetch(ClusterTest):
     def wait_for_cache(self, grown_by):
         """Gives a function that waits until the processor's cache has so many more bytes than now."""
         def cached():
-            return self.cluster.json("status", "--memory")["p0"].get("file_cache_bytes", 0)
+            return self.cluster.figures("--memory")["p0"].get("file_cache_bytes", 0)
 
         wanted = cached() + grown_by
         return lambda: eventually(lambda: cached() >= wanted, what="the fetching ahead")

@@ -33,7 +33,7 @@ class ScatteredReads(ClusterTest):
 
     def cached(self):
         """Unlike the bytes that were sent, this leaves out the calls that a busy machine makes twice."""
-        return self.cluster.json("status", "--memory")["p0"].get("file_cache_bytes", 0)
+        return self.cluster.figures("--memory")["p0"].get("file_cache_bytes", 0)
 
     def check(self, way):
         dice = random.Random(way)

@@ -157,7 +157,7 @@ class SealedTrees(MountTest):
             cluster.run("run", "--", "bash", input=f"{BOUND}; cksum kit/*".encode())
         cluster.run("node", "restart", "p0")
         with cluster.start("run", "--", "bash", stdin=subprocess.PIPE):
-            eventually(lambda: cluster.json("status", "--memory")["p0"].get("file_cache_bytes", 0) > 1e6)
+            eventually(lambda: cluster.figures("--memory")["p0"].get("file_cache_bytes", 0) > 1e6)
 
     def test_linux_forgets_what_is_unused_once_it_knows_too_much(self):
         cluster = self.new_cluster().up(processors=1)

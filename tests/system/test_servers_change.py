@@ -120,7 +120,7 @@ class ServersChange(ClusterTest):
     def test_a_retired_server_can_be_destroyed(self) -> None:
         load = self.start_load(4)
         self.cluster.run("server", "retire", "s1", "--timeout", 120)
-        self.assertEqual(self.status()["files_short_of_copies"], 0)
+        self.assertEqual(self.cluster.full_status()["files_short_of_copies"], 0)
         shutil.rmtree(self.cluster.data("s1"), ignore_errors=True)
         self.await_leaders({"s0", "s2", "s3"})
         self.check_everything(load, without="s2")

@@ -84,7 +84,7 @@ class ShardsTest(ClusterTest):
                 self.assertEqual({refusal.result() for refusal in refusals}, {"bad_capability"})
 
         def reused() -> int:
-            nodes = cluster.json("status", "--counters").values()
+            nodes = cluster.figures().values()
             return sum(node.get("kernel_replies_reused_total", 0) for node in nodes)
 
         eventually(lambda: reused() > 1000, what="replies from shards")
