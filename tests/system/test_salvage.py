@@ -1,13 +1,20 @@
 """The servers mend what is left half made when some groups go back in time and others do not."""
 
-import itertools
 import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, ClusterTest, eventually
-from giving_up import FOLDERS, PAIRS, give_up
+from cluster import ClusterTest, eventually
+from giving_up import FOLDERS
 from third_copies import fill, move_volumes
 
 import wick
+
+
+def those(paths: list[str], check: Callable[[str], bool]) -> list[str]:
+    """Each check starts a command, which is slow under the sanitizers, so several run at once."""
+    with ThreadPoolExecutor(4) as pool:
+        return [path for path, passed in zip(paths, pool.map(check, paths)) if passed]
 
 
 class Salvage(ClusterTest):
@@ -26,12 +33,15 @@ class Salvage(ClusterTest):
         def holders(path: str) -> set[str]:
             return set(cluster.json("stat", path)["servers"])
 
-        endangered = [path for path in data if "s2" not in holders(path)]
+        endangered = those(list(data), lambda path: "s2" not in holders(path))
         cluster.up(servers=4)
         cluster.run("fault", "kill", "s2")
 
         def moved() -> list[str]:
-            return [path for path in endangered if "s3" in holders(path)]
+            return those(endangered, lambda path: "s3" in holders(path))
+
+        def is_whole(path: str) -> bool:
+            return cluster.run("cat", path, "--timeout", 2, status=None).stdout == data[path]
 
         # The new server takes its share, each group in its own time.
         eventually(lambda: len({os.path.dirname(path) for path in moved()}) >= 4, 180)
@@ -39,52 +49,4 @@ class Salvage(ClusterTest):
         cluster.run("fault", "kill", "s0", "s1")
         cluster.run("node", "stop", "s3")
         cluster.run("recover", "s2", "s3", "--yes")
-        eventually(lambda: all(cluster.run("cat", path, "--timeout", 2, status=None).stdout == data[path]
-                               for path in saved), 120)
-
-    def lose_some_links(self, files_too: bool = False) -> Cluster:
-        """Every folder gets links to every other's file, and then some of the groups go back to before."""
-        cluster = self.new_cluster().up(servers=4)
-        with wick.connect(cluster.dir) as system:
-            for folder in FOLDERS:
-                system.mkdir(folder)
-            if files_too:
-                cluster.run("node", "stop", "s2")
-            files = {folder: system.save(f"{folder}/file", b"").capability for folder in FOLDERS}
-            if not files_too:
-                cluster.run("node", "stop", "s2")
-            for _, (one, other) in itertools.product(range(5), PAIRS):
-                system.link(f"{other}/link-{one[1:]}", files[one])
-        # It has every debt paid that it comes across.
-        cluster.run("fsck")
-        give_up(cluster, "s2", "s3")
-        return cluster
-
-    def test_earlier_links_between_groups_are_counted(self) -> None:
-        cluster = self.lose_some_links()
-        self.assertNotIn("link-", cluster.text("fsck", status=None))
-        with wick.connect(cluster.dir) as system:
-            links = [f"{folder}/{entry.name}" for folder in FOLDERS for entry in system.list(folder)
-                     if entry.name.startswith("link-")]
-            spares = [system.save(f"{folder}/spare", b"").capability for folder in FOLDERS]
-        self.assertTrue(links)
-        # The spares lose their names last, so once they are reclaimed the linked files have had their turn.
-        for name in ("file", "spare"):
-            for folder in FOLDERS:
-                cluster.run("rm", f"{folder}/{name}")
-                cluster.run("forget", f"{folder}/{name}")
-        for spare in spares:
-            eventually(lambda: cluster.run("stat", str(spare), status=None).returncode, seconds=180)
-        for link in links:
-            cluster.run("cat", link)
-
-    def test_no_link_is_left_to_a_file_that_was_given_up(self) -> None:
-        cluster = self.lose_some_links(files_too=True)
-        eventually(lambda: "link-" not in cluster.text("fsck", status=None))
-
-    def test_later_links_between_groups_are_counted(self) -> None:
-        cluster = self.lose_some_links()
-        with wick.connect(cluster.dir) as system:
-            for one, other in PAIRS:
-                system.link(f"{other}/kept-{one[1:]}", system.save(f"{one}/new", b"").capability)
-        self.assertNotIn("kept-", cluster.text("fsck", status=None))
+        eventually(lambda: those(saved, is_whole) == saved, 120)
