@@ -63,6 +63,65 @@ TEST(Claims, AReservationSurvivesFailoversAndACutThatNobodyNotices) {
   });
 }
 
+TEST(Claims, ALockThatAnotherHasTakenAndGivenUpIsNotItsSilentMakersAgain) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Target lock{names.make("/top"), {"lock"}};
+    for (const std::function<void()>& on_recall : {std::function<void()>(), std::function([] {})}) {
+      const auto holder = [&](Client& client, const auto& let_other_run) {
+        const auto held = must(reserve_name(client, lock, on_recall));
+        let_other_run();
+        EXPECT_CODE(NameSpace(client).write(lock, "mine", {.reservation = held.get()}), Code::exists);
+      };
+      interleave(cluster, holder, [&] {
+        cluster.partition({"w0"});
+        EXPECT_OK(must(names.reserve(lock))->release());
+        cluster.world().heal();
+      });
+    }
+  });
+}
+
+TEST(Claims, ASilentJobKeepsANameThatOthersHaveOnlyLookedAt) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Target frame{names.make("/top"), {"frame"}};
+    const auto job = [&](Client& client, const auto& let_other_run) {
+      const auto held = must(reserve_name(client, frame, [] {}));
+      let_other_run();
+      EXPECT_OK(NameSpace(client).write(frame, "mine", {.reservation = held.get()}));
+    };
+    interleave(cluster, job, [&] {
+      cluster.partition({"w0"});
+      EXPECT_CODE(names.lookup(frame), Code::not_found);
+      cluster.world().heal();
+    });
+  });
+}
+
+TEST(Claims, AVersionThatLapsesAtItsOwnRecallCanStillBeNamed) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Target frame{names.make("/top"), {"frame"}};
+    must(names.write(frame, "old"));
+    const auto job = [&](Client& client, const auto& let_other_run) {
+      PendingVersion pending(client, frame, [] {});
+      pending.leave_to_holder();
+      must(pending.save(upload_of(client, "new"), {}));
+      let_other_run();
+      EXPECT_OK(pending.publish({}));
+    };
+    interleave(cluster, job, [&] {
+      cluster.partition({"w0"});
+      // The second reader's recall waits behind the first's.
+      must(parallel_for(cluster.loop(), 2, 2, [&](size_t reader) {
+        cluster.loop().sleep_for(reader == 0 ? 0s : 1s);
+        EXPECT_EQ(must(names.read(frame)), "old");
+        return Result<void>();
+      }));
+      cluster.world().heal();
+    });
+    EXPECT_EQ(must(names.read(frame)), "new");
+  });
+}
+
 TEST(Claims, AReturningLeaderDoesNotMakeTheWaitForADeadHolderStartAgain) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");

@@ -79,6 +79,21 @@ TEST(NameReserver, ASilentHolderLosesANameThatIsWanted) {
   });
 }
 
+TEST(NameReserver, NorDoesItGetTheNameBackOnceThatIsFreeAgain) {
+  for (const Duration pause : {0s, 3s}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      const Capability top = names.make("/top");
+      const auto lock_and_unlock = [&] {
+        cluster.partition({"w0"});
+        EXPECT_OK(must(names.reserve({top, {"file"}}))->release());
+        cluster.world().heal();
+        cluster.loop().sleep_for(pause);
+      };
+      EXPECT_CODE(save_after(cluster, top, 0ms, lock_and_unlock), Code::exists);
+    });
+  }
+}
+
 TEST(NameReserver, ANameThatHasBeenKeptDoesNotGoWithTheOthers) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/top");

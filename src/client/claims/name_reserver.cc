@@ -163,14 +163,14 @@ std::vector<std::shared_ptr<NameReserver::Name>> NameReserver::resting_on(const 
   return found;
 }
 
-// If a name is refused, the change that would have used it finds out whether it is still free.
+// If a name is refused, the change that uses it succeeds only while the directory's claim stands.
 Result<void> NameReserver::reserve_singly(Folder& folder, Instant made_by) {
   const Semaphore::Held turn = folder.turn.acquire();
   const std::vector<std::shared_ptr<Name>> names = resting_on(folder);
   return parallel_for(loop_, names.size(), kCallsAtOnce, [&](size_t index) -> Result<void> {
     Name& name = *names[index];
     if (name.made > made_by || name.was_refused || name.has_ended) return {};
-    auto taken = reserve_name(client_, {folder.directory, {name.name}}, nullptr);
+    auto taken = reserve_name(client_, {folder.directory, {name.name}}, nullptr, name.rests_on);
     if (!taken && is_outage(taken.error())) return fail(taken.error());
     name.was_refused = !taken;
     if (taken && !name.has_ended) name.own = *std::move(taken);

@@ -35,7 +35,7 @@ class ClaimedName final : public Reservation {
 }  // namespace
 
 Result<std::unique_ptr<Reservation>> reserve_name(const Client& client, const Target& target,
-                                                  std::function<void()> on_recall) {
+                                                  std::function<void()> on_recall, uint64_t part_of) {
   const std::string& name = target.names.back();
   WICK_TRY(check_name(name));
   const bool hides = on_recall != nullptr;
@@ -46,6 +46,7 @@ Result<std::unique_ptr<Reservation>> reserve_name(const Client& client, const Ta
   edit.mutable_reserve();
   *edit.mutable_claim() = reservation->claim.terms();
   edit.mutable_claim()->set_hides(hides);
+  edit.mutable_claim()->set_part_of(part_of);
   reservation->claim.asked_of(group_of(target.start.object));
   const auto send = [&](const proto::ChangeOrigin& origin) -> Result<void> {
     *request.mutable_origin() = origin;

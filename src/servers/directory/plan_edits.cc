@@ -184,7 +184,7 @@ Step::Put& Planner::add_put(const NameEdit& edit, EntryKind kind) {
   if (edit.has_mode()) put.set_mode(edit.mode());
   if (edit.has_modified()) put.set_modified(edit.modified());
   if (edit.has_changed()) put.set_changed(edit.changed());
-  put.set_uses_claim(edit.reservation());
+  use_reservation(put, edit.reservation());
   if (edit.has_output()) *put.mutable_output() = edit.output();
   if (edit.has_save() || edit.has_link() || edit.has_publish()) {
     put.set_unfinished(edit.unfinished());

@@ -108,7 +108,7 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
   put.set_shown_rights(call_.capability.rights);
   put.set_conceals(!call_.capability.allows(kRead));
   if (request.has_changed()) put.mutable_put()->set_changed(request.changed());
-  put.mutable_put()->set_uses_claim(request.reservation());
+  use_reservation(*put.mutable_put(), request.reservation());
   put.mutable_put()->set_version_floor(floor->version);
   *put.mutable_put()->mutable_entry() =
       onto_own_home ? WICK_TRY(with_authority_of(names_, old.entry(), entry, claimant_)) : entry;

@@ -95,17 +95,30 @@ bool Steps::is_pending_for_another(const Step& step) const {
                              });
 }
 
+// A name that was given out under a reservation of all the directory's may since have got its own.
+const stored::Claim* Steps::reservation_for(const Step& step) const {
+  for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
+    const uint64_t used = step.put().uses_claim();
+    if (claim->kind() == stored::Claim::RESERVATION && (claim->id() == used || claim->part_of() == used))
+      return claim;
+  }
+  return nullptr;
+}
+
 Result<void> Steps::check_put(const Step& step, const Subject& subject) {
   const Step::Put& put = step.put();
   if (put.unfinished()) return {};
   WICK_TRY(check_not_saved(transaction_, step));
   WICK_TRY(check_intent(names_.claims(), step));
   const uint64_t token = put.reservation();
-  const stored::Claim* whole = names_.claims().on_directory(step.object());
-  const bool uses_whole = whole != nullptr && reserves_all(*whole) && whole->id() == put.uses_claim();
+  const stored::Claim* reservation = put.uses_claim() != 0 ? reservation_for(step) : nullptr;
+  // The name may be a lock that another machine has had meanwhile. A pending version has kept others out too.
+  if (put.needs_claim() && reservation == nullptr &&
+      (!put.has_pending() || names_.claims().find(put.pending())->lapsed()))
+    return fail(Code::exists,
+                "another machine may have made " + quoted_name(step.name()) + " while this one was silent");
   const bool lapsed = (token != 0 && (!subject.reservation || subject.reservation->token() != token)) ||
-                      (put.uses_claim() != 0 && !uses_whole &&
-                       !has_claim(step, put.uses_claim(), stored::Claim::RESERVATION));
+                      (put.uses_claim() != 0 && (reservation == nullptr || reservation->lapsed()));
   const bool exclusive = lapsed || (step.has_if_version() && step.if_version() == 0 && !put.has_rewrite());
   // That version's writer has been told that its close succeeded, and could not be told otherwise.
   const auto would_fail = [&](const stored::Claim* claim) {
@@ -147,6 +160,8 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
     const bool is_directory = subject.entry && kind_of(*subject.entry) == EntryKind::directory;
     return is_directory ? already_exists(step.name()) : Result<void>();
   }
+  if (step.claim().part_of() != 0 && names_.claims().find(step.claim().part_of()) == nullptr)
+    return already_exists(step.name());
   if (step.has_take())
     return is_pending_for_another(step) ? already_exists(step.name()) : check_name_is_free(step, subject, 0);
   if (step.has_remove() && subject.entry->home() && !step.has_planned()) return held_up();

@@ -199,6 +199,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       break;
     case Step::kTake:
       WICK_TRY(take_claim(step, step.object()));
+      end_lapsed_reservations(names_.claims(), transaction_, step);
       if (!sets_time_when_granted(step.claim())) return {};
       directory.set_modified(transaction_.wall_time());
       break;
@@ -374,6 +375,7 @@ Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
   later.clear_claim();
   later.clear_shown_rights();
   later.mutable_put()->clear_source();
+  later.mutable_put()->clear_needs_claim();
   if (later.put().has_rewrite()) later.mutable_put()->mutable_rewrite()->clear_yields();
   *later.mutable_put()->mutable_entry() = std::move(entry);
   Step taking = step;

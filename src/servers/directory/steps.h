@@ -50,6 +50,7 @@ class Steps {
   Result<void> check_name_step(const stored::Step& step, const Subject& subject);
   Result<void> check_put(const stored::Step& step, const Subject& subject);
   Result<void> check_empty(const stored::Step& step, const Subject& subject);
+  const stored::Claim* reservation_for(const stored::Step& step) const;
   bool is_pending_for_another(const stored::Step& step) const;
   Result<void> check_name_is_free(const stored::Step& step, const Subject& subject, uint64_t token);
   bool reserved_whole_by_another(const Subject& subject, uint64_t reserver) const;

@@ -11,6 +11,15 @@
 namespace wick::directory {
 namespace {
 
+constexpr uint32_t kFirstFormatWithLapsedReservations = 4;
+
+// The holder may yet use such a claim, unless its name has been used meanwhile. A pending version's writer
+// may not have begun or finished, so nobody else may name it.
+bool only_lapses(const stored::Claim& claim, uint32_t format) {
+  if (format < kFirstFormatWithLapsedReservations) return claim.has_pending() && !claim.lapsed();
+  return claim.has_pending() || (claim.kind() == stored::Claim::RESERVATION && !reserves_all(claim));
+}
+
 void shrink(ClaimTable& claims, Transaction& transaction, const stored::LockChange::Shrink& shrink) {
   const stored::Claim* found = claims.find(shrink.id());
   // The holder's answer applies only to the grant that it was asked about, and not to a later one.
@@ -67,15 +76,15 @@ Result<void> revoke_claims(NameGroup& names, Transaction& transaction, const pro
   }
   for (const uint64_t id : claims.ids()) {
     const stored::Claim* claim = names.claims().find(id);
-    if (claim == nullptr || !claim->has_pending() || claim->lapsed()) {
+    if (claim == nullptr || !only_lapses(*claim, format)) {
       release_claim(names, transaction, id);
       continue;
     }
-    // Its writer may not have begun or finished, so only its holder may name it.
-    stored::Claim empty = *claim;
-    empty.set_lapsed(true);
-    empty.clear_silence();
-    WICK_TRY(names.claims().put(transaction, std::move(empty)));
+    stored::Claim lapsed = *claim;
+    lapsed.set_lapsed(true);
+    lapsed.clear_hides();
+    lapsed.clear_silence();
+    WICK_TRY(names.claims().put(transaction, std::move(lapsed)));
   }
   return {};
 }
@@ -101,6 +110,16 @@ void note_silence(ClaimTable& claims, Transaction& transaction, const stored::Si
 void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change) {
   for (const stored::Claim* claim : names.claims().in_directory(change.object(), change.name())) {
     if (claim->lapsed() && !claim->staged()) release_claim(names, transaction, claim->id());
+  }
+}
+
+void end_lapsed_reservations(ClaimTable& claims, Transaction& transaction, const stored::Step& take) {
+  if (take.claim().kind() != stored::Claim::RESERVATION && take.claim().kind() != stored::Claim::DIRECTORY)
+    return;
+  for (const stored::Claim* claim : claims.in_directory(take.object(), take.name())) {
+    const bool is_rival = claim->claimant() != take.claimant() || !take.name().empty();
+    if (claim->lapsed() && claim->kind() == stored::Claim::RESERVATION && is_rival)
+      claims.erase(transaction, claim->id());
   }
 }
 

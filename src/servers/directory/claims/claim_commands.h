@@ -17,6 +17,8 @@ void note_silence(ClaimTable& claims, Transaction& transaction, const stored::Si
 
 // For a step that gives a name another entry, or none. No earlier version may be named after it.
 void end_lapsed_claims(NameGroup& names, Transaction& transaction, const stored::Step& change);
+// For a step that takes a claim, under which the name may be made and removed again without another step.
+void end_lapsed_reservations(ClaimTable& claims, Transaction& transaction, const stored::Step& take);
 // Ends others' watches of the name that the step changes or claims.
 void end_watches(NameGroup& names, Transaction& transaction, const stored::Step& change);
 void fence_locks(Transaction& transaction, const proto::ClaimIds& locks);

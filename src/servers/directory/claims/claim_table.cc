@@ -40,6 +40,7 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_address(call.from.packed());
   claim.set_account(sequence_of(call.pass.value_or(call.capability).object));
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
+  if (kind == stored::Claim::RESERVATION) claim.set_part_of(terms.part_of());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());
   claim.set_lapses(terms.lapses());
   claim.set_number(terms.number());

@@ -129,7 +129,13 @@ inline bool must_give_way(const stored::Claim& claim, const stored::Step& step) 
 // way.
 inline bool reserves_against(const stored::Claim& claim, const stored::Step& step) {
   return (claim.kind() == stored::Claim::RESERVATION || is_occupancy(claim)) && !reserves_all(claim) &&
-         claim.id() != step.put().uses_claim() && (step.has_take() || claim.claimant() != step.claimant());
+         !claim.lapsed() && claim.id() != step.put().uses_claim() &&
+         (step.has_take() || claim.claimant() != step.claimant());
+}
+
+inline void use_reservation(stored::Step::Put& put, uint64_t id) {
+  put.set_uses_claim(id);
+  put.set_needs_claim(id != 0);
 }
 
 // The record for what a call asks for.

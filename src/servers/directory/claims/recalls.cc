@@ -58,13 +58,14 @@ Result<void> Recalls::make_way(const stored::Step& step) {
   return recall_all(ids);
 }
 
-Result<void> Recalls::recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request) {
+Result<void> Recalls::recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request,
+                                 Reason reason) {
   if (ids.empty()) return {};
   return parallel_for(names_.loop(), ids.size(), kRecallsAtOnce,
-                      [&](size_t index) { return recall(ids[index], request); });
+                      [&](size_t index) { return recall(ids[index], request, reason); });
 }
 
-Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, bool is_contested) {
+Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, Reason reason) {
   const uint64_t came = questions_;
   Turn& turn = turns_.try_emplace(id, names_.loop()).first->second;
   ++turn.askers;
@@ -75,6 +76,7 @@ Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, bool is_
   if (!asking) return held_up();
   const stored::Claim* found = names_.claims().find(id);
   if (found == nullptr || turn.answered > came) return {};
+  if (found->lapsed() && reason != Reason::forgotten) return {};
 
   const stored::Claim claim = *found;
   const auto note_contention = [&] {
@@ -83,10 +85,13 @@ Result<void> Recalls::recall(uint64_t id, proto::RecallRequest request, bool is_
   };
   note_contention();
   const uint64_t question = ++questions_;
-  request.set_for_change(is_contested && is_guard(claim));
+  request.set_for_change(reason == Reason::contested && is_guard(claim));
   const RecallReply reply = WICK_TRY(ask(claim, request));
   note_contention();
-  if (reply.answer() != RecallReply::KEPT && names_.claims().find(id) != nullptr) {
+  // One that has just lapsed is in nobody's way, and its holder may come back for it.
+  const stored::Claim* left = names_.claims().find(id);
+  if (reply.answer() != RecallReply::KEPT && left != nullptr &&
+      (!left->lapsed() || reason == Reason::forgotten)) {
     stored::DirectoryCommand command;
     command.mutable_release_claims()->add_ids(id);
     WICK_TRY(names_.commit(std::move(command)));
@@ -258,7 +263,7 @@ void Recalls::recall_contested() {
     for (const uint64_t id : std::exchange(contested_, {})) {
       // If this recall fails, the step contests the claim again when it is retried.
       if (!turns_.contains(id) && threads.size() < kMostContested)
-        threads.spawn([this, id] { std::ignore = recall(id, {}, true); });
+        threads.spawn([this, id] { std::ignore = recall(id, {}, Reason::contested); });
     }
   }
 }
@@ -277,7 +282,7 @@ void Recalls::recall_forgotten() {
       }
       return {};
     });
-    std::ignore = recall_all(ids);
+    std::ignore = recall_all(ids, {}, Reason::forgotten);
   }
 }
 

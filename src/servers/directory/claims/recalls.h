@@ -16,12 +16,15 @@ class NameGroup;
 
 class Recalls {
  public:
+  enum class Reason : uint8_t { wanted, contested, forgotten };
+
   explicit Recalls(NameGroup& names);
 
   // Blocks until each claim that is in the step's way has ended, or its holder has said that it keeps it.
   Result<void> make_way(const stored::Step& step);
   // The same for these claims.
-  Result<void> recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request = {});
+  Result<void> recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request = {},
+                          Reason reason = Reason::wanted);
 
   // Gives what the holder says, but never `WORKING`, and `RELEASED` if it has been revoked instead. The
   // caller commits the rest.
@@ -56,7 +59,7 @@ class Recalls {
     size_t askers = 0;
   };
 
-  Result<void> recall(uint64_t id, proto::RecallRequest request, bool is_contested = false);
+  Result<void> recall(uint64_t id, proto::RecallRequest request, Reason reason);
   Result<std::optional<proto::RecallReply>> call_until_silent(const stored::Claim& claim,
                                                               const proto::RecallRequest& request,
                                                               stored::Silence before);
