@@ -9,7 +9,7 @@ Within its timeout every call returns, or raises `Error` or `OutcomeUnknown`.
 
 from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, PastEntry, Process,
                     Processor, Result, Task, __version__)
-from .administering import recover, rekey, renew_user
+from .administering import expel_fleet, fleet_ticket, join, recover, rekey, renew_user
 from .connecting import connect
 from .errors import Error, OutcomeUnknown
 from .service import Service
@@ -32,6 +32,9 @@ __all__ = [
     "Task",
     "__version__",
     "connect",
+    "expel_fleet",
+    "fleet_ticket",
+    "join",
     "recover",
     "rekey",
     "renew_user",

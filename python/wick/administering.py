@@ -38,3 +38,20 @@ def rekey(ticket: _Path | None = None, dir: _Path | None = None) -> dict[str, An
 def renew_user(name: str, login: _Path | None = None, dir: _Path | None = None) -> str:
     """Does `wick user renew NAME`, and returns the path of the new login."""
     return str(_report(["user", "renew"], [name], login=login, dir=dir)["login"])
+
+
+def fleet_ticket(name: str, file: _Path, networks: Sequence[str] = (), dir: _Path | None = None) -> list[str]:
+    """Does `wick ticket processor --fleet NAME FILE`, and returns the networks that the ticket admits."""
+    command = ["ticket", "--fleet", *(f"--network={network}" for network in networks)]
+    return list(_report(command, ["processor", name, os.path.abspath(file)], dir=dir)["networks"])
+
+
+def join(ticket: _Path, name: str | None = None, address: str | None = None,
+         dir: _Path | None = None) -> dict[str, Any]:
+    """Does `wick --json join TICKET`, and returns its report."""
+    return dict(_report(["join"], [ticket], name=name, address=address, dir=dir))
+
+
+def expel_fleet(name: str, dir: _Path | None = None) -> None:
+    """Does `wick node expel --fleet NAME`."""
+    _report(["node", "expel", "--fleet"], [name], dir=dir)

@@ -76,8 +76,6 @@ Result<void> enter_roster(Session& session, const Folder& folder, NodeConfig& co
 
 }  // namespace
 
-std::string processor_account(const std::string& name) { return "processor:" + name; }
-
 Result<bool> has_processor(Admin& admin, const std::string& name) {
   return std::ranges::count(WICK_TRY(admin.accounts()), processor_account(name), &proto::Account::name) > 0;
 }
@@ -97,6 +95,7 @@ void describe(Fields& fields, Ticket& ticket) {
   fields.optional("pool_pass", ticket.pool_pass);
   fields.optional("cluster_secret", ticket.cluster_secret);
   fields.optional("settings", ticket.settings);
+  fields.optional("fleet", ticket.fleet, check_node_name);
 }
 
 Result<ClusterSecret> read_cluster_secret(const Folder& folder) {
@@ -167,6 +166,9 @@ Result<void> redeem_ticket(Session& session, Ticket& ticket, Instant deadline) {
   const auto granted = proto::LocateStub(session.kernel())
                            .redeem(ticket.pool_pass.value_or(Capability()), request, {deadline});
   if (!granted && granted.error().code == Code::bad_capability) {
+    if (ticket.fleet)
+      return fail(Code::bad_capability,
+                  "this ticket has been altered, or its fleet has been expelled; ask for a new one");
     return fail(
         Code::bad_capability,
         fmt::format("this ticket has been used or altered, or its node has been expelled; ask for a new "

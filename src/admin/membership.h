@@ -1,6 +1,6 @@
 // How nodes enter a cluster. A ticket admits one named node, and carries only its role's authority:
 // for a workstation none, for a processor one exchange for a pool pass, and for a server the cluster's
-// secret.
+// secret. A fleet's ticket is the exception, and is made in fleets.h.
 #pragma once
 
 #include <optional>
@@ -23,11 +23,11 @@ struct Ticket {
   // A server takes the running cluster's settings, unless its issuer's had been changed and not yet put to
   // use.
   std::optional<std::string> settings;  // As lines of wick.toml.
+  std::optional<std::string> fleet;     // If it is a fleet's, each machine replaces `name` with its own.
 };
 
 void describe(Fields& fields, Ticket& ticket);
 
-std::string processor_account(const std::string& name);
 Result<bool> has_processor(Admin& admin, const std::string& name);
 // Null if no server of that name is in the cluster now.
 const proto::ServerRecord* present_server(const proto::ClusterMap& roster, const std::string& name);

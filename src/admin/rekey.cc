@@ -130,7 +130,9 @@ Result<Outsiders> Rekey::readmit_folder(Instant deadline) const {
   }
   const std::string prefix = processor_account("");
   for (const proto::Account& account : WICK_TRY(admin.accounts())) {
-    if (!account.name().starts_with(prefix)) {
+    if (const std::string fleet = fleet_account(""); account.name().starts_with(fleet)) {
+      outsiders.fleets.push_back(account.name().substr(fleet.size()));
+    } else if (!account.name().starts_with(prefix)) {
       if (account.number() != kFounderAccount) outsiders.users.push_back(account.name());
     } else if (std::string name = account.name().substr(prefix.size()); !is_here(name, Role::processor)) {
       outsiders.processors.push_back(std::move(name));

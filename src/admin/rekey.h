@@ -25,6 +25,7 @@ void describe(Fields& fields, RekeyTicket& ticket);
 struct Outsiders {
   std::vector<std::string> servers;  // Those on other machines, whether or not they have the secret by now.
   std::vector<std::string> processors;
+  std::vector<std::string> fleets;
   std::vector<std::string> users;
 };
 

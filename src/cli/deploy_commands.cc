@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "admin/departure.h"
+#include "admin/fleets.h"
 #include "admin/membership.h"
 #include "admin/rekey.h"
 #include "admin/supervise.h"
@@ -58,7 +59,7 @@ Result<Ticket> read_ticket(const std::string& path) {
       ticket.role == Role::server
           ? ticket.cluster_secret && ClusterKeys(*ticket.cluster_secret).cluster_key().port == ticket.cluster
           : ticket.role == Role::workstation || ticket.pool_pass;
-  if (!whole) {
+  if (!whole || (ticket.fleet && ticket.role != Role::processor)) {
     return fail(Code::denied, fmt::format("this ticket does not carry a {}'s authority; ask for a new one",
                                           role_name(ticket.role)));
   }
@@ -94,6 +95,8 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   // Without the settings, nothing says that the folder's nodes are of this cluster.
   if (is_present(folder.settings())) WICK_TRY(forget_expelled_nodes(*session, folder, deadline));
   if (is_present(folder.node_file(ticket.name))) {
+    // A fleet's machine joins at every boot, whether or not it has kept its folder.
+    if (ticket.fleet && WICK_TRY(read_node_file(folder, ticket.name)).role == Role::processor) return {};
     return fail(Code::exists,
                 fmt::format("{0} has joined already; `wick node start {0}` starts it", ticket.name));
   }
@@ -102,7 +105,13 @@ Result<void> join(Command& command, Ticket ticket, const ClusterAddress& cluster
   WICK_TRY(address);
   // A processor's ticket works only once, so the folder must first be known to be writable.
   WICK_TRY(make_folders(folder.nodes()));
-  if (ticket.role == Role::processor) WICK_TRY(redeem_ticket(*session, ticket, deadline));
+  if (ticket.fleet) {
+    // The servers judge the address that calls them, which must be the one that the node will use.
+    const auto as_node = WICK_TRY(Session::open(command.loop(), cluster, {.address = {address->ip}}));
+    WICK_TRY(redeem_ticket(*as_node, ticket, deadline));
+  } else if (ticket.role == Role::processor) {
+    WICK_TRY(redeem_ticket(*session, ticket, deadline));
+  }
   WICK_TRY(prepare_settings(folder, ticket));
   if (ticket.role == Role::server) {
     for (const std::string& key : WICK_TRY(adopt_settings(*session, folder, ticket, command.timeout())))
@@ -148,37 +157,60 @@ Result<void> ticket_command(Command& command) {
   std::string name;
   std::string path;
   command.argument("ROLE", role_word, "server, processor or workstation");
-  command.argument("NAME", name, "the new node's name");
+  command.argument("NAME", name, "the new node's name, or the fleet's");
   command.argument("FILE", path, "the private file to write, or - for stdout");
+  bool fleet = false;
+  command.flag("--fleet", fleet, "admit any number of processors, again at every boot");
+  std::vector<proto::Network> networks;
+  const auto add_network = [&](const std::string& text) -> Result<void> {
+    networks.push_back(WICK_TRY(parse_network(text)));
+    return {};
+  };
+  command.add_option("--network", "A.B.C.D/BITS", add_network, true,
+                     "where the fleet's machines are (default: where this machine and the servers are)");
   command.parse();
   const std::optional<Role> role = parse_role(role_word);
   if (!role) command.wrong_usage("ROLE must be server, processor or workstation");
+  if (fleet && role != Role::processor) command.wrong_usage("only processors come in fleets");
+  if (!fleet && !networks.empty()) command.wrong_usage("--network needs --fleet");
   check_name_word(command, name);
   const ClientSettings settings = WICK_TRY(read_client_settings(command.folder()));
   // A ticket cannot be issued twice, so its file must be known to be writable first.
   if (path != "-" && is_present(path)) return fail(Code::exists, path + " exists; name a new file");
   if (path != "-") WICK_TRY(replace_file(path, "", Access::owner));
 
-  const auto issued = command.with_client([&](Client& client) -> Result<void> {
-    Ticket ticket = WICK_TRY(issue_ticket(client, command.folder(), *role, name));
+  auto issued = command.with_client([&](Client& client) -> Result<void> {
+    if (fleet && networks.empty()) networks = WICK_TRY(networks_shared_with_servers(client));
+    Ticket ticket = WICK_TRY(fleet ? issue_fleet_ticket(client, name, networks)
+                                   : issue_ticket(client, command.folder(), *role, name));
     ticket.cluster = settings.cluster.port;
     ticket.seeds = lasting_seeds(settings.seed_names, *client.session.locator().known());
     const std::string text = "# A ticket for `wick join`. Keep it private.\n" + toml_text(ticket);
     return path == "-" ? write_out(text) : replace_file(path, text, Access::owner);
   });
   if (!issued && path != "-") ::unlink(path.c_str());
-  return issued;
+  if (!issued || !fleet || path == "-") return issued;
+  std::vector<std::string> texts;
+  std::ranges::transform(networks, std::back_inserter(texts), network_text);
+  if (command.json()) return print_json({{"fleet", name}, {"ticket", path}, {"networks", texts}});
+  return print_line(fmt::format("{} admits processors from {}", printable(path), fmt::join(texts, ", ")));
 }
 
 Result<void> join_command(Command& command) {
   std::string path;
   command.argument("TICKET", path, "the ticket's file, or - for stdin");
+  std::optional<std::string> name;
+  command.option("--name", name, "with a fleet's ticket, this processor's name (default: the host's)");
   bool rekeyed = false;
   command.flag("--rekeyed", rekeyed,
                "forget this folder's nodes, which are from before `wick cluster rekey`");
   const Arrival arrival(command);
   command.parse();
-  const Ticket ticket = WICK_TRY(read_ticket(path));
+  Ticket ticket = WICK_TRY(read_ticket(path));
+  if (name && !ticket.fleet)
+    command.wrong_usage("--name needs a fleet's ticket, since any other names its node");
+  if (ticket.fleet) ticket.name = name.value_or(host_name());
+  check_name_word(command, ticket.name);
   if (ticket.role == Role::processor) WICK_TRY(process::check_sandbox());
   WICK_TRY(require_owner(command.folder()));
   const Descriptor turn = WICK_TRY(lock_folder(command.folder()));
@@ -197,11 +229,17 @@ Result<void> node_expel_command(Command& command) {
   command.argument("NAME", name, "a processor, or a server that is lost for good");
   std::optional<std::string> role_word;
   command.option("--role", role_word, "server, processor or workstation, if two nodes have the name");
+  bool fleet = false;
+  command.flag("--fleet", fleet, "NAME is a fleet: end its ticket, and expel all that it has admitted");
   command.parse();
   const std::optional<Role> role = role_word.and_then(parse_role);
   if (role_word && !role) command.wrong_usage("--role must be server, processor or workstation");
-  return command.with_client(
-      [&](Client& client) { return expel_node(client, command.folder(), name, role); });
+  if (fleet && role) command.wrong_usage("--fleet and --role do not go together");
+  return command.with_client([&](Client& client) -> Result<void> {
+    if (!fleet) return expel_node(client, command.folder(), name, role);
+    WICK_TRY(expel_fleet(client, name));
+    return command.json() ? print_json({{"fleet", name}}) : Result<void>();
+  });
 }
 
 Result<void> server_groups_command(Command& command) {

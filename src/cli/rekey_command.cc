@@ -26,8 +26,10 @@ Result<void> report(const Command& command, const Rekey& rekey, const Outcome& o
                 {"waiting_for", outcome.waiting_for},
                 {"ticket", outcome.ticket ? Json(outcome.ticket->string()) : Json()}};
     if (const auto& others = outcome.outsiders)
-      all.update(
-          {{"servers", others->servers}, {"processors", others->processors}, {"users", others->users}});
+      all.update({{"servers", others->servers},
+                  {"processors", others->processors},
+                  {"fleets", others->fleets},
+                  {"users", others->users}});
     return print_json(all);
   }
   std::string text = "this machine's servers have the new secret";
@@ -44,6 +46,7 @@ Result<void> report(const Command& command, const Rekey& rekey, const Outcome& o
   };
   if (const auto& others = outcome.outsiders) {
     list("other servers, to rekey or expel", others->servers);
+    list("fleets, to expel and give new tickets", others->fleets);
     list("processors, to expel and give new tickets", others->processors);
     list("users, to `wick user renew` or remove", others->users);
   }

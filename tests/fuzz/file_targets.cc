@@ -5,6 +5,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "admin/fleets.h"
 #include "admin/membership.h"
 #include "cli/tar.h"
 #include "client/connect/settings.h"
@@ -72,8 +73,12 @@ void check_settings(std::string_view input) {
 }
 
 void check_tickets(std::string_view input) {
-  check_toml(Ticket{.name = "p0", .seeds = {"a"}, .pool_pass = Capability(), .cluster_secret = Secret()},
-             input);
+  check_toml(
+      Ticket{
+          .name = "p0", .seeds = {"a"}, .pool_pass = Capability(), .cluster_secret = Secret(), .fleet = "f"},
+      input);
+  if (const auto network = parse_network(edited("10.1.0.0/16", input, true)))
+    WICK_CHECK(parse_network(network_text(*network)).value().mask() == network->mask());
   check_toml(LoginFile{.login = {.admin_pass = Capability()}}, input);
   check_toml(Identity{.cluster_secret = Secret(), .machine = "m", .peers = {"p"}}, input);
   if (const auto peer =

@@ -42,6 +42,9 @@ class Studio {
   static void test(uint64_t seed, const Shape& shape, const std::function<void(Studio&)>& body,
                    const sim::Network& network = {});
   static void test(const Shape& shape, const std::function<void(Studio&)>& body) { test(1, shape, body); }
+  static void test_seeds(const Shape& shape, const std::function<void(Studio&)>& body) {
+    for (const uint64_t seed : seeds(1)) test(seed, shape, body);
+  }
 
   Jobs jobs() { return Jobs(cluster.client()); }
   Client add_user(const std::string& name);

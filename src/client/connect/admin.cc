@@ -55,6 +55,17 @@ Result<std::vector<Capability>> Admin::add_account(std::string_view name,
   return passes;
 }
 
+Result<Capability> Admin::add_fleet(const std::string& name, const std::vector<proto::Network>& networks) {
+  if (networks.empty()) return fail(Code::invalid, "a fleet needs a network");
+  proto::AccountRequest request = account_named(fleet_account(name));
+  request.add_kinds(std::to_underlying(ObjectKind::ticket));
+  request.mutable_networks()->Add(networks.begin(), networks.end());
+  const auto account =
+      WICK_TRY(proto::LocateStub(session_.kernel()).add_account(pass_, request, {deadline()}));
+  if (account.passes_size() != 1) return fail(Code::corrupt, "the reply is malformed");
+  return Capability::from_wire(account.passes(0));
+}
+
 Result<proto::Account> Admin::renew_account(std::string_view name) {
   const proto::LocateStub locate(session_.kernel());
   proto::Account account = WICK_TRY(locate.renew_account(pass_, account_named(name), {deadline()}));

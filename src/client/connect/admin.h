@@ -19,6 +19,8 @@ Result<Capability> admin_pass_of(const Client& client);
 // can.
 bool is_user(const proto::Account& account);
 bool is_administrator(const proto::Account& account);
+inline std::string processor_account(const std::string& name) { return "processor:" + name; }
+inline std::string fleet_account(const std::string& name) { return "fleet:" + name; }
 
 // Where a new user's root is made, for a client whose own is the top.
 inline Target usual_root(const Client& client, const std::string& user) {
@@ -37,6 +39,9 @@ class Admin {
   // One pass for each kind, in that order. `exists` if the name is taken.
   Result<std::vector<Capability>> add_account(std::string_view name, const std::vector<ObjectKind>& kinds,
                                               const proto::Root& root = {});
+  // Gives a ticket that admits any number of processors from these networks. Removing the fleet's account
+  // removes theirs.
+  Result<Capability> add_fleet(const std::string& name, const std::vector<proto::Network>& networks);
   // Gives a user a new file pass and run pass. Once it returns, the old ones admit no call, but their jobs go
   // on.
   Result<proto::Account> renew_account(std::string_view name);

@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kFounderName = "admin";
 constexpr size_t kMaxAccountName = 255;
 constexpr size_t kAccountsPerPage = 500;
+constexpr int kMaxNetworks = 64;
 // After a skip, this many of the next numbers may be those of accounts that the group has lost.
 constexpr uint64_t kMostLostAccounts = 1000;
 constexpr std::array kPassKinds = {ObjectKind::file_pass, ObjectKind::run_pass, ObjectKind::pool_pass,
@@ -42,16 +43,6 @@ std::optional<int> slot_of(uint32_t kind) {
 
 int slot_of(ObjectKind kind) { return *slot_of(std::to_underlying(kind)); }
 
-std::optional<AccountRecord> load_account(View& view, uint64_t account) {
-  auto record = get_record<AccountRecord>(view, account_key(account));
-  if (!record && account == kFounderAccount) {
-    record.emplace().set_name(std::string(kFounderName));
-    record->mutable_passes()->Resize(slot_of(ObjectKind::ticket), 1);
-  }
-  if (record) record->mutable_passes()->Resize(kPassKinds.size(), 0);
-  return record;
-}
-
 // A pass that has been destroyed looks like one that the account never had.
 bool has_had_a_pass_revoked(const AccountRecord& record) {
   using enum ObjectKind;
@@ -73,6 +64,20 @@ proto::Account describe(uint64_t number, const AccountRecord& record) {
 }
 
 }  // namespace
+
+std::optional<AccountRecord> load_account(View& view, uint64_t account) {
+  auto record = get_record<AccountRecord>(view, account_key(account));
+  if (!record && account == kFounderAccount) {
+    record.emplace().set_name(std::string(kFounderName));
+    record->mutable_passes()->Resize(slot_of(ObjectKind::ticket), 1);
+  }
+  if (record) record->mutable_passes()->Resize(kPassKinds.size(), 0);
+  return record;
+}
+
+void store_account(Transaction& transaction, uint64_t account, const AccountRecord& record) {
+  transaction.put(account_key(account), record.SerializeAsString());
+}
 
 Result<uint64_t> account_number(View& view, std::string_view name) {
   if (name == kFounderName) return fail(Code::denied, "the founder's account cannot be removed or renewed");
@@ -142,6 +147,7 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   if (request.name().empty() || request.name().size() > kMaxAccountName) {
     return fail(Code::invalid, "an account's name has 1 to 255 bytes");
   }
+  if (request.networks_size() > kMaxNetworks) return fail(Code::too_large, "a fleet has at most 64 networks");
   if (request.name() == kFounderName || transaction.get(name_key(request.name()))) {
     return fail(Code::exists, "there is already an account of that name");
   }
@@ -151,6 +157,7 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   record.set_name(request.name());
   record.mutable_passes()->Resize(kPassKinds.size(), 0);
   if (request.has_root()) *record.mutable_root() = request.root();
+  *record.mutable_networks() = request.networks();
   proto::Account account = describe(number, record);
   for (const uint32_t kind : request.kinds()) {
     const auto slot = slot_of(kind);
@@ -164,13 +171,15 @@ Result<proto::Account> add_account(Transaction& transaction, const ClusterKeys& 
   if (number > last + 1) transaction.put(gap_key(last), big_endian(number - 1));
   transaction.put("c", big_endian(number));
   transaction.put(name_key(request.name()), big_endian(number));
-  transaction.put(account_key(number), record.SerializeAsString());
+  store_account(transaction, number, record);
   return account;
 }
 
 Result<proto::Account> remove_account(Transaction& transaction, std::string_view name, bool spares_root) {
   const uint64_t number = WICK_TRY(account_number(transaction, name));
-  proto::Account account = describe(number, load_account(transaction, number).value_or(AccountRecord()));
+  const AccountRecord record = load_account(transaction, number).value_or(AccountRecord());
+  proto::Account account = describe(number, record);
+  leave_fleet(transaction, number, record);
   leave_root(transaction, number, account.root(), spares_root);
   transaction.erase(name_key(name));
   transaction.erase(account_key(number));
@@ -198,7 +207,7 @@ Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys
     account.add_kinds(std::to_underlying(kind));
     account.add_passes(keys.make(pass, command.generation()).wire());
   }
-  transaction.put(account_key(number), record.SerializeAsString());
+  store_account(transaction, number, record);
   return account;
 }
 
@@ -207,7 +216,7 @@ Result<void> adopt_root(Transaction& transaction, const proto::Account& account)
   if (!record || record->has_root()) return {};
   WICK_TRY(take_root(transaction, account.number(), account.root()));
   *record->mutable_root() = account.root();
-  transaction.put(account_key(account.number()), record->SerializeAsString());
+  store_account(transaction, account.number(), *record);
   return {};
 }
 
@@ -216,7 +225,7 @@ void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<
   record.set_passes(slot_of(kind_of(pass)), generation ? *generation + 1 : 0);
   auto& replaced = *record.mutable_replaced();
   replaced.erase(std::ranges::remove(replaced, pass, &proto::PassGeneration::pass).begin(), replaced.end());
-  transaction.put(account_key(sequence_of(pass)), record.SerializeAsString());
+  store_account(transaction, sequence_of(pass), record);
   transaction.invalidate({pass});
 }
 

@@ -53,6 +53,11 @@ Result<std::string> Table::apply(Transaction& transaction, std::string_view byte
       set_pass_generation(transaction, pool_pass, command.skipped());
       return granted(keys_.make(pool_pass, command.skipped()));
     }
+    case Command::kAdmit:
+      return granted(WICK_TRY(admit(transaction, keys_, sequence_of(pass), command.admit())));
+    case Command::kDisband:
+      remove_some_members(transaction);
+      return "";
     case Command::kRevokePass: {
       const uint64_t generation = next_generation(command.pass_generation(), command.skipped());
       set_pass_generation(transaction, pass, generation);

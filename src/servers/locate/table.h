@@ -8,6 +8,8 @@
 //   n NAME              an account's number
 //   r ROOT ACCOUNT      empty: that directory is the account's root
 //   v ROOT              empty: a removed user's root that is still to be revoked
+//   e FLEET NAME        empty: the fleet's ticket admitted the account of that name
+//   x FLEET             empty: a removed fleet whose members are still to be removed
 //   f GROUP             the Founders of a group that is not open yet
 //   c                   the last account number
 #pragma once
@@ -38,6 +40,8 @@ void release(Transaction& transaction, const Command::Release& command);
 Result<void> set_generation(Transaction& transaction, const Command::SetGeneration& command);
 
 // Accounts.
+std::optional<AccountRecord> load_account(View& view, uint64_t account);
+void store_account(Transaction& transaction, uint64_t account, const AccountRecord& record);
 // Of any account but the founder's.
 Result<uint64_t> account_number(View& view, std::string_view name);
 Result<uint64_t> pass_generation(View& view, uint64_t pass);
@@ -57,6 +61,20 @@ Result<proto::Account> renew_account(Transaction& transaction, const ClusterKeys
 Result<void> adopt_root(Transaction& transaction, const proto::Account& account);
 // With no generation, the pass is destroyed. Either way, its jobs end.
 void set_pass_generation(Transaction& transaction, uint64_t pass, std::optional<uint64_t> generation);
+
+// Fleets.
+bool is_fleet(View& view, uint64_t account);
+// The account that the machine has had since an earlier boot, or 0.
+Result<uint64_t> check_admission(View& view, uint64_t fleet, const Command::Admit& machine);
+// Gives the machine's pool pass.
+Result<Capability> admit(Transaction& transaction, const ClusterKeys& keys, uint64_t fleet,
+                         const Command::Admit& machine);
+Result<proto::Standing> standing_of(View& view, const proto::Applicant& applicant);
+// For any account that is being removed.
+void leave_fleet(Transaction& transaction, uint64_t account, const AccountRecord& record);
+// 0 once every removed fleet's members have been removed.
+uint64_t next_removed_fleet(View& view);
+void remove_some_members(Transaction& transaction);
 
 // Roots.
 Result<void> take_root(Transaction& transaction, uint64_t account, const proto::Root& root);

@@ -51,7 +51,7 @@ Result<void> TableService::require_roster() {
 Result<void> TableService::verify(Call& call) {
   const ObjectKind kind = kind_of(call.object());
   if (kind == ObjectKind::ticket && call.operation != kRedeemCall)
-    return fail(Code::bad_capability, "a ticket is no pass, and admits only one join");
+    return fail(Code::bad_capability, "a ticket is no pass, and is good only for joining");
   Result<void> verdict = LocateService::verify(call);
   // Restricting a job's pass would give its login's.
   if (verdict || verdict.error().code != Code::bad_capability || call.operation == kRestrictOperation ||
@@ -232,7 +232,17 @@ Result<void> TableService::tell_groups_of_removals() {
   return files::announce_departures(context_, WICK_TRY(read_roster()));
 }
 
+Result<void> TableService::disband_removed_fleets() {
+  Command command;
+  command.set_format(kFormat);
+  command.set_disband(true);
+  while (WICK_TRY(group_.query([](View& view) -> Result<bool> { return next_removed_fleet(view) != 0; })))
+    WICK_TRY(group_.commit(MachineId::locate, command.SerializeAsString(), {}));
+  return {};
+}
+
 Result<void> TableService::shut_out_removed() {
+  WICK_TRY(disband_removed_fleets());
   using Page = std::optional<std::vector<uint64_t>>;
   for (uint64_t last = kFounderAccount - 1;; context_.loop().yield()) {
     const Page page =
@@ -296,8 +306,32 @@ Result<proto::PassGeneration> TableService::get_pass_generation(Call& call,
   return found;
 }
 
+Result<proto::Standing> TableService::vet(Call& call, const proto::Applicant& applicant) {
+  WICK_TRY(context_.keys.require_server(call.capability));
+  return group_.query([&](View& view) { return standing_of(view, applicant); });
+}
+
+Result<proto::Granted> TableService::admit_to_fleet(Call& call, const std::string& name) {
+  Command command;
+  command.mutable_admit()->set_name(name);
+  command.mutable_admit()->set_ip(call.from.ip);
+  const uint64_t account = WICK_TRY(group_.query(
+      [&](View& view) { return check_admission(view, sequence_of(call.object()), command.admit()); }));
+  if (account == 0) WICK_TRY(group_.require_room());
+  proto::Newcomer newcomer;
+  newcomer.set_name(name);
+  newcomer.set_ip(call.from.ip);
+  const Via via = context_.to_group(kRunGroup, context_.loop().now() + kPoolPatience);
+  WICK_TRY(busy_if_silent(
+      proto::RunStub(context_.kernel()).require_vacancy(context_.keys.server_pass(), newcomer, via)));
+  return commit<proto::Granted>(call, command);
+}
+
 Result<proto::Granted> TableService::redeem(Call& call, const proto::Redemption& request) {
   if (kind_of(call.object()) == ObjectKind::ticket) {
+    if (WICK_TRY(group_.query(
+            [&](View& view) -> Result<bool> { return is_fleet(view, sequence_of(call.object())); })))
+      return admit_to_fleet(call, request.node_name());
     Command command;
     command.set_redeem(true);
     command.set_skipped(WICK_TRY(skipped_numbers(group_)));

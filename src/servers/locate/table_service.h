@@ -42,6 +42,7 @@ class TableService final : public proto::LocateService {
   Result<proto::SharedSettings> get_settings(Call& call, const proto::Nothing& request) override;
   Result<proto::PassGeneration> get_pass_generation(Call& call,
                                                     const proto::PassGeneration& request) override;
+  Result<proto::Standing> vet(Call& call, const proto::Applicant& applicant) override;
   Result<proto::Granted> redeem(Call& call, const proto::Redemption& request) override;
   Result<proto::ServerRecord> add_server(Call& call, const proto::ServerRecord& server) override;
   Result<proto::ServerRecord> set_server_state(Call& call, const proto::ServerRecord& server) override;
@@ -50,6 +51,8 @@ class TableService final : public proto::LocateService {
   Result<proto::ClusterMap> read_roster();
   Result<std::string> proven(const proto::PortProof& proof) const;
   Result<void> require_roster();
+  Result<proto::Granted> admit_to_fleet(Call& call, const std::string& name);
+  Result<void> disband_removed_fleets();
   Result<void> shut_out_removed();
   Result<void> revoke_roots();
   void spread_soon();

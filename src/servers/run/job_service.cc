@@ -33,6 +33,7 @@ Result<uint64_t> JobService::generation(uint64_t object) {
 
 Result<void> JobService::verify(Call& call) {
   WICK_TRY(check_request_size(call.message.body, kJobRequestLimits));
+  if (call.operation == kRequireVacancyCall) return context_.keys.require_server(call.capability);
   const ObjectKind kind = kind_of(call.object());
   if (kind != ObjectKind::run_pass && kind != ObjectKind::admin_pass) {
     if (kind == ObjectKind::job) return RunService::verify(call);
@@ -178,6 +179,12 @@ Result<proto::Nothing> JobService::end_removed(Call& call, const proto::Nothing&
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
   WICK_TRY(farm->end_jobs_of_removed_users(context_.loop().now() + kLongestWait));
   return proto::Nothing{};
+}
+
+Result<proto::Nothing> JobService::require_vacancy(Call& /*call*/, const proto::Newcomer& newcomer) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(reign_.farm());
+  WICK_TRY(farm->membership.require_vacancy(newcomer));
+  return once_committed(*farm, proto::Nothing{});
 }
 
 Result<proto::JobNews> JobService::wait(Call& call, const proto::WaitRequest& request) {

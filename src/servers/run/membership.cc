@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "client/leases/passes.h"
+#include "protocol/locate.wick.h"
 #include "protocol/process.wick.h"
 #include "protocol/process_objects.h"
+#include "servers/common/silence.h"
 
 namespace wick::run {
 namespace {
@@ -26,6 +28,16 @@ constexpr Duration kMostExcused = 30s;
 constexpr int kMostEarlyProbes = 32;
 constexpr size_t kMaxProcessors = 20'000;
 constexpr int kEarlierPorts = 8;
+
+std::string in_use(const Processor& holder) {
+  return fmt::format("the name {} is in use by the processor at {}", holder.boot().name(),
+                     Address::unpack(holder.record.address()).text());
+}
+
+bool is_as_recorded(const Processor* processor, const Port& port, const Capability& pool_pass, Address from) {
+  return processor != nullptr && processor->port == port && processor->record.address() == from.packed() &&
+         processor->record.pool_pass() == pool_pass.wire();
+}
 
 }  // namespace
 
@@ -179,6 +191,38 @@ Result<void> Membership::require_name(const std::string& name, const Capability&
   return fail(Code::denied, fmt::format("the name {} is another processor's; expel that one first", name));
 }
 
+bool Membership::answers(const Processor& processor, Address at) {
+  context_.kernel().hint(processor.port, at);
+  return proto::ProcessStub(context_.kernel())
+      .prepare(processor.capability(kPoolObject), {}, {context_.loop().now() + 1s})
+      .has_value();
+}
+
+Result<void> Membership::require_vacancy(const proto::Newcomer& newcomer) {
+  const Processor* holder = pool_.find(newcomer.name());
+  if (holder == nullptr || holder->record.down() ||
+      is_revoked(check_pass(context_.session, holder->record.pool_pass(), ObjectKind::pool_pass)))
+    return {};
+  const Address at = Address::unpack(holder->record.address());
+  if (answers(*holder, at)) return fail(Code::exists, in_use(*holder));
+  // A machine that has rebooted need not wait for its last boot to be given up. `hear` has the last word.
+  if (at.ip == newcomer.ip()) return {};
+  return fail(Code::busy, in_use(*holder));
+}
+
+// `denied` if the boot breaks its fleet's terms.
+Result<bool> Membership::is_in_fleet(const proto::Boot& boot, const Capability& pool_pass, Address from) {
+  proto::Applicant applicant;
+  applicant.set_account(sequence_of(pool_pass.object));
+  if (applicant.account() == kFounderAccount) return false;
+  applicant.set_name(boot.name());
+  applicant.set_ip(from.ip);
+  const Via via = context_.to_group(kLocateGroup, context_.loop().now() + kPulseInterval);
+  const auto standing = proto::LocateStub(context_.kernel()).vet(context_.keys.server_pass(), applicant, via);
+  if (journal_.closed()) return not_leading();
+  return WICK_TRY(busy_if_silent(standing)).in_fleet();
+}
+
 // Boots have no order, and the pulse of a dead one may have been held up. So a boot replaces another only if
 // it answers a call that is made now.
 Result<void> Membership::require_life(const proto::Boot& boot, const Port& port, Address from) {
@@ -189,9 +233,7 @@ Result<void> Membership::require_life(const proto::Boot& boot, const Port& port,
   const Port replaced = holder->port;
   Processor newcomer{.port = port};
   *newcomer.record.mutable_boot() = boot;
-  context_.kernel().hint(port, from);
-  const auto answer = proto::ProcessStub(context_.kernel())
-                          .prepare(newcomer.capability(kPoolObject), {}, {context_.loop().now() + 1s});
+  const bool answer = answers(newcomer, from);
   if (journal_.closed()) return not_leading();
   if (holder->port == port || (answer && holder->port == replaced)) return {};
   return fail(Code::unavailable, "the run service cannot call this processor");
@@ -204,6 +246,8 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
     return fail(Code::invalid,
                 fmt::format("a processor needs a name, a secret and 1 to {} slots", kMaxSlots));
   }
+  const bool new_from_fleet = !is_as_recorded(pool_.find(boot.name()), port, pool_pass, from) &&
+                              WICK_TRY(is_in_fleet(boot, pool_pass, from));
   WICK_TRY(require_name(boot.name(), pool_pass));
   WICK_TRY(require_life(boot, port, from));
   Processor* processor = pool_.find(boot.name());
@@ -212,6 +256,12 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
       return fail(Code::no_space, fmt::format("the pool takes {} processors; reuse a name", kMaxProcessors));
     }
     processor = &pool_.add(boot.name());
+  } else if (new_from_fleet && processor->port != port && !processor->record.down() &&
+             processor->record.pool_pass() == pool_pass.wire() &&
+             processor->record.address() != from.packed()) {
+    // Two of a fleet's machines may have the same pass. Only at the holder's own address is one its
+    // successor.
+    return fail(Code::denied, in_use(*processor));
   }
   const bool new_boot = boot.port() != processor->boot().port();
   if (new_boot ? std::ranges::count(processor->record.earlier_ports(), boot.port()) > 0
@@ -220,9 +270,8 @@ Result<Processor*> Membership::hear(const proto::Boot& boot, const Capability& p
   }
   if (new_boot) replace_boot(*processor, boot, port);
 
-  const bool returned = new_boot || processor->record.down() ||
-                        processor->record.address() != from.packed() ||
-                        processor->record.pool_pass() != pool_pass.wire();
+  const bool returned =
+      new_boot || processor->record.down() || !is_as_recorded(processor, port, pool_pass, from);
   if (returned) {
     processor->record.set_down(false);
     processor->record.set_expelled(false);

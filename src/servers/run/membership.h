@@ -21,11 +21,15 @@ class Membership {
   // whose name is another's. May block, before it changes anything.
   Result<Processor*> hear(const proto::Boot& boot, const Capability& pool_pass, Address from);
   Result<Processor*> leave(const proto::Boot& boot);
+  // For a fleet's ticket, which is given no pass for a name that is in use. May block.
+  Result<void> require_vacancy(const proto::Newcomer& newcomer);
   // Whether the attempt was given to this boot.
   bool is_from(const Placement& attempt, const proto::Boot& boot);
   void drain(Processor& processor, bool draining);
 
  private:
+  bool answers(const Processor& processor, Address at);
+  Result<bool> is_in_fleet(const proto::Boot& boot, const Capability& pool_pass, Address from);
   Result<void> require_life(const proto::Boot& boot, const Port& port, Address from);
   void replace_boot(Processor& processor, const proto::Boot& boot, const Port& port);
   void give_up(Processor& processor, std::string_view what_happened);
