@@ -87,6 +87,7 @@ class FuseMount final : public Mount {
     unmounted_ = true;
     dispatcher_->tree.drafts.connection_ended();
     dispatcher_->tree.kernel_turns.connection_ended();
+    dispatcher_->tree.kernel_cache.fills().stop();
     ended_.notify_all();
   }
 

@@ -99,6 +99,14 @@ bool Fetcher::lacks(const OpenFile& file, Extent extent) const {
       extent.chunks(), [&](uint64_t chunk) { return lacking(file, chunk, extent.leaves_in(chunk)) != 0; });
 }
 
+uint64_t Fetcher::first_gap(const OpenFile& file, Extent extent) const {
+  for (const uint64_t chunk : extent.chunks()) {
+    if (const Leaves gaps = lacking(file, chunk, extent.leaves_in(chunk)))
+      return Extent::of_leaves(chunk, gaps).begin;
+  }
+  return std::min(extent.end, file.size);
+}
+
 // For a step that begins now. The steps before it may rightly have outlasted the timeout.
 Instant Fetcher::deadline_of(const Wanted& wanted) const {
   return std::min(std::max(wanted.asked, last_arrival_) + wanted.timeout, wanted.finish_by);

@@ -29,6 +29,8 @@ class Fetcher {
   // Those that are neither in the cache nor on their way.
   Leaves lacking(const OpenFile& file, uint64_t chunk, Leaves leaves) const;
   bool lacks(const OpenFile& file, Extent extent) const;
+  // Where the first such leaf begins, or else where the extent or the file ends.
+  uint64_t first_gap(const OpenFile& file, Extent extent) const;
   // A chunk's hash, from the nodes above it.
   Result<Hash> hash_at(const OpenFile& file, Position position, Duration timeout);
   // Starts `get` in the background, unless too much is on its way already. Never blocks.

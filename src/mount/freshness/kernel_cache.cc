@@ -282,7 +282,8 @@ Result<void> KernelCache::drop_pages(const Inode& inode, off_t offset, size_t si
   const auto drop = [=, session = session_, id = inode.id] {
     fuse_lowlevel_notify_inval_inode(session.get(), id, offset, static_cast<off_t>(size));
   };
-  if (!run_detached(loop_, deadline, drop)) return fail(Code::io, "Linux did not drop the file's old pages");
+  if (!fills_.outwait(inode.id, deadline) || !run_detached(loop_, deadline, drop))
+    return fail(Code::io, "Linux did not drop the file's old pages");
   return {};
 }
 

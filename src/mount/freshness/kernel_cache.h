@@ -13,6 +13,7 @@
 #include "client/names/name_cache.h"
 #include "mount/freshness/clock_jumps.h"
 #include "mount/freshness/late_replies.h"
+#include "mount/freshness/page_fills.h"
 #include "mount/fuse/inodes.h"
 #include "platform/clock_stops.h"
 #include "wick/linux_loop.h"
@@ -70,6 +71,8 @@ class KernelCache final : public NameWatcher {
   // Gives Linux a file's first pages, to save it asking. No read of that file may be in progress.
   void push_pages(const Inode& inode, std::string_view bytes);
 
+  PageFills& fills() { return fills_; }
+
   // Has Linux take this size if it knew a smaller one, by storing the last byte. Blocks.
   void lengthen(const Inode& inode, uint64_t size, char last, Instant deadline);
 
@@ -105,6 +108,7 @@ class KernelCache final : public NameWatcher {
   LinuxLoop& loop_;
   Inodes& inodes_;
   std::shared_ptr<fuse_session> session_;
+  PageFills fills_{loop_, fuse_session_fd(session_.get())};
   bool checks_search_;
   std::vector<std::weak_ptr<Inode>> recorded_;  // The directories that have cached names.
   Duration time_suspended_;

@@ -14,6 +14,7 @@
 #include "mount/fuse/name_changes.h"
 #include "mount/fuse/open_files.h"
 #include "mount/fuse/output_guard.h"
+#include "mount/fuse/page_reads.h"
 #include "mount/fuse/permissions.h"
 #include "mount/fuse/prefill.h"
 #include "protocol/saving.h"
@@ -437,12 +438,10 @@ void add_file_operations(fuse_lowlevel_ops& on) {
     const bool is_direct = file->lock_owner != 0;
     const auto read = [=](Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
       if (is_direct) WICK_TRY(collect_stores(tree, *inode, offset, size));
-      if (!is_direct && !inode->writing && !inode->follows &&
-          tree.inputs.declines(*inode, {static_cast<uint64_t>(offset), offset + size}))
-        return request.refuse(EAGAIN);
       const auto in_hand = tree.connection.reads().add(inode);
       if (!tree.processes.for_job()) tree.playback.note_read(*inode, offset, size);
-      return read_file(tree, request, inode, offset, size);
+      if (is_direct) return read_file(tree, request, inode, offset, size);
+      return read_into_pages(tree, request, inode, {static_cast<uint64_t>(offset), offset + size});
     };
     start(raw, read, inode_at(raw, id));
   };

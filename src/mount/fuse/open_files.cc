@@ -114,13 +114,14 @@ bool begin_writing(Tree& tree, Request& request, Inode& inode, int flags) {
   add_handle(tree, inode);
   tree.drafts.open(inode, request.thread(), flags);
   const InodeRef parent = inode.parent;
-  if (!parent) return true;
+  if (!parent) return tree.kernel_cache.fills().outwait(inode.id);
   // An open of one of the name's other inodes may be on its way.
   for (const InodeRef& other : tree.inodes.at_name(*parent, inode.entry.name))
     other->superseded |= other->is(EntryKind::file) && !other->being_written();
   if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND) adopt_followers(tree, inode);
   tree.kernel_cache.changed(parent, std::string(inode.entry.name));
-  return true;
+  // A late fill would undo a write.
+  return tree.kernel_cache.fills().outwait(inode.id);
 }
 
 Result<InodeRef> new_file(Tree& tree, Request& request, const Place& place, uint32_t mode, int flags) {

@@ -49,7 +49,7 @@ bool Inputs::opened(Inode& inode) {
   return prefetcher_->opened(*path, inode.entry, inode.chunks_read);
 }
 
-bool Inputs::declines(const Inode& file, files::Extent read) {
+bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
   if (!file.chunks_read) return false;
   const auto saved = files::OpenFile::from(file.entry.file());
   if (!saved) return false;
@@ -64,9 +64,19 @@ bool Inputs::declines(const Inode& file, files::Extent read) {
     cache.fetcher.get_soon(*saved, files::Extent{0, saved->size}, client_.timeout);
     return false;
   }
-  if (!guesses_.declines(object, read, is_costly)) return false;
+  if (!guesses_.declines(thread, object, read, is_costly)) return false;
   ++client_.session.loop().counter("prefetch_guesses_declined_total");
   return true;
+}
+
+LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent read) {
+  if (!file.chunks_read) return {read, read};
+  const auto saved = files::OpenFile::from(file.entry.file());
+  if (!saved) return {read, read};
+  // A page that is here must not wait for a guess.
+  const uint64_t gap =
+      client_.session.file_cache().fetcher.first_gap(*saved, {read.begin, read.begin + files::kChunkSize});
+  return guesses_.widen(thread, saved->capability.object, read, gap < read.end ? saved->size : gap);
 }
 
 void Inputs::read(const Inode& file, files::Extent read) {

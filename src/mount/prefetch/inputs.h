@@ -44,7 +44,9 @@ class Inputs {
   // For a saved file that is being opened for reading. False if nothing has fetched it ahead.
   bool opened(Inode& file);
   // Whether a read of a saved file into Linux's pages should be refused, as a guess that will not pay.
-  bool declines(const Inode& file, files::Extent read);
+  bool declines(pid_t thread, const Inode& file, files::Extent read);
+  // For such a read that was not refused. Adds the pages that Linux would probably ask for next, one by one.
+  LinuxGuesses::Wider widen(pid_t thread, const Inode& file, files::Extent read);
   void read(const Inode& file, files::Extent read);
 
  private:

@@ -10,28 +10,34 @@ constexpr uint64_t kWindow = 128 << 10;
 // Each takes about 100 bytes here.
 constexpr size_t kMostReadsDeclined = 1 << 18;
 // One file that is read straight on says little about the job's others.
-constexpr uint64_t kEnoughToJudgeAJob = 8 * kWindow;
+constexpr uint64_t kEnoughToJudgeAJob = 16 * kWindow;
+// What a trip through FUSE costs, in bytes fetched. A fill costs two.
+constexpr uint64_t kPriceOfATrip = 4 << 10;
 
 }  // namespace
 
-// A page that is asked for by itself costs about as much again as its bytes do.
-bool LinuxGuesses::Score::were_guesses_right() const { return 2 * needed > declined; }
-
-bool LinuxGuesses::declines(uint64_t object, files::Extent read, bool is_costly) {
+bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly) {
   const auto found = files_.find(object);
   if (found != files_.end() && found->second.declined.overlaps(read)) {
     Record& file = found->second;
-    for (Score* score : {&score_, &file.score}) score->needed += read.size();
+    for (Score* score : {&score_, &file.score}) score->cost += read.size() + kPriceOfATrip;
     // Only a window around a fault is needed first in its middle.
     file.is_mapped |= read.begin == std::exchange(file.last_middle, 0);
     return false;
   }
-  if (!is_costly || read.size() <= page_size_ || reads_declined_ == kMostReadsDeclined) return false;
+  if (read.size() <= page_size_) return false;
   // A shorter read is just what a program has asked for, unless it is what was left of a mapping's window.
-  if (read.size() != kWindow && (found == files_.end() || !found->second.is_mapped)) return false;
-  if (found != files_.end() ? found->second.score.were_guesses_right()
-                            : score_.needed > kEnoughToJudgeAJob && score_.were_guesses_right())
+  if (read.size() != kWindow && (found == files_.end() || !found->second.is_mapped)) {
+    if (read.begin > 0) runs_.note_sized(thread, object, read);
     return false;
+  }
+  if (!is_costly || reads_declined_ == kMostReadsDeclined) return false;
+  Score& verdict = found != files_.end() ? found->second.score : score_;
+  if (verdict.were_guesses_right() && (found != files_.end() || score_.cost > kEnoughToJudgeAJob)) {
+    // Nothing shows whether a guess that is served was right, so the verdict fades.
+    verdict.cost -= kPriceOfATrip / 2;
+    return false;
+  }
 
   Record& file = files_[object];
   file.declined.add(read);
@@ -39,6 +45,26 @@ bool LinuxGuesses::declines(uint64_t object, files::Extent read, bool is_costly)
   for (Score* score : {&score_, &file.score}) score->declined += read.size();
   ++reads_declined_;
   return true;
+}
+
+LinuxGuesses::Wider LinuxGuesses::widen(pid_t thread, uint64_t object, files::Extent read, uint64_t limit) {
+  const auto found = files_.find(object);
+  if (found == files_.end() || read.size() != page_size_) return {read, read};
+  Record& file = found->second;
+  const auto is_lacking = [&](uint64_t offset) {
+    const files::Extent page{offset, offset + page_size_};
+    return file.declined.overlaps(page) && !file.widened.overlaps(page);
+  };
+  if (!is_lacking(read.begin)) return {read, read};
+  uint64_t end = read.end;
+  while (end + page_size_ <= std::min(limit, read.begin + kWindow) && is_lacking(end)) end += page_size_;
+  const files::Extent likely = runs_.widen(thread, object, read, end);
+  const files::Extent pages = likely.within({0, end});
+  file.widened.add(pages);
+  if (pages.end > read.end) {
+    for (Score* score : {&score_, &file.score}) score->cost += pages.end - read.end + 2 * kPriceOfATrip;
+  }
+  return {pages, likely.within({0, limit})};
 }
 
 }  // namespace wick::mount

@@ -2,39 +2,50 @@
 //
 // For one tile of a mapped texture, Linux asks for up to three windows of 128 KiB. No setting stops that for
 // one file. But Linux ignores an error in reading ahead, and then asks for each page that is really needed,
-// by itself. A read of one page is therefore never declined, and no byte is declined twice.
-// See journal/parts-of-chunks.md.
+// by itself. A read of one page is therefore never declined, and no byte is declined twice. With the first
+// page of a tile, Linux can be given the rest. See journal/parts-of-chunks.md and journal/filling-tiles.md.
 #pragma once
 
 #include <unordered_map>
 
 #include "mount/prefetch/chunk_set.h"
+#include "mount/prefetch/run_lengths.h"
 
 namespace wick::mount {
 
 class LinuxGuesses {
  public:
-  explicit LinuxGuesses(size_t page_size) : page_size_(page_size) {}
+  // Both begin with the read.
+  struct Wider {
+    files::Extent pages;  // Those that it adds have been declined, and are in no other result that adds any.
+    files::Extent fetched;
+  };
+
+  explicit LinuxGuesses(size_t page_size) : page_size_(page_size), runs_(page_size) {}
 
   // For every read into Linux's pages. `is_costly` says that it would be fetched only because it was asked
   // for.
-  bool declines(uint64_t object, files::Extent read, bool is_costly);
+  bool declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly);
+  // For a read that was not declined. Guesses at what follows it, up to `limit`.
+  Wider widen(pid_t thread, uint64_t object, files::Extent read, uint64_t limit);
 
  private:
   struct Score {
     uint64_t declined = 0;
-    uint64_t needed = 0;  // After all.
+    uint64_t cost = 0;  // Of what was needed after all, in bytes.
 
-    bool were_guesses_right() const;
+    bool were_guesses_right() const { return cost > declined; }
   };
   struct Record {
     ChunkSet declined;
+    ChunkSet widened;
     Score score;
     uint64_t last_middle = 0;  // Of a declined window of which nothing has been needed yet.
     bool is_mapped = false;
   };
 
   size_t page_size_;
+  RunLengths runs_;
   std::unordered_map<uint64_t, Record> files_;  // By object.
   Score score_;
   size_t reads_declined_ = 0;

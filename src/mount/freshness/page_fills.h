@@ -1,0 +1,53 @@
+// Puts pages into Linux's cache that it has not asked for, so that a tile does not cross FUSE page by page.
+//
+// Linux locks each page as it takes it. Another reader may hold that lock until this very mount answers it,
+// and no signal ends the wait. So the work is done by a system thread that shares no descriptors with the
+// node, on a clone of the connection. If the node is killed, Linux then still fails the requests that were in
+// hand. See journal/filling-tiles.md.
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "platform/linux/descriptor.h"
+#include "wick/bytes.h"
+#include "wick/linux_loop.h"
+#include "wick/threads.h"
+
+namespace wick::mount {
+
+class PageFills {
+ public:
+  // The descriptor's number must stay taken for as long as this lives.
+  PageFills(LinuxLoop& loop, int fuse_descriptor) : loop_(loop), fuse_(fuse_descriptor), progress_(loop) {}
+  PageFills(const PageFills&) = delete;
+  ~PageFills() { stop(); }
+
+  // False once the thread has ended. Before 6.2, Linux clones no connection of another user namespace.
+  bool possible() const;
+  // Blocks until Linux has taken the pages, or has refused them. Nothing may change those bytes of the inode
+  // meanwhile: see `outwait`.
+  void fill(uint64_t inode, uint64_t offset, std::vector<Bytes> pages);
+  // Blocks until the inode's fills from before now are over, or until the deadline (false).
+  bool outwait(uint64_t inode, Instant deadline = kNever);
+  // For when the connection has ended, which the clone would otherwise keep open.
+  void stop();
+
+ private:
+  struct Filler;
+
+  void start();
+
+  LinuxLoop& loop_;
+  int fuse_;
+  std::shared_ptr<Filler> filler_;
+  Descriptor doorbell_;
+  std::unique_ptr<LinuxLoop::Watch> watch_;
+  std::unordered_map<uint64_t, uint64_t> latest_;  // The number of the last fill, by inode.
+  uint64_t begun_ = 0;
+  uint64_t ended_ = 0;
+  Signal progress_;
+};
+
+}  // namespace wick::mount

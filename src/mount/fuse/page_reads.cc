@@ -1,0 +1,51 @@
+#include "mount/fuse/page_reads.h"
+
+#include <cerrno>
+
+#include "client/files/reading.h"
+#include "mount/fuse/open_files.h"
+
+namespace wick::mount {
+namespace {
+
+bool is_plainly_saved(const Inode& inode) { return !inode.writing && !inode.follows; }
+
+// Whatever changes an inode's bytes first makes this false or gives it another capability, and then waits for
+// the fills that are under way.
+bool may_be_filled(const Inode& inode) {
+  return is_plainly_saved(inode) && !inode.superseded && !inode.was_locked && !inode.shown_size;
+}
+
+// False if the request is still to be answered.
+bool answer_with_fill(Tree& tree, Request& request, Inode& inode, files::Extent read,
+                      LinuxGuesses::Wider wider) {
+  const File file = inode.entry.file();
+  tree.inputs.read(inode, wider.pages);
+  tree.output_looks.note_read(inode);
+  auto parts = tree.read_bytes([&](const Client& client) {
+    return files::read_parts(client, file, wider.fetched.begin, wider.fetched.size());
+  });
+  if (!parts || !may_be_filled(inode) || inode.entry.capability != file.capability) return false;
+  for (uint64_t left = wider.pages.size(); Bytes & part : *parts) left -= (part = part.slice(0, left)).size();
+  const Bytes page = parts->front().slice(0, read.size());
+  parts->front() = parts->front().slice(read.size());
+  // The page stays locked until it is answered, so Linux cannot drop the file's pages in the midst of the
+  // fill.
+  if (request.see_through()) tree.kernel_cache.fills().fill(inode.id, read.end, *std::move(parts));
+  request.answer(page.view());
+  return true;
+}
+
+}  // namespace
+
+Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode, files::Extent read) {
+  if (is_plainly_saved(*inode) && tree.inputs.declines(request.thread(), *inode, read))
+    return request.refuse(EAGAIN);
+  if (may_be_filled(*inode) && tree.kernel_cache.fills().possible()) {
+    const LinuxGuesses::Wider wider = tree.inputs.widen(request.thread(), *inode, read);
+    if (wider.pages.end > read.end && answer_with_fill(tree, request, *inode, read, wider)) return {};
+  }
+  return read_file(tree, request, inode, read.begin, read.size());
+}
+
+}  // namespace wick::mount
