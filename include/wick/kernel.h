@@ -18,6 +18,7 @@
 #include "wick/error.h"
 #include "wick/loop.h"
 #include "wick/urgency.h"
+#include "wick/version.h"
 
 namespace wick {
 
@@ -110,6 +111,7 @@ struct Request {
   // Since then, this machine's clock has kept pace with the caller's. See `Kernel::settle_clock`.
   Instant clock_level_since = {};
   Urgency urgency = Urgency::background;
+  ProtocolVersion version = 0;  // The newest that both ends speak.
   Reuse reuse = Reuse::no;
   std::shared_ptr<const kernel::Warrant> warrant = nullptr;  // Says for how long. It goes with the reply.
 };
@@ -191,6 +193,8 @@ struct KernelLimits {
   size_t reply_bytes = 1 << 30;       // Replies that the client may not have yet.
   // A client moves to a new channel, and so to new keys, at half of this. A server closes one that passes it.
   uint64_t packets_per_key = uint64_t{1} << 28;
+  // In place of `built_versions`. Simulated machines run different releases with it.
+  std::optional<VersionRange> versions = std::nullopt;
 };
 
 // Its listeners, and the threads that are in `trans`, must end before it does.

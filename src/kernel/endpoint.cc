@@ -7,8 +7,11 @@
 
 namespace wick::kernel {
 
-Endpoint::Endpoint(Loop& loop, std::unique_ptr<Socket> socket)
-    : counters_(loop), socket_(std::move(socket)), flush_timer_(loop, [this] { flush_all(); }) {}
+Endpoint::Endpoint(Loop& loop, std::unique_ptr<Socket> socket, std::optional<VersionRange> versions)
+    : counters_(loop),
+      socket_(std::move(socket)),
+      versions_(versions.value_or(built_versions())),
+      flush_timer_(loop, [this] { flush_all(); }) {}
 
 Instant Endpoint::arrival(Address from, Instant now) {
   const Duration waited = socket_->waited();
@@ -27,7 +30,7 @@ void Endpoint::send(Address to, std::string_view datagram) {
 
 void Endpoint::send_hint(Address to, PacketType type, ChannelId channel) {
   std::array<char, kHintSize> packet;
-  write_prefix(packet.data(), type, channel).number(kProtocolVersion);
+  write_prefix(packet.data(), type, channel).number(versions_.newest);
   send(to, view_of(packet));
 }
 

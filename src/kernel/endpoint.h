@@ -32,11 +32,12 @@ class Flushable : public ListHook {
 
 class Endpoint {
  public:
-  Endpoint(Loop& loop, std::unique_ptr<Socket> socket);
+  Endpoint(Loop& loop, std::unique_ptr<Socket> socket, std::optional<VersionRange> versions = std::nullopt);
 
   Loop& loop() { return counters_.loop; }
   Socket& socket() { return *socket_; }
   Address address() const { return socket_->address(); }
+  VersionRange versions() const { return versions_; }
   Counters& counters() { return counters_; }
   const Tuning& tuning() const { return tuning_; }
   BurstTurns& burst_turns() { return burst_turns_; }
@@ -83,6 +84,7 @@ class Endpoint {
   Counters counters_;
   Tuning tuning_ = Tuning::of(counters_.loop);
   std::unique_ptr<Socket> socket_;
+  VersionRange versions_;
   std::vector<Address> favoured_;
   Duration lag_{};
   Instant lag_ends_;

@@ -7,7 +7,7 @@ namespace kernel {
 
 SocketKernel::SocketKernel(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& limits,
                            std::optional<Label> label)
-    : endpoint_(loop, std::move(socket)),
+    : endpoint_(loop, std::move(socket), limits.versions),
       clock_check_(loop, [this](const Port& witness) { route_to(witness).ping(); }),
       acceptor_(endpoint_, limits, [this](Instant now) { clock_check_.begin(now); }),
       client_{endpoint_, clock_check_, limits.packets_per_key, label},

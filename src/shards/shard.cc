@@ -20,7 +20,7 @@ Shard::Shard(Loop& loop, std::unique_ptr<Socket> socket, const KernelLimits& lim
       post_(std::move(post)),
       flush_(loop, [this] { flush(); }),
       report_(loop, [this] { report_counters(); }),
-      endpoint_(loop, std::move(socket)),
+      endpoint_(loop, std::move(socket), limits.versions),
       acceptor_(endpoint_, limits, [this](Instant now) { gathering().last_hello = now; }) {
   acceptor_.set_classifier(std::move(classifier));
   endpoint_.socket().set_receiver(std::bind_front(&Shard::receive, this));

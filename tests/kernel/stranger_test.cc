@@ -9,7 +9,7 @@ namespace {
 
 using kernel::PacketType;
 
-std::string hint_about(std::string_view packet, PacketType type, uint8_t version = kernel::kProtocolVersion) {
+std::string hint_about(std::string_view packet, PacketType type, uint8_t version = built_versions().newest) {
   std::string hint(kernel::kHintSize, '\0');
   kernel::write_prefix(hint.data(), type, kernel::read_prefix(packet)->channel).number(version);
   return hint;

@@ -59,7 +59,7 @@ void Route::connect(Candidate& candidate, Instant now) {
   candidate.channel = std::make_shared<ClientChannel>(
       state_,
       std::make_unique<ClientHandshake>(state_.endpoint.take_ephemeral(), port_, reading_at(now),
-                                        state_.label.value_or(label_for(port_))),
+                                        state_.label.value_or(label_for(port_)), state_.endpoint.versions()),
       candidate.address, [this] { wake(); });
 }
 
@@ -272,9 +272,9 @@ std::string Route::trouble() const {
   for (const Candidate& candidate : candidates_) {
     if (!candidate.channel || !candidate.channel->other_version()) continue;
     return fmt::format(
-        "the server at {} speaks protocol version {}, and this program version {}; install the "
-        "same release of Wick on both",
-        candidate.address.text(), *candidate.channel->other_version(), kProtocolVersion);
+        "the server at {} speaks protocol version {}, and this program version {}; upgrade the older of the "
+        "two",
+        candidate.address.text(), *candidate.channel->other_version(), state_.endpoint.versions().newest);
   }
   const std::string subject = "cannot reach port " + port_.text();
   if (resolver_error_ && !resolver_error_->message.empty()) return subject + ": " + resolver_error_->message;

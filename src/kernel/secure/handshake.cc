@@ -10,20 +10,24 @@ namespace {
 
 constexpr size_t kFirstMessageOffset = kHintSize + sizeof(Port);
 constexpr size_t kPadding = kHelloSize - kFirstMessageOffset - noise::kFirstOverhead;
-constexpr size_t kTermsSize = 16;
+constexpr size_t kNewestOffset = kHelloSize - kPadding + sizeof(ClockReading);
+constexpr size_t kTermsSize = 17;
 constexpr size_t kWelcomeSize = kPrefixSize + noise::kSecondOverhead + kTermsSize;
 static_assert(kWelcomeSize <= kHelloSize);
 
-std::string prologue(const Port& port) { return "wick" + (char{kProtocolVersion} + port.wire()); }
+// The part of a hello between its channel and its Noise message.
+std::string heading(ProtocolVersion oldest, const Port& port) { return big_endian(oldest) + port.wire(); }
 
-std::string first_payload(ClockReading clock) {
+std::string prologue(std::string_view heading) { return "wick" + std::string(heading); }
+
+std::string first_payload(ClockReading clock, ProtocolVersion newest) {
   std::string payload(kPadding, '\0');
-  Writer(payload.data()).number(clock);
+  Writer(payload.data()).number(clock).number(newest);
   return payload;
 }
 
-ChannelId channel_of(Label label, std::string_view port_and_message) {
-  const std::string text = big_endian(label) + std::string(port_and_message);
+ChannelId channel_of(Label label, std::string_view rest_of_hello) {
+  const std::string text = big_endian(label) + std::string(rest_of_hello);
   Secret hash;
   crypto_hash_sha256(hash.data(), as_octets(text).data(), text.size());
   Writer(hash.data()).number(label);
@@ -47,17 +51,18 @@ PortKey Ephemerals::take() {
   return key;
 }
 
-ClientHandshake::ClientHandshake(const PortKey& ephemeral, const Port& port, ClockReading clock, Label label)
+ClientHandshake::ClientHandshake(const PortKey& ephemeral, const Port& port, ClockReading clock, Label label,
+                                 VersionRange versions)
     : port_(port),
-      initiator_(prologue(port), ephemeral, first_payload(clock)),
-      channel_(channel_of(label, port.wire() + initiator_.first_message())) {}
+      versions_(versions),
+      initiator_(prologue(heading(versions.oldest, port)), ephemeral, first_payload(clock, versions.newest)),
+      channel_(channel_of(label, heading(versions.oldest, port) + initiator_.first_message())) {}
 
 std::string ClientHandshake::hello() {
   ++times_sent_;
   std::string packet(kHelloSize + (cookie_ ? sizeof(Cookie) : 0), '\0');
   write_prefix(packet.data(), PacketType::hello, channel_)
-      .number(kProtocolVersion)
-      .bytes(view_of(port_.bytes))
+      .bytes(heading(versions_.oldest, port_))
       .bytes(initiator_.first_message());
   if (cookie_) Writer(&packet[kHelloSize]).number(*cookie_);
   return packet;
@@ -67,15 +72,26 @@ std::optional<ClientHandshake::Accepted> ClientHandshake::accept(std::string_vie
   if (welcome.size() != kWelcomeSize) return std::nullopt;
   const auto finished = initiator_.finish(welcome.substr(kPrefixSize));
   if (!finished || Port::of(finished->responder) != port_) return std::nullopt;
-  Reader terms(finished->payload);
-  return Accepted{{terms.number<uint64_t>(), terms.number<uint32_t>() * 1ms, terms.number<ClockReading>()},
-                  finished->keys};
+  Reader reader(finished->payload);
+  const Terms terms{reader.number<uint64_t>(), reader.number<uint32_t>() * 1ms, reader.number<ClockReading>(),
+                    reader.number<ProtocolVersion>()};
+  if (!versions_.contains(terms.version)) return std::nullopt;
+  return Accepted{terms, finished->keys};
+}
+
+std::optional<ProtocolVersion> version_for_hello(std::string_view hello, VersionRange ours) {
+  const auto oldest = static_cast<ProtocolVersion>(hello[kPrefixSize]);
+  // Before version 4, a hello offered one version, and had a zero here.
+  const auto stated = static_cast<ProtocolVersion>(hello.size() > kNewestOffset ? hello[kNewestOffset] : 0);
+  const ProtocolVersion common = std::min(std::max(oldest, stated), ours.newest);
+  if (common < oldest || common < ours.oldest) return std::nullopt;
+  return common;
 }
 
 std::optional<Port> port_of_hello(std::string_view hello) {
   if (hello.size() != kHelloSize) return std::nullopt;
   const auto label = Reader(hello.substr(kPrefixSize - sizeof(ChannelId))).number<Label>();
-  if (read_prefix(hello)->channel != channel_of(label, hello.substr(kHintSize))) return std::nullopt;
+  if (read_prefix(hello)->channel != channel_of(label, hello.substr(kPrefixSize))) return std::nullopt;
   Port port;
   copy_exactly(hello.substr(kHintSize, sizeof port), port.bytes);
   return port;
@@ -91,14 +107,16 @@ std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view h
   Writer(payload.data())
       .number(terms.stamp)
       .number(static_cast<uint32_t>(terms.idle_life / 1ms))
-      .number(terms.clock);
+      .number(terms.clock)
+      .number(terms.version);
   const auto response =
-      noise::respond(prologue(key.port), key, ephemeral, hello.substr(kFirstMessageOffset), view_of(payload));
+      noise::respond(prologue(heading(static_cast<ProtocolVersion>(hello[kPrefixSize]), key.port)), key,
+                     ephemeral, hello.substr(kFirstMessageOffset), view_of(payload));
   if (!response) return std::nullopt;
   std::string packet(kWelcomeSize, '\0');
   write_prefix(packet.data(), PacketType::welcome, read_prefix(hello)->channel)
       .bytes(response->second_message);
-  return Welcome{std::move(packet), response->keys};
+  return Welcome{std::move(packet), response->keys, terms.version};
 }
 
 }  // namespace wick::kernel

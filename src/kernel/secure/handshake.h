@@ -3,6 +3,9 @@
 //
 // A channel's id is a label and then a hash of the hello. So a damaged copy of a hello cannot disturb the
 // real channel. The label only chooses the loop that has the channel in a server with shards.
+//
+// A hello offers a range of versions, and the welcome names the newest that both ends speak. Both are in the
+// transcript from which the keys come, so nobody on the path can make two ends settle for an older one.
 #pragma once
 
 #include <optional>
@@ -13,6 +16,7 @@
 #include "kernel/secure/noise.h"
 #include "kernel/wire/packet.h"
 #include "wick/loop.h"
+#include "wick/version.h"
 
 namespace wick::kernel {
 
@@ -28,6 +32,7 @@ struct Terms {
   uint64_t stamp = 0;
   Duration idle_life{};  // How long it keeps a channel that it hears nothing on.
   ClockReading clock = 0;
+  ProtocolVersion version = built_versions().newest;
 };
 
 // The key pairs that each serve one handshake. Making one is a third of either end's work, so the next is
@@ -54,7 +59,7 @@ class ClientHandshake {
   };
 
   ClientHandshake(const PortKey& ephemeral, const Port& port, ClockReading clock = 0,
-                  Label label = kServersLabel);
+                  Label label = kServersLabel, VersionRange versions = built_versions());
 
   ChannelId channel() const { return channel_; }
   // Each call of this counts as one sending of the hello.
@@ -67,13 +72,16 @@ class ClientHandshake {
 
  private:
   Port port_;
+  VersionRange versions_;
   noise::Initiator initiator_;
   ChannelId channel_;
   std::optional<Cookie> cookie_;
   unsigned times_sent_ = 0;
 };
 
-// The port that an undamaged hello of this version, without its cookie, asks for.
+// The newest of `ours` that the hello offers, if it offers any.
+std::optional<ProtocolVersion> version_for_hello(std::string_view hello, VersionRange ours);
+// The port that an undamaged hello, without its cookie, asks for.
 std::optional<Port> port_of_hello(std::string_view hello);
 // For a hello that `port_of_hello` has passed: its client's clock when it was first sent.
 ClockReading clock_of_hello(std::string_view hello);
@@ -81,6 +89,7 @@ ClockReading clock_of_hello(std::string_view hello);
 struct Welcome {
   std::string packet;
   noise::Keys keys;
+  ProtocolVersion version = 0;
 };
 
 // For a hello that `port_of_hello` has passed.

@@ -85,7 +85,8 @@ bool Acceptor::receive(Address from, const Prefix& prefix, std::span<uint8_t> da
 }
 
 bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
-  if (datagram[kPrefixSize] != kProtocolVersion) {
+  const std::optional<ProtocolVersion> version = version_for_hello(datagram, endpoint_.versions());
+  if (!version) {
     endpoint_.send_hint(from, PacketType::other_version, id);
     return false;
   }
@@ -118,7 +119,7 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
                             id,
                             std::string(datagram),
                             *inbox->key(),
-                            {inbox->stamp(), limits_.channel_idle_life, reading_at(now)},
+                            {inbox->stamp(), limits_.channel_idle_life, reading_at(now), *version},
                             now});
 }
 

@@ -12,6 +12,7 @@ ServerChannel::ServerChannel(Acceptor& acceptor, std::shared_ptr<Inbox> inbox, C
       serial_(acceptor.enrol(*this)),
       inbox_(std::move(inbox)),
       client_clock_(clock),
+      version_(welcome.version),
       welcome_(std::move(welcome.packet)) {
   set_keys(welcome.keys);
   ++endpoint().counters().server_channels;
@@ -119,7 +120,7 @@ void ServerChannel::admit(Ticket ticket, std::string_view bytes, const Bytes* ow
   slot.state = State::queued;
   slot.since = arrival();
   const Instant now = last_heard();
-  Request request{.from = peer(), .clock_level_since = client_clock_.level_since()};
+  Request request{.from = peer(), .clock_level_since = client_clock_.level_since(), .version = version_};
   const Result<RequestTerms> terms = decode_request(bytes, owner, request);
   if (!terms) return reply(ticket, fail(terms.error()), {}, now);
   slot.urgency = request.urgency = acceptor_.class_of(request);

@@ -83,6 +83,7 @@ class ServerChannel final : public ChannelEnd {
   uint64_t serial_;
   std::shared_ptr<Inbox> inbox_;
   ClientClock client_clock_;
+  ProtocolVersion version_;
   std::vector<Slot> slots_;
   std::optional<Instant> arrival_;
   int requests_in_packet_ = 0;

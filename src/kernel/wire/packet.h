@@ -13,13 +13,11 @@
 
 namespace wick::kernel {
 
-inline constexpr uint8_t kProtocolVersion = 4;
-
 using ChannelId = uint64_t;
 using Cookie = uint64_t;
 
-// Every datagram begins with its type and its channel. In `hello` and the hints, the version comes next, and
-// that much stays the same in all versions.
+// Every datagram begins with its type and its channel. In `hello` and the hints, a version comes next.
+// Hellos, welcomes and hints have the same layout in all versions from 4 on.
 enum class PacketType : uint8_t {
   hello = 1,
   welcome = 2,

@@ -1,0 +1,8 @@
+// This is alone in its file, so that the tests can link a program that passes for the next release.
+#include "wick/version.h"
+
+namespace wick {
+
+VersionRange built_versions() { return {.oldest = 4, .newest = 4}; }
+
+}  // namespace wick
