@@ -29,4 +29,5 @@ When packets grew, that test failed in 4 seeds of 8. Before, it had failed in 1 
 | A copy went on after the log had overtaken it, filled the link, and made the member fall behind again | It is given up at its next part | 3 of 12 |
 | The kernel's timer sent nearly two chunks again for each change, with none lost | It waits longer after each needless repair | 0 of 16 |
 
-The brake still comes on now and then there, since four entries are over half of that test's tiny log.
+Four entries are over half of that test's tiny log, so brief lags then kept the brake on for good, in 3 seeds of 16. It is now released whenever
+every member has drawn level, and none of 48 fails.

@@ -19,14 +19,22 @@ void LogRetention::trim(uint64_t applied, Instant now) {
   raft_.trim(applied, allowance_);
 }
 
+bool LogRetention::lags(const Raft::Follower& follower, Instant now) const {
+  const Log& log = raft_.log();
+  const uint64_t lacking = log.bytes_after(std::max(follower.match, log.base().index));
+  return lacking > host_.limits.kept_log_bytes / 2 && now < follower.answered + kPatienceWithLaggard;
+}
+
 // A member that is copying a snapshot needs all that is logged meanwhile, or it must start again.
 bool LogRetention::awaits_laggard(Instant now) const {
-  const Log& log = raft_.log();
   return std::ranges::any_of(raft_.followers() | std::views::values, [&](const Raft::Follower& follower) {
-    const uint64_t lacking = log.bytes_after(std::max(follower.match, log.base().index));
-    return lacking > host_.limits.kept_log_bytes / 2 && now < follower.answered + kPatienceWithLaggard &&
-           (!follower.needs_snapshot || follower.health.copying);
+    return lags(follower, now) && (!follower.needs_snapshot || follower.health.copying);
   });
+}
+
+bool LogRetention::has_laggard(Instant now) const {
+  return std::ranges::any_of(raft_.followers() | std::views::values,
+                             [&](const Raft::Follower& follower) { return lags(follower, now); });
 }
 
 }  // namespace wick::replica

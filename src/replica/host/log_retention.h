@@ -15,8 +15,12 @@ class LogRetention {
   uint64_t allowance() const { return allowance_; }
   uint64_t usual_allowance() const { return host_.limits.kept_log_bytes; }
   bool awaits_laggard(Instant now) const;
+  // Whether any member that answers is behind, even one that is between two copies.
+  bool has_laggard(Instant now) const;
 
  private:
+  bool lags(const Raft::Follower& follower, Instant now) const;
+
   const MemberContext& host_;
   Raft& raft_;
   uint64_t allowance_ = host_.limits.kept_log_bytes;

@@ -35,6 +35,7 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
     ++loop_.counter("replica_busy_total");
     return fail(Code::busy, "the group has too many changes in progress");
   }
+  if (!retention_.has_laggard(loop_.now())) brake_.release();
   // Fences, leases and the servers' own work are never put off.
   const bool can_wait = options.answers != nullptr && options.answers->urgency != Urgency::upkeep;
   if (can_wait && !brake_.admit(command.body().size(), loop_.now())) {

@@ -18,6 +18,8 @@ class WriteBrake {
   bool admit(size_t bytes, Instant now);
   // For every change. `allowance` is how much log is kept at present.
   void on_logged(size_t bytes, uint64_t allowance, Instant now);
+  // Every member has drawn level, so a later lag starts afresh.
+  void release() { engaged_until_ = Instant::min(); }
 
  private:
   uint64_t usual_bytes_;
