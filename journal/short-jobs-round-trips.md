@@ -17,27 +17,45 @@ Each gain is read from traces before and after, so it is that change's own.
 | The start waited for a verdict on that folder, after its lookup | The verdict on the last known folder is asked for at once | 1, on a processor that has seen the folder |
 | Each change waited for a ping, to show that the machine's clock had not stopped | The change carries a forecast of its server's clock | 1 for each commit |
 
-## What was built, and not kept
+## Habits
 
-A file's claim is asked for at its `open`, so its `close` waits for a commit. [short-jobs-habits.patch](short-jobs-habits.patch) claims ahead the names that
-the last job of the kind wrote, which saved 2 or 3 round trips for each file. It also learns which change is the last, which saved `zstd` 6. With it and the
-changes above, the mean fell from 24.6 to 16.9, in one run each.
+A file's claim was asked for at its `open`, so its `close` waited for a commit. A job now claims ahead the names that the last of its kind wrote.
 
-But a claim's grant sets its directory's time, so a job that wrote nothing made `make` rebuild. A guess needs a claim that sets no time, and that readers of
-the time recall. Claiming at half the time at which the last job needed the name also failed: after a cold run, the guess came after the `close`.
+| Design | Outcome |
+| --- | --- |
+| An ordinary claim | Its grant sets the directory's time, so a job that wrote nothing made `make` rebuild |
+| A claim that neither sets the time nor hides it | Not built. A reader could see an old time after the job's `close`, and Python's importer trusts that time |
+| A claim that sets no time, and that readers of the time recall | Chosen. While it stands nobody caches that time, so a kind of job whose guess was in the way stops guessing for a while |
+| Claiming at half the time at which the last job needed the name, or 250 ms before it | After a cold run, the guess came after the `close`. It is now 1 s before |
+
+Round trips at the processor, read from traces of single jobs before and after:
+
+| Change | Saves |
+| --- | --- |
+| The claim is ahead of the `close`, or of an exclusive create | 2 for each file |
+| It answers the job's lookup of the name | 1 for each file that the command does not name |
+| The batch goes at the last change, not at the first file's `close` | 3 for `make`, which looks at each object that it has made |
+| No busy directory is claimed within three changes of the end | 2 for `lld`, when the claim was refused |
+| A claim on a new file's name serves as the directory's occupancy | A commit, for which a batch sometimes waited |
+
+## Passing files
+
+The history must have every closed file. So removing or emptying a queued one waited 2 round trips for its batch, and then 2 for the removal or for a new
+claim. Such a file now stays in its batch, which saves and removes it in one commit. That saves 4 each time: 8 for `ar`, and 4 for `strip` and `lld`.
+
+- Putting it straight into the history was weighed. But another machine can save over a reserved name, and the removal must take that version away too.
+- The first build lost versions, which its simulated test showed. All of a command's names shared one version, and the history is kept by version.
 
 ## What remains
 
-- Each new file in a shared folder waits 2 for its claim.
-- A temporary file with a random name costs 2 for its reservation, and 4 to save and remove it. `ar`, `strip`, `zip` and `lld` all make one.
+- A temporary file with a random name costs 1 for its lookup and 2 for its reservation.
 - `mkdir` in a shared folder costs 2.
-- A program that reads 80 outputs through the library becomes worth a lease midway, and then fetches each name on the path in turn: 6 more.
-- A cold processor reads the servers' clock at its first `create`, and fetches names in one round for each group until the profile has come.
 
 ## What was weighed, and not built
 
 - **Letting `close` return before its claim is granted.** It would need no guess, and an isolated job tells nobody of its close. But the job can
   read. It closes `mine` and finds no `theirs`, while another machine makes `theirs` and finds no `mine`. Linux answers that read from its cache, so it cannot be made to wait.
+- **Claiming all names of one shape,** such as `stXXXXXX`. Every node that has cached an absence in that folder would have to drop the whole folder.
 - **Keeping the whole map on the workstation.** Maps merge by version, so one from before a restored backup would never be replaced. Only ports and addresses are presumed.
 - **Committing the result beside the last batch,** to save 1. The waiter could then be told of a success that a new leader calls a loss, unless the name group kept a receipt for each job.
 - **Bringing outputs back with the answer.** A lookup that begins after the answer must still ask, or hold a lease, and cached bytes need a verdict. And the

@@ -40,7 +40,7 @@ class Program:
 LINES = "seq 2000 | shuf > %.txt"
 SOURCE = "seq 50 | sed 's/.*/int f&(void) { return &; }/' > %.c"
 PROGRAMS = {
-    "true": Program(":", "true", ""),
+    "true": Program(LINES, "true", ""),
     "gcc": Program(SOURCE, "gcc -MD -c %.c", "%.o %.d"),
     "ar": Program(SOURCE + "; gcc -c %.c", "ar rcsD %.a %.o", "%.a"),
     "strip": Program(SOURCE + "; gcc -g -c %.c", "strip -g %.o", "%.o"),

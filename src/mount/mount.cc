@@ -15,6 +15,7 @@ class FuseMount final : public Mount {
                                                         mount::Dispatcher::operations(), &dispatcher_));
     dispatcher_.emplace(loop, client, options, *connection_);
     name_watch_ = client.session.name_cache().watch(dispatcher_->tree.kernel_cache);
+    caches_ = options.caches;
     latest_request_ = options.latest_request;
     requests_ = &loop.counter("mount_requests_total");
     connection_->listen([this](const fuse_in_header& header) { on_request(header); }, [this] { end(); });
@@ -25,6 +26,9 @@ class FuseMount final : public Mount {
     mount::Tree& tree = dispatcher_->tree;
     tree.dropped_outputs.begin(command);
     if (isolated_) tree.bindings.allow(command.directory);
+    if (tree.behind.enabled() && caches_ != nullptr)
+      tree.behind.habits().begin(command, caches_->profiles,
+                                 std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));
     tree.inputs.start(std::move(command));
     return tree.index.file_for_job();
   }
@@ -94,6 +98,7 @@ class FuseMount final : public Mount {
   std::unique_ptr<mount::Connection> connection_;
   std::optional<mount::Dispatcher> dispatcher_;
   std::shared_ptr<void> name_watch_;
+  mount::JobCaches* caches_ = nullptr;
   int64_t* requests_ = nullptr;
   std::atomic<uint64_t>* latest_request_ = nullptr;
   bool isolated_ = false;

@@ -34,6 +34,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                     [this](const ClaimedName& name) {
                       drafts.collect_closes();
                       behind.queue().flush_through(name.last_batch);
+                      name.reservations.hand_to_servers(client, name.directory, name.claim->id());
                       occupied.catch_up();
                       drafts.uncover_closes(name.directory, name.name);
                     }),

@@ -9,7 +9,7 @@
 #include "client/jobs/frame_tokens.h"
 #include "client/jobs/frames.h"
 #include "fuzz/targets.h"
-#include "mount/prefetch/command_line.h"
+#include "mount/behind/path_patterns.h"
 #include "mount/prefetch/references.h"
 #include "platform/encoding.h"
 #include "wick/entry.h"
@@ -57,6 +57,8 @@ void check_commands(std::string_view input) {
   const mount::CommandLine command = {"/a", words, words, {{"/wick", "/"}}};
   for (const std::string& path : command.paths()) WICK_CHECK(!path.starts_with('/'));
   WICK_CHECK(command.without_files().size() <= 4 * input.size() + 1);
+  if (mount::PathPatterns::Pattern pattern; !words.empty() && pattern.ParseFromString(words.back()))
+    WICK_CHECK(mount::PathPatterns(command).path_of(pattern) != "");
   for (const std::string_view path : mount::references_in(input)) WICK_CHECK(input.contains(path));
 }
 

@@ -24,7 +24,7 @@ PRELUDE = """if True:
 
 class Job:
     def __init__(self, test, program):
-        mark = os.urandom(6).hex()
+        mark = str(int.from_bytes(os.urandom(6), "big"))  # A number, so that its runs are of one kind.
         self.process = test.cluster.start(
             "run", "--cwd", test.name, "--retries", "0", "--", "/usr/bin/python3", "-c",
             f"{PRELUDE}\npause('{mark}')\n{program}",

@@ -6,6 +6,56 @@
 #include "client/names/name_calls.h"
 
 namespace wick::mount {
+namespace {
+
+using Fate = Batch::Save::Fate;
+
+Fate fate_of(const Batch::Change& change) {
+  const auto* save = std::get_if<Batch::Save>(&change.what);
+  return save == nullptr ? Fate::stays : save->fate;
+}
+
+proto::BatchRequest::Part& add_part(const Client& client, const Batch::Part& part, BatchCall& call) {
+  proto::BatchRequest::Part& wire = *call.request.add_parts();
+  wire.set_directory(part.directory->entry.capability.wire());
+  wire.mutable_changes()->set_file_pass(client.login.file_pass.wire());
+  return wire;
+}
+
+void add_edit(const Client& client, const BatchCall::Place& place, NameChange edit,
+              proto::BatchRequest::Part& wire, BatchCall& call) {
+  const Batch::Part& part = *place.first;
+  const auto& [name, change] = *place.second;
+  const Fate fate = fate_of(change);
+  if (change.own_version != 0) edit.options.changed = change.changed;
+  // Under a claim the condition has been checked already, perhaps against a version of the job's own. And a
+  // removal takes whatever has the name.
+  if (part.claimed || fate == Fate::removed) {
+    edit.options.if_version.reset();
+    edit.options.rewrite.reset();
+  }
+  edit.options.renamed |= fate == Fate::renamed;
+  proto::NameEdit& written = *wire.mutable_changes()->add_edits();
+  const size_t bulk_before = call.bulk.size();
+  name_calls::write_edit(client.session.loop(), edit, written, call.bulk);
+  wire.set_bulk_size(wire.bulk_size() + call.bulk.size() - bulk_before);
+  if (fate == Fate::removed || fate == Fate::renamed) written.mutable_save()->set_then_unlink(true);
+  if (Upload* upload = std::get_if<Upload>(&edit.action))
+    call.uploads.emplace_back(&written, std::move(*upload));
+  if (!std::holds_alternative<Removal>(edit.action)) call.places.push_back(place);
+  if (!part.claimed) call.cached.push_back({part.directory->entry.capability, name});
+}
+
+// One part on the wire may change a name only once.
+void add_passing(const Client& client, Batch::Part& part, const std::function<NameChange(Inode&)>& change_for,
+                 BatchCall& call) {
+  for (Batch::Named& named : part.passing) {
+    Inode& inode = *std::get<Batch::Save>(named.second.what).inode;
+    add_edit(client, {&part, &named}, change_for(inode), add_part(client, part, call), call);
+  }
+}
+
+}  // namespace
 
 Batch::Change* Batch::find(const Inode& directory, const std::string& name) {
   const auto part = parts.find(directory.entry.capability.object);
@@ -19,14 +69,21 @@ bool Batch::makes(uint64_t directory) const {
   return part != parts.end() && part->second.made;
 }
 
+bool Batch::has_passed(uint64_t directory, std::string_view name) const {
+  const auto part = parts.find(directory);
+  return part != parts.end() && std::ranges::any_of(part->second.passing, [&](const Named& each) {
+           return name.empty() || each.first == name;
+         });
+}
+
 bool Batch::only_empties(uint64_t directory) const {
   const auto removes = [](const Change& change) {
     const auto* edit = std::get_if<NameChange>(&change.what);
     return edit != nullptr && std::holds_alternative<Removal>(edit->action);
   };
   const auto part = parts.find(directory);
-  return part == parts.end() ||
-         (!part->second.made && std::ranges::all_of(part->second.changes | std::views::values, removes));
+  return part == parts.end() || (!part->second.made && part->second.passing.empty() &&
+                                 std::ranges::all_of(part->second.changes | std::views::values, removes));
 }
 
 BatchCall write_batch(const Client& client, Batch& batch,
@@ -42,9 +99,8 @@ BatchCall write_batch(const Client& client, Batch& batch,
   for (const uint64_t object : order) {
     Batch::Part& part = batch.parts.at(object);
     const Capability& capability = part.directory->entry.capability;
-    proto::BatchRequest::Part& wire = *call.request.add_parts();
-    wire.set_directory(capability.wire());
-    wire.mutable_changes()->set_file_pass(client.login.file_pass.wire());
+    add_passing(client, part, change_for, call);
+    proto::BatchRequest::Part& wire = add_part(client, part, call);
     if (part.claimed && !removed.contains(object)) wire.set_modified(part.modified);
     if (part.made) {
       proto::BatchRequest::Made& made = *call.request.add_made();
@@ -58,7 +114,6 @@ BatchCall write_batch(const Client& client, Batch& batch,
 
     for (const ClaimedRef& child : part.removed) resting_on.Add(child->claim->id());
 
-    const size_t bulk_before = call.bulk.size();
     std::vector<BatchCall::Place> renames;
     std::vector<BatchCall::Place> homes;
     for (auto& named : part.changes) {
@@ -79,22 +134,10 @@ BatchCall write_batch(const Client& client, Batch& batch,
         homes.emplace_back(&part, &named);
       } else if (!std::holds_alternative<Batch::RenamedAway>(change.what)) {
         const auto* save = std::get_if<Batch::Save>(&change.what);
-        NameChange edit = save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what);
-        if (change.own_version != 0) edit.options.changed = change.changed;
-        // Under a claim the condition has been checked already, perhaps against a version of the job's own.
-        if (part.claimed) {
-          edit.options.if_version.reset();
-          edit.options.rewrite.reset();
-        }
-        proto::NameEdit& written = *wire.mutable_changes()->add_edits();
-        name_calls::write_edit(client.session.loop(), edit, written, call.bulk);
-        if (Upload* upload = std::get_if<Upload>(&edit.action))
-          call.uploads.emplace_back(&written, std::move(*upload));
-        if (!std::holds_alternative<Removal>(edit.action)) call.places.emplace_back(&part, &named);
-        if (!part.claimed) call.cached.push_back({capability, name});
+        add_edit(client, {&part, &named},
+                 save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what), wire, call);
       }
     }
-    wire.set_bulk_size(call.bulk.size() - bulk_before);
     for (const auto* later : {&renames, &homes}) std::ranges::copy(*later, std::back_inserter(call.places));
   }
   return call;
@@ -120,7 +163,8 @@ Result<std::vector<Entry>> BatchCall::send(const Client& client,
     auto touched = cached.begin();
     for (size_t index = 0; index < places.size(); ++index) {
       if (places[index].first->claimed) continue;
-      if (may_cache(*touched)) touched->afterwards = entries[index];
+      if (fate_of(places[index].second->second) == Fate::stays && may_cache(*touched))
+        touched->afterwards = entries[index];
       ++touched;
     }
     return {};

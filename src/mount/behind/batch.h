@@ -1,7 +1,9 @@
-// Changes that a job has been told are made, and that are committed together. They are all in one group, and
-// no two are to the same name, so only a directory's removal must come after another of them.
+// Changes that a job has been told are made, and that are committed together. They are all in one group.
+// Apart from the passing files, which come first, no two are to the same name. So only a directory's removal
+// must come after another of them.
 #pragma once
 
+#include <list>
 #include <map>
 #include <variant>
 
@@ -15,10 +17,14 @@ namespace wick::mount {
 struct Batch {
   // A closed draft. On this mount it stands for its name until the batch is committed.
   struct Save {
+    enum class Fate : uint8_t { stays, replaced, removed, renamed };
+
     InodeRef inode;
     bool replaces = false;  // The servers have an entry at its name, which must go even if this is removed.
     // The name of a hard link to it, which this batch saves in the same directory.
     std::string other_name = {};
+    bool is_emptied = false;  // The draft that continues it has none of its bytes.
+    Fate fate = Fate::stays;
   };
   struct MakeDirectory {
     ClaimedRef directory;
@@ -36,10 +42,14 @@ struct Batch {
     int64_t changed = 0;  // That entry's time of change.
   };
 
+  using Named = std::pair<const std::string, Change>;
+
   struct Part {
     InodeRef directory;
     ClaimedRef claimed;  // Null if the directory is not claimed, in which case the part has only saves.
     std::map<std::string, Change> changes = {};
+    // The saves that have lost their names again, in order. They are committed for the history's sake.
+    std::list<Named> passing = {};
     int64_t modified = 0;
     std::vector<ClaimedRef> removed = {};  // Its subdirectories that go.
     bool made = false;                     // By this batch.
@@ -50,6 +60,8 @@ struct Batch {
   // Whether it makes the directory, or changes anything in it.
   bool touches(uint64_t directory) const { return parts.contains(directory); }
   bool makes(uint64_t directory) const;
+  // Whether a passing file had the name; with no name, any in the directory.
+  bool has_passed(uint64_t directory, std::string_view name) const;
   // Whether all that it does to the directory, if anything, is to remove names.
   bool only_empties(uint64_t directory) const;
 
@@ -69,7 +81,7 @@ struct Batch {
 
 // A batch on the wire, and where the reply's entries belong.
 struct BatchCall {
-  using Place = std::pair<Batch::Part*, std::pair<const std::string, Batch::Change>*>;
+  using Place = std::pair<Batch::Part*, Batch::Named*>;
 
   // The node's cache keeps only those of the new entries for which `may_cache` is true.
   Result<std::vector<Entry>> send(const Client& client,

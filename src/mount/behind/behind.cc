@@ -6,7 +6,18 @@
 
 namespace wick::mount {
 
-Behind::Behind(Tree& tree) : tree_(tree), queue_(tree), claimer_(tree, queue_), drafts_(tree, queue_) {}
+Behind::Behind(Tree& tree)
+    : tree_(tree),
+      queue_(tree),
+      claimer_(tree, queue_),
+      drafts_(tree, queue_),
+      habits_(tree.client, tree.claimed, tree.claimed_names) {}
+
+void Behind::count_change() {
+  // Declared outputs can share the last batch.
+  if (habits_.count_change() && queue_.open() != nullptr && tree_.outputs.empty())
+    queue_.send_within(kLastChangeDelay);
+}
 
 ClaimedRef Behind::claimed_for_change(const Inode& directory, Change change) {
   return enabled_ ? claimer_.directory_for(directory, change) : nullptr;
@@ -22,6 +33,7 @@ void Behind::expect_close(const InodeRef& inode) {
 }
 
 InodeRef Behind::make_directory(const Place& place, uint32_t mode) {
+  const Finally count([this] { count_change(); });
   const ClaimedRef parent = claimed_for_change(*place.parent);
   const Subject there = parent ? drafts_.subject_at(place) : Subject{false};
   if (!there.plain || there.queued || parent->find(place.name) != nullptr ||
@@ -52,6 +64,7 @@ InodeRef Behind::make_directory(const Place& place, uint32_t mode) {
 }
 
 InodeRef Behind::make_symlink(const Place& place, const std::string& points_to) {
+  const Finally count([this] { count_change(); });
   const ClaimedRef parent = claimed_for_change(*place.parent);
   const Subject there = parent ? drafts_.subject_at(place) : Subject{false};
   if (!there.plain || there.queued || parent->find(place.name) != nullptr ||
@@ -75,6 +88,7 @@ InodeRef Behind::make_symlink(const Place& place, const std::string& points_to) 
 }
 
 InodeRef Behind::link(Inode& inode, const Place& place) {
+  const Finally count([this] { count_change(); });
   if (inode.parent != place.parent || !inode.unpublished() || inode.entry.serial != inode.serial)
     return nullptr;
   const ClaimedRef claimed = claimed_for_change(*place.parent);
@@ -95,10 +109,15 @@ bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
 }
 
 bool Behind::remove(const Place& place, Removal removal) {
+  const Finally count([this] { count_change(); });
   if (!enabled_) return false;
   tree_.drafts.wait_for_releases_in_hand();
-  if (drafts_.subject_at(place).queued) {
-    if (removal == Removal::not_directory && drafts_.remove_first_name(place)) return true;
+  habits_.note_gone(place.path());
+  if (const InodeRef draft = drafts_.subject_at(place).queued) {
+    if (removal == Removal::not_directory &&
+        (drafts_.remove_first_name(place) ||
+         drafts_.remove(place, tree_.outputs.empty() && claimer_.hides_name(*draft->writing))))
+      return true;
     queue_.flush();  // Only what has been committed can go into the history.
   }
   const ClaimedRef parent = claimed_for_change(*place.parent, Change::other);
@@ -126,11 +145,16 @@ bool Behind::remove(const Place& place, Removal removal) {
 }
 
 bool Behind::move(const Place& from, const Place& to, bool may_replace) {
+  const Finally count([this] { count_change(); });
   if (!enabled_) return false;
   tree_.drafts.wait_for_releases_in_hand();
+  habits_.note_gone(from.path());
   if (tree_.outputs.covers(to)) return may_replace && drafts_.move_to_output(from, to);
   if (group_of(directory_of(from).object) != group_of(directory_of(to).object)) return false;
   if (drafts_.subject_at(to).queued) queue_.flush();  // The file that is replaced goes into the history.
+  if (drafts_.subject_at(from).queued)
+    claimer_.note_write(to, tree_.inodes.at_name(*to.parent, to.name).empty() ? Habits::Write::CREATES
+                                                                              : Habits::Write::REPLACES);
   if (!drafts_.subject_at(from).queued) {
     if (!claimed_for_change(*from.parent, Change::other)) return false;
   } else if (may_replace && !tree_.claimed.includes(directory_of(to).object)) {
@@ -158,7 +182,8 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
     return false;
 
   if (queue_.open_change(from) != nullptr || queue_.open_change(to) != nullptr ||
-      (queue_.open() != nullptr && queue_.open()->makes(target->object()))) {
+      (queue_.open() != nullptr &&
+       (queue_.open()->makes(target->object()) || queue_.open()->has_passed(target->object(), to.name)))) {
     queue_.seal();
   }
   Entry entry = std::move(source->entries.extract(from.name).mapped());
@@ -173,6 +198,7 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
   entry.name = to.name;
   entry.version = version;
   target->entries[to.name] = std::move(entry);
+  tree_.claimed_names.note_change(directory_of(from), from.name);
   // Both halves must be in one batch.
   queue_.part_for(to.parent, target);
   const uint64_t batch = queue_.open()->number;
@@ -183,6 +209,7 @@ bool Behind::move_entry(const Place& from, const Place& to, bool may_replace) {
 }
 
 bool Behind::set_attributes(Inode& inode, const NameOptions& options) {
+  const Finally count([this] { count_change(); });
   if (!enabled_ || !inode.parent) return false;
   tree_.drafts.wait_for_releases_in_hand();
   if (inode.unpublished())

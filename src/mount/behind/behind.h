@@ -8,6 +8,7 @@
 
 #include "mount/behind/claimer.h"
 #include "mount/behind/commit_queue.h"
+#include "mount/behind/habits.h"
 #include "mount/behind/queued_drafts.h"
 
 namespace wick::mount {
@@ -20,6 +21,9 @@ class Behind {
   void enable() { enabled_ = true; }
   bool enabled() const { return enabled_; }
   CommitQueue& queue() { return queue_; }
+  Habits& habits() { return habits_; }
+  // For each change, once it has been made or queued. The last is sent while the program ends.
+  void count_change();
   QueuedDrafts& queued() { return drafts_; }
 
   // These three are as in `Claimer`.
@@ -49,6 +53,7 @@ class Behind {
   CommitQueue queue_;
   Claimer claimer_;
   QueuedDrafts drafts_;
+  Habits habits_;
   bool enabled_ = false;
   uint64_t last_version_ = kFirstOwnVersion;
 };

@@ -12,31 +12,6 @@ namespace wick::mount {
 
 using State = ClaimedDirectory::State;
 
-class OwnReservation final : public Reservation {
- public:
-  OwnReservation(ClaimedRef directory, std::string name)
-      : name(std::move(name)), directory_(std::move(directory)) {
-    directory_->reservations.insert(this);
-  }
-  ~OwnReservation() override { directory_->reservations.erase(this); }
-
-  uint64_t token() const override { return *at_servers ? (*at_servers)->token() : 0; }
-  Result<void> release() override {
-    directory_->reservations.erase(this);
-    return *at_servers ? (*at_servers)->release() : Result<void>();
-  }
-  void mark_used() const override {
-    if (*at_servers) (*at_servers)->mark_used();
-  }
-
-  std::string name;
-  // It is shared with the call that takes the reservation, since that call may outlive this object.
-  std::shared_ptr<std::unique_ptr<Reservation>> at_servers = std::make_shared<std::unique_ptr<Reservation>>();
-
- private:
-  ClaimedRef directory_;
-};
-
 namespace {
 
 constexpr Duration kRefusalLasts = 2s;
@@ -45,7 +20,6 @@ constexpr Duration kRefusalLasts = 2s;
 constexpr Duration kKeptIdle = 2s;
 constexpr size_t kMostClaimed = 4096;
 constexpr uint32_t kFirstSpares = 32;
-constexpr size_t kReservationsAtOnce = 32;
 
 }  // namespace
 
@@ -132,6 +106,7 @@ ClaimedRef ClaimedDirectories::prepare() {
 
 void ClaimedDirectories::forget(const ClaimedRef& directory) {
   directory->state = State::returning;
+  directory->reservations.lose(directory->claim->id());
   if (find(directory->capability) == directory) claimed_.erase(directory->object());
   threads_.spawn([this, directory] {
     hooks_.commit(*directory);
@@ -160,6 +135,7 @@ void ClaimedDirectories::claim(const WantedClaim& wanted) {
   const ClaimedRef directory = prepare();
   directory->capability = capability;
   directory->state = State::asked;
+  directory->is_new = false;
   proto::ClaimDirectoryRequest request;
   *request.mutable_origin() = name_calls::origin_of(client_);
   *request.mutable_terms() = directory->claim->terms();
@@ -253,10 +229,8 @@ void ClaimedDirectories::doubt(uint64_t directory) {
 Result<std::unique_ptr<Reservation>> ClaimedDirectories::reserve(const ClaimedRef& directory,
                                                                  const std::string& name) {
   WICK_TRY(check_name(name));
-  const auto has_name = [&](const OwnReservation* each) { return each->name == name; };
-  if (directory->find(name) != nullptr || std::ranges::any_of(directory->reservations, has_name))
-    return fail(Code::exists, quoted_name(name) + " exists already");
-  return std::make_unique<OwnReservation>(directory, name);
+  if (directory->find(name) != nullptr) return fail(Code::exists, quoted_name(name) + " exists already");
+  return directory->reservations.reserve(name);
 }
 
 void ClaimedDirectories::give_back(const ClaimedRef& directory) {
@@ -267,14 +241,7 @@ void ClaimedDirectories::give_back(const ClaimedRef& directory) {
   note_refusal(directory->object());
   hooks_.commit(*directory);
   if (directory->before_return) directory->before_return();
-  std::vector<std::pair<std::string, std::shared_ptr<std::unique_ptr<Reservation>>>> names;
-  for (const OwnReservation* each : directory->reservations) names.emplace_back(each->name, each->at_servers);
-  // If one fails, the change that would have used it finds out whether the name is still free.
-  std::ignore = parallel_for(loop_, names.size(), kReservationsAtOnce, [&](size_t index) {
-    auto taken = Names(client_).reserve({directory->capability, {names[index].first}});
-    if (taken) *names[index].second = *std::move(taken);
-    return Result<void>();
-  });
+  directory->reservations.hand_to_servers(client_, directory->capability, directory->claim->id());
   // This comes after the reservations, because a pending version uses its name's reservation.
   hooks_.uncover_closes(directory->capability);
   hooks_.drop_from_linux(directory->capability);

@@ -10,6 +10,7 @@
 
 #include "client/claims/claim.h"
 #include "client/names/name_cache.h"
+#include "mount/behind/own_reservations.h"
 #include "wick/names.h"
 
 namespace wick::mount {
@@ -45,10 +46,11 @@ struct ClaimedDirectory {
   std::map<std::string, Entry, std::less<>> entries;
   bool trusted = true;    // The entries are known to be right.
   bool occupied = false;  // Another machine may have a new file there, which the entries lack.
+  bool is_new = true;     // The job has made it.
   int64_t modified = 0;
   std::shared_ptr<Spares> spares;
   std::weak_ptr<ClaimedDirectory> made_under;  // While it is unmade, the directory whose claim covers it.
-  std::set<class OwnReservation*> reservations;
+  OwnReservations reservations;
   uint64_t last_batch = 0;  // The last batch that changes it.
   Instant last_changed;
   std::unique_ptr<Claim> claim;

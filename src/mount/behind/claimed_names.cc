@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "client/claims/name_claim.h"
+#include "client/leases/leases.h"
+#include "client/names/name_cache.h"
 
 namespace wick::mount {
 namespace {
@@ -12,7 +14,9 @@ using State = ClaimedName::State;
 // Whoever lists the directory must ask every holder, so a file that takes long to write gives its name back,
 // and claims it again at its close.
 constexpr Duration kKeptIdle = 500ms;
+constexpr Duration kGuessKept = 1500ms;
 constexpr size_t kMostClaimed = 1024;
+constexpr size_t kMostChangesNoted = 256;
 
 }  // namespace
 
@@ -42,18 +46,70 @@ std::vector<ClaimedNameRef> ClaimedNames::all() const {
 bool ClaimedNames::take(const Capability& directory, const std::string& name,
                         std::optional<uint64_t> if_version) {
   ClaimedNameRef claimed = find(directory, name);
+  if (claimed && claimed->is_unused_guess) {
+    changed_.wait_for([&] { return claimed->state != State::asked; });
+    const uint64_t version = claimed->entry ? claimed->entry->version : 0;
+    if (std::exchange(claimed->is_unused_guess, false) && if_version.value_or(version) != version)
+      give_back_soon(directory, name);
+    claimed = find(directory, name);
+  }
+  note_change(directory, name);
   if (claimed && claimed->state == State::returning) {
     changed_.wait_for([&] { return claimed->state == State::ended; });
     claimed = find(directory, name);
   }
   if (!claimed) {
     if (claimed_.size() >= kMostClaimed) return false;
-    claimed = claimed_[{directory.object, name}] = std::make_shared<ClaimedName>(directory, name);
-    keepers_.spawn([this, claimed, if_version] { keep(claimed, if_version); });
+    claimed = begin(directory, name, if_version);
   }
   changed_.wait_for([&] { return claimed->state != State::asked; });
   claimed->last_used = loop_.now();
   return find_open(directory, name) == claimed;
+}
+
+ClaimedNameRef ClaimedNames::begin(const Capability& directory, const std::string& name,
+                                   std::optional<uint64_t> if_version) {
+  auto claimed = claimed_[{directory.object, name}] = std::make_shared<ClaimedName>(directory, name);
+  keepers_.spawn([this, claimed, if_version] { keep(claimed, if_version); });
+  return claimed;
+}
+
+void ClaimedNames::guess(const Capability& directory, const std::string& name, std::optional<Entry> entry) {
+  // The job's own change may still be on its way, and no claim of its own would hold that up.
+  const bool may_have_changed =
+      changed_names_.size() >= kMostChangesNoted || changed_names_.contains({directory.object, name});
+  if (may_have_changed || find(directory, name) || claimed_.size() >= kMostClaimed) return;
+  ++loop_.counter("mount_names_guessed_total");
+  const ClaimedNameRef claimed = begin(directory, name, entry ? entry->version : 0);
+  claimed->is_unused_guess = true;
+  claimed->entry = std::move(entry);
+}
+
+ClaimedNameRef ClaimedNames::find_guess(const Capability& directory, const std::string& name) const {
+  const ClaimedNameRef found = find_open(directory, name);
+  if (!found || !found->is_unused_guess || found->directory != directory) return nullptr;
+  // Only a lease says that the capability has not been revoked.
+  Session& session = client_.session;
+  const bool is_valid = session.name_cache().cached(directory) != nullptr &&
+                        session.leases().use(group_of(directory.object)) > loop_.now();
+  return is_valid ? found : nullptr;
+}
+
+std::unique_ptr<Reservation> ClaimedNames::reserve(const Capability& directory, const std::string& name) {
+  const ClaimedNameRef found = find(directory, name);
+  if (!found || !found->is_unused_guess || found->entry) return nullptr;
+  changed_.wait_for([&] { return found->state != State::asked; });
+  if (find_open(directory, name) != found || !found->is_unused_guess || !take(directory, name, 0))
+    return nullptr;
+  return found->reservations.reserve(name).value_or(nullptr);
+}
+
+void ClaimedNames::note_change(const Capability& directory, const std::string& name) {
+  if (changed_names_.size() < kMostChangesNoted) changed_names_.emplace(directory.object, name);
+  if (const ClaimedNameRef found = find(directory, name); found && found->is_unused_guess) {
+    found->state = State::returning;
+    changed_.notify_all();
+  }
 }
 
 // One thread sees a claim through its whole life.
@@ -63,8 +119,9 @@ void ClaimedNames::keep(const ClaimedNameRef& name, std::optional<uint64_t> if_v
     name->state = State::held;
     name->last_used = loop_.now();
     changed_.notify_all();
-    while (name->state == State::held && loop_.now() < name->last_used + kKeptIdle)
-      changed_.wait(name->last_used + kKeptIdle);
+    const auto ends = [&] { return name->last_used + (name->is_unused_guess ? kGuessKept : kKeptIdle); };
+    while (name->state == State::held && loop_.now() < ends())
+      changed_.wait(std::min(ends(), loop_.now() + kKeptIdle));
     if (name->state == State::held) name->state = State::returning;
     if (name->state == State::returning) settle_(*name);
   }
@@ -73,11 +130,18 @@ void ClaimedNames::keep(const ClaimedNameRef& name, std::optional<uint64_t> if_v
 
 Result<void> ClaimedNames::ask_for(ClaimedName& name, std::optional<uint64_t> if_version) {
   const auto recalled = [this, &name](const proto::RecallRequest&) {
+    guess_recalled_ |= name.is_unused_guess;
     recall(name);
     return Claim::answer(proto::RecallReply::RELEASED);
   };
   name.claim = std::make_unique<Claim>(client_, Claim::Handlers{recalled});
-  return claim_name(client_, *name.claim, name.directory, name.name, if_version);
+  proto::ClaimTerms terms;
+  terms.set_is_guess(name.is_unused_guess);
+  // The claim ends the node's lease on the name. The job has done nothing there yet, so its own mount must
+  // drop the name too.
+  Client client = client_;
+  if (name.is_unused_guess) client.watcher = nullptr;
+  return claim_name(client, *name.claim, name.directory, name.name, if_version, terms);
 }
 
 void ClaimedNames::recall(ClaimedName& name) {
@@ -90,6 +154,7 @@ void ClaimedNames::give_back(const Capability& directory, const std::string& nam
 }
 
 void ClaimedNames::give_back_soon(const Capability& directory, const std::string& name) {
+  note_change(directory, name);
   const ClaimedNameRef claimed = find(directory, name);
   if (!claimed) return;
   claimed->state = State::returning;

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "client/claims/claim.h"
+#include "mount/behind/own_reservations.h"
 #include "wick/names.h"
 
 namespace wick::mount {
@@ -25,6 +26,9 @@ struct ClaimedName {
   State state = State::asked;
   uint64_t last_batch = 0;  // The last batch that rests on it.
   Instant last_used = {};
+  bool is_unused_guess = false;  // It was asked for ahead of the job, which has not come to the name yet.
+  std::optional<Entry> entry = std::nullopt;  // If so, this is what the name stands for.
+  OwnReservations reservations = {};
   std::unique_ptr<Claim> claim = nullptr;
 };
 using ClaimedNameRef = std::shared_ptr<ClaimedName>;
@@ -43,6 +47,16 @@ class ClaimedNames {
   // Blocks until the name is claimed. False if another machine is using it, or if it is not at that version.
   bool take(const Capability& directory, const std::string& name, std::optional<uint64_t> if_version);
 
+  // Starts to claim a name that will probably be written, if it still stands for this. Never blocks.
+  void guess(const Capability& directory, const std::string& name, std::optional<Entry> entry);
+  // Null unless the name has an unused guess, whose entry may be shown. No cache may hold a claimed name.
+  ClaimedNameRef find_guess(const Capability& directory, const std::string& name) const;
+  // Uses such a guess for an exclusive create. Null if there is none, or the name exists. Blocks.
+  std::unique_ptr<Reservation> reserve(const Capability& directory, const std::string& name);
+  // For a change that is left behind the job. No guess at the name can be trusted afterwards.
+  void note_change(const Capability& directory, const std::string& name);
+  bool has_guess_been_recalled() const { return guess_recalled_; }
+
   // Commits what rests on the name's claim, if it has one, and lets that go. Blocks.
   void give_back(const Capability& directory, const std::string& name);
   // The same in the background. No close relies on the claim from now on.
@@ -51,6 +65,8 @@ class ClaimedNames {
   void end(const ClaimedNameRef& name);
 
  private:
+  ClaimedNameRef begin(const Capability& directory, const std::string& name,
+                       std::optional<uint64_t> if_version);
   Result<void> ask_for(ClaimedName& name, std::optional<uint64_t> if_version);
   void keep(const ClaimedNameRef& name, std::optional<uint64_t> if_version);
   void recall(ClaimedName& name);
@@ -59,6 +75,8 @@ class ClaimedNames {
   Loop& loop_;
   std::function<void(const ClaimedName&)> settle_;
   std::map<std::pair<uint64_t, std::string>, ClaimedNameRef> claimed_;  // By directory and name.
+  std::set<std::pair<uint64_t, std::string>> changed_names_;  // Once it is full, nothing more is guessed.
+  bool guess_recalled_ = false;
   Signal changed_;
   Threads keepers_;
 };

@@ -41,7 +41,8 @@ std::vector<WantedClaim> Claimer::claims_for(const Inode& directory, Change chan
 
   std::vector<WantedClaim> wanted;
   if (changes >= (change == Change::other ? kClaimAtOtherChange : kClaimAtNewName)) {
-    wanted.push_back({capability, WantedClaim::Basis::need});
+    if (is_quiet(directory) || !tree_.behind.habits().is_nearly_done())
+      wanted.push_back({capability, WantedClaim::Basis::need});
   } else if (is_quiet(directory) && (follows_others || change == Change::reserves_name)) {
     wanted.push_back({capability, WantedClaim::Basis::guess});
   }
@@ -71,6 +72,11 @@ void Claimer::add_subdirectories(const Inode& parent, std::vector<WantedClaim>& 
 }
 
 Result<std::unique_ptr<Reservation>> Claimer::reserve(const Place& place) {
+  // Such a file may be a lock, and a task's outputs are judged by what the servers know of its locks.
+  if (tree_.outputs.empty()) {
+    note_write(place, Habits::Write::EXCLUSIVE);
+    if (auto own = tree_.claimed_names.reserve(directory_of(place), place.name)) return own;
+  }
   if (const ClaimedRef claimed = directory_for(*place.parent, Change::reserves_name))
     return tree_.claimed.reserve(claimed, place.name);
   const uint64_t directory = place.parent->entry.capability.object;
@@ -92,27 +98,44 @@ bool Claimer::claim_name(const Inode& inode) {
   if (tree_.claimed.includes(directory.object) || !directory.allows(kRead)) return false;
   // Other machines add to a log too, so its name would only be recalled.
   if (writing.writers.is_log() || writing.is_merged()) return false;
-  if (writing.reservation || writing.pending_version) return false;
+  if (writing.pending_version) return false;
+  if (writing.reservation) return tree_.claimed_names.find_open(directory, place.name) != nullptr;
   // If the name is still as this mount knows it, nothing that another machine does can make the save fail.
   const auto known = writing.hides_entry ? std::nullopt : std::optional(inode.entry.version);
   return tree_.claimed_names.take(directory, place.name, known) && inode.unpublished() &&
          inode.parent == place.parent && inode.entry.name == place.name;
 }
 
+// A directory that the job makes is claimed whole anyway.
+void Claimer::note_write(const Place& place, Habits::Write::Kind kind) {
+  if (const ClaimedRef claimed = tree_.claimed.find(directory_of(place)); !claimed || !claimed->is_new)
+    tree_.behind.habits().note_write(place.path(), kind);
+}
+
 void Claimer::expect_close(const InodeRef& inode) {
   if (!tree_.drafts.may_publish(*inode) || inode->writing->reservation) return;
   inode->writing->close_expected = true;
   const InodeRef parent = inode->parent;
+  if (!inode->writing->writers.is_log())
+    note_write({parent, inode->entry.name},
+               inode->entry.version != 0 ? Habits::Write::REPLACES : Habits::Write::CREATES);
   if (tree_.claimed.includes(parent->entry.capability.object)) return;
+  if (const auto name = tree_.claimed_names.find(parent->entry.capability, inode->entry.name);
+      name && (name->is_unused_guess || name->state == ClaimedName::State::held))
+    return threads_.spawn([this, inode] { claim_name(*inode); });
   std::vector<WantedClaim> wanted = claims_for(*parent, Change::makes_name);
   // A busy directory's claim may well be refused, so the name's does not wait for that answer.
   if (wanted.empty() || !is_quiet(*parent)) threads_.spawn([this, inode] { claim_name(*inode); });
   if (!wanted.empty()) threads_.spawn([this, wanted = std::move(wanted)] { tree_.committer.claim(wanted); });
 }
 
+bool Claimer::hides_name(const Writing& writing) const {
+  return writing.reservation && hiding_.contains(writing.reservation->token());
+}
+
 bool Claimer::covers_close(const Inode& inode) {
   const Writing& writing = *inode.writing;
-  if (writing.reservation && hiding_.contains(writing.reservation->token())) return true;
+  if (hides_name(writing)) return true;
   const InodeRef parent = inode.parent;
   if (!parent) return false;
   if (tree_.claimed_names.find(parent->entry.capability, inode.entry.name) && claim_name(inode)) return true;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "mount/behind/commit_queue.h"
+#include "mount/behind/habits.h"
 
 namespace wick::mount {
 
@@ -24,6 +25,8 @@ class Claimer {
   // Counts the change, and claims the directory if that is worth it. Null unless changes to it may be left
   // behind now. Blocks.
   ClaimedRef directory_for(const Inode& directory, Change change);
+  // Has the next job of this kind claim the name ahead.
+  void note_write(const Place& place, Habits::Write::Kind kind);
   // For a file that has just been made or emptied. Starts to take the claim that its close will need.
   void expect_close(const InodeRef& inode);
   // Whether others must ask this mount before they look at the draft's name, so that its close need not wait.
@@ -31,6 +34,8 @@ class Claimer {
   bool covers_close(const Inode& inode);
   // Blocks.
   Result<std::unique_ptr<Reservation>> reserve(const Place& place);
+  // Whether the draft has a reservation that lookups recall.
+  bool hides_name(const Writing& writing) const;
 
  private:
   struct Interest {

@@ -13,13 +13,16 @@ namespace {
 
 // A batch holds a server's loop for about 10 µs a change.
 constexpr size_t kFullBatch = 512;
-static_assert(kFullBatch + 8 <= kMaxJobBatch);
+// A passing file also has a part of its own on the wire.
+static_assert(2 * kFullBatch + 8 <= kMaxJobBatch);
 constexpr Duration kPatienceWithClaim = 100ms;
 constexpr size_t kMostBatches = 64;
 constexpr size_t kMostChanges = 4 * kFullBatch;
 
 std::vector<InodeRef> drafts_of(const Batch::Part& part) {
   std::vector<InodeRef> drafts;
+  drafts.reserve(part.passing.size() + part.changes.size());
+  for (const auto& [name, change] : part.passing) drafts.push_back(std::get<Batch::Save>(change.what).inode);
   for (const Batch::Change& change : part.changes | std::views::values) {
     if (const auto* save = std::get_if<Batch::Save>(&change.what)) drafts.push_back(save->inode);
   }
@@ -60,6 +63,7 @@ Batch::Change* CommitQueue::open_change(const Place& place) {
 void CommitQueue::add(const Place& place, const ClaimedRef& claimed, Batch::Change change, Duration delay) {
   if (change.own_version != 0) change.changed = claimed->find(place.name)->changed;
   part_for(place.parent, claimed).changes.insert_or_assign(place.name, std::move(change));
+  tree_.claimed_names.note_change(directory_of(place), place.name);
   send_within(delay);
   ++place.parent->directory->changes;
   ++tree_.loop.counter("mount_changes_behind_total");
@@ -107,11 +111,12 @@ bool CommitQueue::touches(uint64_t directory) const {
 bool CommitQueue::has_only_claimed_changes() const {
   const auto is_claimed = [this](const std::unique_ptr<Batch>& batch) {
     return !batch || std::ranges::all_of(batch->parts | std::views::values, [&](const Batch::Part& part) {
+      const auto has_name = [&](const Batch::Named& each) {
+        return std::ranges::count(batch->names,
+                                  tree_.claimed_names.find(part.directory->entry.capability, each.first)) > 0;
+      };
       return part.claimed ||
-             std::ranges::all_of(part.changes | std::views::keys, [&](const std::string& name) {
-               return std::ranges::count(
-                          batch->names, tree_.claimed_names.find(part.directory->entry.capability, name)) > 0;
-             });
+             (std::ranges::all_of(part.changes, has_name) && std::ranges::all_of(part.passing, has_name));
     });
   };
   return is_claimed(open_) && std::ranges::all_of(sealed_, is_claimed);
@@ -152,6 +157,16 @@ void CommitQueue::wait_for_sent(const Inode& directory, const std::string& name)
   const auto part = parts.find(directory.entry.capability.object);
   if (part == parts.end() || tree_.claimed.find_open(directory.entry.capability)) return;
   if (!part->second.claimed && (name.empty() || part->second.changes.contains(name))) flush_through(sent_);
+}
+
+void CommitQueue::wait_for_removal(const Inode& directory, const std::string& name) {
+  const uint64_t object = directory.entry.capability.object;
+  const auto removes = [&](const std::unique_ptr<Batch>& batch) {
+    if (!batch || !batch->touches(object)) return false;
+    const Batch::Part& part = batch->parts.at(object);
+    return !part.claimed && batch->has_passed(object, name) && !part.changes.contains(name);
+  };
+  if (removes(open_) || std::ranges::any_of(sealed_, removes)) flush();
 }
 
 void CommitQueue::flush_for_good() {
@@ -196,8 +211,9 @@ std::vector<ClaimedNameRef> CommitQueue::names_ending_with(const Batch& batch) c
 }
 
 Result<void> CommitQueue::commit(Batch& batch) {
-  std::erase_if(batch.parts,
-                [](const auto& each) { return !each.second.claimed && each.second.changes.empty(); });
+  std::erase_if(batch.parts, [](const auto& each) {
+    return !each.second.claimed && each.second.changes.empty() && each.second.passing.empty();
+  });
   if (batch.parts.empty()) return {};
   Result<void> committed = commit_together(batch);
   const auto is_claimed = [](const auto& each) { return each.second.claimed != nullptr; };
@@ -207,20 +223,30 @@ Result<void> CommitQueue::commit(Batch& batch) {
   }
   // Another machine has changed one of the names. Nobody can see a claimed directory before it has had the
   // rest committed, so the order still holds.
-  publish_unclaimed(batch);
+  WICK_TRY(publish_unclaimed(batch));
   return commit(batch);
 }
 
-void CommitQueue::publish_unclaimed(Batch& batch) {
+Result<void> CommitQueue::publish_unclaimed(Batch& batch) {
+  // The passing files go first, or one would replace its successor. Their names stay hidden meanwhile.
+  Batch first = {.group = batch.group, .parts = {}, .removed = {}, .names = batch.names, .reservations = {}};
+  for (const auto& [object, part] : batch.parts) {
+    if (!part.claimed && !part.passing.empty())
+      first.parts.emplace(object,
+                          Batch::Part{.directory = part.directory, .claimed = {}, .passing = part.passing});
+  }
+  if (!first.parts.empty()) WICK_TRY(commit_together(first));
   std::vector<InodeRef> drafts;
   for (Batch::Part& part : batch.parts | std::views::values) {
     if (part.claimed) continue;
+    part.passing.clear();
     std::ranges::copy(drafts_of(part), std::back_inserter(drafts));
     part.changes.clear();
   }
   std::ranges::sort(drafts, {}, [](const InodeRef& inode) { return inode->writing->closed_as; });
   for (const InodeRef& inode : drafts)
     tree_.drafts.end_queued(*inode, tree_.publisher.publish_queued(*inode));
+  return {};
 }
 
 Result<void> CommitQueue::commit_together(Batch& batch) {
@@ -236,7 +262,7 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
       write_batch(tree_.client, batch, [&](Inode& inode) { return std::move(changes.at(&inode)); });
 
   std::vector<ClaimedRef> released;
-  if (ending_ && !open_ && sealed_.size() == 1) released = tree_.claimed.all();
+  if (ending_ && batch.number == last_number_) released = tree_.claimed.all();
   std::erase_if(released, [&](const ClaimedRef& each) { return group_of(each->object()) != batch.group; });
   for (const Batch::Part& part : batch.parts | std::views::values)
     std::ranges::copy(part.removed, std::back_inserter(released));
@@ -257,7 +283,7 @@ Result<void> CommitQueue::commit_together(Batch& batch) {
   };
 
   const Semaphore::Held changing = call.cached.empty() ? Semaphore::Held() : tree_.committer.begin_change();
-  sent_ = batch.number;
+  sent_ = sealed_.front()->number;
   const Instant asked = tree_.loop.now();
   std::vector<Entry> entries = WICK_TRY(call.send(tree_.client, may_cache));
   ++tree_.loop.counter("mount_batches_total");
@@ -288,7 +314,8 @@ void CommitQueue::take_entry(const BatchCall::Place& place, Entry entry) {
   const Batch::Part& part = *place.first;
   const auto& [name, change] = *place.second;
   if (const auto* save = std::get_if<Batch::Save>(&change.what)) {
-    tree_.claimed.changed(part.directory->entry.capability, name, &entry);
+    if (const bool stays = save->fate == Batch::Save::Fate::stays; stays || !part.claimed)
+      tree_.claimed.changed(part.directory->entry.capability, name, stays ? &entry : nullptr);
     tree_.publisher.committed(*save->inode, std::move(entry));
     return tree_.drafts.end_queued(*save->inode, {});
   }
@@ -309,6 +336,10 @@ void CommitQueue::give_up(Batch& batch, const Error& cause) {
   tree_.drafts.fail_all(told, [](const Inode&) { return true; });
   tree_.drafts.failures().lose_change(cause);
   for (const Batch::Part& part : batch.parts | std::views::values) {
+    // Only the batch knows where a passing file was.
+    for (const auto& [name, change] : part.passing)
+      std::get<Batch::Save>(change.what)
+          .inode->writing->spoil(DraftState::failed, told, {part.directory, name});
     for (const InodeRef& inode : drafts_of(part)) tree_.drafts.end_queued(*inode, fail(cause));
   }
 }

@@ -17,6 +17,9 @@ struct Tree;
 // Whoever looks at what a job has claimed has its changes committed first, so they need not hurry. A long
 // wait makes large batches, and lets temporary files come and go unseen.
 inline constexpr Duration kClaimedDelay = 250ms;
+// What is probably a job's last change is best committed while the program ends. This leaves time for a
+// `chmod` or a rename.
+inline constexpr Duration kLastChangeDelay = 1ms;
 
 inline const Capability& directory_of(const Place& place) { return place.parent->entry.capability; }
 
@@ -59,6 +62,9 @@ class CommitQueue {
   // Blocks while a batch is on its way that saves this name, or with no name any, in a directory that is not
   // claimed. Another machine's version may follow it, so its draft no longer answers for the name.
   void wait_for_sent(const Inode& directory, const std::string& name);
+  // Blocks until a passing file at this name, or with no name any, has been committed, in a directory that is
+  // not claimed. Until then the servers may show an entry that its removal takes away.
+  void wait_for_removal(const Inode& directory, const std::string& name);
   // For the job's end: its claims are released with the last batch.
   void flush_for_good();
   void wait_for_room();
@@ -68,7 +74,7 @@ class CommitQueue {
   std::vector<ClaimedNameRef> names_ending_with(const Batch& batch) const;
   Result<void> commit(Batch& batch);
   Result<void> commit_together(Batch& batch);
-  void publish_unclaimed(Batch& batch);
+  Result<void> publish_unclaimed(Batch& batch);
   void take_entry(const BatchCall::Place& place, Entry entry);
   void give_up(Batch& batch, const Error& cause);
 

@@ -7,9 +7,6 @@
 namespace wick::mount {
 namespace {
 
-// Most jobs have one output, which is best committed while the program ends. This leaves time for a `chmod`
-// or a rename.
-constexpr Duration kFirstOutputDelay = 1ms;
 // Another machine may be waiting to take a reserved name.
 constexpr Duration kReservedDelay = 10ms;
 // Each may add a part and a change to a batch that is nearly full.
@@ -57,7 +54,13 @@ bool QueuedDrafts::clear_for_save(const Place& place, const ClaimedRef& claimed,
     const auto* save = std::get_if<Batch::Save>(&earlier->what);
     const Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
     if (save != nullptr && save->inode->writing->continued_by.lock().get() == &inode &&
-        part.claimed == claimed && part.directory == place.parent) {
+        part.claimed == claimed && part.directory == place.parent &&
+        (!save->is_emptied || inode.writing->replaces())) {
+      if (const bool replaces = save->replaces; save->is_emptied) {
+        Inodes::unlink(*save->inode);
+        let_pass(place, Batch::Save::Fate::replaced);
+        return replaces;
+      }
       inode.writing->take_place_of(*save->inode->writing);
       save->inode->writing->become(DraftState::changed);
       Inodes::unlink(*save->inode);
@@ -85,8 +88,10 @@ void QueuedDrafts::add_save(const Place& place, const ClaimedRef& claimed, Inode
     queue_.rest_on(name);
   }
   if (claimed || has_name) delay = kClaimedDelay;
+  // With no habits to go by, the first file is probably the only one.
   if (has_name && first_output_ == 0) first_output_ = inode.id;
-  if (has_name && first_output_ == inode.id) delay = kFirstOutputDelay;
+  if (has_name && first_output_ == inode.id && !tree_.behind.habits().knows_last_change())
+    delay = kLastChangeDelay;
   queue_.add(place, claimed, {Batch::Save{inode.shared_from_this(), replaces}}, delay);
 }
 
@@ -117,6 +122,7 @@ bool QueuedDrafts::can_save(const Inode& inode) const {
 }
 
 bool QueuedDrafts::save(Inode& inode) {
+  const Finally count([this] { tree_.behind.count_change(); });
   Writing& writing = *inode.writing;
   if (!writing.is(DraftState::changed) || !can_save(inode)) return false;
   const Place place = {inode.parent, inode.entry.name};
@@ -168,7 +174,15 @@ bool QueuedDrafts::may_take_out(const Place& place) {
 
 void QueuedDrafts::take_out(const Place& place, Inode& draft) {
   Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
-  if (std::get<Batch::Save>(part.changes.at(place.name).what).replaces) {
+  const auto newest_first = part.passing | std::views::reverse;
+  if (const auto before = std::ranges::find(newest_first, place.name, &Batch::Named::first);
+      before != newest_first.end()) {
+    // That file has replaced whatever the servers have at the name.
+    Batch::Save::Fate& fate = std::get<Batch::Save>(before->second.what).fate;
+    if (fate == Batch::Save::Fate::replaced) fate = Batch::Save::Fate::renamed;
+    if (part.claimed) part.claimed->entries.erase(place.name);
+    part.changes.erase(place.name);
+  } else if (save_at(place).replaces) {
     part.claimed->entries.erase(place.name);
     part.changes.at(place.name) = {NameChange{place.name, Removal::not_directory, {.renamed = true}}};
   } else {
@@ -177,6 +191,41 @@ void QueuedDrafts::take_out(const Place& place, Inode& draft) {
   ++place.parent->directory->changes;
   if (part.claimed) part.modified = part.claimed->modified = tree_.committer.wall_time();
   queue_.release_later(place.name, std::move(draft.writing->reservation));
+}
+
+bool QueuedDrafts::rests_on_claim(const Place& place) {
+  const Capability& directory = directory_of(place);
+  if (const ClaimedRef& claimed = queue_.open()->parts.at(directory.object).claimed)
+    return claimed == tree_.claimed.find_open(directory);
+  const ClaimedNameRef name = tree_.claimed_names.find_open(directory, place.name);
+  return name && name->last_batch == queue_.open()->number;
+}
+
+void QueuedDrafts::let_pass(const Place& place, Batch::Save::Fate fate) {
+  Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
+  Batch::Save& save = save_at(place);
+  save.fate = fate;
+  save.inode->writing->continued_by.reset();
+  part.passing.emplace_back(place.name, std::move(part.changes.extract(place.name).mapped()));
+  ++tree_.loop.counter("mount_passing_files_total");
+}
+
+bool QueuedDrafts::remove(const Place& place, bool is_hidden) {
+  const Subject subject = subject_at(place);
+  if (!subject.plain || !subject.queued->writing->draft || !may_take_out(place) ||
+      !(rests_on_claim(place) || is_hidden))
+    return false;
+  Batch::Part& part = queue_.open()->parts.at(directory_of(place).object);
+  let_pass(place, Batch::Save::Fate::removed);
+  ++place.parent->directory->changes;
+  if (!part.claimed) {
+    tree_.inodes.note_own_change(*place.parent, tree_.committer.wall_time());
+    return true;
+  }
+  part.claimed->entries.erase(place.name);
+  part.modified = part.claimed->modified = tree_.committer.wall_time();
+  queue_.release_later(place.name, std::move(subject.queued->writing->reservation));
+  return true;
 }
 
 bool QueuedDrafts::move_to_output(const Place& from, const Place& to) {
@@ -247,10 +296,13 @@ std::unique_ptr<Draft> QueuedDrafts::copy_queued(Inode& inode, size_t size) {
 }
 
 bool QueuedDrafts::set_aside(Inode& inode, bool emptied) {
-  if (emptied && inode.entry.size > 0) return false;  // Its bytes must go into the history.
   std::unique_ptr<Draft> draft = copy_queued(inode, emptied ? 0 : inode.entry.size);
   if (!draft || inode.handles > 0 || inode.writing->reservation) return false;
   const Place place = {inode.parent, inode.entry.name};
+  if (emptied && inode.entry.size > 0) {
+    if (!rests_on_claim(place)) return false;
+    save_at(place).is_emptied = true;
+  }
   queue_.uploads().cancel(inode);
   const InodeRef older = tree_.inodes.add(place.parent, inode.entry);
   older->superseded = true;

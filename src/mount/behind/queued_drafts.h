@@ -30,13 +30,16 @@ class QueuedDrafts {
   // For a queued draft that is opened for writing. One that was made only to keep its name, as by `mkstemp`,
   // is taken back, and its reservation goes on standing for it.
   bool reopen(Inode& inode);
-  // Otherwise its bytes stay queued under another inode, until the new ones take their place. The inode gets
+  // Otherwise its bytes stay queued under another inode, until the new ones take their place or
+  // replace them. The inode gets
   // a new draft, which is empty or else a copy. The caller must then open it without blocking.
   bool set_aside(Inode& inode, bool emptied);
 
-  // These three are for a name whose subject is queued. The caller moves or unlinks the inodes.
+  // These four are for a name whose subject is queued. The caller moves or unlinks the inodes.
   // The first is only for a file that has been linked to another name in the open batch.
   bool remove_first_name(const Place& place);
+  // `is_hidden` says that its reservation hides the name.
+  bool remove(const Place& place, bool is_hidden);
   bool move(const Place& from, const InodeRef& draft, const Place& to, bool may_replace);
   bool move_to_output(const Place& from, const Place& to);
   // Gives the inode of the new name, which is in the same directory.
@@ -47,6 +50,8 @@ class QueuedDrafts {
   bool can_save(const Inode& inode) const;
   bool clear_for_save(const Place& place, const ClaimedRef& claimed, const Inode& inode);
   void add_save(const Place& place, const ClaimedRef& claimed, Inode& inode, Duration delay);
+  bool rests_on_claim(const Place& place);
+  void let_pass(const Place& place, Batch::Save::Fate fate);
   bool may_take_out(const Place& place);
   void take_out(const Place& place, Inode& draft);
   std::unique_ptr<Draft> copy_queued(Inode& inode, size_t size);

@@ -90,6 +90,7 @@ Result<std::pair<std::optional<Entry>, Entry>> Committer::hard_link(const Target
 
 Result<std::unique_ptr<Reservation>> Committer::reserve(const Target& target,
                                                         std::function<void()> on_recall) {
+  claimed_names_.note_change(target.start, target.names.front());
   return send({}, [&] { return reserve_name(client_, target, std::move(on_recall)); });
 }
 
@@ -129,6 +130,8 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
       const Entry* entry = own->find(name);
       return Leased{entry == nullptr ? std::nullopt : std::optional(*entry), claimed_.fresh_until(*own)};
     }
+    if (const ClaimedNameRef guess = claimed_names_.find_guess(directory, std::string(name)))
+      return Leased{guess->entry, Instant()};
     const auto lookup = lookups_.insert(lookups_.end(), {directory.object, name});
     const Finally ended([&] { lookups_.erase(lookup); });
     auto found = client_.session.name_cache().lookup(reader, directory, name);

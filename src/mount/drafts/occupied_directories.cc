@@ -23,11 +23,14 @@ bool is_unknown_to_servers(const Inode& inode) {
 
 }  // namespace
 
-std::set<uint64_t> OccupiedDirectories::with_new_files() const {
+std::set<uint64_t> OccupiedDirectories::with_new_files(bool unless_claimed) const {
   std::set<uint64_t> directories;
   for (const auto& inodes : {tree_.drafts.open_files(), tree_.drafts.held_files()}) {
     for (const InodeRef& inode : inodes) {
-      if (is_unknown_to_servers(*inode)) directories.insert(inode->parent->entry.capability.object);
+      if (!is_unknown_to_servers(*inode)) continue;
+      const Capability& directory = inode->parent->entry.capability;
+      if (!unless_claimed || !tree_.claimed_names.find_open(directory, inode->entry.name))
+        directories.insert(directory.object);
     }
   }
   return directories;
@@ -94,8 +97,10 @@ void OccupiedDirectories::take_all(std::vector<OccupancyRef> wanted) {
   std::erase_if(wanted, [&](const OccupancyRef& each) { return tree_.claimed.find_open(each->directory); });
   if (wanted.empty() || ended_) return;
   const std::set<uint64_t> needed = with_new_files();
+  // So do claims on all the new names. The occupancy is taken before one of those is given back.
+  const std::set<uint64_t> needed_now = with_new_files(true);
   std::erase_if(wanted, [&](const OccupancyRef& each) {
-    if (needed.contains(each->directory.object)) return false;
+    if (needed.contains(each->directory.object)) return !needed_now.contains(each->directory.object);
     each->put_off &= each->entering > 0;
     return true;
   });

@@ -43,7 +43,7 @@ class OccupiedDirectories {
   };
   using OccupancyRef = std::shared_ptr<Occupancy>;
 
-  std::set<uint64_t> with_new_files() const;
+  std::set<uint64_t> with_new_files(bool unless_claimed = false) const;
   Result<void> take(Occupancy& occupancy);
   proto::RecallReply recalled(Occupancy& occupancy);
   void take_all(std::vector<OccupancyRef> wanted);

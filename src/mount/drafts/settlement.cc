@@ -9,6 +9,7 @@ namespace wick::mount {
 
 SettledFiles Settlement::run(bool command_succeeded, const Verdict& verdict) {
   tree_.occupied.end();
+  tree_.behind.habits().end(command_succeeded);
   Result<void> saved = publish(command_succeeded, verdict);
   if (Result<void> rest = finish_behind(); saved) saved = std::move(rest);
   tree_.output_claims.end();

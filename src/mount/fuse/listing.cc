@@ -72,6 +72,7 @@ Result<void> Listing::fetch_page(Tree& tree) {
     }
   };
   WICK_TRY(tree.drafts.notice_namings_in(*directory_));
+  tree.behind.queue().wait_for_removal(*directory_, {});
   tree.behind.queue().wait_for_sent(*directory_, {});
   add_drafts();
   // Drafts that were opened by another path to this directory may not show here until they are published.

@@ -61,6 +61,8 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
   if (tree.drafts.may_change(inode)) tree.drafts.collect_closes();
   const uint64_t object = inode.entry.capability.object;
   if (!tree.claimed.includes(object) && tree.behind.queue().touches(object)) tree.behind.queue().flush();
+  if (!tree.committer.known_directory_time(inode.entry.capability))
+    tree.behind.habits().note_slow_look(object);
   const uint64_t changes = inode.directory->changes;
   auto time = tree.read(
       [&](const Client& client) { return tree.committer.directory_time(client, inode.entry.capability); });
@@ -166,6 +168,7 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 }  // namespace
 
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
+  tree.behind.queue().wait_for_removal(*parent, name);
   WICK_TRY(merge_shared_logs(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name)) {
     WICK_TRY(tree.drafts.notice_naming(*draft));

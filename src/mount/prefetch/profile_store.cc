@@ -25,18 +25,18 @@ Result<Addressed> address(Session& session, std::string_view key) {
 
 }  // namespace
 
-Profile ProfileStore::get(std::string_view key) {
+Bytes ProfileStore::get_bytes(std::string_view key) {
   Bytes wire;
   if (auto to = address(session_, key)) {
     to->via.reply_bulk = &wire;
     std::ignore = proto::ProfilesStub(session_.kernel()).get(pool_pass_, to->key, to->via);
   }
-  return Profile::parse(wire).value_or(Profile());
+  return wire;
 }
 
-void ProfileStore::put(std::string_view key, const Profile& profile) {
+void ProfileStore::put_bytes(std::string_view key, Bytes bytes) {
   if (auto to = address(session_, key)) {
-    to->via.bulk = profile.wire();
+    to->via.bulk = std::move(bytes);
     std::ignore = proto::ProfilesStub(session_.kernel()).put(pool_pass_, to->key, to->via);
   }
 }

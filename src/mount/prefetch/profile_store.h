@@ -13,8 +13,11 @@ class ProfileStore {
   ProfileStore(Session& session, const Capability& pool_pass) : session_(session), pool_pass_(pool_pass) {}
 
   // Both block. `key` is any text, of which only a hash leaves the processor.
-  Profile get(std::string_view key);
-  void put(std::string_view key, const Profile& profile);
+  Profile get(std::string_view key) { return Profile::parse(get_bytes(key)).value_or(Profile()); }
+  void put(std::string_view key, const Profile& profile) { put_bytes(key, profile.wire()); }
+  // The same for any other hint.
+  Bytes get_bytes(std::string_view key);
+  void put_bytes(std::string_view key, Bytes bytes);
 
  private:
   Session& session_;

@@ -41,6 +41,8 @@ Result<void> check_batch(const proto::ChangeRequest& request) {
         !(edit.has_set_attributes() || edit.has_occupy() || (edit.has_reserve() && !edit.claim().hides())))
       WICK_TRY(check_name(edit.name()));
     if (edit.mode() > kModeBits) return fail(Code::invalid, "a mode has only permission bits, up to 07777");
+    if (edit.save().then_unlink() && (edit.unfinished() || edit.has_output()))
+      return fail(Code::invalid, "only a file that takes its name can be removed from it");
     if (edit.has_way_back()) WICK_TRY(check_way_back(edit, request.origin()));
     if (std::cmp_greater(edit.settles_size(), kMostMoves))
       return fail(Code::too_large, "a change settles too many moves");
@@ -145,7 +147,11 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
       bulk_used += upload.bulk.size();
       add_put(edit, EntryKind::file);
       saves_.emplace_back(plan_.steps.size() - 1, std::move(upload));
-      return take_claim(edit, stored::Claim::PENDING_VERSION);
+      if (!edit.save().then_unlink()) return take_claim(edit, stored::Claim::PENDING_VERSION);
+      NameEdit unlink;
+      unlink.set_name(edit.name());
+      add_step(unlink).mutable_remove()->set_renamed(edit.renamed());
+      return {};
     }
     case NameEdit::kPublish:
       add_put(edit, EntryKind::file).set_pending(edit.publish());

@@ -37,6 +37,15 @@ uint32_t default_mode(EntryKind kind) {
   return kind == EntryKind::directory ? 0755 : 0644;
 }
 
+// Under a claim on its name, a file may be committed long after it was made. The directory must not then look
+// newer than what its job has written since.
+int64_t time_after_put(const ClaimTable::Claims& on_name, int64_t before, int64_t changed, int64_t now) {
+  const auto claim = std::ranges::find(on_name, stored::Claim::NAME, &stored::Claim::kind);
+  if (claim == on_name.end()) return now;
+  if (sets_time_when_granted(**claim)) return before;
+  return before > now ? now : std::max(std::min(changed, now), before + 1);
+}
+
 }  // namespace
 
 void record_history(Transaction& transaction, uint32_t format, uint64_t directory, std::string_view name,
@@ -302,7 +311,8 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   if (step.has_claim() && !step.claim().staged() && subject.entry && subject.entry->has_link())
     names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
   if (step.has_claim()) return keep_pending(step, std::move(entry));
-  directory.set_version(versions_.after(std::max(directory.version(), put.version_floor())));
+  directory.set_version(
+      versions_.for_entry(step.object(), step.name(), std::max(directory.version(), put.version_floor())));
   note_floor(directory, put);
   entry.set_version(directory.version());
   if (step.has_shown_rights()) {
@@ -323,10 +333,8 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   }
   if (!put.amends() && !put.set_attributes()) {
     end_lapsed_claims(names_, transaction_, step);
-    // A claim on the name has set the time already.
-    if (std::ranges::count(names_.claims().in_directory(step.object(), step.name()), stored::Claim::NAME,
-                           &stored::Claim::kind) == 0)
-      directory.set_modified(transaction_.wall_time());
+    directory.set_modified(time_after_put(names_.claims().in_directory(step.object(), step.name()),
+                                          directory.modified(), entry.changed(), transaction_.wall_time()));
     if (subject.entry) {
       if (is_tree_with_ticks(*subject.entry)) note_vacated(directory, step.name());
       const bool outgrown = subject.entry->interim() && subject.entry->version() == put.outgrows();

@@ -9,6 +9,7 @@
 namespace wick::directory {
 namespace {
 
+constexpr uint32_t kFirstFormatWithPassingFiles = 4;
 constexpr int kGroupBits = 6;
 static_assert(kMostGroups <= 1 << kGroupBits);
 
@@ -34,6 +35,14 @@ uint64_t Versions::after(uint64_t floor) {
   counters.set_last_version(given_);
   transaction_.put(key::kCounters, counters.SerializeAsString());
   return given_;
+}
+
+uint64_t Versions::for_entry(uint64_t directory, const std::string& name, uint64_t floor) {
+  if (format_ >= kFirstFormatWithPassingFiles && !given_to_.emplace(directory, name).second) {
+    given_ = 0;
+    given_to_ = {{directory, name}};
+  }
+  return after(floor);
 }
 
 }  // namespace wick::directory

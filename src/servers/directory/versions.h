@@ -6,6 +6,8 @@
 // in the order of time, but nothing depends on that.
 #pragma once
 
+#include <set>
+
 #include "replica/group.h"
 
 namespace wick::directory {
@@ -20,12 +22,15 @@ class Versions {
 
   // For a change to a name that has had no version above `floor`.
   uint64_t after(uint64_t floor);
+  // The same for a new entry. A name's history is kept by version, so no two of its entries may share one.
+  uint64_t for_entry(uint64_t directory, const std::string& name, uint64_t floor);
 
  private:
   Transaction& transaction_;
   GroupId group_;
   uint32_t format_;  // The command's format.
   uint64_t given_ = 0;
+  std::set<std::pair<uint64_t, std::string>> given_to_;
 };
 
 }  // namespace wick::directory

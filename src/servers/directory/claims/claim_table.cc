@@ -42,6 +42,7 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_hides(kind == stored::Claim::RESERVATION && terms.hides());
   if (kind == stored::Claim::RESERVATION) claim.set_part_of(terms.part_of());
   claim.set_staged(kind == stored::Claim::PENDING_VERSION && terms.staged());
+  claim.set_is_guess(claim.kind() == stored::Claim::NAME && terms.is_guess());
   claim.set_lapses(terms.lapses());
   claim.set_number(terms.number());
   claim.set_lapsed(claim.staged());

@@ -86,7 +86,7 @@ inline bool forbids_caching(const stored::Claim& claim) {
 // Whether granting the claim sets its directory's time, as creating the file would on a local disk. A reader
 // of that time then need not recall it.
 inline bool sets_time_when_granted(const stored::Claim& claim) {
-  return claim.kind() == stored::Claim::NAME || claim.hides();
+  return (claim.kind() == stored::Claim::NAME && !claim.is_guess()) || claim.hides();
 }
 
 inline bool claims_name(const stored::Step& step) {
