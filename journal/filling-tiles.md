@@ -40,3 +40,10 @@ One cold frame that reads 40 MB of tiles, by itself:
 
 With 48 such frames on 8 processors, requests fell from 194,000 to 91,000, and bytes on the wire for each useful one from 1.37 to 1.27. The processors' core-seconds
 for each GB went only from 11.4 to 10.8, in single runs on a saturated machine. We had guessed at twice that gain.
+
+## Sealed trees
+
+Their connection served every guess, so 200 mapped tiles of 48 KiB fetched 58 MB. They now fetch 13, in 723 requests where there were 405.
+
+That connection outlives its pages. The rule that no byte is refused twice would have given the waste back as Linux reclaimed them. It guards only against a
+Linux that really needs several pages at once, so it now covers only reads that have a folio's shape. A workstation is left as it was: its link is its own, and a guess there costs less than a miss.

@@ -19,7 +19,16 @@ TEST(LinuxGuesses, NeverDeclinesWhatAProgramIsWaitingFor) {
   EXPECT_FALSE(declines(guesses, 116, 1));
   EXPECT_TRUE(declines(guesses, 132, 17));
   EXPECT_FALSE(declines(guesses, 900, 1));
-  EXPECT_FALSE(declines(guesses, 100, 32));
+  EXPECT_TRUE(declines(guesses, 640, 32));
+  EXPECT_FALSE(declines(guesses, 640, 32));
+}
+
+TEST(LinuxGuesses, GoesOnDecliningOnAConnectionThatLasts) {
+  LinuxGuesses guesses(kPage);
+  for (int reclaimed = 0; reclaimed < 2; ++reclaimed) EXPECT_TRUE(declines(guesses, 100, 32));
+  EXPECT_TRUE(declines(guesses, 640, 32));
+  for (uint64_t chunk = 100; chunk < 300'000; ++chunk) ASSERT_TRUE(declines(guesses, chunk * 64 + 1, 32));
+  EXPECT_FALSE(declines(guesses, 640, 32));
 }
 
 TEST(LinuxGuesses, StopsOnceTheGuessesTurnOutRight) {
@@ -76,12 +85,14 @@ TEST(LinuxGuesses, AddsOnlyWholePagesWithinTheLimit) {
   EXPECT_EQ(fault_through(guesses, 3000, 3, 3003 * kPage + 100), Sizes({3}));
 }
 
-// Fills take turns, so one must not wait for the page that a later one holds.
 TEST(LinuxGuesses, FillsDoNotOverlap) {
   LinuxGuesses guesses = knowing_tiles_of(9);
   EXPECT_EQ(fault_through(guesses, 3000, 9), Sizes({9}));
-  EXPECT_EQ(fault_through(guesses, 3004, 1), Sizes({1}));
-  EXPECT_EQ(fault_through(guesses, 2996, 4), Sizes({4}));
+  const auto pages_from = [&](uint64_t page) {
+    return guesses.widen(kThread, 1, {page * kPage, (page + 1) * kPage}, UINT64_MAX).pages.size() / kPage;
+  };
+  EXPECT_EQ(pages_from(3004), 1);
+  EXPECT_EQ(pages_from(2996), 4);
 }
 
 TEST(LinuxGuesses, AVerdictThatGuessesAreRightFades) {

@@ -10,7 +10,7 @@
 #include <deque>
 #include <mutex>
 
-#include "mount/fuse/fuse.h"
+#include "mount/fuse/request.h"
 #include "platform/linux/descriptor.h"
 #include "platform/linux/helper_thread.h"
 
@@ -88,15 +88,30 @@ struct PageFills::Filler {
 
 bool PageFills::possible() const { return ended_ < kAllOver; }
 
-void PageFills::fill(uint64_t inode, uint64_t offset, std::vector<Bytes> pages) {
+void PageFills::answer(Request& request, uint64_t inode, files::Extent pages, std::vector<Bytes> bytes) {
+  for (uint64_t left = pages.size(); Bytes & part : bytes) left -= (part = part.slice(0, left)).size();
+  const Bytes first = bytes.front().slice(0, getpagesize());
+  bytes.front() = bytes.front().slice(first.size());
+  // Fills take turns, and an earlier one may be waiting for this very page.
+  const bool is_awaited = std::ranges::any_of(under_way_, [&](const UnderWay& other) {
+    return other.inode == inode && other.pages.begin <= pages.begin && pages.begin < other.pages.end;
+  });
+  // The page stays locked until it is answered, so Linux cannot drop the file's pages in the midst of the
+  // fill.
+  if (!is_awaited && request.see_through())
+    fill(inode, {pages.begin + first.size(), pages.end}, std::move(bytes));
+  request.answer(first.view());
+}
+
+void PageFills::fill(uint64_t inode, files::Extent pages, std::vector<Bytes> bytes) {
   if (possible() && !filler_) start();
   if (!possible()) return;
   {
     const std::scoped_lock lock(filler_->mutex);
-    filler_->waiting.push_back({inode, offset, std::move(pages)});
+    filler_->waiting.push_back({inode, pages.begin, std::move(bytes)});
   }
   filler_->called.notify_one();
-  latest_[inode] = ++begun_;
+  under_way_.push_back({inode, pages, ++begun_});
   ++loop_.counter("mount_page_fills_total");
   outwait(inode);
 }
@@ -108,15 +123,15 @@ void PageFills::start() {
     return stop();
   watch_ = loop_.watch(doorbell_.get(), [this] {
     if (eventfd_t count = 0; eventfd_read(doorbell_.get(), &count) == 0) ended_ += count;
-    if (ended_ >= begun_) latest_.clear();
+    while (!under_way_.empty() && under_way_.front().number <= ended_) under_way_.pop_front();
     progress_.notify_all();
   });
 }
 
 bool PageFills::outwait(uint64_t inode, Instant deadline) {
-  const auto found = latest_.find(inode);
-  return found == latest_.end() ||
-         progress_.wait_for([this, last = found->second] { return ended_ >= last; }, deadline);
+  uint64_t last = 0;
+  for (const UnderWay& fill : under_way_) last = fill.inode == inode ? fill.number : last;
+  return ended_ >= last || progress_.wait_for([&] { return ended_ >= last; }, deadline);
 }
 
 void PageFills::stop() {

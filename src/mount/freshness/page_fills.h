@@ -6,16 +6,19 @@
 // hand. See journal/filling-tiles.md.
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <unordered_map>
 #include <vector>
 
+#include "client/files/extent.h"
 #include "platform/linux/descriptor.h"
 #include "wick/bytes.h"
 #include "wick/linux_loop.h"
 #include "wick/threads.h"
 
 namespace wick::mount {
+
+class Request;
 
 class PageFills {
  public:
@@ -26,9 +29,9 @@ class PageFills {
 
   // False once the thread has ended. Before 6.2, Linux clones no connection of another user namespace.
   bool possible() const;
-  // Blocks until Linux has taken the pages, or has refused them. Nothing may change those bytes of the inode
-  // meanwhile: see `outwait`.
-  void fill(uint64_t inode, uint64_t offset, std::vector<Bytes> pages);
+  // `request` is for the first of `pages`, and `bytes` begin with those. It is answered once Linux has taken
+  // the others. Nothing may change those bytes of the inode meanwhile: see `outwait`.
+  void answer(Request& request, uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
   // Blocks until the inode's fills from before now are over, or until the deadline (false).
   bool outwait(uint64_t inode, Instant deadline = kNever);
   // For when the connection has ended, which the clone would otherwise keep open.
@@ -37,14 +40,21 @@ class PageFills {
  private:
   struct Filler;
 
+  struct UnderWay {
+    uint64_t inode = 0;
+    files::Extent pages;
+    uint64_t number = 0;
+  };
+
   void start();
+  void fill(uint64_t inode, files::Extent pages, std::vector<Bytes> bytes);
 
   LinuxLoop& loop_;
   int fuse_;
   std::shared_ptr<Filler> filler_;
   Descriptor doorbell_;
   std::unique_ptr<LinuxLoop::Watch> watch_;
-  std::unordered_map<uint64_t, uint64_t> latest_;  // The number of the last fill, by inode.
+  std::deque<UnderWay> under_way_;  // The oldest is first.
   uint64_t begun_ = 0;
   uint64_t ended_ = 0;
   Signal progress_;

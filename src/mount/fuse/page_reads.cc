@@ -17,8 +17,7 @@ bool may_be_filled(const Inode& inode) {
 }
 
 // False if the request is still to be answered.
-bool answer_with_fill(Tree& tree, Request& request, Inode& inode, files::Extent read,
-                      LinuxGuesses::Wider wider) {
+bool answer_with_fill(Tree& tree, Request& request, Inode& inode, LinuxGuesses::Wider wider) {
   const File file = inode.entry.file();
   tree.inputs.read(inode, wider.pages);
   tree.output_looks.note_read(inode);
@@ -26,13 +25,7 @@ bool answer_with_fill(Tree& tree, Request& request, Inode& inode, files::Extent 
     return files::read_parts(client, file, wider.fetched.begin, wider.fetched.size());
   });
   if (!parts || !may_be_filled(inode) || inode.entry.capability != file.capability) return false;
-  for (uint64_t left = wider.pages.size(); Bytes & part : *parts) left -= (part = part.slice(0, left)).size();
-  const Bytes page = parts->front().slice(0, read.size());
-  parts->front() = parts->front().slice(read.size());
-  // The page stays locked until it is answered, so Linux cannot drop the file's pages in the midst of the
-  // fill.
-  if (request.see_through()) tree.kernel_cache.fills().fill(inode.id, read.end, *std::move(parts));
-  request.answer(page.view());
+  tree.kernel_cache.fills().answer(request, inode.id, wider.pages, *std::move(parts));
   return true;
 }
 
@@ -43,7 +36,7 @@ Result<void> read_into_pages(Tree& tree, Request& request, const InodeRef& inode
     return request.refuse(EAGAIN);
   if (may_be_filled(*inode) && tree.kernel_cache.fills().possible()) {
     const LinuxGuesses::Wider wider = tree.inputs.widen(request.thread(), *inode, read);
-    if (wider.pages.end > read.end && answer_with_fill(tree, request, *inode, read, wider)) return {};
+    if (wider.pages.end > read.end && answer_with_fill(tree, request, *inode, wider)) return {};
   }
   return read_file(tree, request, inode, read.begin, read.size());
 }

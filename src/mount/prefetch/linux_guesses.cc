@@ -1,5 +1,6 @@
 #include "mount/prefetch/linux_guesses.h"
 
+#include <bit>
 #include <utility>
 
 namespace wick::mount {
@@ -8,17 +9,26 @@ namespace {
 // How much Linux reads ahead, or around a fault, in a job's mount.
 constexpr uint64_t kWindow = 128 << 10;
 // Each takes about 100 bytes here.
-constexpr size_t kMostReadsDeclined = 1 << 18;
+constexpr size_t kMostChunksNoted = 1 << 18;
 // One file that is read straight on says little about the job's others.
 constexpr uint64_t kEnoughToJudgeAJob = 16 * kWindow;
 // What a trip through FUSE costs, in bytes fetched. A fill costs two.
 constexpr uint64_t kPriceOfATrip = 4 << 10;
 
+// A later Linux may keep several pages as one folio, and would then really need all of it.
+bool may_be_one_folio(files::Extent read) {
+  return std::has_single_bit(read.size()) && read.begin % read.size() == 0;
+}
+
 }  // namespace
 
 bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, bool is_costly) {
+  if (chunks_noted_ >= kMostChunksNoted) {
+    *this = LinuxGuesses(page_size_);
+    has_forgotten_ = true;
+  }
   const auto found = files_.find(object);
-  if (found != files_.end() && found->second.declined.overlaps(read)) {
+  if (found != files_.end() && may_be_one_folio(read) && found->second.declined.overlaps(read)) {
     Record& file = found->second;
     for (Score* score : {&score_, &file.score}) score->cost += read.size() + kPriceOfATrip;
     // Only a window around a fault is needed first in its middle.
@@ -31,7 +41,7 @@ bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, b
     if (read.begin > 0) runs_.note_sized(thread, object, read);
     return false;
   }
-  if (!is_costly || reads_declined_ == kMostReadsDeclined) return false;
+  if (!is_costly || (has_forgotten_ && may_be_one_folio(read))) return false;
   Score& verdict = found != files_.end() ? found->second.score : score_;
   if (verdict.were_guesses_right() && (found != files_.end() || score_.cost > kEnoughToJudgeAJob)) {
     // Nothing shows whether a guess that is served was right, so the verdict fades.
@@ -40,10 +50,16 @@ bool LinuxGuesses::declines(pid_t thread, uint64_t object, files::Extent read, b
   }
 
   Record& file = files_[object];
+  chunks_noted_ -= file.declined.visits.size();
   file.declined.add(read);
+  chunks_noted_ += file.declined.visits.size();
+  // Linux has given up any of these pages that it had.
+  for (const uint64_t chunk : read.chunks()) {
+    if (const auto had = file.widened.visits.find(chunk); had != file.widened.visits.end())
+      had->second.leaves &= ~read.leaves_in(chunk);
+  }
   if (read.size() == kWindow) file.last_middle = read.begin + kWindow / 2;
   for (Score* score : {&score_, &file.score}) score->declined += read.size();
-  ++reads_declined_;
   return true;
 }
 

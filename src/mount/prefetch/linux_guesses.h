@@ -2,7 +2,7 @@
 //
 // For one tile of a mapped texture, Linux asks for up to three windows of 128 KiB. No setting stops that for
 // one file. But Linux ignores an error in reading ahead, and then asks for each page that is really needed,
-// by itself. A read of one page is therefore never declined, and no byte is declined twice. With the first
+// by itself. A read of one page is therefore never declined. With the first
 // page of a tile, Linux can be given the rest. See journal/parts-of-chunks.md and journal/filling-tiles.md.
 #pragma once
 
@@ -17,7 +17,7 @@ class LinuxGuesses {
  public:
   // Both begin with the read.
   struct Wider {
-    files::Extent pages;  // Those that it adds have been declined, and are in no other result that adds any.
+    files::Extent pages;  // Those that it adds have been declined, and Linux still lacks them.
     files::Extent fetched;
   };
 
@@ -48,7 +48,8 @@ class LinuxGuesses {
   RunLengths runs_;
   std::unordered_map<uint64_t, Record> files_;  // By object.
   Score score_;
-  size_t reads_declined_ = 0;
+  size_t chunks_noted_ = 0;
+  bool has_forgotten_ = false;
 };
 
 }  // namespace wick::mount

@@ -2,12 +2,14 @@
 
 #include <dirent.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <ranges>
 
 #include "client/files/reading.h"
 #include "client/leases/permits.h"
 #include "client/names/name_cache.h"
+#include "mount/prefetch/scattered_reads.h"
 
 namespace wick::mount {
 namespace {
@@ -20,6 +22,8 @@ constexpr size_t kMostInodes = 1 << 17;
 constexpr Duration kSheddingGap = 250ms;
 constexpr unsigned kMostReadsAhead = 1024;
 constexpr uint64_t kDots = 2;
+// Linux keeps the pages for later jobs, so its guesses in a smaller file soon pay.
+constexpr uint64_t kLeastSizeToDecline = 12 << 20;
 
 SealedTrees& owner_of(fuse_req_t raw) { return *static_cast<SealedTrees*>(fuse_req_userdata(raw)); }
 
@@ -49,13 +53,18 @@ struct ListingPart {
 }  // namespace
 
 SealedTrees::SealedTrees(LinuxLoop& loop, Session& session, int proc, uint32_t uid, uint32_t gid)
-    : client_{session, {}}, processes_(loop, proc, true), inodes_({}, uid, gid), threads_(loop) {}
+    : client_{session, {}},
+      processes_(loop, proc, true),
+      guesses_(getpagesize()),
+      inodes_({}, uid, gid),
+      threads_(loop) {}
 
 Result<void> SealedTrees::serve(int fuse) {
   LinuxLoop& loop = processes_.loop();
   connection_ = WICK_TRY(Connection::take_over(loop, fuse, operations(), this));
+  fills_.emplace(loop, fuse);
   connection_->listen([&count = loop.counter("sealed_requests_total")](const fuse_in_header&) { ++count; },
-                      [] {});
+                      [this] { fills_->stop(); });
   return {};
 }
 
@@ -210,15 +219,33 @@ Result<void> SealedTrees::list(const Call& call, uint64_t offset, size_t size) {
   return {};
 }
 
-Result<void> SealedTrees::read(const Call& call, uint64_t offset, size_t size) {
+// Nothing if it is to be declined.
+std::optional<LinuxGuesses::Wider> SealedTrees::judge_read(const Call& call, files::Extent read) {
+  const Entry& entry = call.inode->entry;
+  const LinuxGuesses::Wider as_asked{read, read};
+  if (entry.size < kLeastSizeToDecline) return as_asked;
+  const auto file = files::OpenFile::from(entry.file());
+  if (!file) return as_asked;
+  const FileCache& cache = client_.session.file_cache();
+  const pid_t thread = call.request.thread();
+  if (guesses_.declines(thread, call.inode->id, read, is_fetched_alone(cache, *file, read)))
+    return std::nullopt;
+  if (!fills_->possible()) return as_asked;
+  return guesses_.widen(thread, call.inode->id, read, limit_for_widening(cache, *file, read));
+}
+
+Result<void> SealedTrees::read(const Call& call, files::Extent read, bool is_direct) {
   Inode& inode = *call.inode;
   const File file = inode.entry.file();
-  if (TreeUser* user = user_of(call)) user->reads(inode, offset, size);
+  const auto wider = is_direct ? LinuxGuesses::Wider{read, read} : judge_read(call, read);
+  if (!wider) return call.request.refuse(EAGAIN);
+  if (TreeUser* user = user_of(call)) user->reads(inode, read.begin, wider->pages.size());
   // A holder's check gives no lease, so the verdict travels beside the bytes.
   const bool is_trusted = call.tree->revocations().trusts(inode.id, file.capability);
   if (!is_trusted) client_.session.permits().prefetch({&file.capability, 1});
-  const auto parts =
-      read_bytes_([&](const Client& client) { return files::read_parts(client, file, offset, size); });
+  const auto parts = read_bytes_([&](const Client& client) {
+    return files::read_parts(client, file, read.begin, wider->fetched.size());
+  });
   const Result<void> valid = !parts ? fail(parts.error()) : is_trusted ? Result<void>() : check(inode);
   if (call.request.is_answered()) return {};
   if (!valid) {
@@ -227,7 +254,11 @@ Result<void> SealedTrees::read(const Call& call, uint64_t offset, size_t size) {
   }
   call.tree->trust(inode);
   note_read(inode);
-  call.request.answer_in_parts(*parts);
+  if (wider->pages.end > read.end) {
+    fills_->answer(call.request, inode.id, wider->pages, *parts);
+  } else {
+    call.request.answer_in_parts(*parts);
+  }
   return {};
 }
 
@@ -286,8 +317,9 @@ const fuse_lowlevel_ops& SealedTrees::operations() {
     on.readdir = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
       start(raw, id, &SealedTrees::list, offset, size);
     };
-    on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info*) {
-      start(raw, id, &SealedTrees::read, offset, size);
+    on.read = [](fuse_req_t raw, Id id, size_t size, off_t offset, fuse_file_info* file) {
+      start(raw, id, &SealedTrees::read, {static_cast<uint64_t>(offset), offset + size},
+            file->lock_owner != 0);
     };
     on.flock = [](fuse_req_t raw, Id id, fuse_file_info* file, int how) {
       owner_of(raw).lock(raw, id, file->lock_owner, how);

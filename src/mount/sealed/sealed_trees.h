@@ -11,9 +11,11 @@
 #include <unordered_set>
 
 #include "mount/drafts/processes.h"
+#include "mount/freshness/page_fills.h"
 #include "mount/fuse/connection.h"
 #include "mount/fuse/patient_reads.h"
 #include "mount/fuse/request.h"
+#include "mount/prefetch/linux_guesses.h"
 #include "mount/sealed/sealed_tree.h"
 
 namespace wick::mount {
@@ -57,7 +59,8 @@ class SealedTrees {
   void forget(uint64_t id, uint64_t lookups);
   Result<void> describe(const Call& call);
   Result<void> list(const Call& call, uint64_t offset, size_t size);
-  Result<void> read(const Call& call, uint64_t offset, size_t size);
+  Result<void> read(const Call& call, files::Extent read, bool is_direct);
+  std::optional<LinuxGuesses::Wider> judge_read(const Call& call, files::Extent read);
   void lock(fuse_req_t raw, uint64_t id, uint64_t owner, int how);
   void note_read(const Inode& inode);
   Result<void> check(const Inode& inode);
@@ -68,6 +71,8 @@ class SealedTrees {
   PatientReads read_bytes_{client_};
   Processes processes_;
   std::unique_ptr<Connection> connection_;
+  std::optional<PageFills> fills_;
+  LinuxGuesses guesses_;
   Inodes inodes_;
   std::map<uint64_t, std::weak_ptr<SealedTree>> trees_;  // By the id of the top.
   std::unordered_map<uint64_t, Known> known_;
