@@ -21,7 +21,7 @@ They did not. The p99 is unchanged, cold jobs are about 12 ms slower, and `query
 
 ## Likely causes
 
-None of these has been measured by itself.
+These were guesses. [Traces](peak-traces.md) bore out the second. The first was wrong: the rule that fetches such a file whole missed files that are open for writing.
 
 - `query` reads 60 scattered rows. Its database used to come whole after a few misses. A miss is now priced at 24 KiB, which suits a busy pool's textures, so it pays a round trip for many more pages.
 - A cold read of a file over 256 KiB now goes to a peer, which costs one more round trip, or about three with a new channel.

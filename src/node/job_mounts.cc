@@ -27,6 +27,8 @@ process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, c
       auto trees =
           std::make_shared<mount::SealedTrees>(loop, client.session, launcher.proc(), fuse.uid, fuse.gid);
       if (trees->serve(launcher.take_sealed_trees())) caches->sealed_trees = std::move(trees);
+      client.session.background().spawn(
+          [clock = caches->clock, own = Client{client.session, client.login}] { clock->read_ahead(own); });
     }
     std::shared_ptr<Mount> served = WICK_TRY(
         Mount::serve(loop, client,

@@ -90,6 +90,28 @@ TEST(Profile, ExpectsOnlyTheLeavesOfOtherFilesThatRecur) {
   EXPECT_THAT(profile.likely().front()->chunks, ElementsAre(Key(4)));
 }
 
+TEST(Profile, ANewOneInheritsTheChunksThatLinuxWasGiven) {
+  const auto read = std::make_shared<ChunkSet>(*program(9).chunks_read);
+  read->given = {0, 4};
+  Profile profile;
+  learn(profile, {{"big", Need::contents, read}});
+  EXPECT_THAT(likely_parts(profile), ElementsAre(Key(0), Key(4), Key(9)));
+  EXPECT_TRUE(profile.likely().front()->is_program());
+}
+
+TEST(Profile, TellsAFileThatIsReadWholeFromOneThatIsReadAllOver) {
+  constexpr uint64_t kSize = 3 * files::kChunkSize - 10;
+  Profile whole;
+  learn(whole, {large({{0, kSize}})});
+  EXPECT_TRUE(whole.likely().front()->is_read_whole(kSize));
+  EXPECT_FALSE(whole.likely().front()->is_read_all_over(kSize));
+  Profile scattered;
+  learn(scattered, {large({files::Extent::of_leaves(0, 4), files::Extent::of_leaves(2, 8)})});
+  EXPECT_FALSE(scattered.likely().front()->is_read_whole(kSize));
+  EXPECT_TRUE(scattered.likely().front()->is_read_all_over(kSize));
+  EXPECT_FALSE(scattered.likely().front()->is_read_all_over(10 * kSize));
+}
+
 TEST(Profile, ANewOneExpectsTheChunksThatWereReadButNoOperand) {
   Profile profile;
   learn(profile, {program(5), {.path = "frame1", .need = Need::contents, .operand = true}});

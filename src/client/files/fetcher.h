@@ -41,7 +41,8 @@ class Fetcher {
   // For a read of so many bytes, which the hasher must be expecting. `lane` is the holder's place in the
   // file's list, or that plus `kCopies` for a second channel.
   proto::StorageStub stub_for(const Candidate& holder, size_t lane, size_t bytes);
-  bool has_peers() const { return pool_ != nullptr; }
+  // Null for a session that has no peers.
+  Pool* pool() const { return pool_.get(); }
 
  private:
   struct Wanted;

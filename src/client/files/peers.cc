@@ -11,9 +11,6 @@ namespace wick::files {
 namespace {
 
 constexpr size_t kMaxSharedFiles = 1 << 16;
-// About 125 MB/s, with bursts of 256 MB.
-constexpr Duration kTimePerByte = 8ns;
-constexpr Duration kLongestDebt = 2s;
 constexpr int kGivenForEachTaken = 3;
 constexpr Duration kServeTime = 10s;
 // A caller that is refused asks another peer or a holder, so it is not kept waiting through an election.
@@ -50,17 +47,7 @@ const OpenFile* Peers::shared(uint64_t object) const {
   return found == by_object_.end() ? nullptr : found->second;
 }
 
-void Peers::note_taken(size_t bytes) {
-  paid_until_ = std::max(session_.loop().now(),
-                         paid_until_ - kGivenForEachTaken * static_cast<int64_t>(bytes) * kTimePerByte);
-}
-
-bool Peers::can_afford(size_t bytes) {
-  const Instant now = session_.loop().now();
-  if (paid_until_ > now + kLongestDebt) return false;
-  paid_until_ = std::max(paid_until_, now) + static_cast<int64_t>(bytes) * kTimePerByte;
-  return true;
-}
+void Peers::note_taken(size_t bytes) { ration_.earn(kGivenForEachTaken * bytes, session_.loop().now()); }
 
 bool Peers::may_serve(const Call& call, const OpenFile& file) {
   Permits& permits = session_.permits();
@@ -88,7 +75,8 @@ Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& reques
     bytes = chunks_.await_part(key, part.begin, part.size(), session_.loop().now() + kServeTime,
                                ChunkCache::Use::peers);
   }
-  if (!bytes || !may_serve(call, file) || !can_afford(bytes->size())) return lacking();
+  if (!bytes || !may_serve(call, file) || !ration_.spend(bytes->size(), session_.loop().now()))
+    return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
   return proto::Nothing();

@@ -10,6 +10,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "client/files/byte_ration.h"
 #include "client/files/open_file.h"
 #include "protocol/file.wick.h"
 
@@ -34,14 +35,13 @@ class Peers : private proto::PeerCacheService {
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
   bool may_serve(const Call& call, const OpenFile& file);
-  bool can_afford(size_t bytes);
 
   Session& session_;
   ChunkCache& chunks_;
   std::unordered_map<std::string, OpenFile> shared_;
   std::unordered_map<uint64_t, const OpenFile*> by_object_;
   std::deque<std::string> oldest_first_;
-  Instant paid_until_{};  // When the modest rate will have covered what has been sent.
+  ByteRation ration_{8ns, 2s};  // About 125 MB/s, with bursts of 256 MB.
   Server server_;
 };
 

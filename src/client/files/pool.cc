@@ -34,7 +34,9 @@ class Pool::Search {
     // The slot is taken first, so that no peer is referred to a chunk that is still waiting for one here.
     const Semaphore::Held slot = is_stream() && pool_.in_crowd() ? pool_.slots_.acquire() : Semaphore::Held();
     offer_ = pool_.offer_for(spot_);
-    if (read_.leaves != kAllLeaves) start_guess();
+    offer_.set_is_hurried(pool_.hurried_bytes_ > 0);
+    pool_.hurried_bytes_ -= std::min(pool_.hurried_bytes_, Extent::of_leaves(0, read_.leaves).size());
+    if (read_.leaves != kAllLeaves && !offer_.is_hurried()) start_guess();
     const proto::PeerAdvice advice = WICK_TRY(read_.from_holders(offer_));
     pool_.maps_.update(spot_, advice.map());
     if (!advice.peers().empty()) WICK_TRY(race_peers(advice));

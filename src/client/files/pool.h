@@ -33,6 +33,9 @@ class Pool {
   ~Pool() { chunks_.on_evicted = nullptr; }
 
   Result<Source> fetch(const Read& read);
+  // A first read from a peer waits for a referral, a channel and two verdicts, which is as long as a short
+  // job's bytes take. So the next few megabytes are asked of the holders themselves.
+  void hurry() { hurried_bytes_ = 12 << 20; }
 
   // Whether this node has lately been sent to peers that were waiting for the same large file.
   bool in_crowd() const { return loop_.now() < crowded_until_; }
@@ -53,6 +56,7 @@ class Pool {
   Peers peers_;
   PeerMaps maps_;
   Semaphore slots_;
+  uint64_t hurried_bytes_ = 0;
   Instant crowded_until_{};
   RecentPeak peer_time_;
   // Files and chunks, of which each holder is told with the next reads that it gets.

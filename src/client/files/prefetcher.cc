@@ -57,7 +57,7 @@ void Prefetcher::start_some() {
     on_the_way_ += guess.charge();
     // Behind so much, a file loses nothing by a referral to peers, which a batch does not get.
     const bool is_far_back =
-        on_the_way_ > 2 * kBatchBytes && guess.size() >= kLeastSharedSize && fetcher_.has_peers();
+        on_the_way_ > 2 * kBatchBytes && guess.size() >= kLeastSharedSize && fetcher_.pool() != nullptr;
     if (guess.file.size > kChunkSize || is_far_back || !holder) {
       // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
       start(guess.charge(), [this, guess] {

@@ -54,8 +54,7 @@ uint64_t to_chunk_end(uint64_t offset) { return TreeShape(offset).count(0) * kCh
 
 ReadPatterns::Advice ReadPatterns::note(const OpenFile& file, Extent read, bool is_miss) {
   if (file.size <= kChunkSize) return {{0, file.size}};
-  if (files_.size() >= kMostFiles && !files_.contains(file.capability.object)) files_.clear();
-  History& history = files_[file.capability.object];
+  History& history = history_of(file.capability.object);
   const Extent before = extend(history.runs, read);
 
   Extent wanted = read;
@@ -75,6 +74,11 @@ ReadPatterns::Advice ReadPatterns::note(const OpenFile& file, Extent read, bool 
   const bool whole_file = history.cost_of_misses >= file.size;
   if (whole_file) history.cost_of_misses = 0;
   return {wanted, whole_file};
+}
+
+ReadPatterns::History& ReadPatterns::history_of(uint64_t object) {
+  if (files_.size() >= kMostFiles && !files_.contains(object)) files_.clear();
+  return files_[object];
 }
 
 uint64_t ReadPatterns::lead_for(Extent run, Extent read) {
@@ -105,8 +109,7 @@ bool ReadPatterns::continues_stream(uint64_t object, uint64_t offset) const {
 }
 
 void ReadPatterns::note_first_bytes(uint64_t object, std::string_view bytes) {
-  if (const auto found = files_.find(object); found != files_.end())
-    found->second.is_program |= bytes.starts_with("\177ELF");
+  if (bytes.starts_with("\177ELF")) history_of(object).is_program = true;
 }
 
 bool ReadPatterns::is_program(uint64_t object) const {

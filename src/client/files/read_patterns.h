@@ -34,6 +34,7 @@ class ReadPatterns {
   };
   static constexpr int kFullTrust = 4;
 
+  History& history_of(uint64_t object);
   uint64_t lead_for(Extent run, Extent read);
   uint64_t usual_run(const History& history);
 

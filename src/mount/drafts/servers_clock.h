@@ -19,11 +19,14 @@ class ServersClock {
   bool is_due(Loop& loop) const { return loop.now() >= next_reading_; }
   bool has_been_read() const { return reading_.has_value(); }
 
-  // Blocks.
+  // Both block. The second leaves the reading due until it has come, so that no change goes without one.
   void read(const Client& client) {
+    next_reading_ = client.session.loop().now() + kRetryPause;
+    read_ahead(client);
+  }
+  void read_ahead(const Client& client) {
     Loop& loop = client.session.loop();
     const Instant asked = loop.now();
-    next_reading_ = asked + kRetryPause;
     const auto info = name_calls::describe({client.session, client.login, kPatience}, client.login.root);
     if (!info) return;
     const Duration half = (loop.now() - asked) / 2;

@@ -262,9 +262,10 @@ void KernelCache::limit_inodes(size_t limit) {
   });
 }
 
-void KernelCache::push_pages(const Inode& inode, std::string_view bytes) {
+void KernelCache::push_pages(const Inode& inode, std::string_view bytes, uint64_t offset) {
   fuse_bufvec pages = {.count = 1, .buf = {{.size = bytes.size(), .mem = const_cast<char*>(bytes.data())}}};
-  fuse_lowlevel_notify_store(session_.get(), inode.id, 0, &pages, FUSE_BUF_NO_SPLICE);
+  fuse_lowlevel_notify_store(session_.get(), inode.id, static_cast<off_t>(offset), &pages,
+                             FUSE_BUF_NO_SPLICE);
 }
 
 void KernelCache::lengthen(const Inode& inode, uint64_t size, char last, Instant deadline) {

@@ -68,8 +68,8 @@ class KernelCache final : public NameWatcher {
     fuse_lowlevel_notify_inval_inode(session_.get(), inode.id, -1, 0);
   }
 
-  // Gives Linux a file's first pages, to save it asking. No read of that file may be in progress.
-  void push_pages(const Inode& inode, std::string_view bytes);
+  // Gives Linux pages of a file, from any system thread. No read of that file may be in progress.
+  void push_pages(const Inode& inode, std::string_view bytes, uint64_t offset = 0);
 
   PageFills& fills() { return fills_; }
 

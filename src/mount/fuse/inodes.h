@@ -93,7 +93,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint32_t handles = 0;
   std::set<uint64_t> readers;  // The handles that only read.
   bool was_locked = false;
-  bool may_have_pages = false;  // In Linux's cache.
+  bool was_opened = false;  // Or truncated, which needs no open.
   bool pages_pushed = false;
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
   bool displaced = false;        // When it was last locked, another machine had removed or renamed it.

@@ -33,7 +33,7 @@ fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int f
       new_handle(tree, request.thread()) | ((flags & O_TRUNC) != 0 ? kTruncatingHandle : 0);
   const int mode = flags & O_ACCMODE;
   const bool only_reads = mode == O_RDONLY && (flags & (O_TRUNC | O_CREAT)) == 0;
-  inode.may_have_pages = true;
+  inode.was_opened = true;
   if (only_reads)
     return {.fh = handle | static_cast<uint64_t>(Access::read),
             .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
@@ -192,13 +192,18 @@ Result<void> give_pages(Tree& tree, Inode& inode) {
   const Bytes bytes =
       WICK_TRY(tree.read_bytes([&](const Client& client) { return Files(client).read(file, 0, file.size); }));
   if (wants_pages(inode) && !inode.writing && inode.entry.capability == file.capability) {
-    inode.pages_pushed = inode.may_have_pages = true;
+    inode.pages_pushed = true;
     tree.kernel_cache.push_pages(inode, bytes.view());
   }
   return {};
 }
 
 Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int flags) {
+  if (may_read_old_bytes(flags) && (flags & O_APPEND) == 0) {
+    tree.inputs.give_pages(tree.kernel_cache, inode);
+    tree.inputs.pages().await(*inode);
+  }
+  tree.inputs.pages().stop(*inode);
   fuse_open_out handle = handle_for(tree, request, *inode, flags);
   const auto access = access_in(handle.fh);
   const bool truncates = (flags & O_TRUNC) != 0;
@@ -305,6 +310,7 @@ Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write&
 
 Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {
   if (const int refusal = refusal_by_mode(tree, request, *inode, W_OK)) return !request.refuse(refusal);
+  tree.inputs.pages().stop(*inode);
   if (!begin_writing(tree, request, *inode, O_WRONLY)) return false;
   Result<void> truncated = tree.drafts.truncate(*inode, request.thread(), size);
   // A release may be left behind the job only once a claim hides the name, as after a close.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "client/files/extent.h"
 #include "wick/files.h"
@@ -31,6 +32,7 @@ class ChunkSet {
   }
 
   std::map<uint64_t, Visit> visits;  // By chunk.
+  std::vector<uint64_t> given;       // The chunks that Linux was given ahead, whose reads cannot be seen.
   bool is_program = false;
 };
 

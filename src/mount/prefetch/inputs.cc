@@ -1,6 +1,7 @@
 #include "mount/prefetch/inputs.h"
 
 #include "client/files/file_cache.h"
+#include "mount/drafts/writing.h"
 #include "mount/fuse/inode_path.h"
 
 namespace wick::mount {
@@ -42,15 +43,29 @@ bool Inputs::listed(const Inode& directory) {
   return path && prefetcher_->listed(std::move(*path));
 }
 
+void Inputs::give_pages(KernelCache& kernel_cache, const InodeRef& file) {
+  if (!prefetcher_ || !is_large(file->entry.file()) || !pages_.may_give(*file)) return;
+  const auto path = path_of(*file);
+  if (!path) return;
+  if (!file->chunks_read) file->chunks_read = std::make_shared<ChunkSet>();
+  prefetcher_->choose_pages(*path, file->entry.size, *file->chunks_read);
+  pages_.give(kernel_cache, file, file->chunks_read->given);
+}
+
 bool Inputs::opened(Inode& inode) {
   const auto path = prefetcher_ && !inode.writing ? path_of(inode) : std::nullopt;
   if (!path) return false;
   if (is_large(inode.entry.file()) && !inode.chunks_read) inode.chunks_read = std::make_shared<ChunkSet>();
+  if (inode.chunks_read) {
+    for (const uint64_t chunk : inode.chunks_read->given)
+      prefetcher_->read(inode.entry.capability.object, files::Extent::of_chunk(chunk));
+  }
   return prefetcher_->opened(*path, inode.entry, inode.chunks_read);
 }
 
-bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
-  if (!file.chunks_read) return false;
+// Whether the read's bytes would be fetched only because they were asked for. The first such reads bring
+// their whole files instead.
+bool Inputs::fetches_alone(const Inode& file, files::Extent read) {
   const auto saved = files::OpenFile::from(file.entry.file());
   if (!saved) return false;
   FileCache& cache = client_.session.file_cache();
@@ -58,13 +73,16 @@ bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
   const bool is_costly = read.begin > 0 && cache.fetcher.lacks(*saved, read) &&
                          !cache.patterns.is_program(object) &&
                          !cache.patterns.continues_stream(object, read.begin);
-  if (is_costly && saved->size <= allowance_for_whole_files_) {
-    allowance_for_whole_files_ -= saved->size;
-    cache.fetcher.get_soon(*saved, read, client_.timeout);
-    cache.fetcher.get_soon(*saved, files::Extent{0, saved->size}, client_.timeout);
+  if (!is_costly || !prefetcher_ || !prefetcher_->affords_whole(saved->size)) return is_costly;
+  cache.fetcher.get_soon(*saved, read, client_.timeout);
+  cache.fetcher.get_soon(*saved, files::Extent{0, saved->size}, client_.timeout);
+  return false;
+}
+
+bool Inputs::declines(pid_t thread, const Inode& file, files::Extent read) {
+  if (!file.chunks_read ||
+      !guesses_.declines(thread, file.entry.capability.object, read, fetches_alone(file, read)))
     return false;
-  }
-  if (!guesses_.declines(thread, object, read, is_costly)) return false;
   ++client_.session.loop().counter("prefetch_guesses_declined_total");
   return true;
 }
@@ -82,6 +100,8 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
 void Inputs::read(const Inode& file, files::Extent read) {
   if (!file.chunks_read) return;
   const uint64_t object = file.entry.capability.object;
+  // A database is opened for writing even to be read, and such reads are never declined.
+  if (file.writing && !file.writing->draft) fetches_alone(file, read);
   file.chunks_read->add(read.within({0, file.entry.size}), reads_++);
   file.chunks_read->is_program |= client_.session.file_cache().patterns.is_program(object);
   if (prefetcher_) prefetcher_->read(object, read);

@@ -11,6 +11,7 @@
 #include "mount/fuse/inodes.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/linux_guesses.h"
+#include "mount/prefetch/page_giver.h"
 #include "mount/prefetch/prefetcher.h"
 
 namespace wick::mount {
@@ -41,6 +42,9 @@ class Inputs {
   void saw_entries(const Inode& directory, std::span<const Entry> entries);
   // False if no profile says which of its names the job goes on to use.
   bool listed(const Inode& directory);
+  // Starts to give Linux what the job will probably read of a large file, if nobody has opened it yet.
+  void give_pages(KernelCache& kernel_cache, const InodeRef& file);
+  PageGiver& pages() { return pages_; }
   // For a saved file that is being opened for reading. False if nothing has fetched it ahead.
   bool opened(Inode& file);
   // Whether a read of a saved file into Linux's pages should be refused, as a guess that will not pay.
@@ -50,14 +54,14 @@ class Inputs {
   void read(const Inode& file, files::Extent read);
 
  private:
+  bool fetches_alone(const Inode& file, files::Extent read);
+
   Client client_;
   const ClaimedDirectories& claimed_;
   JobCaches* caches_;
   PrefillQueue prefill_;
+  PageGiver pages_{client_};
   LinuxGuesses guesses_{static_cast<size_t>(getpagesize())};
-  // A short job reads all over a few archives or databases, and cares more for round trips than for bytes. So
-  // any job has this much fetched as whole files, at their first scattered read.
-  uint64_t allowance_for_whole_files_ = 12 << 20;
   uint32_t reads_ = 0;
   std::optional<Prefetcher> prefetcher_;
 };

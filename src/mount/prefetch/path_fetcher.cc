@@ -61,6 +61,12 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
     const uint64_t object = entry->capability.object;
     if (!file || !entry->capability.allows(kRead) || !large.emplace(object, *file).second) continue;
     capabilities.push_back(entry->capability);
+    if (const files::Extent all{0, file->size};
+        uses[index]->is_read_all_over(all.end) && affords_whole(all.end)) {
+      for (const uint64_t chunk : all.chunks())
+        parts.push_back({uses[index]->chunks.begin()->second.turn, object, chunk, all.leaves_in(chunk)});
+      continue;
+    }
     for (const auto& [chunk, history] : uses[index]->chunks) {
       if (const files::Leaves leaves =
               uses[index]->likely_leaves(history) & files::Extent{0, file->size}.leaves_in(chunk))
@@ -104,6 +110,12 @@ void PathFetcher::note_read(uint64_t object, files::Extent read) {
   credit_for_starts_ += kCreditForAByteRead * bytes;
   unread->second -= bytes;
   if (unread->second == 0) unread_starts_.erase(unread);
+}
+
+bool PathFetcher::affords_whole(uint64_t size) {
+  if (size > allowance_for_whole_files_) return false;
+  allowance_for_whole_files_ -= size;
+  return true;
 }
 
 void PathFetcher::guess_starts(std::vector<File> files) {

@@ -25,6 +25,9 @@ class PathFetcher {
   const Client& client() const { return client_; }
   // For each of the job's reads of a large file.
   void note_read(uint64_t object, files::Extent read);
+  // A short job reads all over a few archives or databases, and cares more for round trips than for bytes. So
+  // any job may have a few megabytes fetched as whole files. This spends that allowance, if it is enough.
+  bool affords_whole(uint64_t size);
 
   // All of these block, and leave out what they cannot get: the job will hear why if it asks.
 
@@ -56,6 +59,7 @@ class PathFetcher {
   std::vector<std::string> mounted_at_;
   ClaimedLookup claimed_;
   std::list<Following> followings_;
+  uint64_t allowance_for_whole_files_ = 12 << 20;
   // The starts of large files are guessed only as far as the job reads those that were guessed before.
   uint64_t credit_for_starts_ = 16 << 20;
   std::unordered_map<uint64_t, uint64_t> unread_starts_;  // Their bytes, by object.

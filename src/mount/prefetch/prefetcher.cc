@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "client/files/file_cache.h"
 #include "platform/urgency.h"
 
 namespace wick::mount {
@@ -31,8 +32,10 @@ Prefetcher::Prefetcher(const Client& client, CommandLine command, ProfileStore& 
       fetcher_({client.session, client.login, client.timeout}, command_.roots(), std::move(claimed)),
       references_(command_, fetcher_, prefill, std::bind_front(&Prefetcher::is_expected, this)),
       libraries_(command_, fetcher_, std::bind_front(&Prefetcher::is_expected, this)),
+      ages_profiles_(client.session.loop().random_below(kRunsForEachAgeing) == 0),
       got_expectations_(client.session.loop()),
       threads_(client.session.loop()) {
+  if (files::Pool* pool = client.session.file_cache().fetcher.pool()) pool->hurry();
   threads_.spawn([this] { follow_command_profiles(); });
   threads_.spawn([this] { references_.follow_command(); });
 }
@@ -154,11 +157,32 @@ bool Prefetcher::opened(const std::string& path, const Entry& entry,
   return false;
 }
 
+void Prefetcher::choose_pages(const std::string& path, uint64_t size, ChunkSet& chunks) {
+  const auto all = files::Extent{0, size}.chunks();
+  const Profile::Use* use = expected_.contains(path) ? expected_.at(path) : nullptr;
+  const auto will_be_read = [&] {
+    if (use == nullptr) return size <= files::kBytesPrefetched && references_.is_in_command(path);
+    return !ages_profiles_ && (use->is_read_whole(size) || use->is_read_all_over(size));
+  };
+  chunks.given.clear();
+  if (use != nullptr && use->is_program()) {
+    chunks.is_program = true;
+    for (const uint64_t chunk : use->chunks | std::views::keys) {
+      if (chunk >= all.size() || pages_for_programs_ == 0) break;
+      pages_for_programs_ -= files::kChunkSize;
+      chunks.given.push_back(chunk);
+    }
+  } else if (size <= pages_for_data_ && will_be_read()) {
+    pages_for_data_ -= size;
+    for (const uint64_t chunk : all) chunks.given.push_back(chunk);
+  }
+}
+
 void Prefetcher::learn() && {
   threads_.cancel();
   for (PathUse& use : unseen_) log_.add(std::move(use.path), use.need);
   using enum Profile::UnseenNames;
-  const auto unseen = fetcher_.client().session.loop().random_below(kRunsForEachAgeing) == 0 ? age : keep;
+  const auto unseen = ages_profiles_ ? age : keep;
   fetcher_.client().session.background().spawn([&profiles = profiles_, fetcher = fetcher_.detached(), unseen,
                                                 log = std::move(log_),
                                                 lessons = std::move(lessons_)]() mutable {

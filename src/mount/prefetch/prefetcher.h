@@ -34,6 +34,9 @@ class Prefetcher {
   bool opened(const std::string& path, const Entry& file, std::shared_ptr<const ChunkSet> chunks_read);
   void read(uint64_t object, files::Extent extent) { fetcher_.note_read(object, extent); }
 
+  // Sets `given` to those chunks of a large file whose pages are worth giving to Linux ahead.
+  void choose_pages(const std::string& path, uint64_t size, ChunkSet& chunks);
+  bool affords_whole(uint64_t size) { return fetcher_.affords_whole(size); }
   const AccessLog& log() const { return log_; }
   // Stops fetching, and adds this run to its profiles in the background.
   void learn() &&;
@@ -74,7 +77,11 @@ class Prefetcher {
   std::deque<Lesson> lessons_;
   std::unordered_map<std::string_view, const Profile::Use*> expected_;  // The lessons' files and listings.
   std::unordered_set<std::string> opened_under_;  // Folders, each with a slash at its end.
+  uint64_t pages_for_programs_ = 256 << 20;       // This and the next are the bytes that may still be given.
+  uint64_t pages_for_data_ = 8 << 20;             // A longer read gains more by starting at once.
   size_t files_opened_ = 0;
+  // Some runs do without what hides the job's use from them, so that their profiles can forget.
+  bool ages_profiles_;
   bool has_expectations_ = false;
   Signal got_expectations_;
   Threads threads_;

@@ -30,7 +30,11 @@ bool learn_program(Profile::Use& use, const ChunkSet& read) {
   return true;
 }
 
-bool learn_chunks(Profile::Use& use, const ChunkSet& read) {
+bool learn_chunks(Profile::Use& use, ChunkSet read) {
+  // A new profile inherits what a wider one has hidden from it.
+  for (uint32_t turn = 0; const uint64_t chunk : read.given) {
+    if (use.chunks.empty()) read.add(files::Extent::of_chunk(chunk), turn++);
+  }
   // Linux may have had the pages already.
   if (read.visits.empty()) return false;
   if (read.is_program) return learn_program(use, read);
@@ -117,6 +121,23 @@ files::Leaves Profile::Use::likely_leaves(const ChunkHistory& chunk) const {
     once |= leaves;
   }
   return std::popcount(history) == 1 ? once : twice;
+}
+
+bool Profile::Use::is_read_whole(uint64_t size) const {
+  const files::Extent all{0, size};
+  return std::ranges::all_of(all.chunks(), [&](uint64_t chunk) {
+    return chunks.contains(chunk) && (all.leaves_in(chunk) & ~likely_leaves(chunks.at(chunk))) == 0;
+  });
+}
+
+bool Profile::Use::is_read_all_over(uint64_t size) const {
+  const files::Extent all{0, size};
+  const auto is_read_in_part = [&](const auto& chunk) {
+    return std::ranges::any_of(chunk.second.leaves, [&](files::Leaves read) {
+      return read != 0 && (all.leaves_in(chunk.first) & ~read) != 0;
+    });
+  };
+  return 2 * std::ranges::count_if(chunks, is_read_in_part) > std::ssize(all.chunks());
 }
 
 // A wrong guess of a name or a small file costs a hundredth of a miss, so it need only have been used again.

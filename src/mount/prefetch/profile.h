@@ -28,6 +28,10 @@ class Profile {
     bool operand = false;
 
     files::Leaves likely_leaves(const ChunkHistory& chunk) const;
+    bool is_program() const { return most_chunks > 0; }
+    bool is_read_whole(uint64_t size) const;
+    // Whether runs have read here and there in most chunks of a file of that size.
+    bool is_read_all_over(uint64_t size) const;
   };
   // The mount does not see the use of a name that it gave to Linux in advance. So only some runs count such a
   // name as unused.

@@ -5,8 +5,6 @@
 namespace wick::run {
 namespace {
 
-constexpr size_t kWarmProcessors = 32;
-constexpr size_t kWarmKinds = 100'000;
 // After this many failures in a row a processor is doubtful, though the jobs may be to blame.
 constexpr uint32_t kDoubtfulAfter = 3;
 
@@ -30,11 +28,9 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   };
   Processor* idlest = pool_.idlest(fits);
   if (idlest == nullptr) return nullptr;
-  if (const auto warm = warm_.find(job.record.similarity()); warm != warm_.end()) {
-    for (const uint64_t id : warm->second) {
-      Processor& processor = pool_.at(id);
-      if (fits(processor) && !pool_.is_busier(processor, *idlest)) return &processor;
-    }
+  for (const uint64_t id : warmth_.processors_for(job.record.similarity())) {
+    Processor& processor = pool_.at(id);
+    if (fits(processor) && !pool_.is_busier(processor, *idlest)) return &processor;
   }
   return idlest;
 }
@@ -51,21 +47,6 @@ Processor* Scheduler::place_service(const Job& job) {
     if (best == nullptr || load(each) < load(*best)) best = &each;
   }
   return best;
-}
-
-// A processor that is new to this work is listed last, so that the work keeps to the few that have read most
-// of its inputs.
-void Scheduler::remember(uint64_t similarity, uint64_t processor) {
-  std::vector<uint64_t>& processors = warm_[similarity];
-  if (processors.empty()) warm_order_.push_back(similarity);
-  if (std::ranges::count(processors, processor) == 0) {
-    if (processors.size() == kWarmProcessors) processors.pop_back();
-    processors.push_back(processor);
-  }
-  if (warm_order_.size() > kWarmKinds) {
-    warm_.erase(warm_order_.front());
-    warm_order_.pop_front();
-  }
 }
 
 // A processor that fails at once is always free, so left alone it would use up every task's retries. A retry
@@ -167,7 +148,7 @@ std::optional<Scheduler::Choice> Scheduler::next() {
   pool_.any_open() ? backlog_.offer(take) : backlog_.offer_urgent(take);
   if (choice) {
     if (std::exchange(choice->job->held_processor, 0) == last_held_) last_held_ = 0;
-    remember(choice->job->record.similarity(), choice->processor->id());
+    warmth_.note(choice->job->record.similarity(), choice->processor->id());
   }
   return choice;
 }

@@ -1,13 +1,12 @@
 // Decides which task starts next, and where. It changes no task and no slot itself.
 #pragma once
 
-#include <deque>
 #include <optional>
-#include <unordered_map>
 
 #include "servers/run/backlog.h"
 #include "servers/run/limits.h"
 #include "servers/run/placement.h"
+#include "servers/run/warmth.h"
 
 namespace wick::run {
 
@@ -35,16 +34,13 @@ class Scheduler {
   Processor* place_again(Job& job, uint32_t task, uint64_t held);
   bool lacks_units(const Job& job, std::set<std::string_view>& awaited) const;
   uint64_t hold_for(Job& job);
-  void remember(uint64_t similarity, uint64_t processor);
 
   Loop& loop_;
   Backlog& backlog_;
   Pool& pool_;
   const Limits& limits_;
   uint64_t last_held_ = 0;  // The processor that was last left to empty, until its job starts.
-  // Where jobs of each similarity ran lately, the earliest first, and the order in which to forget that.
-  std::unordered_map<uint64_t, std::vector<uint64_t>> warm_;
-  std::deque<uint64_t> warm_order_;
+  Warmth warmth_;
 };
 
 }  // namespace wick::run

@@ -1,7 +1,6 @@
 #include "servers/run/submission.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
@@ -9,6 +8,7 @@
 #include "protocol/descriptor.h"
 #include "protocol/job_pass.h"
 #include "servers/common/shared_settings.h"
+#include "servers/run/warmth.h"
 
 namespace wick::run {
 namespace {
@@ -109,11 +109,6 @@ std::string default_name(const proto::Descriptor& process) {
   return name.substr(0, kSize);
 }
 
-uint64_t similarity(uint64_t account, const proto::Descriptor& process) {
-  const std::string text = process.root() + process.directory() + '\0' + process.arguments(0);
-  return XXH3_64bits_withSeed(text.data(), text.size(), account);
-}
-
 }  // namespace
 
 std::unexpected<Error> frames_too_long() {
@@ -181,7 +176,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   WICK_TRY(add_tags_and_uses(submission, farm.limits, record));
   record.set_paused(submission.paused());
   record.set_submitted(farm.context.loop().wall_time());
-  record.set_similarity(similarity(record.account(), process));
+  record.set_similarity(similarity_of(record.account(), process));
 
   std::shared_ptr<Job> job = make_job(farm.context.loop(), std::move(record));
   if (tasks > kSlice) farm.journal.budget().wait();

@@ -1,5 +1,6 @@
 #include "servers/storage/tracker.h"
 
+#include <bit>
 #include <ranges>
 
 #include "client/files/peer_maps.h"
@@ -140,7 +141,9 @@ proto::PeerAdvice Tracker::advise(uint64_t file, Leaves leaves, const Port& port
   Region& region = use_region(file, offer.chunk());
   Chunk& chunk = region.chunks[offer.chunk()];
   proto::PeerAdvice advice;
-  if (!offer.insists()) refer(chunk, leaves, asker, advice);
+  const bool obliges =
+      offer.is_hurried() && for_hurried_.spend(std::popcount(leaves) * kLeafSize, loop_.now());
+  if (!offer.insists() && !obliges) refer(chunk, leaves, asker, advice);
   if (advice.peers().empty()) region.version = chunk.version = ++version_;
   add_keeper(chunk, leaves, asker);
   if (offer.has_map_version()) draw_map(region, offer.map_version(), *asker, *advice.mutable_map());

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/files/byte_ration.h"
 #include "client/files/leaves.h"
 #include "protocol/file.pb.h"
 #include "wick/kernel.h"
@@ -60,6 +61,8 @@ class Tracker {
   void draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map);
 
   Loop& loop_;
+  // About 200 MB/s, with bursts of 32 MB. That is a fifth of a server's link, so a crowd is still referred.
+  ByteRation for_hurried_{5ns, 160ms};
   std::unordered_map<uint64_t, NodeRef> nodes_;  // By address.
   std::map<RegionKey, Region> regions_;
   std::list<RegionKey> by_use_;                               // The latest last.

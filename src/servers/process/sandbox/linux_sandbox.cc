@@ -131,7 +131,7 @@ class LinuxSandbox final : public Sandbox {
       std::ignore = send_note(socket_.get(), {Note::Kind::signal_all, SIGKILL});
       descriptors_[kInputExit] = {};
       Ending ending = make_ending(Ending::NOT_STARTED, started.error().message);
-      ending.set_no_sandbox(!descriptors_[kGate]);
+      ending.set_no_sandbox(static_cast<bool>(edition_));
       return ending;
     }
     OutputPipe out(loop_, descriptors_[kOut].get(), Stream::out, sink, mount_);
@@ -258,23 +258,26 @@ class LinuxSandbox final : public Sandbox {
     return expect_note(socket.get(), Note::Kind::ready);
   }
 
-  // A spare may have been built before the machine last changed.
-  Result<Received> wait_for_current_sandbox() {
-    const uint32_t edition = WICK_TRY(wait_until_ready(edition_)).note.edition;
+  // A spare may have been built before the machine last changed. That is rare, so its mount starts fetching
+  // while the launcher looks.
+  Result<void> mount_current_sandbox(proto::Plan& plan, const Client& client) {
     Received ready = WICK_TRY(wait_until_ready(socket_));
-    if (ready.note.edition < edition) {
+    const uint32_t built_from = ready.note.edition;
+    WICK_TRY(serve_mount(std::move(ready), plan, client));
+    if (built_from < WICK_TRY(wait_until_ready(edition_)).note.edition) {
       ++loop_.counter("sandboxes_outdated_total");
+      mount_ = {};
+      descriptors_ = {};
       context_.spares.discard_spares();
       socket_ = WICK_TRY(context_.spares.take(network_));
-      ready = WICK_TRY(wait_until_ready(socket_));
+      WICK_TRY(serve_mount(WICK_TRY(wait_until_ready(socket_)), plan, client));
     }
     edition_ = {};
     for (const Note& note : std::exchange(early_notes_, {})) tell(note);
-    return ready;
+    return {};
   }
 
-  Result<void> set_up(proto::Plan plan, const Client& client) {
-    Received ready = WICK_TRY(wait_for_current_sandbox());
+  Result<void> serve_mount(Received ready, proto::Plan& plan, const Client& client) {
     if (ready.descriptors.size() < kNetwork) return fail(Code::io, "the processor has too many open files");
     std::ranges::move(ready.descriptors, descriptors_.begin());
     for (const auto pipe : {kInput, kOut, kErr}) fcntl(descriptors_[pipe].get(), F_SETFL, O_NONBLOCK);
@@ -287,6 +290,11 @@ class LinuxSandbox final : public Sandbox {
                  descriptors_[kTurns].release(), std::bind_front(&LinuxSandbox::set_stalled, this),
                  std::bind_front(&LinuxSandbox::change_trees, this)}));
     plan.set_index_file(mount_.prepare(plan));
+    return {};
+  }
+
+  Result<void> set_up(proto::Plan plan, const Client& client) {
+    WICK_TRY(mount_current_sandbox(plan, client));
     if (killed_) return {};
     if (plan.cores() != 0) cores_ = context_.cores.take(plan.cores());
     if (context_.cgroups != nullptr && (plan.cores() != 0 || plan.memory() != 0)) {

@@ -1,0 +1,43 @@
+# Where the studio's short jobs spend their overhead
+
+## The problem
+
+Overhead at the peak [had risen](cost-of-the-frames.md) to about 80 ms at p50. Every call, FUSE request and step of a process was logged into one shared file, and
+single jobs were read from start to end. The cluster had 12 servers and 80 processors, with its disks in memory, at 2% loss and 1 ms. It ran with real-time priority on ten cores
+of a very busy virtual machine, so counts are exact, and times are good to about a fifth. Each figure is a median of 10 to 40 jobs in one run.
+
+## The breakdown
+
+| Milliseconds | Overhead | Until the start | In the command | Settling | The answer | The read | FUSE requests | Of those, reads | MB fetched |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `script` | 32 | 5 | 16 | 4 | 3 | 3 | 55 | 6 | 0.4 |
+| `gcc` | 33 | 5 | 17 | 3 | 3 | 4 | 139 | 1 | 0.4 |
+| `filter` | 42 | 5 | 21 | 6 | 3 | 7 | 61 | 39 | 4 |
+| `query` | 47 | 5 | 27 | 4 | 3 | 3 | 79 | 62 | 2 |
+| `render` | 51 | 5 | 37 | 2 | 4 | 4 | 70 | 25 | 6 |
+| `link` | 90 | 6 | 63 | 4 | 4 | 12 | 232 | 48 | 2.7 |
+| `unpack` | 92 | 5 | 45 | 16 | 4 | 22 | 469 | 4 | 0.4 |
+| `make` | 98 | 5 | 79 | 2 | 4 | 3 | 300 | 5 | 0.5 |
+| `python` | 101 | 6 | 84 | 2 | 3 | 3 | 234 | 56 | 9.5 |
+| `toolchain` | 136 | 5 | 120 | 3 | 4 | 3 | 537 | 357 | 35 |
+
+The queue, the sandbox and the answer take about 8 ms together. Most of the rest is inside the command, where a request costs 0.12 to 0.25 ms with its two wake-ups.
+The slowest 5% were all `toolchain`, apart from a `query` that fetched its rows one at a time.
+
+## What was changed
+
+| The trace showed | Change | Its own gain |
+| --- | --- | --- |
+| A first fetch from a peer took 10 to 12 ms after its referral: a channel, two verdicts, and a lease for each | A holder with bytes to spare sends a job's first 12 MiB itself | A cold `filter` 47 to 39, `python` 110 to 91; calls 150 to 115 |
+| Two jobs in three met a processor that had never run their program, since warmth was kept for each user and directory | Placement falls back on where the program ran for anybody | With four kinds, cold jobs 45% to 25% |
+| SQLite opens even an immutable database for writing, and such files were never fetched whole | They are, and a profile fetches them ahead | `query`: up to 170 calls to 38 |
+| Fetching waited 1.3 ms for the launcher's check of the machine | The spare's mount starts first | 1.3 ms for every job's prefetch |
+| A processor's first `create` read the servers' clock | It is read as the first job is prepared | 1 round trip |
+| A warm compiler faulted 357 times | [Pages are given ahead](pages-ahead.md) | 95 to 60 |
+
+The holders' 12 MiB cost them bytes: each job of a crowd that arrives slowly now takes that much from the servers. The ration keeps it to a fifth of a 10 Gbit/s link.
+
+## Wrong guesses
+
+- **Couriers** start four threads and a dozen handshakes in a processor's first large fetch. With them off on every other processor, 4 to 10 MB took the same time, and 35 MB took 35 ms longer. They stay.
+- **The price of a miss** in `ReadPatterns` was blamed for `query`. It was not changed.

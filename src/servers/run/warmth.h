@@ -1,0 +1,34 @@
+// Where jobs have run lately, and so which processors probably have a new job's files in their caches.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/process.pb.h"
+
+namespace wick::run {
+
+// It is the same for one user's runs of one program in one directory. Its upper bits stand for the program
+// alone.
+uint64_t similarity_of(uint64_t account, const proto::Descriptor& process);
+
+class Warmth {
+ public:
+  void note(uint64_t similarity, uint64_t processor);
+  // The warmest first: those that ran similar jobs, and then those that ran the program for anybody.
+  std::vector<uint64_t> processors_for(uint64_t similarity) const;
+
+ private:
+  struct Visit {
+    uint64_t processor = 0;
+    uint64_t turn = 0;  // Of the latest such job there.
+  };
+
+  // The earliest comer is first, so that work keeps to the few processors that have read most of its inputs.
+  std::unordered_map<uint64_t, std::vector<Visit>> visits_;
+  std::deque<uint64_t> oldest_first_;
+  uint64_t turns_ = 0;
+};
+
+}  // namespace wick::run

@@ -1,0 +1,45 @@
+// A job's first reads come straight from holders that have bytes to spare.
+#include "client/files/file_cache.h"
+#include "file/file_testing.h"
+#include "support/seeds.h"
+
+namespace wick::test {
+namespace {
+
+void read_in_a_hurry(SimCluster& cluster, const std::string& reader, const Saved& saved) {
+  cluster.on(reader, [&](Client& client) {
+    client.session.file_cache().fetcher.pool()->hurry();
+    EXPECT_TRUE(reads_as(client, saved.file, saved.data));
+  });
+}
+
+class HurriedReads : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HurriedReads, testing::ValuesIn(seeds(1)));
+
+TEST_P(HurriedReads, AskNoPeerUntilTheyGrowLong) {
+  SimCluster cluster(GetParam(), {.workstations = 2});
+  cluster.run([&] {
+    const Saved little = save(cluster.client(), 1, 4 << 20);
+    const Saved large = save(cluster.client(), 2, 20 << 20);
+    for (const char* reader : {"w0", "w1"}) read_in_a_hurry(cluster, reader, little);
+    EXPECT_EQ(cluster.world().total("file_referrals_total"), 0);
+    for (const char* reader : {"w0", "w1"}) read_in_a_hurry(cluster, reader, large);
+    EXPECT_GT(cluster.world().total("file_peer_bytes_sent_total"), 4 << 20);
+  });
+}
+
+TEST_P(HurriedReads, OfACrowdAreMostlyReferred) {
+  SimCluster cluster(GetParam(), {.workstations = 32});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 8 << 20);
+    Threads readers(cluster.loop());
+    for (const std::string& name : cluster.names(Role::workstation))
+      readers.spawn([&, name] { read_in_a_hurry(cluster, name, saved); });
+    readers.join();
+    EXPECT_LT(cluster.world().total("file_bytes_served_total"), 16 * saved.data.size());
+  });
+}
+
+}  // namespace
+}  // namespace wick::test
