@@ -11,6 +11,7 @@ from ._wick import (Capability, Connection, Entry, Info, Job, JobStatus, Limit, 
                     Processor, Result, Task, __version__)
 from .administering import expel_fleet, fleet_ticket, join, recover, rekey, renew_user
 from .connecting import connect
+from .disks import add_disks, retire_disk
 from .errors import Error, OutcomeUnknown
 from .service import Service
 
@@ -31,6 +32,7 @@ __all__ = [
     "Service",
     "Task",
     "__version__",
+    "add_disks",
     "connect",
     "expel_fleet",
     "fleet_ticket",
@@ -38,4 +40,5 @@ __all__ = [
     "recover",
     "rekey",
     "renew_user",
+    "retire_disk",
 ]

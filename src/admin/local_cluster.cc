@@ -135,7 +135,7 @@ Result<void> enrol_all(LinuxLoop& loop, const Folder& folder, std::span<const Li
 LocalShape with_defaults(const Folder& folder, LocalShape shape) {
   if (!is_present(folder.settings())) {
     return {shape.servers.value_or(3), shape.processors.value_or(4), shape.workstations.value_or(1),
-            shape.slots.value_or(4)};
+            shape.slots.value_or(4), shape.disks};
   }
   LocalShape first;
   if (!fields_of(first).read(unfinished_shape(folder))) return shape;

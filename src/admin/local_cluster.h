@@ -16,6 +16,7 @@ struct LocalShape {
   std::optional<uint32_t> processors;
   std::optional<uint32_t> workstations;
   std::optional<uint32_t> slots;
+  std::optional<uint32_t> disks = std::nullopt;  // Of each server.
 };
 
 // Fills in the usual numbers for a new cluster, and those of a first `up` that was interrupted.

@@ -148,6 +148,7 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
     Survey::Node& node = *witnesses[index].node;
     if (!storages[index]) continue;
     node.disk = {storages[index]->disk_total(), storages[index]->disk_free()};
+    node.disks.assign(storages[index]->disks().begin(), storages[index]->disks().end());
     if (storages[index]->has_files_to_move()) node.files_to_move = storages[index]->files_to_move();
     short_files += storages[index]->files_short_of_copies();
     with_two += storages[index]->files_with_two_copies();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/disks.h"
 #include "admin/observer.h"
 #include "node/local/node_folders.h"
 #include "protocol/common.pb.h"
@@ -25,7 +26,8 @@ struct Survey {
     bool retiring = false;
     std::optional<uint64_t> files_to_move;
     std::vector<std::string> leads;
-    DiskSpace disk;
+    DiskSpace disk;  // Of all that take files, together.
+    std::vector<proto::DiskState> disks = {};
   };
   struct Group {
     std::string name;

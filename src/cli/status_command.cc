@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "protocol/disk_reserve.h"
+#include "servers/storage/disk_list.h"
 
 namespace wick::cli {
 namespace {
@@ -14,6 +15,12 @@ constexpr size_t kMostListed = 40;
 template <typename T>
 Json or_null(const std::optional<T>& value) {
   return value ? Json(*value) : Json();
+}
+
+Json json_of(const proto::DiskState& disk) {
+  return {
+      {"path", printable(disk.path())}, {"state", state_name(disk)}, {"trouble", printable(disk.trouble())},
+      {"total", disk.total()},          {"free", disk.free()},       {"stored", disk.stored()}};
 }
 
 Json json_of(const Survey& survey) {
@@ -28,8 +35,12 @@ Json json_of(const Survey& survey) {
                      {"waiting_for", node.waiting_for},
                      {"version", node.version}});
     if (node.role != Role::server) continue;
-    nodes.back().update(
-        {{"retiring", node.retiring}, {"disk_total", node.disk.total}, {"disk_free", node.disk.free}});
+    Json disks = Json::array();
+    for (const proto::DiskState& disk : node.disks) disks.push_back(json_of(disk));
+    nodes.back().update({{"retiring", node.retiring},
+                         {"disk_total", node.disk.total},
+                         {"disk_free", node.disk.free},
+                         {"disks", disks}});
   }
   Json groups = Json::array();
   for (const Survey::Group& group : survey.groups) {
@@ -55,15 +66,31 @@ std::string line_of(const Survey::Node& node) {
   return line.erase(line.find_last_not_of(' ') + 1) += '\n';
 }
 
+// A server with many disks, among many servers, lists only those that need attention.
+std::string disk_lines(const Survey::Node& server, bool all) {
+  if (server.disks.size() == 1 && server.disks.front().path() == kOwnFolder) return {};
+  std::string text;
+  for (const proto::DiskState& disk : server.disks) {
+    if (!all && disk.state() == proto::DiskState::WORKING) continue;
+    const std::string use =
+        fmt::format("{} stored, {} free", size_text(disk.stored()), size_text(disk.free()));
+    text += fmt::format("  {:<19} {:<9} {}\n", printable(disk.path()), state_name(disk),
+                        disk.trouble().empty() ? use : printable(disk.trouble()));
+  }
+  return text;
+}
+
 std::string text_of(const Survey& survey, bool all) {
   std::string text = fmt::format("{:<8} {:<12} {:<22} {:<8} STATE\n", "NODE", "ROLE", "ADDRESS", "PID");
   size_t left_out = 0;
+  size_t disks = 0;
+  for (const Survey::Node& node : survey.nodes) disks += node.disks.size();
   for (const Survey::Node& node : survey.nodes) {
     const bool plain = node.role != Role::server && node.up && node.waiting_for.empty();
     if (plain && !all && survey.nodes.size() > kMostListed) {
       ++left_out;
     } else {
-      text += line_of(node);
+      text += line_of(node) + disk_lines(node, all || disks <= kMostListed);
     }
   }
   if (left_out > 0) text += fmt::format("and {} more that are up; --all lists them\n", left_out);
@@ -114,7 +141,7 @@ Result<void> status_command(Command& command) {
   bool memory = false;
   bool counters = false;
   command.flag("--wait", wait, "first wait until every server votes and every group has a leader");
-  command.flag("--all", all, "list every node, however many there are");
+  command.flag("--all", all, "list every node and disk, however many there are");
   command.flag("--memory", memory, "say instead what each node holds in memory");
   command.flag("--counters", counters, "give those figures, and all that each node has counted");
   command.parse();

@@ -1,6 +1,7 @@
 // Starting and stopping nodes: up, down, and the `node` commands.
 #include <fmt/format.h>
 
+#include "admin/disks.h"
 #include "admin/local_cluster.h"
 #include "admin/supervise.h"
 #include "admin/survey.h"
@@ -11,6 +12,7 @@
 #include "node/run_node.h"
 #include "protocol/process_objects.h"
 #include "servers/process/sandbox/launcher.h"
+#include "servers/storage/disk_list.h"
 
 namespace wick::cli {
 namespace {
@@ -39,6 +41,7 @@ Result<void> report_up(const Command& command, std::span<const ListedNode> nodes
 }
 
 Result<void> start_shape(Command& command, const LocalShape& shape, Instant deadline) {
+  WICK_TRY(give_inner_disks(command.loop(), command.folder(), shape.disks));
   const auto nodes = WICK_TRY(local_nodes(command.folder(), shape));
   const auto waiting_for =
       WICK_TRY(start_nodes(command.loop(), command.folder(), nodes, Goal::cluster_serves, deadline));
@@ -76,11 +79,14 @@ Result<void> up_command(Command& command) {
   command.option("--processors", shape.processors, "pool processors (default: 4)");
   command.option("--workstations", shape.workstations, "workstations (default: 1)");
   command.option("--slots", shape.slots, "jobs that one processor runs at once (default: 4)");
+  command.option("--disks", shape.disks,
+                 "folders that stand for each server's disks (default: only its own)");
   command.parse();
   check_range(command, "--servers", shape.servers, kFewestLocalServers, kMostLocalServers);
   check_range(command, "--processors", shape.processors, 0, kMostLocalNodes);
   check_range(command, "--workstations", shape.workstations, 0, kMostLocalNodes);
   check_range(command, "--slots", shape.slots, 1, kMaxSlots);
+  check_range(command, "--disks", shape.disks, 1, kMostDisks);
 
   if (is_present(command.folder().nodes())) WICK_TRY(require_owner(command.folder()));
   shape = with_defaults(command.folder(), shape);

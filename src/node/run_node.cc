@@ -10,6 +10,7 @@
 #include "client/files/file_cache.h"
 #include "client/locate/cluster_map.h"
 #include "client/locate/locator.h"
+#include "node/disk/listed_disks.h"
 #include "node/disk/witness_files.h"
 #include "node/job_mounts.h"
 #include "node/local/address_watch.h"
@@ -97,8 +98,9 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     disk = WICK_TRY(open_data(loop, folder, config.name));
     WitnessRecord witness = WICK_TRY(open_witness_files(loop, folder, config));
     witness.place = WICK_TRY(this_place());
-    node =
-        WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config, std::move(witness)));
+    DiskSource disks = WICK_TRY(open_listed_disks(loop, folder, config));
+    node = WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config, std::move(witness),
+                                      std::move(disks)));
   } else if (config.role == Role::processor) {
     auto sandboxes =
         process::make_linux_sandboxes(loop, *launcher, job_mounts(loop, *launcher, config.pool_pass));

@@ -65,7 +65,7 @@ proto::ClusterMap first_map(const NodeConfig& config) {
 
 Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet::Maker& make_loops,
                                                       Disk& disk, const NodeConfig& config,
-                                                      WitnessRecord witness) {
+                                                      WitnessRecord witness, DiskSource disks) {
   // Its large replies are all to reads. Each node that crashes would otherwise leave megabytes of them
   // behind.
   const KernelLimits limits{.large_reply_life = 20s};
@@ -73,7 +73,7 @@ Result<std::unique_ptr<ServerNode>> ServerNode::start(Loop& loop, const LoopSet:
       WICK_TRY(shards::open_server_kernel(loop, config.address, plan_shards(config), make_loops, limits));
   auto session = Session::open(std::move(kernel), config.cluster, session_options(config));
   auto node = std::make_unique<ServerNode>(std::move(session), config);
-  WICK_TRY(node->host_servers(disk, config, std::move(witness)));
+  WICK_TRY(node->host_servers(disk, config, std::move(witness), std::move(disks)));
   return node;
 }
 
@@ -85,7 +85,8 @@ ServerNode::~ServerNode() {
   if (replicas_) replicas_->stop();
 }
 
-Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness) {
+Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness,
+                                      DiskSource disks) {
   set_starting(true);
   disk_ = WICK_TRY(claim_disk(session().loop(), unclaimed, config));
   Disk& disk = *disk_;
@@ -98,7 +99,7 @@ Result<void> ServerNode::host_servers(Disk& unclaimed, const NodeConfig& config,
   context_.emplace(ServerContext{session(), disk, keys_, config.id, own_port(), *replicas_, config.settings,
                                  config.machine});
   locate_ = host_locate(*context_);
-  files_ = WICK_TRY(host_files(*context_));
+  files_ = WICK_TRY(host_files(*context_, std::move(disks)));
   leases_ = host_leases(*context_, locate::valid_passes);
   removals_ = host_removals(*context_);
   growth_ = host_growth(*context_, common_keys());
@@ -162,15 +163,19 @@ Result<proto::NodeStatus> ServerNode::status(Call& call, const proto::Nothing& n
 
 Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Nothing& /*nothing*/) {
   if (!serving_) return fail(Code::busy);
-  const DiskSpace space = WICK_TRY(files_->space());
   proto::NodeStorage storage;
+  for (proto::DiskState& disk : WICK_TRY(files_->disks())) {
+    if (disk.state() != proto::DiskState::RETIRING && disk.state() != proto::DiskState::EMPTIED) {
+      storage.set_disk_total(storage.disk_total() + disk.total());
+      storage.set_disk_free(storage.disk_free() + disk.free());
+    }
+    *storage.add_disks() = std::move(disk);
+  }
   const ShortFiles found = files_->files_short_of_copies();
   storage.set_files_short_of_copies(found.count);
   storage.set_files_with_two_copies(found.with_two);
   storage.mutable_groups_counted()->Add(found.groups.begin(), found.groups.end());
   storage.mutable_relied_on()->Add(found.relied_on.begin(), found.relied_on.end());
-  storage.set_disk_total(space.total);
-  storage.set_disk_free(space.free);
   if (state() == proto::ServerRecord::RETIRING) {
     const auto files = files_->files_placed_on(context_->self, context_->loop().now() + kCountPatience);
     if (files) storage.set_files_to_move(*files + files_->open_uploads());

@@ -15,7 +15,8 @@ class ServerNode final : public Node {
  public:
   // Blocks while it reads the disk, which may be empty, old or damaged. It refuses one that is not its own.
   static Result<std::unique_ptr<ServerNode>> start(Loop& loop, const LoopSet::Maker& make_loops, Disk& disk,
-                                                   const NodeConfig& config, WitnessRecord witness = {});
+                                                   const NodeConfig& config, WitnessRecord witness = {},
+                                                   DiskSource disks = {});
   ServerNode(std::unique_ptr<Session> session, const NodeConfig& config);
   ~ServerNode() override;
 
@@ -26,7 +27,8 @@ class ServerNode final : public Node {
   void leave() override { replicas_->hand_over(); }
 
  private:
-  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness);
+  Result<void> host_servers(Disk& unclaimed, const NodeConfig& config, WitnessRecord witness,
+                            DiskSource disks);
   bool may_set_aside(const Error& failure, ServerId self);
   std::string disk_trouble();
   proto::ServerRecord::State state();

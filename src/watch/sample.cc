@@ -72,6 +72,13 @@ std::vector<std::string> Sample::troubles() const {
     note(found, servers, "servers", state,
          [&](const Server& server) { return state_name(server) == state ? server.name : ""; });
   }
+  std::vector<std::string> lost_disks;
+  for (const Server& server : servers) {
+    for (const proto::DiskState& disk : server.disks) {
+      if (!disk.trouble().empty()) lost_disks.push_back(server.name + ':' + disk.path());
+    }
+  }
+  note(found, lost_disks, "disks", "out of use", std::identity());
   if (queue_error) found.push_back("cannot list the pool and jobs: " + queue_error->message);
   if (const double files = figures[Figure::short_of_copies]; files > 0)
     found.push_back(fmt::format("{} file{} short of copies", files, files == 1 ? "" : "s"));

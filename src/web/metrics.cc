@@ -52,15 +52,25 @@ void add_latency(Exposition& out, const std::string& node, const std::vector<wat
   if (!buckets.empty()) out.add(kName, kHelp, node, buckets.back().calls, "_count");
 }
 
+void add_disk(Exposition& out, const std::string& node, const proto::DiskState& disk) {
+  const std::string labels = node + ',' + label("disk", disk.path());
+  out.add("server_disk_up", "Whether the server can use the disk.", labels, int{disk.trouble().empty()});
+  if (disk.total() == 0) return;
+  out.add("server_disk_size_bytes", "The size of the disk.", labels, disk.total());
+  out.add("server_disk_free_bytes", "The room left on the disk.", labels, disk.free());
+  out.add("server_disk_stored_bytes", "The size of the volumes on the disk.", labels, disk.stored());
+}
+
 void add_server(Exposition& out, const watch::Server& server) {
   const std::string node = label("node", server.name);
   out.add("server_up", "Whether the server answers.", node, int{server.up});
   out.add("server_ready", "Whether the server does its whole job.", node,
           int{server.up && server.waiting_for.empty()});
   if (server.disk.total > 0) {
-    out.add("disk_size_bytes", "The size of the server's disk.", node, server.disk.total);
-    out.add("disk_free_bytes", "The room left on the server's disk.", node, server.disk.free);
+    out.add("disk_size_bytes", "The size of the server's disks.", node, server.disk.total);
+    out.add("disk_free_bytes", "The room left on the server's disks.", node, server.disk.free);
   }
+  for (const proto::DiskState& disk : server.disks) add_disk(out, node, disk);
   for (const auto& [name, value] : server.counters) {
     if (is_metric_name(name) && !watch::latency_bound(name))
       out.add(name, "A figure of the server's own.", node, value);

@@ -6,6 +6,18 @@ namespace {
 
 using cli::printable;
 
+Json each(const auto& things, auto view) {
+  Json list = Json::array();
+  for (const auto& thing : things) list.push_back(view(thing));
+  return list;
+}
+
+Json disk_view(const proto::DiskState& disk) {
+  return {{"path", printable(disk.path())},
+          {"state", state_name(disk)},
+          {"used", {disk.total() - disk.free(), disk.total()}}};
+}
+
 Json server_view(const watch::Server& server) {
   return {{"name", printable(server.name)},
           {"state", watch::state_name(server)},
@@ -15,7 +27,8 @@ Json server_view(const watch::Server& server) {
           {"leads", server.leads},
           {"calls", server.calls},
           {"disk_total", server.disk.total},
-          {"disk_free", server.disk.free}};
+          {"disk_free", server.disk.free},
+          {"disks", each(server.disks, disk_view)}};
 }
 
 Json processor_view(const proto::ProcessorStatus& processor) {
@@ -33,12 +46,6 @@ Json workstation_view(const watch::Workstation& workstation) {
   return {{"name", printable(workstation.name)},
           {"state", workstation.up ? "up" : "down"},
           {"address", workstation.address.text()}};
-}
-
-Json each(const auto& things, auto view) {
-  Json list = Json::array();
-  for (const auto& thing : things) list.push_back(view(thing));
-  return list;
 }
 
 }  // namespace

@@ -38,6 +38,15 @@ Saved save(const Client& client, uint64_t seed, size_t size) {
   return {must(Files(client).create(Bytes(data))), data};
 }
 
+Saved edit(const Client& client, Saved base, uint64_t offset, std::string_view text) {
+  const auto draft = Files(client).draft(&base.file);
+  must(draft->write(offset, text));
+  base.data.replace(offset, text.size(), text);
+  base.file = must(Files(client).commit(must(draft->upload())));
+  draft->saved_as(base.file);
+  return base;
+}
+
 std::vector<Saved> save_mixture(const Client& client, size_t count) {
   std::vector<Saved> files;
   files.reserve(count);

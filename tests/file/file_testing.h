@@ -19,6 +19,7 @@ struct Saved {
   std::string data;
 };
 Saved save(const Client& client, uint64_t seed, size_t size);
+Saved edit(const Client& client, Saved base, uint64_t offset, std::string_view text);
 // Mostly small, and every eighth of several chunks.
 std::vector<Saved> save_mixture(const Client& client, size_t count);
 

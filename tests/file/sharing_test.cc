@@ -6,15 +6,6 @@ namespace {
 
 constexpr size_t kSize = 40 * kChunk + 1000;
 
-Saved edit(const Client& client, Saved base, uint64_t offset, std::string_view text) {
-  const auto draft = Files(client).draft(&base.file);
-  must(draft->write(offset, text));
-  base.data.replace(offset, text.size(), text);
-  base.file = must(Files(client).commit(must(draft->upload())));
-  draft->saved_as(base.file);
-  return base;
-}
-
 // Each by a client of its own, which has nothing cached.
 std::vector<Saved> versions(SimCluster& cluster, size_t count) {
   std::vector<Saved> all = {save(cluster.client(), 1, kSize)};

@@ -127,7 +127,7 @@ TEST(ThirdCopies, TheyStopAtFourFifthsAndComeBackWithTheRoom) {
     EXPECT_GT(short_of_third_copy(cluster), 0);
     EXPECT_EQ(short_of_copies(cluster), 0);
     cluster.on("s2", [&](Client&) {
-      const DiskSpace space = must(cluster.server("s2")->files().space());
+      const DiskSpace space = must(cluster.machine("s2").disk().space("volumes"));
       EXPECT_NEAR(100.0 * static_cast<double>(space.free) / kCapacity, 21, 2);
     });
     for (; saved.size() > 30; saved.pop_back())

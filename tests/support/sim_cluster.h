@@ -59,6 +59,7 @@ class SimCluster {
   sim::Machine& machine(const std::string& name) { return *members_.at(name).machine; }
   // Changes take effect when the node next starts.
   NodeConfig& config(const std::string& name) { return members_.at(name).config; }
+  DiskSource& disks(const std::string& name) { return members_.at(name).disks; }
   // Null while it is dead or starting.
   Node* node(const std::string& name) { return members_.at(name).node; }
   ServerNode* server(const std::string& name) { return dynamic_cast<ServerNode*>(node(name)); }
@@ -96,6 +97,7 @@ class SimCluster {
   struct Member {
     sim::Machine* machine = nullptr;
     NodeConfig config;
+    DiskSource disks;
     bool running = false;
     Node* node = nullptr;
   };

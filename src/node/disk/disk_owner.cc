@@ -4,10 +4,12 @@
 
 #include <set>
 
+#include "node/disk/listed_disks.h"
 #include "node/disk/owner.pb.h"
 #include "node/disk/unmarked_parts.h"
 #include "platform/bad_sectors.h"
 #include "platform/encoding.h"
+#include "servers/storage/disk_label.h"
 #include "servers/storage/volumes.h"
 
 namespace wick {
@@ -58,11 +60,9 @@ class MarkingDisk final : public Disk {
   Result<void> write_mark(std::string_view folder) {
     stored::Owner owner = owner_;
     if (folder != files::kVolumeFolder) owner.clear_volumes();
-    std::string bytes = owner.SerializeAsString();
-    bytes += view_of(files::sha256(bytes));
     const auto file = WICK_TRY(disk_.open_file(mark_in(folder)));
     if (file->size() > 0) WICK_TRY(file->truncate(0));
-    return file->write(0, std::array{Bytes(std::move(bytes))}, true);
+    return file->write(0, std::array{Bytes(files::with_checksum(owner.SerializeAsString()))}, true);
   }
 
   void forget_marks(std::string_view name) {
@@ -85,11 +85,9 @@ std::optional<stored::Owner> read_mark(Loop& loop, Disk& disk, const std::string
     bytes = WICK_TRY(file->read(0, file->size()));
     return {};
   });
-  if (!read || bytes.size() <= sizeof(files::Hash)) return std::nullopt;
-  const std::string body(bytes.view().substr(0, bytes.size() - sizeof(files::Hash)));
+  const std::optional<std::string> body = files::without_checksum(bytes.view());
   stored::Owner owner;
-  if (!bytes.view().ends_with(view_of(files::sha256(body))) || !owner.ParseFromString(body))
-    return std::nullopt;
+  if (!read || !body || !owner.ParseFromString(*body)) return std::nullopt;
   return owner;
 }
 
@@ -98,7 +96,8 @@ struct Part {
   std::optional<stored::Owner> owner;
 };
 
-// Adds every folder that has something in it, except those that were set aside as damaged.
+// Adds every folder that has something in it, except those that were set aside as damaged, and the further
+// disks, which answer for themselves.
 void find_parts(Loop& loop, Disk& disk, const std::string& folder, int depth,
                 std::map<std::string, Part>& parts) {
   Part part;
@@ -108,6 +107,7 @@ void find_parts(Loop& loop, Disk& disk, const std::string& folder, int depth,
     return {};
   });
   for (const std::string& name : part.names) {
+    if (folder.empty() && name.starts_with(kInnerDiskPrefix)) continue;
     if (name == kMarkName) {
       part.owner = read_mark(loop, disk, folder);
     } else if (!name.contains('.') && folder != files::kVolumeFolder && depth < kDeepestPart) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <system_error>
 
 #include "platform/sim/work_meter.h"
 
@@ -31,6 +32,7 @@ class MemoryDisk::OpenFile final : public DiskFile {
   uint64_t size() const override { return image_->bytes().size(); }
 
   Result<Bytes> read(uint64_t offset, size_t count, DiskPriority /*priority*/) override {
+    WICK_TRY(disk_.require_working());
     Bytes bytes(image_->bytes().substr(std::min(offset, size()), count));
     disk_.take_time(kAccessTime + time_to_move(bytes.size()));
     return bytes;
@@ -38,6 +40,7 @@ class MemoryDisk::OpenFile final : public DiskFile {
 
   Result<void> write(uint64_t offset, std::span<const Bytes> pieces, bool then_sync,
                      DiskPriority /*priority*/) override {
+    WICK_TRY(disk_.require_working());
     std::string data;
     for (const Bytes& piece : pieces) data += piece.view();
     const uint64_t count = data.size();
@@ -60,6 +63,7 @@ class MemoryDisk::OpenFile final : public DiskFile {
   Result<void> sync_taking(Duration time) {
     const uint64_t changes = image_->changes();
     disk_.take_time(time);
+    WICK_TRY(disk_.require_working());
     image_->make_durable(changes);
     return {};
   }
@@ -211,6 +215,16 @@ Result<DiskSpace> MemoryDisk::space(std::string_view /*folder*/) {
   return DiskSpace{total, total - std::min(total, used())};
 }
 
+Result<void> MemoryDisk::self_test() {
+  take_time(kSyncTime);
+  return require_working();
+}
+
+Result<void> MemoryDisk::require_working() const {
+  if (broken_) return fail(Code::io, std::generic_category().message(EIO));
+  return {};
+}
+
 void MemoryDisk::lose_power() {
   for (const auto& [name, image] : images_) std::visit([this](auto& kind) { kind.crash(random_); }, *image);
 }
@@ -255,7 +269,7 @@ Result<void> MemoryDisk::need_space(uint64_t bytes) const {
 }
 
 void MemoryDisk::take_time(Duration usual) {
-  loop_.sleep_for(usual * 3 / 4 + Duration(random_.below(usual.count() / 2)));
+  loop_.sleep_for(delay_ + usual * 3 / 4 + Duration(random_.below(usual.count() / 2)));
   while (loop_.now() < stalled_until_) loop_.sleep_until(stalled_until_);
 }
 

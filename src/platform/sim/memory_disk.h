@@ -21,7 +21,7 @@ class MemoryDisk final : public Disk {
   Result<void> rename(std::string_view from, std::string_view to) override;
   Result<void> remove(std::string_view name) override;
   Result<DiskSpace> space(std::string_view folder) override;
-  Result<void> self_test() override { return {}; }
+  Result<void> self_test() override;
 
   void lose_power();
   void wipe() { images_.clear(); }
@@ -31,6 +31,9 @@ class MemoryDisk final : public Disk {
   void flip_bits(std::string_view name_prefix, int count);
   void stall(Duration time) { stalled_until_ = loop_.now() + time; }
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
+  void set_delay(Duration for_each_call) { delay_ = for_each_call; }
+  // While it is, its files can be neither read nor written.
+  void set_broken(bool broken) { broken_ = broken; }
 
  private:
   class OpenFile;
@@ -46,6 +49,7 @@ class MemoryDisk final : public Disk {
   std::vector<std::string> names_at(std::string_view name) const;
   uint64_t used() const;
   Result<void> need_space(uint64_t bytes) const;
+  Result<void> require_working() const;
   // Blocks for about `usual`, and until any stall is over.
   void take_time(Duration usual);
 
@@ -54,6 +58,8 @@ class MemoryDisk final : public Disk {
   Images images_;
   Images remembered_;
   Instant stalled_until_;
+  Duration delay_{};
+  bool broken_ = false;
   std::optional<uint64_t> capacity_;
 };
 

@@ -18,6 +18,9 @@ class SimulatedMachine final : public Machine {
   const std::string& name() const override { return name_; }
   MachineLoop& loop() override { return loop_; }
   Disk& disk() override { return disk_; }
+  MemoryDisk& further_disk(size_t number) override {
+    return further_disks_.try_emplace(number, loop_).first->second;
+  }
   uint32_t ip() const override { return loop_.card().ip(); }
 
   void start(Task program) override { programs_.spawn(std::move(program)); }
@@ -32,6 +35,7 @@ class SimulatedMachine final : public Machine {
   void lose_power() override {
     kill();
     disk_.lose_power();
+    for (auto& [number, disk] : further_disks_) disk.lose_power();
   }
 
   void pause() override { loop_.set_paused(true); }
@@ -59,6 +63,7 @@ class SimulatedMachine final : public Machine {
   std::string name_;
   MachineLoop loop_;
   MemoryDisk disk_;
+  std::map<size_t, MemoryDisk> further_disks_;
   Threads programs_;
 };
 

@@ -15,6 +15,8 @@
 
 namespace wick::sim {
 
+class MemoryDisk;
+
 // Chances are from 0 to 1, for each packet.
 struct Network {
   double loss = 0;
@@ -35,6 +37,8 @@ class Machine {
 
   virtual Loop& loop() = 0;
   virtual Disk& disk() = 0;
+  // It is made when it is first asked for, and has faults of its own.
+  virtual MemoryDisk& further_disk(size_t number) = 0;
   virtual const std::string& name() const = 0;
   virtual uint32_t ip() const = 0;
 

@@ -21,6 +21,12 @@ constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
 constexpr uint64_t kUnknown = UINT64_MAX;
 constexpr size_t kFetchWidth = 128;
+constexpr size_t kRehouseWidth = 16;
+constexpr int kGivenAwayTogether = 256;
+constexpr Duration kGiveAwayTime = 1h;
+
+// This is more than its tree and its records' headers add.
+uint64_t room_for_blob(uint64_t size) { return size + size / 1024 + kSectorSize; }
 
 }  // namespace
 
@@ -38,21 +44,16 @@ Via Audit::via(GroupId group) const { return context_.to_group(group, loop_.now(
 
 void Audit::run() {
   while (true) {
-    const Result<std::vector<uint64_t>> lacking = survey();
+    Result<Findings> findings = survey();
     rounds_ended_ = rounds_begun_;
     changed_.notify_all();
-    uint64_t owed = 0;
-    if (lacking && !lacking->empty()) {
-      spdlog::info("fetching {} files that are missing from this server", lacking->size());
-      std::ignore = parallel_for(loop_, lacking->size(), kFetchWidth, [&](size_t index) -> Result<void> {
-        const Result<void> fetched = fetch((*lacking)[index], owed);
-        if (fetched || fetched.error().code == Code::not_found) --missing_;
-        return {};
-      });
-    }
-    if (lacking && has_checked() && owed != kUnknown) holdings_.chunk_store().set_owed(owed);
-    changed_.wait_for([&] { return is_hurried(); },
-                      loop_.now() + (lacking && missing_ == 0 ? kRest : kRestAfterTrouble));
+    const bool is_calm = findings && findings->homeless.empty();
+    if (findings) act_on(std::move(*findings));
+    const Instant end = loop_.now() + (is_calm && missing_ == 0 ? kRest : kRestAfterTrouble);
+    // A disk that is added or comes back cuts the rest short too.
+    do {
+      changed_.wait_for([&] { return is_hurried(); }, std::min(end, loop_.now() + kRestAfterTrouble));
+    } while (!is_hurried() && has_checked() && loop_.now() < end);
     ++rounds_begun_;
 
     // Just after the clock has started or jumped, it does not tell how old earlier receipts are. Counting on
@@ -65,9 +66,77 @@ void Audit::run() {
   }
 }
 
-void Audit::await_round() {
+// It stops once the shelves have changed, since what is lacking then may be more urgent.
+void Audit::act_on(Findings findings) {
+  uint64_t owed = 0;
+  if (!findings.lacking.empty())
+    spdlog::info("fetching {} files that are missing from this server", findings.lacking.size());
+  // What would nearly fill the disks that are left is first offered to the other servers.
+  const DiskSpace space = shelves_.space().value_or(DiskSpace());
+  const std::vector<uint64_t> left =
+      fetch_all(findings.lacking, space.free - std::min(space.free, space.total / 10), owed);
+  give_away(left);
+  fetch_all(left, UINT64_MAX, owed);
+  if (has_checked() && owed != kUnknown) {
+    for (const ShelfPointer& shelf : shelves_.all()) shelf->store.set_owed(owed);
+  }
+  give_away(findings.homeless);
+  std::ignore =
+      parallel_for(loop_, findings.doubled.size(), kRehouseWidth, [&](size_t index) -> Result<void> {
+        if (!has_checked()) return fail(Code::busy);
+        const Result<void> single = holdings_.rehouse(findings.doubled[index]);
+        if (!single && single.error().code == Code::corrupt) repairer_.report(findings.doubled[index]);
+        return {};
+      });
+}
+
+// Returns those that did not fit in `room`.
+std::vector<uint64_t> Audit::fetch_all(std::span<const uint64_t> files, uint64_t room, uint64_t& owed) {
+  std::vector<uint64_t> left;
+  std::ignore = parallel_for(loop_, files.size(), kFetchWidth, [&](size_t index) -> Result<void> {
+    if (!has_checked()) return fail(Code::busy);
+    const Result<bool> fetched = fetch(files[index], room, owed);
+    if (fetched == false) {
+      left.push_back(files[index]);
+    } else if (fetched || fetched.error().code == Code::not_found) {
+      --missing_;
+    }
+    return {};
+  });
+  return left;
+}
+
+// A group is asked no further once it has found no room for any of a batch.
+void Audit::give_away(std::span<const uint64_t> files) {
+  if (files.empty()) return;
+  std::ignore = for_each_name_group(context_, [&](GroupId group) -> Result<void> {
+    proto::Surplus surplus;
+    surplus.set_server(context_.self);
+    // The start is random, so that files which can go nowhere do not always stand in the way.
+    const size_t start = loop_.random_below(files.size());
+    for (size_t seen = 1; seen <= files.size() && has_checked(); ++seen) {
+      if (const uint64_t file = files[(start + seen) % files.size()]; group_of(file) == group)
+        surplus.add_files(file);
+      if (surplus.files_size() < (seen == files.size() ? 1 : kGivenAwayTogether)) continue;
+      const Via via = context_.to_group(group, loop_.now() + kGiveAwayTime);
+      if (ledger_.relieve(context_.keys.server_pass(), surplus, via)
+              .value_or(proto::Surplus())
+              .files()
+              .empty())
+        break;
+      surplus.clear_files();
+    }
+    return {};
+  });
+}
+
+void Audit::hurry() {
   rounds_wanted_ = rounds_begun_ + 1;
   changed_.notify_all();
+}
+
+void Audit::await_round() {
+  hurry();
   changed_.wait_for([&] { return !is_hurried(); });
 }
 
@@ -130,70 +199,84 @@ Result<Audit::Listing> Audit::list_from(const std::string& from) {
 }
 
 // Returns where the next page starts; empty after the last.
-Result<std::string> Audit::compare_page(const std::string& from, std::vector<uint64_t>& lacking,
-                                        uint64_t& count) {
+Result<std::string> Audit::compare_page(const std::string& from, Findings& findings) {
   Listing listing = WICK_TRY(list_from(from));
-  const std::vector<Seal> held =
-      WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seals(from, kLocalPage));
   const auto in_page = [&](const BlobId& blob) {
     return listing.next.empty() || view_of(blob) < listing.next;
   };
-  if (held.size() == kLocalPage && in_page(held.back().blob.id)) listing.next = view_of(held.back().blob.id);
+  const std::vector<ShelfPointer> shelves = shelves_.all();
+  std::vector<std::pair<Shelf*, Seal>> held;
+  for (const ShelfPointer& shelf : shelves) {
+    const size_t limit = kLocalPage / shelves.size();
+    const std::vector<Seal> seals = WICK_TRY(WICK_TRY(shelf->store.access()).index().seals(from, limit));
+    if (seals.size() == limit && in_page(seals.back().blob.id)) listing.next = view_of(seals.back().blob.id);
+    for (const Seal& seal : seals) held.emplace_back(shelf.get(), seal);
+  }
 
-  for (const Seal& seal : held) {
-    if (!in_page(seal.blob.id)) continue;
+  std::map<BlobId, uint64_t> found;
+  for (const auto& [shelf, seal] : held) {
+    const BlobId& blob = seal.blob.id;
+    if (!in_page(blob)) continue;
     holdings_.note_stamp(seal.stamp);
     // If the wall clock was set back, a fresh blob is below the horizon. Its receipt will be renewed from it.
     const bool may_be_fresh = !is_steady() && holdings_.is_by_wall_clock(seal.stamp);
     if (!may_be_fresh) inherit(seal.stamp);
-    if (listing.files.erase(seal.blob.id) > 0 || seal.stamp >= listing.horizon || may_be_fresh) {
-      WICK_TRY(holdings_.release_if_idle(seal));
+    if (found.contains(blob) && findings.doubled.size() < kMaxListed) findings.doubled.push_back(blob);
+    found.insert(listing.files.extract(blob));
+    const auto listed = found.find(blob);
+    if (listed != found.end() && shelf->retiring && findings.homeless.size() < kMaxListed &&
+        !shelves_.choose(room_for_blob(seal.blob.size), Need::ordinary))
+      findings.homeless.push_back(listed->second);
+    if (listed != found.end() || seal.stamp >= listing.horizon || may_be_fresh) {
+      WICK_TRY(holdings_.release_if_idle(*shelf, seal));
     } else {
-      WICK_TRY(holdings_.erase(seal));
+      WICK_TRY(holdings_.erase(*shelf, seal));
       loop_.yield();
     }
   }
   for (const auto& [blob, file] : listing.files) {
     if (!in_page(blob)) break;
-    ++count;
-    if (lacking.size() < kMaxListed) lacking.push_back(file);
+    ++findings.missing;
+    if (findings.lacking.size() < kMaxListed) findings.lacking.push_back(file);
   }
   return listing.next;
 }
 
-Result<std::vector<uint64_t>> Audit::survey() {
+Result<Audit::Findings> Audit::survey() {
   // The only server has nobody to admit it.
   while (!require_admitted(context_) && context_.session.locator().known()->servers_size() != 1)
     loop_.sleep_for(kAdmissionCheckEvery);
-  WICK_TRY(holdings_.chunk_store().access());
-  const uint64_t opening = holdings_.chunk_store().openings();
-  std::vector<uint64_t> lacking;
-  uint64_t count = 0;
+  WICK_TRY(shelves_.settle());
+  const uint64_t changes = shelves_.changes();
+  Findings findings;
   std::string from;
   do {
     const Instant started = loop_.now();
-    from = WICK_TRY(compare_page(from, lacking, count));
-    missing_ = std::max(missing_, count);
+    from = WICK_TRY(compare_page(from, findings));
+    missing_ = std::max(missing_, findings.missing);
     if (has_checked() && missing_ == 0 && !is_hurried())
       loop_.sleep_for(std::min(kLongestPause, kIdleFactor * (loop_.now() - started)));
   } while (!from.empty());
-  missing_ = count;
-  checked_opening_ = opening;
+  missing_ = findings.missing;
+  checked_changes_ = changes;
   ++loop_.counter("file_audits_total");
-  return lacking;
+  return findings;
 }
 
-Result<void> Audit::fetch(uint64_t file, uint64_t& owed) {
+// False if the file does not fit in `room`, from which it is otherwise taken.
+Result<bool> Audit::fetch(uint64_t file, uint64_t& room, uint64_t& owed) {
   proto::FileReference request;
   request.set_file(file);
   auto described = ledger_.describe(context_.keys.server_pass(), request, via(group_of(file)));
   if (!described && described.error().code != Code::not_found) owed = kUnknown;
   const proto::FileRecord record = WICK_TRY(std::move(described));
   const Content content = WICK_TRY(Content::parse(record.content()));
-  if (std::ranges::count(content.places, context_.self) == 0) return {};
+  if (std::ranges::count(content.places, context_.self) == 0) return true;
+  if (record.size() > room) return false;
+  room -= record.size();
   const auto restored =
       repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary);
-  if (restored) return {};
+  if (restored) return true;
   // A file of which no server has a good copy will never need the room.
   if (owed != kUnknown && restored.error().code != Code::corrupt) owed += record.size();
   return fail(restored.error());

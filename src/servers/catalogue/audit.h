@@ -18,7 +18,9 @@ class Audit {
 
   // Files that this server should hold and does not.
   uint64_t missing() const { return missing_; }
-  bool has_checked() const { return checked_opening_ == holdings_.chunk_store().openings(); }
+  bool has_checked() const { return shelves_.is_settled() && checked_changes_ == shelves_.changes(); }
+  // Has it compare everything again at once. Never blocks.
+  void hurry();
   // Cuts its rest short, and blocks until it has erased all that it can by now.
   void await_round();
 
@@ -29,7 +31,17 @@ class Audit {
     uint64_t horizon = UINT64_MAX;  // The lowest that a group had when it gave its part.
   };
 
+  // What a survey leaves to be done.
+  struct Findings {
+    std::vector<uint64_t> lacking;
+    uint64_t missing = 0;            // It counts those that did not fit in `lacking` too.
+    std::vector<BlobId> doubled;     // On more than one shelf, as after a disk has come back.
+    std::vector<uint64_t> homeless;  // Files on retiring disks, for which no other has room.
+  };
+
   void run();
+  void act_on(Findings findings);
+  void give_away(std::span<const uint64_t> files);
   bool is_hurried() const { return rounds_ended_ < rounds_wanted_; }
   bool is_steady() const;
   uint64_t inherited_time() const;
@@ -37,14 +49,16 @@ class Audit {
   Result<void> raise_horizon(uint64_t stamp);
   Result<proto::CopiesPage> page_of(GroupId group, const proto::CopiesRequest& request);
   Result<Listing> list_from(const std::string& from);
-  Result<std::string> compare_page(const std::string& from, std::vector<uint64_t>& lacking, uint64_t& count);
-  Result<std::vector<uint64_t>> survey();
-  Result<void> fetch(uint64_t file, uint64_t& owed);
+  Result<std::string> compare_page(const std::string& from, Findings& findings);
+  Result<Findings> survey();
+  std::vector<uint64_t> fetch_all(std::span<const uint64_t> files, uint64_t room, uint64_t& owed);
+  Result<bool> fetch(uint64_t file, uint64_t& room, uint64_t& owed);
   Via via(GroupId group) const;
 
   ServerContext& context_;
   Loop& loop_;
   Holdings& holdings_;
+  Shelves& shelves_ = holdings_.shelves();
   Repairer& repairer_;
   proto::LedgerStub ledger_;
   uint64_t horizon_ = 0;  // Every group has committed at least this.
@@ -52,7 +66,7 @@ class Audit {
   uint64_t inherited_stamp_ = 0;
   Instant inherited_at_{};
   uint64_t missing_ = 0;
-  std::optional<uint64_t> checked_opening_;
+  std::optional<uint64_t> checked_changes_;
   uint64_t rounds_begun_ = 0;
   uint64_t rounds_ended_ = 0;
   uint64_t rounds_wanted_ = 0;

@@ -3,6 +3,7 @@
 #include "client/leases/permits.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/departures.h"
+#include "servers/catalogue/placer.h"
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/silence.h"
 #include "servers/storage/storage_services.h"
@@ -189,6 +190,10 @@ Result<proto::FileRecord> Ledger::describe(Call& /*call*/, const proto::FileRefe
 Result<proto::HolderTotals> Ledger::totals(Call& /*call*/, const proto::Departures& request) {
   WICK_TRY(learn_departures(group_, request));
   return group_.query([](View& view) -> Result<proto::HolderTotals> { return holder_totals(view); });
+}
+
+Result<proto::Surplus> Ledger::relieve(Call& /*call*/, const proto::Surplus& request) {
+  return Placer(context_, group_, survey_).relieve(request);
 }
 
 Result<proto::Surplus> Ledger::drop_surplus(Call& /*call*/, const proto::Surplus& request) {

@@ -41,12 +41,13 @@ class FileObjects : public proto::FileCatalogueService {
 
 class Ledger : public proto::LedgerService {
  public:
-  Ledger(ServerContext& context, Group& group, Debts& debts, Salvage& salvage)
+  Ledger(ServerContext& context, Group& group, Debts& debts, Salvage& salvage, UsageSurvey& survey)
       : LedgerService(context.keys.mint()),
         context_(context),
         group_(group),
         debts_(debts),
-        salvage_(salvage) {}
+        salvage_(salvage),
+        survey_(survey) {}
 
  private:
   Result<void> verify(Call& call) override { return context_.keys.require_server(call.capability); }
@@ -60,12 +61,14 @@ class Ledger : public proto::LedgerService {
   Result<proto::CopiesPage> list_copies(Call& call, const proto::CopiesRequest& request) override;
   Result<proto::FileRecord> describe(Call& call, const proto::FileReference& request) override;
   Result<proto::HolderTotals> totals(Call& call, const proto::Departures& request) override;
+  Result<proto::Surplus> relieve(Call& call, const proto::Surplus& request) override;
   Result<proto::Surplus> drop_surplus(Call& call, const proto::Surplus& request) override;
 
   ServerContext& context_;
   Group& group_;
   Debts& debts_;
   Salvage& salvage_;
+  UsageSurvey& survey_;
 };
 
 }  // namespace wick::files

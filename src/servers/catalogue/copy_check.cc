@@ -28,8 +28,14 @@ bool is_silent(const ServerContext& context, ServerId server) {
   return context.replicas.absence(server) > kCallTime;
 }
 
-Result<bool> shows_copy(ServerContext& context, ServerId server, const BlobId& blob) {
-  return !is_silent(context, server) && WICK_TRY(examine(context, server, blob)) != CopyState::LACKING;
+// A server that cannot say, or whose disk cannot, is added to `silent`.
+Result<bool> shows_copy(ServerContext& context, ServerId server, const BlobId& blob,
+                        std::vector<ServerId>& silent) {
+  const bool absent = is_absent(context, *context.session.locator().known(), server);
+  const auto state =
+      is_silent(context, server) ? CopyState::LACKING : WICK_TRY(examine(context, server, blob));
+  if (absent || state == CopyState::AWAY) silent.push_back(server);
+  return state == CopyState::HELD || state == CopyState::DAMAGED;
 }
 
 // A silent server that the content does not name would erase its copy when it came back.
@@ -51,7 +57,7 @@ Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   for (const ServerId server : content.places) {
     const Result<CopyState::State> state = examine(context, server, content.blob);
     sound += state == CopyState::HELD && !is_unreliable(context, server) ? 1 : 0;
-    lacking += state == CopyState::LACKING ? 1 : 0;
+    lacking += state == CopyState::LACKING || state == CopyState::AWAY ? 1 : 0;
     unknown += state ? 0 : 1;
   }
   if (sound >= kCopies) return CopiesLeft::all;
@@ -75,8 +81,7 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
   std::vector<ServerId> silent;
   for (const proto::ServerRecord& server : map->servers()) {
     if (server.state() == proto::ServerRecord::GONE) continue;
-    if (is_absent(context, *map, server.id())) silent.push_back(server.id());
-    if (WICK_TRY(shows_copy(context, server.id(), content.blob))) holders.push_back(server.id());
+    if (WICK_TRY(shows_copy(context, server.id(), content.blob, silent))) holders.push_back(server.id());
   }
   const auto add_hints = [&](bool only_silent) {
     for (const ServerId hint : content.places) {
@@ -95,15 +100,14 @@ Result<std::optional<Places>> find_holders(ServerContext& context, const Content
 }
 
 Result<std::optional<ServerId>> find_stray_holder(ServerContext& context, const Content& content) {
+  std::vector<ServerId> silent;
   for (const ServerId place : content.places) {
-    if (WICK_TRY(shows_copy(context, place, content.blob))) return std::nullopt;
+    if (WICK_TRY(shows_copy(context, place, content.blob, silent))) return std::nullopt;
   }
   const auto map = context.session.locator().known();
-  std::vector<ServerId> silent;
   for (const proto::ServerRecord& server : map->servers()) {
     if (std::ranges::count(content.places, server.id()) > 0) continue;
-    if (WICK_TRY(shows_copy(context, server.id(), content.blob))) return server.id();
-    if (is_absent(context, *map, server.id())) silent.push_back(server.id());
+    if (WICK_TRY(shows_copy(context, server.id(), content.blob, silent))) return server.id();
   }
   WICK_TRY(require_others_heard(context, silent, content));
   return std::nullopt;

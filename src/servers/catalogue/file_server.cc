@@ -15,6 +15,8 @@
 #include "servers/catalogue/third_copies.h"
 #include "servers/common/growth.h"
 #include "servers/storage/compactor.h"
+#include "servers/storage/disk_bays.h"
+#include "servers/storage/drainer.h"
 #include "servers/storage/scrubber_service.h"
 #include "servers/storage/storage_services.h"
 #include "servers/storage/upload_handover.h"
@@ -34,7 +36,7 @@ struct GroupCatalogue {
         carrier(context, group, survey),
         objects(context, group, reclaimer, carrier),
         salvage(context, group, reclaimer),
-        ledger(context, group, debts, salvage),
+        ledger(context, group, debts, salvage, survey),
         census(context, group, reclaimer) {
     group.add_machine(MachineId::catalogue, table);
     group.add_service(objects);
@@ -70,7 +72,8 @@ proto::FileReference message_for(uint64_t file, Reference reference) {
 
 class HostedFiles : public FileServer, private Catalogue {
  public:
-  explicit HostedFiles(ServerContext& context) : context_(context) {
+  HostedFiles(ServerContext& context, DiskSource disks)
+      : context_(context), bays_(context, shelves_, std::move(disks), [this] { on_disk_lost(); }) {
     for (GroupId group = kFirstNameGroup; group < kMostGroups; ++group) {
       groups_.push_back(std::make_unique<GroupCatalogue>(context, context.replicas.group(group), survey_));
     }
@@ -78,6 +81,7 @@ class HostedFiles : public FileServer, private Catalogue {
     context.own_port.add(copies_);
     context.own_port.add(handover_);
     context.own_port.add(scrubber_);
+    threads_.spawn([this] { files::drain_retiring_disks(holdings_, repairer_); });
   }
 
   Catalogue& catalogue() override { return *this; }
@@ -107,7 +111,7 @@ class HostedFiles : public FileServer, private Catalogue {
     return found;
   }
 
-  Result<DiskSpace> space() override { return context_.disk.space(files::kVolumeFolder); }
+  Result<std::vector<proto::DiskState>> disks() override { return bays_.states(); }
 
   Result<uint64_t> files_placed_on(ServerId server, Instant deadline) override {
     const proto::Departures departures = files::departures_in(*context_.session.locator().known());
@@ -126,6 +130,19 @@ class HostedFiles : public FileServer, private Catalogue {
   uint64_t open_uploads() override { return std::max(holdings_.open_uploads(), handover_.left()); }
 
  private:
+  // To everybody else, a server that has lost a disk is one that has started again. So the groups refuse its
+  // earlier receipts, and writers check what it still has of their uploads.
+  void on_disk_lost() {
+    holdings_.begin_new_run();
+    audit_.hurry();
+    const auto map = context_.session.locator().known();
+    const proto::ServerRecord* self = find_server(*map, context_.self);
+    if (self == nullptr) return;
+    proto::ClusterMap news;
+    (*news.add_servers() = *self).set_address_version(self->address_version() + 1);
+    context_.session.locator().learn(news);
+  }
+
   // A server that has started again may be on a blank disk, until the writer has checked it.
   void count_short_uploads(ShortFiles& found) {
     const auto map = context_.session.locator().known();
@@ -231,7 +248,8 @@ class HostedFiles : public FileServer, private Catalogue {
   files::UsageSurvey survey_{context_};
   std::vector<std::unique_ptr<GroupCatalogue>> groups_;
 
-  files::Holdings holdings_{loop_, context_.disk, context_.keys, context_.self};
+  files::Shelves shelves_{loop_};
+  files::Holdings holdings_{loop_, shelves_, context_.keys, context_.self};
   files::Repairer repairer_{context_, holdings_};
   files::Audit audit_{context_, holdings_, repairer_};
   files::Compactor compactor_{loop_, holdings_, [this] { return checked() && lacking() == 0; }};
@@ -241,12 +259,14 @@ class HostedFiles : public FileServer, private Catalogue {
   files::Scrubber scrubber_{context_, holdings_, repairer_};
   files::UploadHandover handover_{context_, holdings_};
   files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};
+  files::DiskBays bays_;
+  Threads threads_{loop_};
 };
 
 }  // namespace
 
-Result<std::unique_ptr<FileServer>> host_files(ServerContext& context) {
-  return std::make_unique<HostedFiles>(context);
+Result<std::unique_ptr<FileServer>> host_files(ServerContext& context, DiskSource disks) {
+  return std::make_unique<HostedFiles>(context, std::move(disks));
 }
 
 }  // namespace wick

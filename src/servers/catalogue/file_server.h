@@ -6,8 +6,10 @@
 #include <set>
 #include <vector>
 
+#include "protocol/monitor.pb.h"
 #include "servers/common/catalogue.h"
 #include "servers/common/context.h"
+#include "servers/storage/disk_list.h"
 
 namespace wick {
 
@@ -26,16 +28,15 @@ class FileServer : public Hosted {
   // Summed over the servers, it covers the cluster. It is at least 1 from the server's start until it has
   // checked its holdings.
   virtual ShortFiles files_short_of_copies() = 0;
-  // Of the disk that has the volumes.
-  virtual Result<DiskSpace> space() = 0;
+  virtual Result<std::vector<proto::DiskState>> disks() = 0;
   // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
   virtual Result<uint64_t> files_placed_on(ServerId server, Instant deadline) = 0;
   // Files that are still being written, and have chunks here that their writers rely on.
   virtual uint64_t open_uploads() = 0;
 };
 
-// The disk, which it reads in the background, may be empty, old or damaged. The context must outlive the
+// The disks, which it reads in the background, may be empty, old or damaged. The context must outlive the
 // result.
-Result<std::unique_ptr<FileServer>> host_files(ServerContext& context);
+Result<std::unique_ptr<FileServer>> host_files(ServerContext& context, DiskSource disks);
 
 }  // namespace wick

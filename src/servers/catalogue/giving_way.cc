@@ -18,20 +18,17 @@ constexpr Duration kDropTime = 1h;
 }  // namespace
 
 GivingWay::GivingWay(ServerContext& context, Holdings& holdings, Audit& audit, Compactor& compactor)
-    : context_(context), chunk_store_(holdings.chunk_store()), audit_(audit), compactor_(compactor) {
+    : context_(context), holdings_(holdings), audit_(audit), compactor_(compactor) {
   threads_.spawn([this] { run(); });
 }
 
-Result<bool> GivingWay::is_pressed() {
-  WICK_TRY(chunk_store_.space());
-  return chunk_store_.nearly_full();
-}
+Result<bool> GivingWay::is_pressed() { return is_nearly_full(WICK_TRY(shelves_.space())); }
 
 void GivingWay::run() {
   while (true) {
     const Instant started = loop_.now();
     const bool may_make_room = !is_pressed().value_or(false) || round().value_or(false);
-    chunk_store_.set_making_room(may_make_room);
+    for (const ShelfPointer& shelf : shelves_.all()) shelf->store.set_making_room(may_make_room);
     loop_.sleep_for(may_make_room
                         ? kCheckEvery
                         : std::clamp(kRestFactor * (loop_.now() - started), kLeastRest, kLongestRest));
@@ -50,7 +47,7 @@ Result<bool> GivingWay::round() {
   while (WICK_TRY(is_pressed()) && WICK_TRY(compactor_.compact()) > 0) {
   }
   if (!WICK_TRY(is_pressed())) return true;
-  const uint64_t excess = chunk_store_.excess();
+  const uint64_t excess = shelves_.excess();
   uint64_t bytes = excess;
   bool some_are_fresh = false;
   for (const GroupId group : groups) some_are_fresh |= WICK_TRY(give_up(group, bytes));
@@ -81,7 +78,8 @@ Result<bool> GivingWay::give_up(GroupId group, uint64_t& bytes) {
     surplus.set_bytes(bytes);
     for (int row = 0; row < std::min(page.blobs_size(), page.files_size()); ++row) {
       const BlobId blob = WICK_TRY(fixed_field<BlobId>(page.blobs(row)));
-      const std::optional<Seal> seal = WICK_TRY(WICK_TRY(chunk_store_.access()).index().seal_of(blob));
+      const Result<Seal> seal = holdings_.seal_of(blob);
+      if (!seal && seal.error().code != Code::corrupt) return fail(seal.error());
       if (seal && seal->stamp < page.horizon() && seal->released) {
         surplus.add_files(page.files(row));
       } else {

@@ -1,5 +1,5 @@
-// Makes room for saves on this server's disk once it is nearly full, by giving up copies of files that have
-// three.
+// Makes room for saves on this server's disks once they are nearly full, by giving up copies of files that
+// have three.
 //
 // Each round erases and compacts what it can, measures the disk, and only then gives up as much as is still
 // in excess. So no more goes than must. Until a round finds nothing to give up, saves that do not fit wait.
@@ -23,7 +23,8 @@ class GivingWay {
 
   ServerContext& context_;
   Loop& loop_ = context_.loop();
-  ChunkStore& chunk_store_;
+  Holdings& holdings_;
+  Shelves& shelves_ = holdings_.shelves();
   Audit& audit_;
   Compactor& compactor_;
   proto::LedgerStub ledger_{context_.kernel()};

@@ -29,13 +29,32 @@ void Placer::run() {
   }
 }
 
-// Returns whether it moved anything.
-Result<bool> Placer::round() {
-  const auto totals =
+Result<proto::HolderTotals> Placer::look() {
+  auto totals =
       WICK_TRY(group_.query([](View& view) -> Result<proto::HolderTotals> { return holder_totals(view); }));
 
   WICK_TRY(learn_departures(group_, departures_in(*context_.session.locator().known())));
   placement_.emplace(context_, survey_, totals);
+  return totals;
+}
+
+Result<proto::Surplus> Placer::relieve(const proto::Surplus& surplus) {
+  if (std::cmp_greater(surplus.files_size(), kPage))
+    return fail(Code::too_large, "too many files in one call");
+  WICK_TRY(look());
+  const std::vector<uint64_t> files =
+      move_all({surplus.files().data(), static_cast<size_t>(surplus.files_size())},
+               [&](const Places& places, uint64_t) {
+                 return std::ranges::count(places, surplus.server()) > 0 ? surplus.server() : 0;
+               });
+  proto::Surplus moved;
+  moved.mutable_files()->Add(files.begin(), files.end());
+  return moved;
+}
+
+// Returns whether it moved anything.
+Result<bool> Placer::round() {
+  const proto::HolderTotals totals = WICK_TRY(look());
   std::set<ServerId> to_scan;
   for (const proto::HolderTotal& total : totals.totals()) {
     if (const ServerId server = placement_->misplaced(places_of(total))) to_scan.insert(server);
@@ -84,12 +103,17 @@ Result<size_t> Placer::even_out() {
 Result<size_t> Placer::move_page(ServerId server, std::string& cursor, const Judge& judge) {
   const auto files = WICK_TRY(group_.query(
       [&](View& view) -> Result<std::vector<uint64_t>> { return files_on(view, server, cursor, kPage); }));
-  size_t moved = 0;
-  WICK_TRY(parallel_for(loop_, files.size(), kMoveWidth, [&](size_t index) -> Result<void> {
-    if (move(files[index], judge)) ++moved;
+  return move_all(files, judge).size();
+}
+
+// Returns those that moved.
+std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Judge& judge) {
+  std::vector<uint64_t> moved;
+  std::ignore = parallel_for(loop_, files.size(), kMoveWidth, [&](size_t index) -> Result<void> {
+    if (move(files[index], judge)) moved.push_back(files[index]);
     loop_.yield();
     return {};
-  }));
+  });
   return moved;
 }
 

@@ -16,14 +16,18 @@ class Placer {
 
   // Runs for as long as this server leads the group.
   void run();
+  // As `Ledger.Relieve`. It is not for a placer that runs.
+  Result<proto::Surplus> relieve(const proto::Surplus& surplus);
 
  private:
   // Which of a file's places to give up; 0 for none.
   using Judge = std::function<ServerId(const Places&, uint64_t size)>;
 
+  Result<proto::HolderTotals> look();
   Result<bool> round();
   Result<size_t> even_out();
   Result<size_t> move_page(ServerId server, std::string& cursor, const Judge& judge);
+  std::vector<uint64_t> move_all(std::span<const uint64_t> files, const Judge& judge);
   Result<void> move(uint64_t file, const Judge& judge);
 
   ServerContext& context_;

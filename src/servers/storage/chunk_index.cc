@@ -116,6 +116,16 @@ Result<std::map<VolumeId, uint64_t>> ChunkIndex::indexed_ends() {
   return ends;
 }
 
+Result<bool> ChunkIndex::is_unchecked(const BlobId& blob) {
+  return WICK_TRY(watch(store_->get(unchecked_key(blob)))).has_value();
+}
+
+Result<bool> ChunkIndex::is_empty() {
+  bool empty = true;
+  WICK_TRY(watch(store_->scan("b", "d", [&](std::string_view, std::string_view) { return empty = false; })));
+  return empty;
+}
+
 Result<std::vector<Seal>> ChunkIndex::seals(std::string_view from, size_t limit) {
   std::vector<Seal> seals;
   WICK_TRY(

@@ -46,6 +46,9 @@ class ChunkIndex {
   // Not for roots.
   Result<std::optional<Location>> location_of(const BlobId& blob, const Hash& hash);
   Result<std::map<VolumeId, uint64_t>> indexed_ends();
+  // Every blob that has chunks and no seal is.
+  Result<bool> is_unchecked(const BlobId& blob);
+  Result<bool> is_empty();
 
   // Up to `limit`, from the blob `from` on.
   Result<std::vector<Seal>> seals(std::string_view from, size_t limit);

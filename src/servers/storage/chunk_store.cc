@@ -27,9 +27,12 @@ ChunkStore::Access::~Access() {
     chunk_store_->changed_.notify_all();
 }
 
-ChunkStore::ChunkStore(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self)
+ChunkStore::ChunkStore(Loop& loop, Disk& disk, Disk& index_disk, std::string index_name,
+                       const ClusterKeys& keys, ServerId self)
     : loop_(loop),
       disk_(disk),
+      index_disk_(index_disk),
+      index_name_(std::move(index_name)),
       changed_(loop),
       volumes_(loop, disk, keys, self,
                [this](VolumeId volume, uint64_t end, std::span<const Record> records) {
@@ -41,10 +44,17 @@ ChunkStore::ChunkStore(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId
   threads_.spawn([this] { keep_open(); });
 }
 
+void ChunkStore::close() {
+  closed_ = true;
+  open_ = false;
+  changed_.notify_all();
+  threads_.join();
+  volumes_.close_files();
+}
+
 Result<ChunkStore::Access> ChunkStore::access() {
-  if (!open_ && !changed_.wait_for([&] { return open_; }, loop_.now() + kOpenWait)) {
-    return fail(Code::unavailable, "a server is still reading its volumes");
-  }
+  if (!open_) changed_.wait_for([&] { return open_ || closed_; }, loop_.now() + kOpenWait);
+  if (!open_) return still_reading();
   return Access(*this);
 }
 
@@ -53,19 +63,19 @@ void ChunkStore::flush_index_soon() { unflushed_bytes_ = std::max(unflushed_byte
 bool ChunkStore::stalled() const { return !open_ || volumes_.stalled_for() > kStallTime; }
 
 void ChunkStore::keep_open() {
-  while (true) {
+  while (!closed_) {
     const Result<void> opened = open();
-    if (opened) tend();
+    if (opened && !closed_) tend();
     const bool damaged = (!opened && opened.error().code == Code::corrupt) || (index_ && index_->damaged());
     index_.reset();
     if (damaged) {
       spdlog::warn("rebuilding the index of files: {}", opened ? "it is damaged" : opened.error().message);
       ++loop_.counter("file_index_rebuilds_total");
-      std::ignore = disk_.remove(ChunkIndex::kName);
+      std::ignore = index_disk_.remove(index_name_);
       loop_.sleep_for(100ms);
     } else if (!opened) {
       spdlog::warn("cannot open the index of files: {}", opened.error().message);
-      loop_.sleep_for(5s);
+      rest(5s);
     }
   }
 }
@@ -79,7 +89,7 @@ void ChunkStore::tend() {
   if (in_doubt()) spdlog::error("parts of {} volumes cannot be read", volumes_.gaps().size());
   for (int turn = 1; !index_->damaged() && (turn % kTurnsBetweenRereads != 0 || !volumes_.can_read_a_gap());
        ++turn) {
-    loop_.sleep_for(kFlushEvery);
+    if (!rest(kFlushEvery)) break;
     const bool release_waits = turn % kTurnsBeforeReleasesAreFlushed == 0 && index_->has_unflushed_release();
     if (unflushed_bytes_ < kFlushBytes && !release_waits) continue;
     unflushed_bytes_ = 0;
@@ -93,12 +103,12 @@ Result<void> ChunkStore::open() {
   // Only the index can be rebuilt, so a volume's error must not be mistaken for damage to the index.
   if (const Result<void> loaded = volumes_.load(volume_limit_of(WICK_TRY(space()).total)); !loaded)
     return fail(Code::io, loaded.error().message);
-  return outlast_failure(loop_, disk_, always, [this] { return open_index(); });
+  return outlast_failure(loop_, index_disk_, always, [this] { return open_index(); });
 }
 
 Result<void> ChunkStore::open_index() {
   index_.reset();
-  index_ = std::make_unique<ChunkIndex>(loop_, disk_, WICK_TRY(disk_.open_store(ChunkIndex::kName)));
+  index_ = std::make_unique<ChunkIndex>(loop_, index_disk_, WICK_TRY(index_disk_.open_store(index_name_)));
   std::map<VolumeId, uint64_t> ends = WICK_TRY(index_->indexed_ends());
   for (const auto& [volume, end] : ends) {
     const auto found = volumes_.sizes().find(volume);
@@ -144,16 +154,20 @@ uint64_t ChunkStore::free_for_thirds() const {
   return spare - std::min(spare, owed_);
 }
 
+uint64_t ChunkStore::room(Need need) const {
+  const uint64_t free = need == Need::third_copy ? free_for_thirds() : free_;
+  return free - std::min(free, promised_);
+}
+
 Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes, Need need) {
   if (need == Need::upkeep) return nullptr;
-  const auto room = [&] { return need == Need::third_copy ? free_for_thirds() : free_; };
   // Another server may be filling the same disk as fast, so a measurement is good for only part of the
   // reserve.
   const uint64_t reserve = reserve_of(measured_.total);
   const bool has_written_much = measured_.free > free_ + reserve + reserve / 8;
-  if (loop_.now() >= measured_at_ + kMeasureEvery || has_written_much || room() < 2 * (promised_ + bytes))
+  if (loop_.now() >= measured_at_ + kMeasureEvery || has_written_much || room(need) < promised_ + 2 * bytes)
     WICK_TRY(space());
-  if (room() < promised_ + bytes) {
+  if (room(need) < bytes) {
     if (need == Need::ordinary && making_room_) return fail(Code::unavailable, std::string(kMakingRoom));
     return fail(Code::no_space,
                 "fewer than two servers have room for the file; remove files and `wick forget` them, or add "

@@ -1,4 +1,4 @@
-// A server's volumes and their index, kept in step: opened, brought up to date after a crash, and rebuilt
+// One disk's volumes and their index, kept in step: opened, brought up to date after a crash, and rebuilt
 // if the index is damaged, all without holding up the rest of the server. It also keeps room on the disk for
 // the groups' logs and for compaction, so that removals still work when files no longer fit.
 #pragma once
@@ -12,6 +12,12 @@ namespace wick::files {
 // Who the room on the disk is for. Third copies leave a fifth of it free, and only mending and compaction may
 // use the reserve.
 enum class Need : uint8_t { third_copy, ordinary, upkeep };
+
+inline bool is_nearly_full(const DiskSpace& space) { return space.free < space.total / 20; }
+
+inline std::unexpected<Error> still_reading() {
+  return fail(Code::unavailable, "a server is still reading its volumes");
+}
 
 class ChunkStore {
  public:
@@ -31,7 +37,16 @@ class ChunkStore {
     ChunkStore* chunk_store_;
   };
 
-  ChunkStore(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self);
+  ChunkStore(Loop& loop, Disk& disk, Disk& index_disk, std::string index_name, const ClusterKeys& keys,
+             ServerId self);
+
+  // For good. Blocks until no access is left, and the index has been closed.
+  void close();
+  bool is_closed() const { return closed_; }
+  // Sleeps, but not past its closing. Returns whether it is still in use.
+  bool rest(Duration time) {
+    return !changed_.wait_for([&] { return closed_; }, loop_.now() + time);
+  }
 
   // `unavailable` if the store is not open soon.
   Result<Access> access();
@@ -39,7 +54,7 @@ class ChunkStore {
   uint64_t openings() const { return openings_; }
   // Blocks until it is above `seen`, or until the deadline.
   void await_opening(uint64_t seen, Instant deadline) {
-    changed_.wait_for([&] { return openings_ > seen; }, deadline);
+    changed_.wait_for([&] { return openings_ > seen || closed_; }, deadline);
   }
   // Call it after adding lines that would be costly to find again after a crash.
   void flush_index_soon();
@@ -57,8 +72,11 @@ class ChunkStore {
   Result<DiskSpace> space();
   // `no_space` unless the bytes fit. They count as used until the result is destroyed.
   Result<std::shared_ptr<void>> take_room(uint64_t bytes, Need need);
-  // These three go by the last measurement.
-  bool nearly_full() const { return free_ < measured_.total / 20; }
+  // These go by the last measurement.
+  DiskSpace measured() const { return measured_; }
+  DiskSpace last_space() const { return {measured_.total, free_}; }
+  uint64_t room(Need need) const;
+  bool nearly_full() const { return is_nearly_full(last_space()); }
   uint64_t free_for_thirds() const;
   // How much would have to go for the disk to be no fuller than third copies may make it.
   uint64_t excess() const { return kept_from_thirds() - std::min(free_, kept_from_thirds()); }
@@ -79,8 +97,11 @@ class ChunkStore {
 
   Loop& loop_;
   Disk& disk_;
+  Disk& index_disk_;
+  std::string index_name_;
   std::unique_ptr<ChunkIndex> index_;
   bool open_ = false;
+  bool closed_ = false;
   uint64_t openings_ = 0;
   uint64_t whole_at_ = 0;
   size_t users_ = 0;

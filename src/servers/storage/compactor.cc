@@ -54,14 +54,14 @@ Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkSto
 }
 
 // Returns how many volumes it removed.
-Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
+Result<size_t> compact_once(Loop& loop, Holdings& holdings, Shelf& shelf) {
   // Held throughout, since a rebuilt index could point into the chosen volumes again.
-  const ChunkStore::Access access = WICK_TRY(holdings.chunk_store().access());
-  if (!holdings.shared_chunks().recovered()) return fail(Code::unavailable);
-  Moves moves = WICK_TRY(choose_volumes(loop, holdings.chunk_store(), access));
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  if (!shelf.shared_chunks.recovered()) return fail(Code::unavailable);
+  Moves moves = WICK_TRY(choose_volumes(loop, shelf.store, access));
   if (moves.empty()) return 0;
   const auto chosen = moves | std::views::keys;
-  const std::shared_ptr<void> withheld = holdings.shared_chunks().withhold({chosen.begin(), chosen.end()});
+  const std::shared_ptr<void> withheld = shelf.shared_chunks.withhold({chosen.begin(), chosen.end()});
   for (const VolumeId volume : chosen) access.volumes().close(volume);
   WICK_TRY(access.index().visit_all(loop, [&](const Indexed& entry) {
     if (const auto found = moves.find(entry.location.volume); found != moves.end())
@@ -82,7 +82,7 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
       }
     });
     if (!parallel_for(loop, chunks.size(), kMoveWidth,
-                      [&](size_t index) { return holdings.relocate(chunks[index]); })) {
+                      [&](size_t index) { return holdings.relocate(shelf, chunks[index]); })) {
       continue;
     }
     WICK_TRY(access.index().forget_volume(move->first));
@@ -99,29 +99,41 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings) {
 
 Compactor::Compactor(Loop& loop, Holdings& holdings, std::function<bool()> is_whole)
     : loop_(loop), holdings_(holdings), is_whole_(std::move(is_whole)) {
-  threads_.spawn([this] { run(); });
+  threads_.spawn([this] { holdings_.shelves().attend_each([this](Shelf& shelf) { attend(shelf); }); });
+}
+
+Result<size_t> Compactor::compact(Shelf& shelf) {
+  if (shelf.retiring && !WICK_TRY(WICK_TRY(shelf.store.access()).index().is_empty())) return 0;
+  const Semaphore::Held turn = shelf.compaction.acquire();
+  const size_t removed = WICK_TRY(compact_once(loop_, holdings_, shelf));
+  WICK_TRY(shelf.store.space());
+  return removed;
 }
 
 Result<size_t> Compactor::compact() {
-  const Semaphore::Held turn = turn_.acquire();
-  return compact_once(loop_, holdings_);
+  const std::vector<ShelfPointer> shelves = WICK_TRY(holdings_.shelves().open());
+  size_t removed = 0;
+  WICK_TRY(parallel_for(loop_, shelves.size(), shelves.size(), [&](size_t index) -> Result<void> {
+    removed += WICK_TRY(compact(*shelves[index]));
+    return {};
+  }));
+  return removed;
 }
 
-void Compactor::run() {
-  ChunkStore& chunk_store = holdings_.chunk_store();
+void Compactor::attend(Shelf& shelf) {
+  ChunkStore& chunk_store = shelf.store;
   uint64_t garbage = 0;
   Instant full_check = loop_.now() + kFirstCheckAfter;
-  while (true) {
-    loop_.sleep_for(kCheckEvery);
+  while (chunk_store.rest(kCheckEvery)) {
     if (chunk_store.in_doubt() && is_whole_()) {
       chunk_store.note_whole();
       full_check = loop_.now();
     }
-    garbage += holdings_.take_erased_bytes();
+    garbage += std::exchange(shelf.erased_bytes, 0);
     const uint64_t worthwhile = chunk_store.nearly_full() ? 0 : chunk_store.stored() / 100;
-    if (garbage <= worthwhile && loop_.now() < full_check) continue;
+    if (garbage <= worthwhile && loop_.now() < full_check && !shelf.retiring) continue;
     garbage = 0;
-    const Result<size_t> removed = compact();
+    const Result<size_t> removed = compact(shelf);
     full_check = loop_.now() + (removed == 0U ? kFullCheckEvery : kCheckAgainAfter);
   }
 }

@@ -10,16 +10,16 @@ class Compactor {
   // `is_whole` says whether this server has checked its holdings, and lacks nothing.
   Compactor(Loop& loop, Holdings& holdings, std::function<bool()> is_whole);
 
-  // One round, after any that has begun. Returns how many volumes it removed.
+  // One round on each shelf, after any that has begun. Returns how many volumes it removed.
   Result<size_t> compact();
 
  private:
-  void run();
+  Result<size_t> compact(Shelf& shelf);
+  void attend(Shelf& shelf);
 
   Loop& loop_;
   Holdings& holdings_;
   std::function<bool()> is_whole_;
-  Semaphore turn_{loop_, 1};
   Threads threads_{loop_};
 };
 

@@ -14,13 +14,24 @@ constexpr size_t kChunksInALargeUpload = 64;
 // A leader commits a third copy at once. It cannot give way to saves until its receipt has expired.
 constexpr Duration kThirdReceiptLife = 5s;
 constexpr size_t kMaxUploads = 1 << 20;
-constexpr size_t kQuickLaneBytes = 64 << 10;
 constexpr Duration kAwaitCheckPeriod = 5ms;
 constexpr size_t kTidyPage = 256;
 constexpr size_t kRowsPerTurn = 1024;
 
-std::unexpected<Error> lacking() {
-  return fail(Code::corrupt, "no server that can be reached has a good copy of the file");
+uint64_t room_for(std::span<const Chunk> chunks) {
+  uint64_t bytes = 0;
+  for (const Chunk& chunk : chunks) bytes += kRecordHeaderSize + chunk.bytes.size();
+  return bytes;
+}
+
+// Until a shelf has found its borrowed chunks again, it cannot tell that it lacks one.
+template <typename Read>
+Result<Bytes> unless_recovering(const Shelf& shelf, const Read& read) {
+  const bool recovered = shelf.shared_chunks.recovered();
+  Result<Bytes> bytes = read();
+  if (bytes || bytes.error().code != Code::corrupt || (recovered && shelf.shared_chunks.recovered()))
+    return bytes;
+  return still_reading();
 }
 
 std::vector<Record> records_of(const BlobId& blob, std::span<const Chunk> chunks) {
@@ -31,16 +42,16 @@ std::vector<Record> records_of(const BlobId& blob, std::span<const Chunk> chunks
 
 }  // namespace
 
-Holdings::Holdings(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self)
+Holdings::Holdings(Loop& loop, Shelves& shelves, const ClusterKeys& keys, ServerId self)
     : loop_(loop),
+      shelves_(shelves),
       self_(self),
       signer_(keys),
       started_(loop.now()),
       first_stamp_(std::max<int64_t>(loop.wall_time(), Duration(1h).count())),
       clock_offset_(first_stamp_),
       newest_stamp_(clock_offset_),
-      unlocked_(loop),
-      chunk_store_(loop, disk, keys, self) {}
+      unlocked_(loop) {}
 
 uint64_t Holdings::stamp_now() const { return clock_offset_ + (loop_.now() - started_).count(); }
 
@@ -69,6 +80,47 @@ Holdings::Locked Holdings::lock(const BlobId& blob) {
           }};
 }
 
+// Returns the first shelf's answer that is no error. `corrupt` means that every shelf has said so.
+template <typename Look>
+std::invoke_result_t<Look, Shelf&> Holdings::search(const BlobId& blob, const Look& look) {
+  Trail& trail = trail_of(blob);
+  while (true) {
+    const std::vector<ShelfPointer> shelves = shelves_.all();
+    const Trail before = trail;
+    const uint64_t changes = shelves_.changes();
+    std::optional<Error> doubt;
+    for (size_t step = 0; step < shelves.size(); ++step) {
+      const size_t place = (before.shelf + step) % shelves.size();
+      if (!shelves[place]->store.is_open()) continue;
+      auto found = look(*shelves[place]);
+      if (found) {
+        trail.shelf = static_cast<uint8_t>(place);
+        return found;
+      }
+      if (found.error().code != Code::corrupt) doubt = std::move(found.error());
+    }
+    if (doubt) return fail(*doubt);
+    WICK_TRY(shelves_.settle());
+    if (trail.moves == before.moves && shelves_.changes() == changes) return lacking();
+  }
+}
+
+Result<Seal> Holdings::seal_of(const BlobId& blob) {
+  return search(blob, [&](Shelf& shelf) -> Result<Seal> {
+    const std::optional<Seal> seal = WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(blob));
+    if (!seal) return fail(Code::corrupt);
+    return *seal;
+  });
+}
+
+Result<bool> Holdings::is_sealed(const BlobId& blob) {
+  const Result<Seal> seal = seal_of(blob);
+  if (!seal && seal.error().code != Code::corrupt) return fail(seal.error());
+  return seal.has_value();
+}
+
+Result<bool> Holdings::has_part_of(const BlobId& blob) { return !WICK_TRY(gatherer_.parts_of(blob)).empty(); }
+
 // A writer may have spoken just before this server started.
 Duration Holdings::idle_time(const BlobId& blob) const {
   const auto found = writers_.find(blob);
@@ -92,23 +144,28 @@ Result<void> Holdings::keep(const BlobId& blob, Holders holders) {
 }
 
 Result<void> Holdings::release(const BlobId& blob) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   const Locked locked = lock(blob);
+  const Parts parts = WICK_TRY(gatherer_.parts_of(blob));
   writers_.erase(blob);
   awaited_until_.erase(blob);
-  const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
-  if (!seal) return erase_chunks(access.index(), blob, {}, std::nullopt);
-  return seal->released ? Result<void>() : access.index().set_released(*seal);
+  for (const Part& part : parts) {
+    if (!part.seal) {
+      WICK_TRY(erase_chunks(*part.shelf, blob, {}, std::nullopt));
+    } else if (!part.seal->released) {
+      WICK_TRY(part.access.index().set_released(*part.seal));
+    }
+  }
+  return {};
 }
 
 bool Holdings::writer_has_gone(const Seal& seal) const {
   return (seal.released && !writers_.contains(seal.blob.id)) || idle_time(seal.blob.id) >= kSealedIdleTime;
 }
 
-Result<void> Holdings::release_if_idle(const Seal& seal) {
+Result<void> Holdings::release_if_idle(Shelf& shelf, const Seal& seal) {
   if (seal.released || !writer_has_gone(seal)) return {};
   loop_.yield();
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   const Locked locked = lock(seal.blob.id);
   const std::optional<Seal> now = WICK_TRY(access.index().seal_of(seal.blob.id));
   return now && writer_has_gone(*now) ? access.index().set_released(*now) : Result<void>();
@@ -144,26 +201,43 @@ void Holdings::visit_holders(const std::function<void(const Holders&)>& visit) {
   });
 }
 
-Result<void> Holdings::append(const ChunkStore::Access& access, std::vector<Record> records, Lane lane,
-                              Need need) {
-  uint64_t bytes = 0;
-  for (const Record& record : records) bytes += kRecordHeaderSize + record.chunk.bytes.size();
-  const std::shared_ptr<void> room = WICK_TRY(chunk_store_.take_room(bytes, need));
-  return access.volumes().append(std::move(records),
-                                 lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
+// Chunks join the rest of their blob for as long as that shelf is a good place.
+Result<ShelfPointer> Holdings::shelf_for_chunks(const BlobId& blob, uint64_t bytes, Need need) {
+  if (shelves_.size() == 1) return shelves_.choose_any(bytes, need);
+  const auto last_used = [&] {
+    const auto writer = writers_.find(blob);
+    ShelfPointer shelf = writer == writers_.end() ? nullptr : writer->second.shelf.lock();
+    return shelf && shelf->takes(bytes, need) ? shelf : nullptr;
+  };
+  if (ShelfPointer shelf = last_used()) return shelf;
+  const Parts parts = WICK_TRY(gatherer_.parts_of(blob));
+  const auto fits =
+      std::ranges::find_if(parts, [&](const Part& part) { return part.shelf->takes(bytes, need); });
+  ShelfPointer chosen = fits != parts.end() ? fits->shelf : WICK_TRY(shelves_.choose_any(bytes, need));
+  // Another chunk may have come meanwhile.
+  if (ShelfPointer shelf = last_used()) return shelf;
+  if (const auto writer = writers_.find(blob); writer != writers_.end()) writer->second.shelf = chosen;
+  return chosen;
 }
 
 Result<void> Holdings::put(const BlobId& blob, std::span<const Chunk> chunks, Need need, Lane lane) {
   WICK_TRY(keep(blob));
-  WICK_TRY(append(WICK_TRY(chunk_store_.access()), records_of(blob, chunks), lane, need));
+  const ShelfPointer shelf = WICK_TRY(shelf_for_chunks(blob, room_for(chunks), need));
+  WICK_TRY(shelf->append(records_of(blob, chunks), lane, need));
   chunks_put_.notify_all();
   return {};
 }
 
 Result<bool> Holdings::await_chunks(const BlobId& blob, std::span<const Hash> hashes, Instant deadline) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
+  const std::vector<ShelfPointer> shelves = WICK_TRY(shelves_.open());
+  const auto is_here = [&](const Hash& hash) -> Result<bool> {
+    for (const ShelfPointer& shelf : shelves) {
+      if (WICK_TRY(WICK_TRY(shelf->store.access()).index().location_of(blob, hash))) return true;
+    }
+    return false;
+  };
   for (const Hash& hash : hashes) {
-    while (!WICK_TRY(access.index().location_of(blob, hash))) {
+    while (!WICK_TRY(is_here(hash))) {
       if (loop_.now() >= deadline) return false;
       // The wait is short, because the lookup above may have blocked, and so missed the signal.
       chunks_put_.wait(std::min(deadline, loop_.now() + kAwaitCheckPeriod));
@@ -173,8 +247,9 @@ Result<bool> Holdings::await_chunks(const BlobId& blob, std::span<const Hash> ha
 }
 
 // Adds the hashes under the root to `below`.
-Result<void> Holdings::check_tree(ChunkIndex& index, const BlobSummary& blob, const Bytes& root,
+Result<void> Holdings::check_tree(Shelf& shelf, const BlobSummary& blob, const Bytes& root,
                                   std::span<const Chunk> arriving, Hashes* below) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   const TreeShape shape(blob.size);
   const auto misshapen = [] { return fail(Code::invalid, "the upload's chunks do not fit its size"); };
   if (root.size() != shape.size_at(shape.root())) return misshapen();
@@ -185,87 +260,127 @@ Result<void> Holdings::check_tree(ChunkIndex& index, const BlobSummary& blob, co
       if (new_one->bytes.size() != shape.size_at(position)) return misshapen();
       return new_one->bytes;
     }
-    const std::optional<Location> location = WICK_TRY(index.location_of(blob.id, hash));
+    const std::optional<Location> location = WICK_TRY(access.index().location_of(blob.id, hash));
     if (!location) return lacking();
     if (location->size != shape.size_at(position)) return misshapen();
-    return position.level == 0 ? Bytes() : read_verified(blob.id, hash);
+    return position.level == 0 ? Bytes() : shelf.read_verified(blob.id, hash, DiskPriority::read);
   });
 }
 
 Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks,
                                       Need need, Lane lane) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
   const Locked locked = lock(blob);
+  // If the shelf goes meanwhile, the receipt must not be one of the next run.
+  const uint64_t run = run_;
   const BlobSummary summary{blob, size, chunks.back().hash};
-  const std::optional<Seal> earlier = WICK_TRY(access.index().seal_of(blob));
-  if (earlier && (earlier->blob.size != size || earlier->blob.root != summary.root)) {
-    return fail(Code::exists, "the upload has been sealed with other contents");
+  Parts parts = WICK_TRY(gatherer_.parts_of(blob));
+  uint64_t earlier_stamp = 0;
+  for (const Part& part : parts) {
+    if (!part.seal) continue;
+    if (part.seal->blob.size != size || part.seal->blob.root != summary.root)
+      return fail(Code::exists, "the upload has been sealed with other contents");
+    earlier_stamp = std::max(earlier_stamp, part.seal->stamp);
   }
-  WICK_TRY(check_tree(access.index(), summary, chunks.back().bytes, chunks.first(chunks.size() - 1)));
+  const ShelfPointer home = WICK_TRY(gatherer_.gather(blob, parts, room_for(chunks), need));
+  const Result<void> whole = check_tree(*home, summary, chunks.back().bytes, chunks.first(chunks.size() - 1));
+  if (!whole) return shelves_.is_settled() ? fail(whole.error()) : still_reading();
 
   std::vector<Record> records = records_of(blob, chunks);
   const Duration backdated = need == Need::third_copy ? kReceiptLife - kThirdReceiptLife : Duration();
-  const uint64_t stamp = std::max(stamp_now() - backdated.count(), earlier ? earlier->stamp : 0);
+  const uint64_t stamp = std::max(stamp_now() - backdated.count(), earlier_stamp);
   records.back().file_size = size;
   records.back().stamp = stamp;
   // A writer that sends all the data with the seal never reads any back, so the blob is released at once.
   records.back().released = size <= (chunks.size() - 1) * kChunkSize;
   note_stamp(stamp);
-  WICK_TRY(append(access, std::move(records), lane, need));
-  if (const auto writer = writers_.find(blob); writer != writers_.end()) writer->second.sealed = true;
-  if (earlier) erased_bytes_ += earlier->root.size;
-  return signer_.receipt(summary, self_, run_, stamp);
+  WICK_TRY(home->append(std::move(records), lane, need));
+  if (const auto writer = writers_.find(blob); writer != writers_.end()) {
+    writer->second.sealed = true;
+    writer->second.shelf = home;
+  }
+  // After a failure the audit finds the blob twice, and has it sealed again.
+  std::ignore = erase_gathered(blob, parts, *home);
+  return signer_.receipt(summary, self_, run, stamp);
 }
 
-Result<proto::Receipt> Holdings::seal_again(const BlobId& blob) {
-  const std::optional<Seal> earlier = WICK_TRY(WICK_TRY(chunk_store_.access()).index().seal_of(blob));
-  if (!earlier) return lacking();
-  const Chunk root{earlier->blob.root, WICK_TRY(read_verified(blob, earlier->blob.root))};
-  return seal(blob, earlier->blob.size, {&root, 1}, Need::ordinary);
+// Only the lines that were gathered go, since others may have come meanwhile.
+Result<void> Holdings::erase_gathered(const BlobId& blob, Parts& parts, const Shelf& home) {
+  for (Part& part : parts) {
+    if (part.shelf.get() == &home) {
+      if (part.seal) part.shelf->erased_bytes += part.seal->root.size;
+      continue;
+    }
+    ++trail_of(blob).moves;
+    if (part.seal) part.lines.push_back({blob, part.seal->blob.root, part.seal->root, true});
+    WICK_TRY(erase_lines(*part.shelf, std::move(part.lines)));
+  }
+  return {};
+}
+
+Result<proto::Receipt> Holdings::seal_again(const BlobId& blob, Lane lane) {
+  const BlobSummary earlier = WICK_TRY(seal_of(blob)).blob;
+  const Chunk root{earlier.root, WICK_TRY(read_verified(blob, earlier.root))};
+  return seal(blob, earlier.size, {&root, 1}, Need::ordinary, lane);
+}
+
+Result<void> Holdings::rehouse(const BlobId& blob) {
+  if (WICK_TRY(is_sealed(blob))) {
+    WICK_TRY(seal_again(blob, Lane::background));
+    return {};
+  }
+  const Locked locked = lock(blob);
+  Parts parts = WICK_TRY(gatherer_.parts_of(blob));
+  if (std::ranges::any_of(parts, [](const Part& part) { return part.seal.has_value(); }))
+    return fail(Code::busy);
+  const ShelfPointer home = WICK_TRY(gatherer_.gather(blob, parts, 0, Need::ordinary));
+  // With no seal, nothing in the volumes would tell of the chunks that were borrowed.
+  WICK_TRY(WICK_TRY(home->store.access()).index().flush());
+  return erase_gathered(blob, parts, *home);
 }
 
 Result<std::vector<bool>> Holdings::borrow(const BlobId& blob, const BlobId& lender,
                                            std::span<const Hash> hashes) {
   WICK_TRY(keep(blob));
-  return shared_chunks_.borrow(blob, lender, hashes);
+  const Parts parts = WICK_TRY(gatherer_.parts_of(lender));
+  if (parts.empty()) return std::vector<bool>(hashes.size());
+  const ShelfPointer& shelf =
+      std::ranges::max_element(parts, {}, [](const Part& part) { return part.seal.has_value(); })->shelf;
+  if (const auto writer = writers_.find(blob); writer != writers_.end() && writer->second.shelf.expired())
+    writer->second.shelf = shelf;
+  return shelf->shared_chunks.borrow(blob, lender, hashes);
 }
 
 Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
-  const bool recovered = shared_chunks_.recovered();
-  Result<Bytes> bytes = read_indexed(blob, hash, priority, part);
-  if (bytes || bytes.error().code != Code::corrupt || (recovered && shared_chunks_.recovered())) return bytes;
-  return fail(Code::unavailable, "a server is still reading its volumes");
-}
-
-Result<Bytes> Holdings::read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority,
-                                     Extent part) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
-  std::optional<Location> tried;
-  while (true) {
-    const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
-    const std::optional<Location> location =
-        seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
-    if (!location || location == tried) return lacking();
-    const Extent stored = part.within({0, location->size});
-    Result<Bytes> bytes = access.volumes().read(
-        {location->volume, location->offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
-    if (bytes || bytes.error().code == Code::unavailable) return bytes;
-    // Compaction may have just moved it.
-    tried = location;
-  }
+  return search(blob, [&](Shelf& shelf) {
+    return unless_recovering(shelf, [&] { return shelf.read(blob, hash, priority, part); });
+  });
 }
 
 Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
-  Result<Bytes> bytes = read(blob, hash, priority);
-  if (bytes && hash_of(loop_, *bytes) != hash) bytes = lacking();
-  if (!bytes && bytes.error().code == Code::corrupt) shared_chunks_.note_damage(blob, hash);
-  return bytes;
+  return search(blob, [&](Shelf& shelf) {
+    return unless_recovering(shelf, [&] { return shelf.read_verified(blob, hash, priority); });
+  });
+}
+
+Result<void> Holdings::erase_lines(Shelf& shelf, std::deque<Indexed> lines) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  while (!lines.empty()) {
+    const auto end = lines.begin() + static_cast<ptrdiff_t>(std::min(lines.size(), kRowsPerTurn));
+    const std::vector<Indexed> page(lines.begin(), end);
+    lines.erase(lines.begin(), end);
+    for (const Indexed& entry : page) shelf.erased_bytes += kRecordHeaderSize + entry.location.size;
+    WICK_TRY(access.index().erase(page));
+    if (!lines.empty()) loop_.yield();
+  }
+  return {};
 }
 
 // `except` is sorted.
-Result<void> Holdings::erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
+Result<void> Holdings::erase_chunks(Shelf& shelf, const BlobId& blob, const Hashes& except,
                                     const std::optional<Seal>& seal) {
-  if (!shared_chunks_.recovered()) return {};
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  ChunkIndex& index = access.index();
+  if (!shelf.shared_chunks.recovered()) return {};
   std::deque<Indexed> unwanted;
   const bool is_one_chunk = seal && seal->blob.size <= kChunkSize;
   if (!is_one_chunk) {
@@ -278,38 +393,32 @@ Result<void> Holdings::erase_chunks(ChunkIndex& index, const BlobId& blob, const
   }
   // The seal goes last, so that after a crash the audit finds the blob again.
   if (seal) unwanted.push_back({blob, seal->blob.root, seal->root, true});
-  while (!unwanted.empty()) {
-    const auto end = unwanted.begin() + static_cast<ptrdiff_t>(std::min(unwanted.size(), kRowsPerTurn));
-    const std::vector<Indexed> page(unwanted.begin(), end);
-    unwanted.erase(unwanted.begin(), end);
-    for (const Indexed& entry : page) erased_bytes_ += kRecordHeaderSize + entry.location.size;
-    WICK_TRY(index.erase(page));
-    if (!unwanted.empty()) loop_.yield();
-  }
-  return {};
+  return erase_lines(shelf, std::move(unwanted));
 }
 
-Result<void> Holdings::erase(const Seal& seal) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
+Result<void> Holdings::erase(Shelf& shelf, const Seal& seal) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   const Locked locked = lock(seal.blob.id);
   const std::optional<Seal> now = WICK_TRY(access.index().seal_of(seal.blob.id));
   if (!now || now->stamp != seal.stamp || !writer_has_gone(*now)) return {};
   ++loop_.counter("file_blobs_erased_total");
-  return erase_chunks(access.index(), seal.blob.id, {}, now);
+  return erase_chunks(shelf, seal.blob.id, {}, now);
 }
 
 // For an unsealed blob. A silent writer is waited for only with space that nobody else needs yet.
-Result<bool> Holdings::awaits_writer(ChunkIndex& index, const BlobId& blob) {
+Result<bool> Holdings::awaits_writer(const BlobId& blob) {
   if (idle_time(blob) < kUploadIdleTime) {
     awaited_until_.erase(blob);
     return true;
   }
   if (!awaited_until_.contains(blob)) {
+    if (!shelves_.is_settled()) return true;
     size_t chunks = 0;
-    WICK_TRY(index.visit_chunks(loop_, blob, [&](const Indexed& /*entry*/) { ++chunks; }));
+    for (const Part& part : WICK_TRY(gatherer_.parts_of(blob)))
+      WICK_TRY(part.access.index().visit_chunks(loop_, blob, [&](const Indexed& /*entry*/) { ++chunks; }));
     if (chunks >= kChunksInALargeUpload) awaited_until_[blob] = loop_.now() + kLargeUploadIdleTime;
   }
-  const DiskSpace space = WICK_TRY(chunk_store_.space());
+  const DiskSpace space = WICK_TRY(shelves_.space());
   const auto awaited = awaited_until_.find(blob);
   if (awaited != awaited_until_.end() && loop_.now() < awaited->second && space.free > space.total / 10)
     return true;
@@ -317,25 +426,25 @@ Result<bool> Holdings::awaits_writer(ChunkIndex& index, const BlobId& blob) {
   return idle_time(blob) < kUploadIdleTime;
 }
 
-Result<void> Holdings::tidy_one(const BlobId& blob) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
-  if (!shared_chunks_.recovered()) return fail(Code::unavailable, "the index has been opened again");
+Result<void> Holdings::tidy_one(Shelf& shelf, const BlobId& blob) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  if (!shelf.shared_chunks.recovered()) return fail(Code::unavailable, "the index has been opened again");
   const Locked locked = lock(blob);
   Hashes needed;
   if (const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob))) {
-    const Bytes root = WICK_TRY(read_verified(blob, seal->blob.root));
-    WICK_TRY(check_tree(access.index(), seal->blob, root, {}, &needed));
+    const Bytes root = WICK_TRY(shelf.read_verified(blob, seal->blob.root, DiskPriority::read));
+    WICK_TRY(check_tree(shelf, seal->blob, root, {}, &needed));
     loop_.offload([&] { std::ranges::sort(needed); });
-  } else if (WICK_TRY(awaits_writer(access.index(), blob)) || chunk_store_.in_doubt()) {
+  } else if (WICK_TRY(awaits_writer(blob)) || shelf.store.in_doubt()) {
     return {};
   }
-  WICK_TRY(erase_chunks(access.index(), blob, needed, std::nullopt));
+  WICK_TRY(erase_chunks(shelf, blob, needed, std::nullopt));
   return needed.empty() ? access.index().set_checked(blob) : Result<void>();
 }
 
-Result<std::vector<BlobId>> Holdings::tidy() {
-  WICK_TRY(shared_chunks_.recover([this](const BlobId& blob, const Hash& hash) -> Result<Bytes> {
-    Bytes node = WICK_TRY(read_indexed(blob, hash, DiskPriority::read, Extent::of_chunk(0)));
+Result<std::vector<BlobId>> Holdings::tidy(Shelf& shelf) {
+  WICK_TRY(shelf.shared_chunks.recover([&](const BlobId& blob, const Hash& hash) -> Result<Bytes> {
+    Bytes node = WICK_TRY(shelf.read(blob, hash, DiskPriority::read));
     if (hash_of(loop_, node) != hash) return lacking();
     return node;
   }));
@@ -343,9 +452,9 @@ Result<std::vector<BlobId>> Holdings::tidy() {
   std::string after;
   while (true) {
     const std::vector<BlobId> page =
-        WICK_TRY(WICK_TRY(chunk_store_.access()).index().unchecked(after, kTidyPage));
+        WICK_TRY(WICK_TRY(shelf.store.access()).index().unchecked(after, kTidyPage));
     for (const BlobId& blob : page) {
-      const Result<void> tidied = tidy_one(blob);
+      const Result<void> tidied = tidy_one(shelf, blob);
       if (!tidied && tidied.error().code != Code::corrupt) return fail(tidied.error());
       if (!tidied) incomplete.push_back(blob);
       loop_.yield();
@@ -357,8 +466,8 @@ Result<std::vector<BlobId>> Holdings::tidy() {
   return incomplete;
 }
 
-Result<void> Holdings::relocate(std::span<const Indexed> sharers) {
-  const ChunkStore::Access access = WICK_TRY(chunk_store_.access());
+Result<void> Holdings::relocate(Shelf& shelf, std::span<const Indexed> sharers) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   ChunkIndex& index = access.index();
   const Chunk chunk{sharers.front().hash,
                     WICK_TRY(access.volumes().read(sharers.front().location, DiskPriority::repair))};
@@ -380,7 +489,7 @@ Result<void> Holdings::relocate(std::span<const Indexed> sharers) {
       WICK_TRY(index.share({{{entry.blob, entry.hash, *moved}}}));
       continue;
     }
-    WICK_TRY(append(access, {std::move(record)}, Lane::background, Need::upkeep));
+    WICK_TRY(shelf.append({std::move(record)}, Lane::background, Need::upkeep));
     if (!entry.is_root && sharers.size() > 1) moved = WICK_TRY(index.location_of(entry.blob, entry.hash));
   }
   return {};

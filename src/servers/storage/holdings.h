@@ -4,6 +4,10 @@
 // Each receipt has a stamp from this server's own clock, which is stored with the blob. A sealed blob is
 // erased only once every group refuses receipts with that stamp and none lists the blob (see audit.h).
 // An unsealed one has no receipts, so it can go whenever its writer has.
+//
+// An upload's chunks usually share a shelf, but may lie on any. A seal gathers them on one, and only then
+// erases what the others have. So sealing again also moves a blob off a retiring disk, and ends a second
+// copy.
 #pragma once
 
 #include <deque>
@@ -12,7 +16,7 @@
 #include <unordered_set>
 
 #include "client/files/extent.h"
-#include "servers/storage/shared_chunks.h"
+#include "servers/storage/gatherer.h"
 
 namespace wick::files {
 
@@ -21,12 +25,13 @@ inline constexpr Duration kReceiptLife = 30s;
 
 class Holdings {
  public:
-  Holdings(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self);
+  Holdings(Loop& loop, Shelves& shelves, const ClusterKeys& keys, ServerId self);
 
-  ChunkStore& chunk_store() { return chunk_store_; }
-  SharedChunks& shared_chunks() { return shared_chunks_; }
-  // Tells this start's receipts from earlier ones, which may be for a disk that has gone.
+  Shelves& shelves() { return shelves_; }
+  // Tells the present receipts from earlier ones, which may be for a disk that has gone.
   uint64_t run() const { return run_; }
+  // Call it whenever a shelf has gone.
+  void begin_new_run() { run_ = new_run(); }
 
   // Both block until the chunks are synced. Their hashes must have been computed or checked here.
   Result<void> put(const BlobId& blob, std::span<const Chunk> chunks, Need need, Lane lane = Lane::bulk);
@@ -36,7 +41,15 @@ class Holdings {
   Result<proto::Receipt> seal(const BlobId& blob, uint64_t size, std::span<const Chunk> chunks, Need need,
                               Lane lane = Lane::quick);
   // A new receipt for a blob that is sealed here. `corrupt` if it is not, or is no longer whole.
-  Result<proto::Receipt> seal_again(const BlobId& blob);
+  Result<proto::Receipt> seal_again(const BlobId& blob, Lane lane = Lane::quick);
+
+  Result<bool> is_sealed(const BlobId& blob);
+  // `corrupt` if there is none.
+  Result<Seal> seal_of(const BlobId& blob);
+  // Whether an open shelf has any of the blob.
+  Result<bool> has_part_of(const BlobId& blob);
+  // Moves an upload, sealed or not, off the disks that are retiring, and on to a single one.
+  Result<void> rehouse(const BlobId& blob);
 
   // As `SharedChunks::borrow`.
   Result<std::vector<bool>> borrow(const BlobId& blob, const BlobId& lender, std::span<const Hash> hashes);
@@ -56,7 +69,7 @@ class Holdings {
   // Since its writer was last heard from.
   Duration idle_time(const BlobId& blob) const;
   // Records that a silent writer has gone, so that the next start need not wait for it again.
-  Result<void> release_if_idle(const Seal& seal);
+  Result<void> release_if_idle(Shelf& shelf, const Seal& seal);
   // How many uploads have a live writer who has yet to seal or release them. It may block.
   uint64_t open_uploads();
   // Visits the holders that each live writer has named. It may block.
@@ -74,14 +87,12 @@ class Holdings {
   Instant clock_set_at() const { return clock_set_at_; }
 
   // Does nothing if the blob has been sealed again, or if a draft still reads from it.
-  Result<void> erase(const Seal& seal);
+  Result<void> erase(Shelf& shelf, const Seal& seal);
   // Drops abandoned uploads, and chunks that were overwritten before their blob was sealed. Returns the
   // sealed blobs that lack chunks.
-  Result<std::vector<BlobId>> tidy();
+  Result<std::vector<BlobId>> tidy(Shelf& shelf);
   // Writes a chunk again elsewhere, once, for those of these lines that still have its location.
-  Result<void> relocate(std::span<const Indexed> sharers);
-  // Since the last call.
-  uint64_t take_erased_bytes() { return std::exchange(erased_bytes_, 0); }
+  Result<void> relocate(Shelf& shelf, std::span<const Indexed> sharers);
 
  private:
   // A file may have millions of chunks, and a deque never has to move them all in one step.
@@ -90,38 +101,49 @@ class Holdings {
     Instant heard;
     bool sealed = false;  // It has been sealed since its writer was last heard from.
     Holders holders;
+    std::weak_ptr<Shelf> shelf;  // Where its last chunk went.
+  };
+  // For the blobs whose ids begin alike.
+  struct Trail {
+    uint8_t shelf = 0;   // Where one was last found, which is only a guess.
+    uint16_t moves = 0;  // Rises whenever one is about to leave a shelf for another.
   };
   using Locked = std::shared_ptr<void>;
 
+  uint64_t new_run() { return loop_.random_below(UINT64_MAX) + 1; }
   Locked lock(const BlobId& blob);
   bool writer_has_gone(const Seal& seal) const;
-  Result<void> append(const ChunkStore::Access& access, std::vector<Record> records, Lane lane, Need need);
+  Trail& trail_of(const BlobId& blob) { return trails_[FirstWord()(blob) % trails_.size()]; }
+  template <typename Look>
+  std::invoke_result_t<Look, Shelf&> search(const BlobId& blob, const Look& look);
+  Result<ShelfPointer> shelf_for_chunks(const BlobId& blob, uint64_t bytes, Need need);
+  Result<void> erase_gathered(const BlobId& blob, Parts& parts, const Shelf& home);
   void sweep_writers(const std::function<void(const Writer&)>& visit);
-  Result<void> check_tree(ChunkIndex& index, const BlobSummary& blob, const Bytes& root,
+  Result<void> check_tree(Shelf& shelf, const BlobSummary& blob, const Bytes& root,
                           std::span<const Chunk> arriving, Hashes* below = nullptr);
-  Result<void> erase_chunks(ChunkIndex& index, const BlobId& blob, const Hashes& except,
+  Result<void> erase_lines(Shelf& shelf, std::deque<Indexed> lines);
+  Result<void> erase_chunks(Shelf& shelf, const BlobId& blob, const Hashes& except,
                             const std::optional<Seal>& seal);
-  Result<Bytes> read_indexed(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part);
-  Result<bool> awaits_writer(ChunkIndex& index, const BlobId& blob);
-  Result<void> tidy_one(const BlobId& blob);
+  Result<bool> awaits_writer(const BlobId& blob);
+  Result<void> tidy_one(Shelf& shelf, const BlobId& blob);
 
   Loop& loop_;
+  Shelves& shelves_;
   ServerId self_;
-  uint64_t run_ = loop_.random_below(UINT64_MAX) + 1;
+  uint64_t run_ = new_run();
   Signer signer_;
   Instant started_;
   Instant clock_set_at_ = started_;
   uint64_t first_stamp_;
   uint64_t clock_offset_;
   uint64_t newest_stamp_;
-  uint64_t erased_bytes_ = 0;
   std::map<BlobId, Writer> writers_;
   std::map<BlobId, Instant> awaited_until_;  // Large uploads whose writers are silent.
   std::unordered_set<BlobId, FirstWord> locked_;
   Signal unlocked_;
   Signal chunks_put_{loop_};
-  ChunkStore chunk_store_;
-  SharedChunks shared_chunks_{loop_, chunk_store_};
+  std::vector<Trail> trails_ = std::vector<Trail>(1 << 14);
+  Gatherer gatherer_{loop_, shelves_};
 };
 
 }  // namespace wick::files

@@ -23,12 +23,14 @@ constexpr Duration kPullTime = 10s;
 constexpr Duration kPullPatience = 1s;
 constexpr Duration kPullLimit = 5s;
 constexpr size_t kMaxDamaged = 1 << 16;
-constexpr size_t kMostRemembered = 1 << 18;
 constexpr size_t kMendWidth = 16;
 constexpr Duration kRetryAfter = 5s;
 constexpr Duration kTidyEvery = 5s;
+constexpr Duration kRecoveryCheckEvery = 10ms;
 
-// 50 MB or 2,000 chunks a second, which covers 15 TB in four days.
+// 50 MB or 2,000 chunks a second, which covers 15 TB in four days. Up to four disks share that. At a quarter
+// of it, a disk reads 400 TB a year, which is within what hard disks are rated for.
+constexpr size_t kMostSharingAPace = 4;
 constexpr Duration kScrubTimePerByte = 20ns;
 constexpr Duration kScrubTimePerChunk = 500us;
 constexpr Duration kScrubBurst = 20ms;
@@ -42,6 +44,7 @@ constexpr size_t kHurriedChunksOfOneBlob = 4;
 constexpr Duration kHurryFor = 5min;
 constexpr Duration kLeastScrubRest = 20s;
 constexpr Duration kMostScrubRest = 24h;
+constexpr Duration kClosingNoticedWithin = 1min;
 // Linux's cache hides damage on the device, but emptying it slows the next reads.
 constexpr Duration kUncacheEvery = 24h;
 
@@ -51,14 +54,14 @@ Repairer::Repairer(ServerContext& context, Holdings& holdings)
     : context_(context),
       loop_(context.loop()),
       holdings_(holdings),
-      hurry_until_(loop_.now() + kHurryFor),
       reported_(loop_),
       pulls_(loop_, kChunksInAll),
       third_pulls_(loop_, kChunksOfThirdCopies),
       threads_(loop_) {
   threads_.spawn([this] { keep_mending(); });
-  threads_.spawn([this] { keep_tidying(); });
-  threads_.spawn([this] { keep_scrubbing(); });
+  threads_.spawn([this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_tidying(shelf); }); });
+  threads_.spawn(
+      [this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_scrubbing(shelf); }); });
 }
 
 // The file's known holders come first. The other servers matter when the holders are unknown, or have just
@@ -105,33 +108,30 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
   std::vector<Candidate> from = WICK_TRY(sources(places));
   const bool is_first_third = need == Need::third_copy && places.size() == kCopies;
   const Position top = TreeShape(blob.size).root();
+  const bool has_part = WICK_TRY(holdings_.has_part_of(blob.id));
   const auto obtain = [&](Position position, const Hash& hash) -> Result<Bytes> {
     const bool is_root = position == top;
     const bool is_data = position.level == 0 && !is_root;
     const Semaphore::Held slot = (need == Need::third_copy ? third_pulls_ : pulls_).acquire();
-    if (Result<Bytes> here = holdings_.read_verified(blob.id, hash, DiskPriority::repair);
+    if (Result<Bytes> here = has_part || top.level > 1
+                                 ? holdings_.read_verified(blob.id, hash, DiskPriority::repair)
+                                 : lacking();
         here || here.error().code != Code::corrupt)
       return here;
     if (lender && is_data && WICK_TRY(holdings_.borrow(blob.id, *lender, {&hash, 1})).front()) return Bytes();
-    // Versions that are copied at the same time take turns with a chunk, so that only the first fetches it.
-    chunk_freed_.wait_for([&] { return !being_obtained_.contains(hash); });
-    if (is_data) being_obtained_.insert(hash);
-    const Finally done([&] {
-      if (is_data && being_obtained_.erase(hash) > 0) chunk_freed_.notify_all();
-    });
-    if (const auto lately = lately_pulled_.find(hash); lately != lately_pulled_.end() && is_data) {
-      WICK_TRY(holdings_.borrow(blob.id, BlobId(lately->second), {&hash, 1}));
+    const std::shared_ptr<void> turn = is_data ? recent_.take_turn({hash}) : nullptr;
+    if (const std::optional<BlobId> version = recent_.blob_with(hash); version && is_data) {
+      WICK_TRY(holdings_.borrow(blob.id, *version, {&hash, 1}));
       if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash, DiskPriority::repair))
         return borrowed;
       // Borrowing counts as writing, so trying again and again would keep an unwanted blob from being erased.
-      lately_pulled_.erase(hash);
+      recent_.forget(hash);
     }
     const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
     loop_.counter(is_first_third ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
         static_cast<int64_t>(chunk.bytes.size());
     if (!is_root) WICK_TRY(holdings_.put(blob.id, {&chunk, 1}, need, Lane::background));
-    if (lately_pulled_.size() == kMostRemembered) lately_pulled_.erase(lately_pulled_.begin());
-    if (is_data && chunk.bytes.size() == kChunkSize) lately_pulled_[hash] = blob.id;
+    if (is_data) recent_.note(chunk, blob.id);
     return chunk.bytes;
   };
   const Chunk root{blob.root, WICK_TRY(obtain(top, blob.root))};
@@ -140,7 +140,7 @@ Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& 
 }
 
 Result<void> Repairer::check(const BlobSummary& blob) {
-  if (!WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob.id)))
+  if (!WICK_TRY(holdings_.is_sealed(blob.id)))
     return fail(Code::corrupt, "this server has no copy of the file");
   const auto read = [&](Position, const Hash& hash) {
     Result<Bytes> bytes = holdings_.read_verified(blob.id, hash, DiskPriority::repair);
@@ -169,10 +169,25 @@ uint64_t Repairer::request_scrub() {
   return ++last_request_;
 }
 
+bool Repairer::has_scrubbed(uint64_t request) const {
+  const auto has = [&](const ShelfPointer& shelf) { return shelf->served_request >= request; };
+  return holdings_.shelves().is_settled() && std::ranges::all_of(holdings_.shelves().all(), has);
+}
+
+bool Repairer::is_hurrying(const Shelf& shelf) const {
+  return loop_.now() < shelf.hurry_until || shelf.served_request < last_request_;
+}
+
+bool Repairer::has_checked() const {
+  return std::ranges::all_of(holdings_.shelves().all(), [&](const ShelfPointer& shelf) {
+    return shelf->tidied_opening == shelf->store.openings() && !is_hurrying(*shelf);
+  });
+}
+
 Result<void> Repairer::mend(const BlobId& blob) {
-  const std::optional<Seal> seal = WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob));
+  const Result<Seal> seal = holdings_.seal_of(blob);
   // If the whole blob is missing, the audit finds that out.
-  if (!seal) return {};
+  if (!seal) return seal.error().code == Code::corrupt ? Result<void>() : fail(seal.error());
   WICK_TRY(restore(seal->blob, {}, Need::upkeep));
   spdlog::info("mended blob {}", to_hex(view_of(blob)));
   ++loop_.counter("file_blobs_mended_total");
@@ -199,38 +214,42 @@ void Repairer::keep_mending() {
   }
 }
 
-void Repairer::keep_tidying() {
-  while (true) {
-    if (!holdings_.chunk_store().access()) continue;
-    const uint64_t opening = holdings_.chunk_store().openings();
-    if (const auto incomplete = holdings_.tidy()) {
+void Repairer::keep_tidying(Shelf& shelf) {
+  while (!shelf.store.is_closed()) {
+    if (!shelf.store.access()) continue;
+    const uint64_t opening = shelf.store.openings();
+    if (const auto incomplete = holdings_.tidy(shelf)) {
       for (const BlobId& blob : *incomplete) report(blob);
-      checked_opening_ = opening;
+      shelf.tidied_opening = opening;
     }
-    holdings_.chunk_store().await_opening(opening, loop_.now() + kTidyEvery);
+    shelf.store.await_opening(opening, loop_.now() + kTidyEvery);
   }
 }
 
-Result<void> Repairer::verify(const BlobSummary& blob) {
+Result<void> Repairer::verify(Shelf& shelf, const BlobSummary& blob) {
+  if (!shelf.shared_chunks.recovered()) return still_reading();
+  const auto sharing = static_cast<int64_t>(std::min(holdings_.shelves().size(), kMostSharingAPace));
   const auto read = [&](Position, const Hash& hash) -> Result<Bytes> {
-    Bytes bytes = WICK_TRY(holdings_.read_verified(blob.id, hash, DiskPriority::scrub));
+    Bytes bytes = WICK_TRY(shelf.read_verified(blob.id, hash, DiskPriority::scrub));
     const Duration pace =
-        std::max(kScrubTimePerChunk, static_cast<int64_t>(bytes.size()) * kScrubTimePerByte);
-    scrubbed_until_ =
-        std::max(scrubbed_until_, loop_.now() - kScrubBurst) + (is_hurrying() ? pace / kHurryFactor : pace);
+        sharing * std::max(kScrubTimePerChunk, static_cast<int64_t>(bytes.size()) * kScrubTimePerByte);
+    Instant& until = shelf.scrubbed_until;
+    until = std::max(until, loop_.now() - kScrubBurst) + (is_hurrying(shelf) ? pace / kHurryFactor : pace);
     // The scrub sleeps only after a burst, since a sleep for each small file would keep the loop spinning.
-    if (scrubbed_until_ > loop_.now() + kScrubBurst / 4) loop_.sleep_until(scrubbed_until_);
+    if (until > loop_.now() + kScrubBurst / 4) loop_.sleep_until(until);
     return bytes;
   };
-  const size_t width = is_hurrying() ? kHurriedChunksOfOneBlob : 1;
+  const size_t width = is_hurrying(shelf) ? kHurriedChunksOfOneBlob : 1;
   return visit_below(loop_, TreeShape(blob.size).root(), WICK_TRY(read({}, blob.root)), width, read);
 }
 
 // It ends early if there is a later request.
-Result<void> Repairer::scrub_once(uint64_t request) {
-  if (!has_scrubbed(request) || loop_.now() >= uncached_at_ + kUncacheEvery) {
-    WICK_TRY(holdings_.chunk_store().access()).volumes().uncache();
-    uncached_at_ = loop_.now();
+Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
+  while (!shelf.shared_chunks.recovered() && shelf.store.rest(kRecoveryCheckEvery)) {
+  }
+  if (shelf.served_request < request || loop_.now() >= shelf.uncached_at + kUncacheEvery) {
+    WICK_TRY(shelf.store.access()).volumes().uncache();
+    shelf.uncached_at = loop_.now();
   }
   // The scrub starts at a random blob and wraps around, or a server that restarts daily would never reach the
   // end.
@@ -239,17 +258,19 @@ Result<void> Repairer::scrub_once(uint64_t request) {
   std::string from(view_of(start));
   bool wrapped = false;
   while (request == last_request_) {
-    const std::vector<Seal> page =
-        WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seals(from, kScrubPage));
+    const std::vector<Seal> page = WICK_TRY(WICK_TRY(shelf.store.access()).index().seals(from, kScrubPage));
     const auto is_due = [&](const Seal& seal) { return !wrapped || seal.blob.id < start; };
     const size_t due = std::ranges::count_if(page, is_due);
-    WICK_TRY(parallel_for(loop_, due, is_hurrying() ? kHurriedBlobs : 1, [&](size_t index) -> Result<void> {
-      Result<void> verified = verify(page[index].blob);
-      if (verified || verified.error().code != Code::corrupt) return verified;
-      report(page[index].blob.id);
-      if (is_hurrying()) hurry_until_ = Instant::max();
-      return {};
-    }));
+    WICK_TRY(
+        parallel_for(loop_, due, is_hurrying(shelf) ? kHurriedBlobs : 1, [&](size_t index) -> Result<void> {
+          Result<void> verified = verify(shelf, page[index].blob);
+          if (verified || verified.error().code != Code::corrupt) return verified;
+          // It may have just been moved or erased.
+          if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(page[index].blob.id))) return {};
+          report(page[index].blob.id);
+          if (is_hurrying(shelf)) shelf.hurry_until = Instant::max();
+          return {};
+        }));
     if (due < page.size()) return {};
     if (page.size() == kScrubPage) {
       from = std::string(view_of(page.back().blob.id)) + '\0';
@@ -262,19 +283,22 @@ Result<void> Repairer::scrub_once(uint64_t request) {
   return fail(Code::busy);
 }
 
-void Repairer::keep_scrubbing() {
-  while (true) {
+void Repairer::keep_scrubbing(Shelf& shelf) {
+  shelf.hurry_until = loop_.now() + kHurryFor;
+  while (!shelf.store.is_closed()) {
     const Instant started = loop_.now();
     const uint64_t request = last_request_;
     const auto rest = [&](Duration time) {
-      requested_.wait_for([&] { return last_request_ != request; }, loop_.now() + time);
+      const Instant end = loop_.now() + time;
+      while (loop_.now() < end && last_request_ == request && !shelf.store.is_closed())
+        requested_.wait(std::min(end, loop_.now() + kClosingNoticedWithin));
     };
-    if (!scrub_once(request)) {
+    if (!scrub_once(shelf, request)) {
       rest(kRetryAfter);
       continue;
     }
-    served_request_ = request;
-    hurry_until_ = {};
+    shelf.served_request = request;
+    shelf.hurry_until = {};
     ++loop_.counter("file_scrubs_total");
     rest(std::clamp(4 * (loop_.now() - started), kLeastScrubRest, kMostScrubRest));
   }

@@ -27,7 +27,7 @@ class Repairer {
 
   // Starts a hurried pass that reads from the device, and returns its number. Never blocks.
   uint64_t request_scrub();
-  bool has_scrubbed(uint64_t request) const { return served_request_ >= request; }
+  bool has_scrubbed(uint64_t request) const;
 
   size_t unmended() const { return damaged_.size(); }
   bool is_damaged(const BlobId& blob) const { return damaged_.contains(blob); }
@@ -36,40 +36,29 @@ class Repairer {
   // Whether no server that can be reached has what the blob lacks.
   bool is_unmendable(const BlobId& blob) const;
   // Whether damage, and what a crash or a rebuilt index may have left incomplete, have been looked for.
-  bool has_checked() const {
-    return checked_opening_ == holdings_.chunk_store().openings() && !is_hurrying();
-  }
+  bool has_checked() const;
 
  private:
   enum class Mending : uint8_t { untried, failed, no_good_copy };
 
-  bool is_hurrying() const { return loop_.now() < hurry_until_ || !has_scrubbed(last_request_); }
+  bool is_hurrying(const Shelf& shelf) const;
   Result<std::vector<Candidate>> sources(const Places& places);
   Result<Bytes> pull(const BlobId& blob, const Hash& hash, std::vector<Candidate>& sources);
   Result<void> mend(const BlobId& blob);
-  Result<void> verify(const BlobSummary& blob);
-  Result<void> scrub_once(uint64_t request);
+  Result<void> verify(Shelf& shelf, const BlobSummary& blob);
+  Result<void> scrub_once(Shelf& shelf, uint64_t request);
   void keep_mending();
-  void keep_tidying();
-  void keep_scrubbing();
+  void keep_tidying(Shelf& shelf);
+  void keep_scrubbing(Shelf& shelf);
 
   ServerContext& context_;
   Loop& loop_;
   Holdings& holdings_;
   std::map<BlobId, Mending> damaged_;
-  std::optional<uint64_t> checked_opening_;
-  Instant scrubbed_until_{};
-  Instant hurry_until_;
   uint64_t last_request_ = 0;
-  uint64_t served_request_ = 0;
-  Instant uncached_at_ = loop_.now();
   Signal requested_{loop_};
   Signal reported_;
-  // Recently fetched chunks, each with a blob that has it, so that a file's versions share chunks here as
-  // they did elsewhere.
-  std::map<Hash, BlobId> lately_pulled_;
-  std::set<Hash> being_obtained_;
-  Signal chunk_freed_{loop_};
+  RecentChunks recent_{loop_};
   Semaphore pulls_;
   Semaphore third_pulls_;
   Threads threads_;

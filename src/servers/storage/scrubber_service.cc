@@ -32,12 +32,13 @@ Result<proto::ScrubState> Scrubber::scrub(Call& /*call*/, const proto::ScrubRequ
 Result<proto::CopyState> Scrubber::examine(Call& call, const proto::CopyQuery& query) {
   WICK_TRY(context_.keys.require_server(call.capability));
   // The caller has many more to ask about, so it is not kept waiting.
-  if (!holdings_.chunk_store().is_open()) return fail(Code::unavailable);
+  if (!holdings_.shelves().is_settled()) return fail(Code::unavailable);
   const BlobId blob = WICK_TRY(fixed_field<BlobId>(query.blob()));
-  const bool sealed = WICK_TRY(WICK_TRY(holdings_.chunk_store().access()).index().seal_of(blob)).has_value();
+  const bool sealed = WICK_TRY(holdings_.is_sealed(blob));
   proto::CopyState copy;
   if (repairer_.is_damaged(blob)) copy.set_state(proto::CopyState::DAMAGED);
   if (!sealed || repairer_.is_unmendable(blob)) copy.set_state(proto::CopyState::LACKING);
+  if (!sealed && holdings_.shelves().has_absentees()) copy.set_state(proto::CopyState::AWAY);
   return copy;
 }
 

@@ -199,6 +199,7 @@ Result<proto::CheckReply> Storage::check(Call& /*call*/, const proto::CheckReque
   if (std::cmp_greater(request.hashes_size(), kFanOut))
     return fail(Code::too_large, "one call checks at most 1024 chunks");
   const BlobId blob = WICK_TRY(blob_named(request.secret()));
+  WICK_TRY(holdings_.shelves().settle());
   proto::CheckReply reply;
   for (const Hash& hash : WICK_TRY(hashes_in(request.hashes())))
     reply.add_held(WICK_TRY(for_writer(holdings_.await_chunks(blob, {&hash, 1}, context_.loop().now()))));
@@ -211,7 +212,7 @@ Result<proto::Nothing> Storage::release(Call& /*call*/, const proto::UploadChunk
 }
 
 Result<proto::StorageSpace> Storage::space(Call& /*call*/, const proto::Nothing& /*request*/) {
-  const DiskSpace disk = WICK_TRY(holdings_.chunk_store().space());
+  const DiskSpace disk = WICK_TRY(holdings_.shelves().space());
   proto::StorageSpace space;
   space.set_total(disk.total);
   space.set_free(disk.free);
@@ -219,10 +220,9 @@ Result<proto::StorageSpace> Storage::space(Call& /*call*/, const proto::Nothing&
 }
 
 Result<proto::ProbeReply> Storage::probe(Call& /*call*/, const proto::Nothing& /*request*/) {
-  if (holdings_.chunk_store().stalled())
-    return fail(Code::unavailable, "the server's disk is not keeping up");
+  if (holdings_.shelves().stalled()) return fail(Code::unavailable, "the server's disk is not keeping up");
   proto::ProbeReply reply;
-  reply.set_has_queue(holdings_.chunk_store().has_queue());
+  reply.set_has_queue(holdings_.shelves().has_queue());
   return reply;
 }
 
@@ -326,7 +326,7 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
     return {};
   }));
   call.reply_bulk = join(found);
-  reply.set_has_queue(holdings_.chunk_store().has_queue());
+  reply.set_has_queue(holdings_.shelves().has_queue());
   context_.loop().counter("file_bytes_served_total") += static_cast<int64_t>(bytes_found);
   return reply;
 }
@@ -357,13 +357,13 @@ Result<proto::Nothing> Copies::check(Call& /*call*/, const proto::FileRecord& re
 }
 
 Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*request*/) {
-  const DiskSpace disk = WICK_TRY(holdings_.chunk_store().space());
+  const DiskSpace disk = WICK_TRY(holdings_.shelves().space());
   proto::DiskUsage usage;
   usage.set_total(disk.total);
   usage.set_free(disk.free);
-  usage.set_free_for_thirds(holdings_.chunk_store().free_for_thirds());
-  usage.set_owes_copies(holdings_.chunk_store().owes_copies());
-  usage.set_stored(holdings_.chunk_store().stored());
+  usage.set_free_for_thirds(holdings_.shelves().free_for_thirds());
+  usage.set_owes_copies(holdings_.shelves().owes_copies());
+  usage.set_stored(holdings_.shelves().stored());
   usage.set_saw_unevenness(survey_.saw_unevenness());
   return usage;
 }

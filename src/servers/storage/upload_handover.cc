@@ -52,10 +52,19 @@ void UploadHandover::run() {
   }
 }
 
-Result<std::vector<BlobId>> UploadHandover::unfinished() {
-  std::vector<BlobId> blobs;
+Result<std::set<BlobId>> UploadHandover::unfinished() {
+  WICK_TRY(holdings_.shelves().settle());
+  std::vector<ShelfPointer> shelves = holdings_.shelves().all();
+  // Uploads move off the retiring shelves, so one could be missed if those came last.
+  std::ranges::stable_partition(shelves, &Shelf::retiring);
+  std::set<BlobId> blobs;
+  for (const ShelfPointer& shelf : shelves) WICK_TRY(add_unfinished(*shelf, blobs));
+  return blobs;
+}
+
+Result<void> UploadHandover::add_unfinished(Shelf& shelf, std::set<BlobId>& blobs) {
   for (std::string after;; context_.loop().yield()) {
-    const ChunkStore::Access access = WICK_TRY(holdings_.chunk_store().access());
+    const ChunkStore::Access access = WICK_TRY(shelf.store.access());
     const std::vector<BlobId> page = WICK_TRY(access.index().unchecked(after, kPage));
     for (const BlobId& blob : page) {
       if (handed_over_.contains(blob) || WICK_TRY(access.index().seal_of(blob))) continue;
@@ -63,9 +72,9 @@ Result<std::vector<BlobId>> UploadHandover::unfinished() {
       bool has_chunks = false;
       WICK_TRY(access.index().visit_chunks(context_.loop(), blob,
                                            [&](const Indexed& /*entry*/) { has_chunks = true; }));
-      if (has_chunks) blobs.push_back(blob);
+      if (has_chunks) blobs.insert(blob);
     }
-    if (page.size() < kPage) return blobs;
+    if (page.size() < kPage) return {};
     after = view_of(page.back());
   }
 }
@@ -97,10 +106,11 @@ Result<void> UploadHandover::send(const BlobId& blob, const std::deque<Hash>& ha
 
 Result<void> UploadHandover::hand_over(const BlobId& blob) {
   std::deque<Hash> hashes;
-  WICK_TRY(
-      WICK_TRY(holdings_.chunk_store().access())
-          .index()
-          .visit_chunks(context_.loop(), blob, [&](const Indexed& entry) { hashes.push_back(entry.hash); }));
+  for (const ShelfPointer& shelf : holdings_.shelves().all()) {
+    const ChunkStore::Access access = WICK_TRY(shelf->store.access());
+    WICK_TRY(access.index().visit_chunks(context_.loop(), blob,
+                                         [&](const Indexed& entry) { hashes.push_back(entry.hash); }));
+  }
   if (hashes.empty()) return {};
   const std::vector<Port> ports = takers(chunk_of(blob, hashes.front()));
   size_t full = 0;

@@ -22,7 +22,8 @@ class UploadHandover : public proto::HandoverService {
   Result<proto::Nothing> adopt(Call& call, const proto::BlobChunk& request) override;
 
   void run();
-  Result<std::vector<BlobId>> unfinished();
+  Result<std::set<BlobId>> unfinished();
+  Result<void> add_unfinished(Shelf& shelf, std::set<BlobId>& blobs);
   Result<void> hand_over(const BlobId& blob);
   std::vector<Port> takers(const proto::BlobChunk& first);
   Result<void> send(const BlobId& blob, const std::deque<Hash>& hashes, const Port& taker);

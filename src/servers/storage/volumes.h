@@ -55,7 +55,7 @@ struct Location {
   uint64_t offset = 0;  // Of the chunk, after its header.
   uint32_t size = 0;
 
-  bool operator==(const Location&) const = default;
+  auto operator<=>(const Location&) const = default;
 };
 
 struct Record {
@@ -113,6 +113,7 @@ class Volumes {
   // Blocks until nothing more will be written to the volume or indexed for it.
   void close(VolumeId volume);
   Result<void> remove(VolumeId volume);
+  void close_files() { open_.clear(); }
 
  private:
   struct Batch;

@@ -38,11 +38,15 @@ const describeProcessor = (node) => describe(node, {
   Failed: count(node.failed),
 });
 
+const diskRows = ({ disks }) => Object.fromEntries(disks.filter(({ path }) => disks.length > 1 || path !== '.').map(
+  ({ path, state: kind, used }) => [path, used[1] ? `${words(kind)}, ${share(used, size)}` : words(kind)]));
+
 const describeServer = (node) => describe(node, {
   Why: node.waiting_for,
   Leads: node.leads.join(', '),
   Calls: node.calls != null && `${count(node.calls)} a second`,
   'Disk used': node.disk_total && share([node.disk_total - node.disk_free, node.disk_total], size),
+  ...diskRows(node),
   Version: node.version,
 });
 

@@ -1,0 +1,34 @@
+// Which disks a server keeps its files on, and how it reaches them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/disk.h"
+
+namespace wick {
+
+// The server's own data folder, which has its log and its indexes. Other paths may be relative to it.
+inline constexpr std::string_view kOwnFolder = ".";
+inline constexpr size_t kMostDisks = 128;
+
+inline std::unexpected<Error> too_many_disks() {
+  return fail(Code::too_large, "a server can have at most 128 disks");
+}
+
+struct DiskList {
+  std::vector<std::string> disks = {std::string(kOwnFolder)};
+  std::vector<std::string> retiring = {};  // Further ones, whose copies are moving off.
+};
+
+// Both may block. A server that is given neither has only its own folder.
+struct DiskSource {
+  // It is asked again every second.
+  std::function<Result<DiskList>()> list = [] { return DiskList(); };
+  // It creates nothing, and gives `not_found` if there is no such folder.
+  std::function<Result<std::shared_ptr<Disk>>(const std::string& path)> open = {};
+};
+
+}  // namespace wick
