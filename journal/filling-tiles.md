@@ -47,3 +47,6 @@ Their connection served every guess, so 200 mapped tiles of 48 KiB fetched 58 MB
 
 That connection outlives its pages. The rule that no byte is refused twice would have given the waste back as Linux reclaimed them. It guards only against a
 Linux that really needs several pages at once, so it now covers only reads that have a folio's shape. A workstation is left as it was: its link is its own, and a guess there costs less than a miss.
+
+**A bug.** When no page could be added, the sealed connection answered with all that it had fetched, and Linux failed the read with `EIO`. A fault tries again, so the test of a mapping passed.
+`bench/frames/run.py --seal`, which mixes readers on one file, found it.

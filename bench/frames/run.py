@@ -143,6 +143,9 @@ def cluster(local: Path, options: argparse.Namespace) -> Iterator[tuple[Path, Me
         settings.write_text(f'file_cache = "{options.cache}"\n{settings.read_text()}')
         run(WICK, "up")
         run(WICK, "put", "-r", local, "/shot", "--timeout", "10m")
+        if options.seal:
+            run(WICK, "mv", "/shot/textures", "/textures")
+            run(WICK, "seal", "/textures", "/shot/textures")
         mount = stack.enter_context(
             subprocess.Popen([WICK, "mount", "--foreground", point], stdout=subprocess.DEVNULL))
         stack.callback(mount.terminate)
@@ -261,6 +264,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--loss", type=int, default=2, help="percent of packets")
     parser.add_argument("--round-trip-us", type=int, default=1000)
     parser.add_argument("--offload", action="store_true", help="UDP offload and MTU 9,000, not 1,500")
+    parser.add_argument("--seal", action="store_true", help="puts the textures in a sealed tree")
     parser.add_argument("--kill-after", type=float, default=0, metavar="SECONDS", help="kills a server")
     parser.add_argument("--counters", action="store_true", help="prints how far each of them rose")
     if parser.parse_args().small:

@@ -95,6 +95,13 @@ TEST(LinuxGuesses, FillsDoNotOverlap) {
   EXPECT_EQ(pages_from(2996), 4);
 }
 
+// Linux fails a read whose answer is too long.
+TEST(LinuxGuesses, FetchesOnlyTheReadIfNoPageCanBeAdded) {
+  LinuxGuesses guesses = knowing_tiles_of(9);
+  EXPECT_EQ(fault_through(guesses, 3000, 9), Sizes({9}));
+  EXPECT_EQ(guesses.widen(kThread, 1, {2999 * kPage, 3000 * kPage}, UINT64_MAX).fetched.size(), kPage);
+}
+
 TEST(LinuxGuesses, AVerdictThatGuessesAreRightFades) {
   LinuxGuesses guesses(kPage);
   EXPECT_TRUE(declines(guesses, 100, 32));

@@ -18,12 +18,16 @@ READER = f"""
 import mmap, os, sys, zlib
 from concurrent.futures import ThreadPoolExecutor
 name, threads, *offsets = sys.argv[1:]
-mapped = memoryview(mmap.mmap(os.open(f"/wick/{{name}}/texture", os.O_RDONLY), 0, prot=mmap.PROT_READ))
+file = os.open(f"/wick/{{name}}/texture", os.O_RDONLY)
+mapped = memoryview(mmap.mmap(file, 0, prot=mmap.PROT_READ))
 def checksum(thread):
     total = 0
     for offset in map(int, offsets):
         zlib.crc32(mapped[offset + 4096 * thread:offset + {TILE}])
         total = zlib.crc32(mapped[offset:offset + {TILE}], total)
+    # These pages were declined, and the next ones have been filled.
+    for offset in map(int, offsets[::10]):
+        os.pread(file, 1, max(offset - 4096, 0))
     return total
 print(*ThreadPoolExecutor(int(threads)).map(checksum, range(int(threads))))
 """

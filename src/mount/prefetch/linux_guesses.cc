@@ -77,9 +77,8 @@ LinuxGuesses::Wider LinuxGuesses::widen(pid_t thread, uint64_t object, files::Ex
   const files::Extent likely = runs_.widen(thread, object, read, end);
   const files::Extent pages = likely.within({0, end});
   file.widened.add(pages);
-  if (pages.end > read.end) {
-    for (Score* score : {&score_, &file.score}) score->cost += pages.end - read.end + 2 * kPriceOfATrip;
-  }
+  if (pages.end == read.end) return {read, read};
+  for (Score* score : {&score_, &file.score}) score->cost += pages.end - read.end + 2 * kPriceOfATrip;
   return {pages, likely.within({0, limit})};
 }
 

@@ -17,8 +17,8 @@ class LinuxGuesses {
  public:
   // Both begin with the read.
   struct Wider {
-    files::Extent pages;  // Those that it adds have been declined, and Linux still lacks them.
-    files::Extent fetched;
+    files::Extent pages;    // Those that it adds have been declined, and Linux still lacks them.
+    files::Extent fetched;  // It is just the read unless pages are added.
   };
 
   explicit LinuxGuesses(size_t page_size) : page_size_(page_size), runs_(page_size) {}
