@@ -57,6 +57,22 @@ TEST_F(ChunkCache, NewWorkTakesThePlaceOfOld) {
   EXPECT_GT(pass(2, 700), 0.9);
 }
 
+TEST_F(ChunkCache, TilesThatHaveGoneOutOfViewGoFirst) {
+  constexpr size_t kTile = kChunk / 2;
+  int misses = 0;
+  for (uint64_t first = 0; first < 4000; first += 200) {
+    for (uint64_t index = first; index < first + 1000; ++index) {
+      const files::ChunkKey key{1, 10'000 * kChunk, {}, {0, index}};
+      if (cache_.held(key) == 0) {
+        ++misses;
+        cache_.put_part(key, 0, chunk_.slice(0, kTile));
+      }
+      for (int reader = 0; reader < 2; ++reader) EXPECT_TRUE(cache_.find_part(key, 0, kTile));
+    }
+  }
+  EXPECT_LT(misses, 4800 + 50);
+}
+
 TEST_F(ChunkCache, GivesAPartOnlyIfItHasEveryByte) {
   using files::kLeafSize;
   Loop& loop = cluster_.loop();

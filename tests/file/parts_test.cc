@@ -124,6 +124,18 @@ TEST(Parts, AStreamIsFetchedAheadWhereverItStarts) {
   });
 }
 
+TEST(Parts, TheFirstTileOfATextureBeginsNoStream) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 40 * kChunk);
+    Fresh reader(cluster);
+    for (const size_t chunk : {30, 10, 20, 35}) must(reader.files().read(saved.file, chunk * kChunk, kTile));
+    must(reader.files().read(saved.file, 0, kChunk));
+    cluster.loop().sleep_for(1s);
+    EXPECT_LT(cluster.world().total("file_bytes_served_total"), 3 * kChunk);
+  });
+}
+
 TEST(Parts, SmallReadsAllOverAFileBringTheRestOfIt) {
   SimCluster cluster(5);
   cluster.run([&] {

@@ -185,7 +185,7 @@ TEST(Peers, APeerServesNothingOnceTheFileIsRevoked) {
     chunks.put(file.key({0, 0}), Bytes(saved.data.substr(0, kChunk)));
     proto::PeerRequest request;
     const auto fetch = [&](const std::string& name) {
-      Result<proto::Nothing> result;
+      Result<proto::PeerReply> result;
       request.set_name(name);
       cluster.on("w0", [&](Client& client) {
         client.session.kernel().hint(peer.port(), cluster.client().session.kernel().address());

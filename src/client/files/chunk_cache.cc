@@ -42,8 +42,8 @@ struct ChunkCache::SharedBuffer {
 };
 
 size_t ChunkCache::Entry::memory() const {
-  if (slice_of) return kOverhead;
-  size_t sum = 0;
+  size_t sum = leaf_hashes.empty() ? 0 : memory_for(leaf_hashes);
+  if (slice_of) return sum + kOverhead;
   for (const Piece& piece : pieces) sum += piece.memory;
   return sum;
 }
@@ -118,9 +118,10 @@ std::optional<Bytes> ChunkCache::find_part(const ChunkKey& key, size_t offset, s
   if (found == kept_.end() || (leaves & ~found->second.held) != 0) return std::nullopt;
   Entry& entry = found->second;
   if (entry.slice_of && loop_.now() > entry.slice_of->arrived + kSliceLife) {
+    used_ -= entry.memory();
     entry.pieces[0].bytes = Bytes(std::string(entry.pieces[0].bytes.view()));
     entry.slice_of = nullptr;
-    used_ += entry.memory() - kOverhead;
+    used_ += entry.memory();
   }
   if (use == Use::own) {
     // Two reads in a row may share a leaf, so only the one that has its start counts.
@@ -214,6 +215,18 @@ void ChunkCache::put_part(const ChunkKey& key, size_t offset, Bytes bytes) {
   set_capacity(capacity_);
 }
 
+Bytes ChunkCache::leaf_hashes(const ChunkKey& key) const {
+  const auto found = kept_.find(key);
+  return found == kept_.end() ? Bytes() : found->second.leaf_hashes;
+}
+
+void ChunkCache::keep_leaf_hashes(const ChunkKey& key, const Bytes& hashes) {
+  const auto found = kept_.find(key);
+  if (found == kept_.end() || !found->second.leaf_hashes.empty() || hashes.empty()) return;
+  used_ += memory_for(found->second.leaf_hashes = hashes);
+  set_capacity(capacity_);
+}
+
 void ChunkCache::note_peers_copy(const ChunkKey& key) {
   if (const auto found = kept_.find(key); found != kept_.end()) found->second.is_peers_copy = true;
 }
@@ -230,14 +243,21 @@ ChunkCache::Worth ChunkCache::worth_of(const ChunkKey& key, const Entry& entry) 
   return entry.is_peers_copy ? Worth::copy : Worth::read_once;
 }
 
+// Tiles go out of view, so the longer unused goes first. That is no guide among whole chunks, which may be in
+// a loop.
+bool ChunkCache::goes_before(const Table::value_type& one, const Table::value_type& other) const {
+  const auto order = worth_of(one.first, one.second) <=> worth_of(other.first, other.second);
+  if (order != 0 || (one.second.is_whole && other.second.is_whole)) return order < 0;
+  return one.second.used_at < other.second.used_at;
+}
+
 void ChunkCache::set_capacity(size_t capacity) {
   capacity_ = capacity;
   while (used_ > capacity_ && !slots_.empty()) {
     const Table::value_type* least = nullptr;
     for (int count = 0; count < kSampled; ++count) {
       const Table::value_type* other = slots_[loop_.random_below(slots_.size())];
-      if (least == nullptr || worth_of(other->first, other->second) < worth_of(least->first, least->second))
-        least = other;
+      if (least == nullptr || goes_before(*other, *least)) least = other;
     }
     const size_t hash = ChunkKey::Hasher()(least->first);
     departed_.resize(kDepartedRemembered);

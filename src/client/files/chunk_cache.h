@@ -79,6 +79,9 @@ class ChunkCache {
   void put(const ChunkKey& key, Bytes bytes, std::shared_ptr<SharedBuffer> slice_of = nullptr);
   // It begins with a leaf, and ends with a leaf or with the file.
   void put_part(const ChunkKey& key, size_t offset, Bytes bytes);
+  // The proved hashes of a chunk's leaves are kept for as long as any of its bytes are. Empty if unknown.
+  Bytes leaf_hashes(const ChunkKey& key) const;
+  void keep_leaf_hashes(const ChunkKey& key, const Bytes& hashes);
   // Another node has it too, so the pool loses less by its going.
   void note_peers_copy(const ChunkKey& key);
   // For a chunk that was put whole.
@@ -108,6 +111,7 @@ class ChunkCache {
   struct Entry {
     std::vector<Piece> pieces;  // They may overlap, but each brought a new leaf.
     std::shared_ptr<SharedBuffer> slice_of;
+    Bytes leaf_hashes;
     Leaves held = 0;
     Leaves read = 0;
     uint64_t arrived_at = 0;  // These two are readings of `arrived_`.
@@ -126,6 +130,7 @@ class ChunkCache {
   Piece piece_of(size_t offset, Bytes bytes) const;
   Entry& entry_for_arrival(const ChunkKey& key, size_t bytes);
   Worth worth_of(const ChunkKey& key, const Entry& entry) const;
+  bool goes_before(const Table::value_type& one, const Table::value_type& other) const;
   void erase(Table::iterator entry);
 
   Loop& loop_;

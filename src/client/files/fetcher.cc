@@ -23,7 +23,7 @@ struct Fetcher::Wanted {
   Instant finish_by = kNever;
   Leaves leaves = kAllLeaves;  // With no gap.
   bool is_prefetch = false;
-  std::string leaf_hashes = {};  // Of a part, as a holder gave them.
+  PartProof proof = PartProof();
   proto::ReadRequest request = {};
   proto::PeerAdvice advice = {};
   std::optional<Bytes> bytes = std::nullopt;
@@ -143,7 +143,11 @@ Result<Bytes> Fetcher::fetch(Wanted wanted) {
   if (!is_root) get_soon(file, position.parent(), wanted.timeout);
   const Position named = is_root ? position : position.parent();
   wanted.request.set_is_short(wanted.size() <= kShortRead);
-  if (wanted.is_part()) wanted.request.set_leaves(wanted.leaves);
+  if (wanted.is_part()) {
+    wanted.proof = PartProof(chunks_.leaf_hashes(file.key(position)));
+    wanted.request.set_leaves(wanted.leaves);
+    wanted.request.set_wants_leaf_hashes(wanted.proof.hashes().empty());
+  }
   proto::ChunkRequest& chunk = *wanted.request.add_chunks();
   if (is_root || chunks_.find(file.key(named))) {
     chunk = file.request_for(WICK_TRY(hash_above(wanted, position)));
@@ -159,6 +163,7 @@ Result<Bytes> Fetcher::fetch(Wanted wanted) {
   const bool is_peers_copy = is_shared && WICK_TRY(from_pool(wanted)) == Pool::Source::peer;
   if (wanted.is_part()) {
     chunks_.put_part(file.key(position), wanted.in_chunk().begin, *wanted.bytes);
+    chunks_.keep_leaf_hashes(file.key(position), wanted.proof.hashes());
   } else {
     chunks_.put(file.key(position), *wanted.bytes);
   }
@@ -177,19 +182,21 @@ Result<Hash> Fetcher::hash_above(const Wanted& wanted, Position position) {
   return child_hash(node, position.slot());
 }
 
-Result<bool> Fetcher::is_right(Wanted& wanted, const Bytes& bytes) {
+Result<bool> Fetcher::is_right(Wanted& wanted, const Pool::Sent& sent) {
+  const Bytes& bytes = sent.bytes;
   if (bytes.size() != wanted.size()) return false;
-  if (wanted.is_part()) return leaf_hashes_of(bytes) == wanted.leaf_hashes;
   const Hash expected = WICK_TRY(hash_above(wanted, wanted.position));
+  if (wanted.is_part())
+    return wanted.proof.admits(expected, std::countr_zero(wanted.leaves), bytes, sent.leaf_hashes);
   return hasher_.hash(bytes) == expected;
 }
 
-Result<void> Fetcher::accept(Wanted& wanted, const Bytes& bytes) {
-  if (!WICK_TRY(is_right(wanted, bytes))) {
+Result<void> Fetcher::accept(Wanted& wanted, const Pool::Sent& sent) {
+  if (!WICK_TRY(is_right(wanted, sent))) {
     ++loop_.counter("file_bad_chunks_received_total");
     return fail(Code::corrupt, "every copy of the file that can be reached is damaged");
   }
-  wanted.bytes = bytes;
+  wanted.bytes = sent.bytes;
   last_arrival_ = loop_.now();
   return {};
 }
@@ -251,7 +258,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
       stub_for(holder, copy + kCopies * stripe, wanted.size()).read({holder.port}, wanted.request, via));
   holders_.read_patience().learn(loop_.now() - started, wanted.size());
   holders_.heard_from(holder.port);
-  wanted.leaf_hashes = reply.leaf_hashes();
+  wanted.proof.trust(reply.leaf_digest());
   if (reply.has_queue()) holders_.note_queue(holder.port);
   const bool refers = wanted.request.has_offer() && !reply.advice().peers().empty();
   if (refers || wanted.advice.peers().empty()) wanted.advice = std::move(*reply.mutable_advice());
@@ -263,7 +270,7 @@ Result<void> Fetcher::from_holder(Wanted& wanted, const Candidate& holder) {
     if (outcome.error_code() != 0)
       return fail(static_cast<Code>(outcome.error_code()), outcome.error_message());
   }
-  Result<void> accepted = accept(wanted, bytes);
+  Result<void> accepted = accept(wanted, {bytes, std::move(*reply.mutable_leaf_hashes())});
   if (!accepted && accepted.error().code == Code::corrupt) {
     background_.spawn([this, complaint = wanted.request, holder, deadline = deadline_of(wanted)]() mutable {
       complaint.set_complaint(true);
@@ -301,7 +308,7 @@ Result<void> Fetcher::from_new_places(Wanted& wanted, const Places& tried) {
   const Capability& capability = wanted.file.capability;
   Bytes carried;
   const Places places = WICK_TRY(ask_catalogue(wanted, carried));
-  if (!carried.empty()) return accept(wanted, carried);
+  if (!carried.empty()) return accept(wanted, {carried});
   if (WICK_TRY(holders_at(places, 0, deadline_of(wanted))).empty())
     return fail(Code::corrupt, "the servers that held the file have gone");
   const auto remember = [&] {
@@ -332,8 +339,8 @@ Result<Pool::Source> Fetcher::from_pool(Wanted& wanted) {
     return std::move(wanted.advice);
   };
   return pool_->fetch({wanted.file, wanted.position.index, wanted.is_part() ? wanted.leaves : kAllLeaves,
-                       [&] { return deadline_of(wanted); }, from_holders,
-                       [&](const Bytes& bytes) { return accept(wanted, bytes); }});
+                       wanted.proof, [&] { return deadline_of(wanted); }, from_holders,
+                       [&](const Pool::Sent& sent) { return accept(wanted, sent); }});
 }
 
 }  // namespace wick::files

@@ -50,14 +50,14 @@ class Fetcher {
   Instant deadline_of(const Wanted& wanted) const;
   void fetch_soon(const OpenFile& file, Position position, Leaves leaves, Duration timeout);
   Result<Bytes> fetch(Wanted wanted);
-  Result<bool> is_right(Wanted& wanted, const Bytes& bytes);
+  Result<bool> is_right(Wanted& wanted, const Pool::Sent& sent);
   Result<Hash> hash_above(const Wanted& wanted, Position position);
   Result<void> race_holders(Wanted& wanted, const Places& places, bool may_ask_catalogue);
   Result<void> from_holder(Wanted& wanted, const Candidate& holder);
   Result<Places> ask_catalogue(const Wanted& wanted, Bytes& carried);
   Result<void> from_new_places(Wanted& wanted, const Places& tried);
   Result<Pool::Source> from_pool(Wanted& wanted);
-  Result<void> accept(Wanted& wanted, const Bytes& bytes);
+  Result<void> accept(Wanted& wanted, const Pool::Sent& sent);
 
   Places places_of(const OpenFile& file) const;
   Result<std::vector<Candidate>> holders_at(const Places& places, uint64_t turn, Instant deadline);

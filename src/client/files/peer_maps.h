@@ -1,10 +1,11 @@
-// What holders have lately said of who has the other parts of a file. With it, a reader of tiles asks a peer
-// at the same moment as the holder, and so waits for one round trip.
+// What holders have lately said of who has the other parts of a file, and of how to verify those. With it, a
+// reader of tiles goes straight to a peer.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "client/files/leaves.h"
@@ -15,7 +16,9 @@
 namespace wick::files {
 
 inline constexpr uint64_t kChunksInRegion = 128;
-inline constexpr int kMostEvictionsTold = 32;  // With one read.
+// With one read.
+inline constexpr int kMostEvictionsTold = 32;
+inline constexpr size_t kMostGainsTold = 32;
 
 struct Peer {
   Port port;
@@ -35,22 +38,36 @@ class PeerMaps {
 
   uint64_t version(const Spot& spot) const;
   std::optional<Peer> guess(const Spot& spot, Leaves leaves) const;
+  // Empty if the holder has given none.
+  std::string_view leaf_digest(const Spot& spot) const;
   void update(const Spot& spot, const proto::PeerMap& changes);
   // The region's map has proved wrong, so all of it is asked for again.
   void doubt(const Spot& spot);
 
+  // The holder hears what this node has taken from peers with its next read in the same region.
+  void note_gain(const Spot& spot, Leaves leaves);
+  bool has_much_to_tell(const Spot& spot) const;
+  void tell_gains(const Spot& spot, proto::PeerOffer& offer);
+
  private:
   using Key = std::tuple<ServerId, uint64_t, uint64_t>;
+  struct Chunk {
+    std::vector<std::pair<Leaves, Peer>> parts;
+    std::string leaf_digest;
+  };
   struct Region {
     uint64_t version = 0;
-    std::multimap<uint64_t, std::pair<Leaves, Peer>> parts;  // By chunk, within the region.
+    std::unordered_map<uint32_t, Chunk> chunks;  // This and the next are by place in the region.
+    std::vector<std::pair<uint32_t, Leaves>> untold;
+    size_t entries = 0;  // Chunks and parts.
   };
 
+  const Chunk* chunk_at(const Spot& spot) const;
   static Key key_of(const Spot& spot) { return {spot.holder, spot.file, spot.chunk / kChunksInRegion}; }
 
   std::map<Key, Region> regions_;
   std::deque<Key> oldest_first_;
-  size_t parts_ = 0;
+  size_t entries_ = 0;
 };
 
 }  // namespace wick::files

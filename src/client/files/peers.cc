@@ -4,6 +4,7 @@
 
 #include "capability/random_secret.h"
 #include "client/files/extent.h"
+#include "client/files/leaf_hashes.h"
 #include "client/leases/leases.h"
 #include "client/leases/permits.h"
 
@@ -60,7 +61,16 @@ bool Peers::may_serve(const Call& call, const OpenFile& file) {
          });
 }
 
-Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& request) {
+// A chunk that came whole came without them.
+Bytes Peers::leaf_hashes_at(const ChunkKey& key, size_t chunk_size) {
+  if (Bytes known = chunks_.leaf_hashes(key); !known.empty()) return known;
+  Bytes hashes =
+      leaf_hashes_of(chunks_.find_part(key, 0, chunk_size, ChunkCache::Use::peers).value_or(Bytes()));
+  chunks_.keep_leaf_hashes(key, hashes);
+  return hashes;
+}
+
+Result<proto::PeerReply> Peers::fetch(Call& call, const proto::PeerRequest& request) {
   const auto lacking = [] { return fail(Code::io, "this peer does not have the chunk"); };
   const auto found = shared_.find(request.name());
   if (found == shared_.end()) return lacking();
@@ -75,11 +85,14 @@ Result<proto::Nothing> Peers::fetch(Call& call, const proto::PeerRequest& reques
     bytes = chunks_.await_part(key, part.begin, part.size(), session_.loop().now() + kServeTime,
                                ChunkCache::Use::peers);
   }
+  proto::PeerReply reply;
+  if (bytes && request.wants_leaf_hashes())
+    reply.set_leaf_hashes(std::string(leaf_hashes_at(key, file.shape().size_at(key.position)).view()));
   if (!bytes || !may_serve(call, file) || !ration_.spend(bytes->size(), session_.loop().now()))
     return lacking();
   session_.loop().counter("file_peer_bytes_sent_total") += static_cast<int64_t>(bytes->size());
   call.reply_bulk = std::move(*bytes);
-  return proto::Nothing();
+  return reply;
 }
 
 }  // namespace wick::files

@@ -31,9 +31,10 @@ class Peers : private proto::PeerCacheService {
 
  private:
   Result<void> verify(Call& /*call*/) override { return {}; }
-  Result<proto::Nothing> fetch(Call& call, const proto::PeerRequest& request) override;
+  Result<proto::PeerReply> fetch(Call& call, const proto::PeerRequest& request) override;
   Result<proto::Nothing> probe(Call& /*call*/, const proto::Nothing& /*request*/) override { return {}; }
 
+  Bytes leaf_hashes_at(const ChunkKey& key, size_t chunk_size);
   bool may_serve(const Call& call, const OpenFile& file);
 
   Session& session_;

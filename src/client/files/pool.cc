@@ -1,6 +1,8 @@
 #include "client/files/pool.h"
 
 #include "client/files/extent.h"
+#include "client/leases/leases.h"
+#include "client/leases/permits.h"
 
 namespace wick::files {
 namespace {
@@ -8,6 +10,8 @@ namespace {
 // A live peer may itself be waiting for the chunk, behind a chain of others.
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 5s;
+// Asking the holder as well costs little, so it is not put off for long.
+constexpr Duration kLeastWaitForAGuess = 4ms;
 constexpr int kPatiencesInLimit = 8;
 // Among many readers, more chunks in flight than this only lengthen the peers' queues.
 constexpr size_t kChunksInACrowd = 32;
@@ -28,18 +32,23 @@ class Pool::Search {
     request_.set_name(std::move(name));
     request_.set_index(read.chunk);
     request_.set_leaves(read.leaves);
+    request_.set_wants_leaf_hashes(read.leaves != kAllLeaves && read.proof.hashes().empty());
   }
 
   Result<Source> run() {
     // The slot is taken first, so that no peer is referred to a chunk that is still waiting for one here.
     const Semaphore::Held slot = is_stream() && pool_.in_crowd() ? pool_.slots_.acquire() : Semaphore::Held();
-    offer_ = pool_.offer_for(spot_);
     offer_.set_is_hurried(pool_.hurried_bytes_ > 0);
     pool_.hurried_bytes_ -= std::min(pool_.hurried_bytes_, Extent::of_leaves(0, read_.leaves).size());
     if (read_.leaves != kAllLeaves && !offer_.is_hurried()) start_guess();
+    if (has_guessed_ && guess_is_enough()) return Source::peer;
+    pool_.complete_offer(spot_, offer_);
     const proto::PeerAdvice advice = WICK_TRY(read_.from_holders(offer_));
     pool_.maps_.update(spot_, advice.map());
-    if (!advice.peers().empty()) WICK_TRY(race_peers(advice));
+    if (advice.peers().empty()) return Source::holder;
+    // The holders have nothing to spare, and a map will save the next tiles their referrals.
+    if (read_.leaves != kAllLeaves) pool_.hurried_bytes_ = 0;
+    WICK_TRY(race_peers(advice));
     return source_;
   }
 
@@ -56,12 +65,32 @@ class Pool::Search {
     const std::optional<Peer> peer = pool_.maps_.guess(spot_, read_.leaves);
     if (!peer) return;
     if (pool_.holders_.suspected(candidate_for(*peer))) return offer_.set_map_version(0);
+    read_.proof.trust(pool_.maps_.leaf_digest(spot_));
     peers_.push_back(*peer);
     has_guessed_ = true;
     guessing_.spawn([this, peer = *peer, request = request_] {
       guessed_ = ask(peer, request);
       guess_answered_.notify_all();
     });
+  }
+
+  // With no holder to do it, the capability is checked here, as it is for bytes from the node's own cache.
+  bool guess_is_enough() {
+    if (!read_.proof.can_judge() || pool_.maps_.has_much_to_tell(spot_)) return false;
+    const Duration patience = std::clamp(2 * pool_.peer_time_.at(loop_.now()), kLeastWaitForAGuess,
+                                         pool_.holders_.read_patience().for_bytes(0));
+    const Instant until = std::min(loop_.now() + patience, read_.deadline());
+    const std::shared_ptr<void> leases_wanted = pool_.session_.leases().expect_use();
+    if (!pool_.session_.permits().check(read_.file.capability, ObjectKind::file, kRead, until) ||
+        !guess_answered_.wait_for([&] { return guessed_.has_value(); }, until) || !*guessed_)
+      return false;
+    if (const Result<void> accepted = read_.accept(**guessed_); !accepted) {
+      guessed_ = fail(accepted.error());
+      return false;
+    }
+    ++loop_.counter("file_reads_without_holder_total");
+    pool_.maps_.note_gain(spot_, read_.leaves);
+    return true;
   }
 
   Result<void> race_peers(const proto::PeerAdvice& advice) {
@@ -93,23 +122,23 @@ class Pool::Search {
     });
   }
 
-  Result<Bytes> ask(const Peer& peer, const proto::PeerRequest& request) {
+  Result<Sent> ask(const Peer& peer, const proto::PeerRequest& request) {
     Kernel& kernel = pool_.couriers_.kernel_for(std::hash<Port>()(peer.port), is_stream() ? kChunkSize : 0,
                                                 kChunksInACrowd * kChunkSize);
     kernel.hint(peer.port, peer.address);
     Bytes bytes;
     const Instant asked = loop_.now();
-    WICK_TRY(proto::PeerCacheStub(kernel).fetch({peer.port}, request,
-                                                {.deadline = read_.deadline(), .reply_bulk = &bytes}));
+    proto::PeerReply reply = WICK_TRY(proto::PeerCacheStub(kernel).fetch(
+        {peer.port}, request, {.deadline = read_.deadline(), .reply_bulk = &bytes}));
     pool_.peer_time_.add(loop_.now() - asked, loop_.now());
-    return bytes;
+    return Sent{std::move(bytes), std::move(*reply.mutable_leaf_hashes())};
   }
 
   Result<void> from_peer(const Peer& peer) {
     const bool is_guess = peer.port == peers_.front().port && std::exchange(has_guessed_, false);
     ++loop_.counter(is_guess ? "file_peer_guesses_total" : "file_referrals_total");
     if (is_guess) guess_answered_.wait_for([&] { return guessed_.has_value(); });
-    const Result<Bytes> sent = is_guess ? *guessed_ : ask(peer, request_);
+    const Result<Sent> sent = is_guess ? *guessed_ : ask(peer, request_);
     if (sent && read_.accept(*sent)) {
       source_ = Source::peer;
       return {};
@@ -141,7 +170,7 @@ class Pool::Search {
   proto::PeerOffer offer_;
   std::vector<Peer> peers_;   // Best first.
   bool has_guessed_ = false;  // The first has been asked already, and the race has yet to look at its answer.
-  std::optional<Result<Bytes>> guessed_;
+  std::optional<Result<Sent>> guessed_;
   Source source_ = Source::holder;
   Signal guess_answered_{loop_};
   Threads guessing_{loop_};
@@ -172,8 +201,7 @@ Result<Pool::Source> Pool::fetch(const Read& read) {
   return Search(*this, read, *std::move(name)).run();
 }
 
-proto::PeerOffer Pool::offer_for(const PeerMaps::Spot& spot) {
-  proto::PeerOffer offer;
+void Pool::complete_offer(const PeerMaps::Spot& spot, proto::PeerOffer& offer) {
   offer.set_port(peers_.port().wire());
   offer.set_udp_port(session_.kernel().address().udp_port);
   offer.set_chunk(spot.chunk);
@@ -186,7 +214,7 @@ proto::PeerOffer Pool::offer_for(const PeerMaps::Spot& spot) {
     gone.set_file(object);
     gone.set_chunk(chunk);
   }
-  return offer;
+  maps_.tell_gains(spot, offer);
 }
 
 void Pool::note_eviction(const ChunkKey& key) {

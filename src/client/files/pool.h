@@ -1,5 +1,6 @@
-// A node's part in the pool's one cache. Every read goes to a holder, which checks the capability. The node
-// offers to pass the bytes on, and if others have made that offer before, it is sent to them.
+// A node's part in the pool's one cache. With a read from a holder, the node offers to pass the bytes on. If
+// others have made that offer before, it is sent to them. A part that the holder's map shows at a peer is
+// taken from there, and the holder is told later.
 #pragma once
 
 #include <deque>
@@ -7,6 +8,7 @@
 
 #include "client/files/couriers.h"
 #include "client/files/holders.h"
+#include "client/files/leaf_hashes.h"
 #include "client/files/peer_maps.h"
 #include "client/files/peers.h"
 
@@ -17,15 +19,20 @@ inline constexpr uint64_t kLeastSharedSize = 64 << 10;
 
 class Pool {
  public:
+  struct Sent {
+    Bytes bytes;
+    std::string leaf_hashes = {};
+  };
   struct Read {
     const OpenFile& file;
     uint64_t chunk = 0;
     Leaves leaves = kAllLeaves;
+    PartProof& proof;
     std::function<Instant()> deadline;
     // Asks the holders. Unless the advice names peers, they have sent the bytes.
     std::function<Result<proto::PeerAdvice>(const proto::PeerOffer&)> from_holders;
     // Verifies what a peer has sent, and takes it if it is right.
-    std::function<Result<void>(const Bytes&)> accept;
+    std::function<Result<void>(const Sent&)> accept;
   };
   enum class Source : uint8_t { holder, peer };
 
@@ -45,7 +52,7 @@ class Pool {
  private:
   class Search;
 
-  proto::PeerOffer offer_for(const PeerMaps::Spot& spot);
+  void complete_offer(const PeerMaps::Spot& spot, proto::PeerOffer& offer);
   void note_eviction(const ChunkKey& key);
 
   Session& session_;

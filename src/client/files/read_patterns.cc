@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kMostFiles = 4096;
 constexpr size_t kMostRuns = 32;
 constexpr size_t kFewestRunsToTell = 4;
+constexpr int kPatchesOfAScatteredFile = 4;
 
 // Linux asks for up to this much of a file's start when a program reads only the header.
 constexpr uint64_t kLongestHeader = 128 << 10;
@@ -59,7 +60,7 @@ ReadPatterns::Advice ReadPatterns::note(const OpenFile& file, Extent read, bool 
 
   Extent wanted = read;
   if (history.is_program) wanted = {read.begin - read.begin % kChunkSize, to_chunk_end(read.end)};
-  if (const uint64_t lead = lead_for(before, read); lead > 0)
+  if (const uint64_t lead = lead_for(history, before, read); lead > 0)
     return {{wanted.begin, std::min(to_chunk_end(read.end + lead), file.size)}};
   if (!is_miss) return {read};
   // A reader that takes a page at a time does not say how far it will go.
@@ -81,10 +82,14 @@ ReadPatterns::History& ReadPatterns::history_of(uint64_t object) {
   return files_[object];
 }
 
-uint64_t ReadPatterns::lead_for(Extent run, Extent read) {
+uint64_t ReadPatterns::lead_for(const History& history, Extent run, Extent read) {
   const Extent longer{run.begin, read.end};
-  if (run.begin > 0 && longer.size() > kLongestRecord) return std::min(kLongestLead, 2 * longer.size());
-  if (run.begin > 0) return is_stream(longer) ? (longer.size() - kChunkSize) / 2 : 0;
+  // In a file that is being read here and there, a read at the start is only one more of those.
+  const auto patches =
+      std::ranges::count_if(history.runs, [](Extent each) { return each.begin > 0 && !is_stream(each); });
+  const bool is_midway = run.begin > 0 || (patches >= kPatchesOfAScatteredFile && !history.is_program);
+  if (is_midway && longer.size() > kLongestRecord) return std::min(kLongestLead, 2 * longer.size());
+  if (is_midway) return longer.size() > kLongestPatch ? (longer.size() - kChunkSize) / 2 : 0;
   const bool is_trusted = trust_in_starts_ > kFullTrust / 2;
   if (read.begin == 0) trust_in_starts_ = std::max(trust_in_starts_ - 1, 0);
   if (!is_stream(longer)) return read.begin == 0 && is_trusted ? kLeadOnTrust : 0;

@@ -35,7 +35,7 @@ class ReadPatterns {
   static constexpr int kFullTrust = 4;
 
   History& history_of(uint64_t object);
-  uint64_t lead_for(Extent run, Extent read);
+  uint64_t lead_for(const History& history, Extent run, Extent read);
   uint64_t usual_run(const History& history);
 
   std::unordered_map<uint64_t, History> files_;  // By object.

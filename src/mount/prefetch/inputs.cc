@@ -3,6 +3,7 @@
 #include "client/files/file_cache.h"
 #include "mount/drafts/writing.h"
 #include "mount/fuse/inode_path.h"
+#include "mount/prefetch/scattered_reads.h"
 
 namespace wick::mount {
 
@@ -69,10 +70,7 @@ bool Inputs::fetches_alone(const Inode& file, files::Extent read) {
   const auto saved = files::OpenFile::from(file.entry.file());
   if (!saved) return false;
   FileCache& cache = client_.session.file_cache();
-  const uint64_t object = saved->capability.object;
-  const bool is_costly = read.begin > 0 && cache.fetcher.lacks(*saved, read) &&
-                         !cache.patterns.is_program(object) &&
-                         !cache.patterns.continues_stream(object, read.begin);
+  const bool is_costly = is_fetched_alone(cache, *saved, read);
   if (!is_costly || !prefetcher_ || !prefetcher_->affords_whole(saved->size)) return is_costly;
   cache.fetcher.get_soon(*saved, read, client_.timeout);
   cache.fetcher.get_soon(*saved, files::Extent{0, saved->size}, client_.timeout);
@@ -91,10 +89,8 @@ LinuxGuesses::Wider Inputs::widen(pid_t thread, const Inode& file, files::Extent
   if (!file.chunks_read) return {read, read};
   const auto saved = files::OpenFile::from(file.entry.file());
   if (!saved) return {read, read};
-  // A page that is here must not wait for a guess.
-  const uint64_t gap =
-      client_.session.file_cache().fetcher.first_gap(*saved, {read.begin, read.begin + files::kChunkSize});
-  return guesses_.widen(thread, saved->capability.object, read, gap < read.end ? saved->size : gap);
+  return guesses_.widen(thread, saved->capability.object, read,
+                        limit_for_widening(client_.session.file_cache(), *saved, read));
 }
 
 void Inputs::read(const Inode& file, files::Extent read) {

@@ -16,6 +16,9 @@ constexpr uint64_t kMostBytesOfATree = 32 << 20;
 constexpr size_t kPartsAtOnce = 64;
 // A wrong profile wastes this much, and a right one hides a stall of a tenth of a second.
 constexpr uint64_t kLongestLead = 32 << 20;
+// A job that keeps picking at files which are too large to fetch whole is no short job. So this many refusals
+// cost its allowance as much as the file would have.
+constexpr uint64_t kRefusalsForAFile = 32;
 // A sequence's guesses run ahead by three files for each that is read.
 constexpr uint64_t kCreditForAByteRead = 3;
 // Most programs have started by then, and their own reads keep the leases running.
@@ -68,9 +71,9 @@ void PathFetcher::fetch(std::span<const Profile::Use* const> uses,
       continue;
     }
     for (const auto& [chunk, history] : uses[index]->chunks) {
-      if (const files::Leaves leaves =
-              uses[index]->likely_leaves(history) & files::Extent{0, file->size}.leaves_in(chunk))
-        parts.push_back({history.turn, object, chunk, leaves});
+      const files::Leaves all = files::Extent{0, file->size}.leaves_in(chunk);
+      if (const files::Leaves leaves = uses[index]->likely_leaves(history) & all)
+        parts.push_back({history.turn, object, chunk, leaves, leaves != all});
     }
   }
   client_.session.permits().prefetch(capabilities);
@@ -92,7 +95,13 @@ void PathFetcher::follow(PartPlan plan, const LargeFiles& files) {
   for (const PartPlan::Part& part : plan.parts()) {
     moved_on.wait_for([&] { return plan.is_due(part, lead()); });
     const files::OpenFile& file = files.at(part.object);
-    if (cache.fetcher.lacking(file, part.chunk, part.unread) == 0) continue;
+    const auto lacking = [&] { return cache.fetcher.lacking(file, part.chunk, part.unread); };
+    if (lacking() == 0) continue;
+    if (!plan.affords(part)) {
+      moved_on.wait_for([&] { return plan.affords(part) || plan.is_passed(part); });
+      if (plan.is_passed(part)) continue;
+    }
+    plan.note_fetch(part, lacking());
     calls.spawn([&, slot = slots.acquire()] {
       std::ignore = cache.fetcher.bring(file, part.chunk, part.unread, client_.timeout);
     });
@@ -113,9 +122,10 @@ void PathFetcher::note_read(uint64_t object, files::Extent read) {
 }
 
 bool PathFetcher::affords_whole(uint64_t size) {
-  if (size > allowance_for_whole_files_) return false;
-  allowance_for_whole_files_ -= size;
-  return true;
+  const bool affords = size <= allowance_for_whole_files_;
+  allowance_for_whole_files_ -=
+      std::min(allowance_for_whole_files_, affords ? size : size / kRefusalsForAFile);
+  return affords;
 }
 
 void PathFetcher::guess_starts(std::vector<File> files) {

@@ -17,6 +17,9 @@ constexpr size_t kFilesThatTellAll = 3;
 // Fewer paths than this take no longer to ask for than their profile does.
 constexpr size_t kLeastWorthKeeping = 4;
 constexpr uint64_t kRunsForEachAgeing = 16;
+// A job that has run this long fetches its profiles again before it adds to them, or it would undo the
+// lessons of all those that ran beside it.
+constexpr Duration kLongRun = 1s;
 
 std::string join(std::string_view folder, std::string_view name) {
   return std::string(folder).append(folder.empty() ? "" : "/").append(name);
@@ -183,8 +186,9 @@ void Prefetcher::learn() && {
   for (PathUse& use : unseen_) log_.add(std::move(use.path), use.need);
   using enum Profile::UnseenNames;
   const auto unseen = ages_profiles_ ? age : keep;
-  fetcher_.client().session.background().spawn([&profiles = profiles_, fetcher = fetcher_.detached(), unseen,
-                                                log = std::move(log_),
+  const bool ran_long = fetcher_.client().session.loop().now() > began_ + kLongRun;
+  fetcher_.client().session.background().spawn([&profiles = profiles_, ran_long,
+                                                fetcher = fetcher_.detached(), unseen, log = std::move(log_),
                                                 lessons = std::move(lessons_)]() mutable {
     const UrgencyScope unhurried(Urgency::background);
     for (Lesson& lesson : lessons) {
@@ -193,6 +197,8 @@ void Prefetcher::learn() && {
         if (access.path.starts_with(lesson.scope)) run.push_back(&access);
       }
       if (lesson.profile.empty() && run.size() < kLeastWorthKeeping) continue;
+      if (Profile latest = ran_long ? profiles.get(lesson.key) : Profile(); !latest.empty())
+        lesson.profile = std::move(latest);
       if (!lesson.profile.learn(run, unseen) && !lesson.has_stale_hints) continue;
       lesson.profile.hints = fetcher.resolve(lesson.profile.likely(), lesson.profile.hints).hints;
       profiles.put(lesson.key, lesson.profile);

@@ -68,6 +68,7 @@ class Prefetcher {
   ProfileStore& profiles_;
   PrefillQueue& prefill_;
   PathFetcher fetcher_;
+  Instant began_ = fetcher_.client().session.loop().now();
   ReferenceFollower references_;
   LibraryFollower libraries_;
   SequenceFollower sequences_;

@@ -1,6 +1,7 @@
 #include "mount/prefetch/reference_follower.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "mount/prefetch/references.h"
 
@@ -17,6 +18,8 @@ constexpr uint64_t kMostBytes = 64 << 20;
 constexpr size_t kMostSearchFolders = 32;
 // A scene mentions all its textures, and a frame may read only a few tiles of each.
 constexpr uint64_t kMostBytesOfLargeMentions = 8 << 20;
+// Of more than this, the first few would save too small a share of the waiting to be worth their bytes.
+constexpr uint64_t kHopelessMentions = 8 * kMostBytesOfLargeMentions;
 
 size_t hash_of_stem(std::string_view path) {
   const size_t name = path.rfind('/') + 1;
@@ -80,13 +83,20 @@ std::vector<ReferenceFollower::Found> ReferenceFollower::fetch(std::span<const s
 std::vector<ReferenceFollower::Found> ReferenceFollower::fetch_bytes(std::vector<Found> wanted) {
   std::vector<Found> found;
   std::vector<File> files;
+  const auto is_large_mention = [&](const Found& each) {
+    return is_large(each.file) && !is_in_command(each.path);
+  };
+  uint64_t mentioned = 0;
+  for (const Found& each : wanted | std::views::filter(is_large_mention))
+    mentioned += std::min(each.file.size, files::kBytesPrefetched);
   for (Found& each : wanted) {
     if (bytes_ >= kMostBytes) break;
     prefill_.expect(each.path, /*will_be_read=*/true);
     if (is_expected_(each.path) || !followed_.insert(each.file.capability.object).second) continue;
     const uint64_t bytes = std::min(each.file.size, files::kBytesPrefetched);
-    if (is_large(each.file) && !is_in_command(each.path)) {
-      if (bytes_of_large_mentions_ + bytes > kMostBytesOfLargeMentions) continue;
+    if (is_large_mention(each)) {
+      if (mentioned > kHopelessMentions || bytes_of_large_mentions_ + bytes > kMostBytesOfLargeMentions)
+        continue;
       bytes_of_large_mentions_ += bytes;
     }
     bytes_ += bytes;

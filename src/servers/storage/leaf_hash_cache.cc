@@ -1,7 +1,5 @@
 #include "servers/storage/leaf_hash_cache.h"
 
-#include <bit>
-
 #include "client/files/leaf_hashes.h"
 
 namespace wick::files {
@@ -12,22 +10,20 @@ constexpr size_t kMostChunks = 16'384;
 
 }  // namespace
 
-Result<std::string> LeafHashCache::get(const BlobId& blob, const Hash& chunk, Leaves leaves) {
+Result<LeafHashCache::Vouched> LeafHashCache::get(const BlobId& blob, const Hash& chunk) {
   const Key key{blob, chunk};
   auto found = kept_.find(key);
   if (found == kept_.end()) {
-    Bytes hashes(leaf_hashes_of(WICK_TRY(holdings_.read_verified(blob, chunk))));
+    const Bytes hashes = leaf_hashes_of(WICK_TRY(holdings_.read_verified(blob, chunk)));
     ++loop_.counter("file_chunks_vouched_total");
     if (oldest_first_.size() == kMostChunks) {
       kept_.erase(oldest_first_.front());
       oldest_first_.pop_front();
     }
     oldest_first_.push_back(key);
-    found = kept_.insert_or_assign(key, std::move(hashes)).first;
+    found = kept_.insert_or_assign(key, Vouched{hashes, leaf_digest_of(chunk, hashes.view())}).first;
   }
-  const Bytes asked = found->second.slice(0, std::bit_width(leaves) * sizeof(Hash))
-                          .slice(std::countr_zero(leaves) * sizeof(Hash));
-  return std::string(asked.view());
+  return found->second;
 }
 
 }  // namespace wick::files

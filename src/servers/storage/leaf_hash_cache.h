@@ -12,10 +12,15 @@ namespace wick::files {
 
 class LeafHashCache {
  public:
+  struct Vouched {
+    Bytes hashes;
+    Hash digest{};
+  };
+
   LeafHashCache(Loop& loop, Holdings& holdings) : loop_(loop), holdings_(holdings) {}
 
-  // From the first of these leaves to the last. `corrupt` if the chunk had to be read, and is damaged.
-  Result<std::string> get(const BlobId& blob, const Hash& chunk, Leaves leaves);
+  // `corrupt` if the chunk had to be read, and is damaged.
+  Result<Vouched> get(const BlobId& blob, const Hash& chunk);
   void forget(const BlobId& blob, const Hash& chunk) { kept_.erase({blob, chunk}); }
 
  private:
@@ -24,7 +29,7 @@ class LeafHashCache {
 
   Loop& loop_;
   Holdings& holdings_;
-  std::map<Key, Bytes> kept_;
+  std::map<Key, Vouched> kept_;
   std::deque<Key> oldest_first_;
 };
 

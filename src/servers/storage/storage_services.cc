@@ -251,9 +251,9 @@ Result<Bytes> Storage::read_chunk(const ChunkId& chunk, const proto::ReadRequest
   return request.complaint() ? Bytes() : bytes;
 }
 
-Result<std::string> Storage::vouch_for(const ChunkId& chunk, Leaves leaves) {
+Result<LeafHashCache::Vouched> Storage::vouch_for(const ChunkId& chunk) {
   const auto& [blob, hash] = chunk;
-  Result<std::string> hashes = leaf_hashes_.get(blob, hash, leaves);
+  Result<LeafHashCache::Vouched> hashes = leaf_hashes_.get(blob, hash);
   if (!hashes && hashes.error().code == Code::corrupt) repairer_.report(blob);
   return hashes;
 }
@@ -287,10 +287,12 @@ std::vector<Result<Storage::ChunkId>> Storage::identify_all(const proto::ReadReq
   return chunks;
 }
 
-Result<proto::PeerAdvice> Storage::advise(const Call& call, const proto::ReadRequest& request) {
+Result<proto::PeerAdvice> Storage::advise(const Call& call, const proto::ReadRequest& request,
+                                          std::string_view leaf_digest) {
   return tracker_.advise(WICK_TRY(Capability::from_wire(request.chunks(0).capability())).object,
                          request.leaves() == 0 ? kAllLeaves : request.leaves(),
-                         WICK_TRY(Port::from_wire(request.offer().port())), call.from.ip, request.offer());
+                         WICK_TRY(Port::from_wire(request.offer().port())), call.from.ip, request.offer(),
+                         leaf_digest);
 }
 
 Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& request) {
@@ -301,9 +303,15 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   WICK_TRY(admit_caller(context_, call));
   proto::ReadReply reply;
   if (chunks.size() == 1 && chunks[0] && !request.complaint()) {
-    if (!request.offer().port().empty()) *reply.mutable_advice() = WICK_TRY(advise(call, request));
-    if (request.leaves() != 0) reply.set_leaf_hashes(WICK_TRY(vouch_for(*chunks[0], request.leaves())));
+    LeafHashCache::Vouched vouched;
+    if (request.leaves() != 0) {
+      vouched = WICK_TRY(vouch_for(*chunks[0]));
+      reply.set_leaf_digest(std::string(view_of(vouched.digest)));
+    }
+    if (!request.offer().port().empty())
+      *reply.mutable_advice() = WICK_TRY(advise(call, request, reply.leaf_digest()));
     if (!reply.advice().peers().empty()) return reply;
+    if (request.wants_leaf_hashes()) reply.set_leaf_hashes(std::string(vouched.hashes.view()));
   }
 
   if (!request.is_short() || chunks.size() > 1) await_turn();

@@ -39,10 +39,11 @@ class Storage : public proto::StorageService {
   Result<void> permit(const Capability& capability, ObjectKind kind, Rights needed);
   Result<ChunkId> identify(const proto::ChunkRequest& request);
   std::vector<Result<ChunkId>> identify_all(const proto::ReadRequest& request);
-  Result<proto::PeerAdvice> advise(const Call& call, const proto::ReadRequest& request);
+  Result<proto::PeerAdvice> advise(const Call& call, const proto::ReadRequest& request,
+                                   std::string_view leaf_digest);
   void await_turn();
   Result<Bytes> read_chunk(const ChunkId& chunk, const proto::ReadRequest& request);
-  Result<std::string> vouch_for(const ChunkId& chunk, Leaves leaves);
+  Result<LeafHashCache::Vouched> vouch_for(const ChunkId& chunk);
 
   ServerContext& context_;
   Holdings& holdings_;

@@ -46,8 +46,13 @@ Tracker::Region& Tracker::use_region(uint64_t file, uint64_t chunk) {
     ++entries_;
   }
   by_use_.splice(by_use_.end(), by_use_, region.place);
-  if (region.chunks.try_emplace(chunk).second) ++entries_;
   return region;
+}
+
+Tracker::Chunk& Tracker::chunk_in(Region& region, uint64_t chunk) {
+  const auto [found, is_new] = region.chunks.try_emplace(chunk);
+  if (is_new) ++entries_;
+  return found->second;
 }
 
 void Tracker::forget_keeper(uint64_t file, uint64_t chunk, const NodeRef& node) {
@@ -101,14 +106,14 @@ void Tracker::refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::Pe
   }
 }
 
-void Tracker::add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node) {
+void Tracker::add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked) {
   std::vector<Keeper>& keepers = chunk.keepers;
   entries_ -= std::ssize(keepers);
   std::erase_if(keepers, [](const Keeper& keeper) { return keeper.node->absent_until == kNever; });
   auto own = std::ranges::find(keepers, node, &Keeper::node);
   if (own == keepers.end()) own = keepers.insert(own, {node});
   own->leaves |= leaves;
-  own->asked = loop_.now();
+  own->asked = std::max(own->asked, asked);
   if (keepers.size() > kMostKeepers) keepers.erase(std::ranges::max_element(keepers, {}, &Keeper::children));
   entries_ += std::ssize(keepers);
 }
@@ -123,29 +128,35 @@ void Tracker::draw_map(Region& region, uint64_t since, const Node& asker, proto:
     for (Leaves shown = 0; const Keeper* keeper : keepers_for(chunk, 0, asker)) {
       if ((keeper->leaves & ~shown) == 0) continue;
       if (map.parts_size() == kMostMapped) return;
-      shown |= keeper->leaves;
       const auto [peer, is_new] = listed.emplace(keeper->node.get(), map.peers_size());
       if (is_new) *map.add_peers() = Peer{keeper->node->port, keeper->node->address}.wire();
       proto::PeerMap::Part& part = *map.add_parts();
       part.set_chunk(index % kChunksInRegion);
       part.set_leaves(keeper->leaves);
       part.set_peer(peer->second);
+      if (shown == 0) part.set_leaf_digest(chunk.leaf_digest);
+      shown |= keeper->leaves;
     }
   }
 }
 
 proto::PeerAdvice Tracker::advise(uint64_t file, Leaves leaves, const Port& port, uint32_t ip,
-                                  const proto::PeerOffer& offer) {
+                                  const proto::PeerOffer& offer, std::string_view leaf_digest) {
   const NodeRef asker = node_at(port, {ip, static_cast<uint16_t>(offer.udp_port())});
   take_reports(file, asker, offer);
   Region& region = use_region(file, offer.chunk());
-  Chunk& chunk = region.chunks[offer.chunk()];
+  const uint64_t first = offer.chunk() - offer.chunk() % kChunksInRegion;
+  for (const auto& gained : offer.gained() | std::views::take(kMostGainsTold))
+    add_keeper(chunk_in(region, first + gained.chunk() % kChunksInRegion), gained.leaves(), asker, {});
+  Chunk& chunk = chunk_in(region, offer.chunk());
+  const bool has_new_digest = !leaf_digest.empty() && leaf_digest != chunk.leaf_digest;
+  if (has_new_digest) chunk.leaf_digest = leaf_digest;
   proto::PeerAdvice advice;
   const bool obliges =
       offer.is_hurried() && for_hurried_.spend(std::popcount(leaves) * kLeafSize, loop_.now());
   if (!offer.insists() && !obliges) refer(chunk, leaves, asker, advice);
-  if (advice.peers().empty()) region.version = chunk.version = ++version_;
-  add_keeper(chunk, leaves, asker);
+  if (advice.peers().empty() || has_new_digest) region.version = chunk.version = ++version_;
+  add_keeper(chunk, leaves, asker, loop_.now());
   if (offer.has_map_version()) draw_map(region, offer.map_version(), *asker, *advice.mutable_map());
   return advice;
 }

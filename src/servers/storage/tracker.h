@@ -22,9 +22,9 @@ class Tracker {
   explicit Tracker(Loop& loop) : loop_(loop) {}
 
   // Records an asker who may read the file. Its IP address is that of its call, so that nobody can point
-  // readers at a stranger.
+  // readers at a stranger. The digest is empty for a whole chunk.
   proto::PeerAdvice advise(uint64_t file, Leaves leaves, const Port& port, uint32_t ip,
-                           const proto::PeerOffer& offer);
+                           const proto::PeerOffer& offer, std::string_view leaf_digest);
 
  private:
   struct Node {
@@ -43,6 +43,7 @@ class Tracker {
   struct Chunk {
     std::vector<Keeper> keepers;  // Earliest first.
     uint64_t version = 0;         // Of the last asking that no keeper could answer.
+    std::string leaf_digest;
   };
   using RegionKey = std::pair<uint64_t, uint64_t>;
   struct Region {
@@ -57,7 +58,8 @@ class Tracker {
   void take_reports(uint64_t file, const NodeRef& asker, const proto::PeerOffer& offer);
   std::vector<Keeper*> keepers_for(Chunk& chunk, Leaves leaves, const Node& asker) const;
   void refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::PeerAdvice& advice);
-  void add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node);
+  void add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked);
+  Chunk& chunk_in(Region& region, uint64_t chunk);
   void draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map);
 
   Loop& loop_;
