@@ -34,3 +34,16 @@ the room it was 5% worse. A bonus for frequent use added nothing.
 | Before | 1.26 | 15.8 |
 | Mentions, lessons, the plan and the cache's order | 1.20 | 14.8 |
 | The allowance | 1.10 | 13.7 |
+
+## Polling
+
+A mount polls for 2 ms after each of several quick requests, if a core is free. A frame's tiles kept that going for its whole life. `bench/frames/run.py` at full size, in three alternating
+runs on a quiet 32-core virtual machine, with all the changes above but the one for a file's first tile:
+
+| | Reads keep it polling | They do not (chosen) |
+| --- | --- | --- |
+| A frame's overhead at p50, s | 3.2, 3.0, 2.8 | 3.5, 3.0, 2.8 |
+| At p99 | 8.6, 6.6, 7.0 | 6.5, 5.9, 5.3 |
+| Core-seconds for each useful GB | 17.8, 13.5, 13.5 | 14.2, 13.2, 12.4 |
+
+The p99 is twice the p50 because the first third of the frames find every cache empty, and fetch three times as many tiles.

@@ -82,8 +82,9 @@ bool Connection::receive() {
     watch_ = nullptr;
     return false;
   }
-  busy_poll_.on_request();
   const auto* header = reinterpret_cast<const fuse_in_header*>(message.get());
+  // A frame reads a tile every millisecond or so, and would keep a core polling for as long as it ran.
+  if (header->opcode != FUSE_READ) busy_poll_.on_request();
   if (header->opcode == FUSE_INIT) {
     const auto& offer = *reinterpret_cast<const fuse_init_in*>(header + 1);
     answering_init = (offer.flags & FUSE_INIT_EXT) != 0 ? offer.flags2 & kDirectIoAllowMmap : 0;
