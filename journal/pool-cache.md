@@ -29,6 +29,9 @@ A reader who waits for a small file is never referred, so those still cost copie
 **A wrong guess.** One reader's report that a peer was silent first hid that peer for 30 s. A first call needs a channel and two verdicts, so a live peer was
 reported, and the holder sent half of the tiles again. The time now starts at 20 ms and grows with each report.
 
+**Silent peers** were at first waited out in turn, at 10 ms each. Once one is late, the others are now probed together. Over 30 seeds, the worst read past six
+silent peers and a paused holder went from 35 ms more than usual to 25.
+
 ## What is kept
 
 The least valuable of 16 random chunks goes. A fixed order, such as 2Q's, would have all the readers of one large file keep the same part of it, and the pool

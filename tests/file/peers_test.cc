@@ -134,6 +134,22 @@ TEST_P(PeersOnAnySeed, ThePoolKeepsAFileThatFitsNoSingleCache) {
   });
 }
 
+TEST_P(PeersOnAnySeed, SilentPeersAreNotWaitedOutInTurn) {
+  const auto time_past = [&](const std::vector<std::string>& silent) {
+    SimCluster cluster(GetParam(), {.workstations = 4});
+    Duration took{};
+    cluster.run([&] {
+      const Saved saved = save(cluster.client(), 1, 2 * kChunk);
+      read_together(cluster, saved, silent);
+      for (const std::string& peer : silent) cluster.machine(peer).pause();
+      cluster.loop().sleep_for(5s);
+      took = time_to_read(cluster, saved, "w3");
+    });
+    return took;
+  };
+  EXPECT_LT(time_past({"w0", "w1", "w2"}), 2 * time_past({"w0"}));
+}
+
 TEST(Peers, SilentPeersAndHoldersCostAFewRoundTrips) {
   SimCluster cluster(5, {.servers = 5, .workstations = 8});
   cluster.run([&] {

@@ -125,11 +125,20 @@ class Holders::Running {
         runner.state = State::late;
         // Other reads that start from now on should not try the late holder first.
         if (race_.silence == Race::Silence::probed) holders_.suspect(candidate.port);
+        probe_waiting_peers();
       } else {
         next = std::min(next, due);
       }
     }
     return next;
+  }
+
+  // Peers often go together, as when a rack does, and their silences should not be waited out in turn.
+  void probe_waiting_peers() {
+    for (const Runner& runner : runners_) {
+      if (runner.state == State::waiting && runner.candidate.kind == Candidate::Kind::peer)
+        holders_.probe_soon(runner.candidate);
+    }
   }
 
   bool machine_taken(size_t machine) const {
@@ -245,6 +254,8 @@ Instant Holders::check_silence(const Candidate& candidate, Instant asked) {
   const Instant now = session_.loop().now();
   const Duration round_trip = std::max(round_trip_.at(now), kLeastRoundTrip);
   const Health& health = health_of(candidate.port);
+  if (candidate.kind == Candidate::Kind::peer && health.probing_since)
+    asked = std::min(asked, *health.probing_since);
   const Instant alive = std::max({asked, health.heard, health.answered_probe, health.queued_until});
   if (const Instant quiet = alive + kRoundTripsBeforeAProbe * round_trip; now < quiet) return quiet;
   probe_soon(candidate);
