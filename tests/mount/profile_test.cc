@@ -99,6 +99,20 @@ TEST(Profile, ANewOneInheritsTheChunksThatLinuxWasGiven) {
   EXPECT_TRUE(profile.likely().front()->is_program());
 }
 
+TEST(Profile, TakesGivenDataAsReadUntilARunDoesWithout) {
+  constexpr uint64_t kSize = 2 * files::kChunkSize;
+  const auto unseen = std::make_shared<ChunkSet>();
+  unseen->given = {0, 1};
+  Profile profile;
+  for (int run = 0; run < 3; ++run) {
+    learn(profile, {{"big", Need::contents, unseen}});
+    EXPECT_THAT(likely_parts(profile), ElementsAre(Key(0), Key(1)));
+    EXPECT_TRUE(profile.likely().front()->is_read_whole(kSize));
+  }
+  learn(profile, {large({{0, 100}})});
+  EXPECT_FALSE(profile.likely().front()->is_read_whole(kSize));
+}
+
 TEST(Profile, TellsAFileThatIsReadWholeFromOneThatIsReadAllOver) {
   constexpr uint64_t kSize = 3 * files::kChunkSize - 10;
   Profile whole;

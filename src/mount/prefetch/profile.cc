@@ -31,9 +31,9 @@ bool learn_program(Profile::Use& use, const ChunkSet& read) {
 }
 
 bool learn_chunks(Profile::Use& use, ChunkSet read) {
-  // A new profile inherits what a wider one has hidden from it.
+  // What was given counts as read. A program's own profile has it already, and must see only what is new.
   for (uint32_t turn = 0; const uint64_t chunk : read.given) {
-    if (use.chunks.empty()) read.add(files::Extent::of_chunk(chunk), turn++);
+    if (!read.is_program || use.chunks.empty()) read.add(files::Extent::of_chunk(chunk), turn++);
   }
   // Linux may have had the pages already.
   if (read.visits.empty()) return false;
@@ -126,7 +126,7 @@ files::Leaves Profile::Use::likely_leaves(const ChunkHistory& chunk) const {
 bool Profile::Use::is_read_whole(uint64_t size) const {
   const files::Extent all{0, size};
   return std::ranges::all_of(all.chunks(), [&](uint64_t chunk) {
-    return chunks.contains(chunk) && (all.leaves_in(chunk) & ~likely_leaves(chunks.at(chunk))) == 0;
+    return chunks.contains(chunk) && (all.leaves_in(chunk) & ~chunks.at(chunk).leaves.front()) == 0;
   });
 }
 

@@ -29,7 +29,7 @@ class Profile {
 
     files::Leaves likely_leaves(const ChunkHistory& chunk) const;
     bool is_program() const { return most_chunks > 0; }
-    bool is_read_whole(uint64_t size) const;
+    bool is_read_whole(uint64_t size) const;  // By the latest run.
     // Whether runs have read here and there in most chunks of a file of that size.
     bool is_read_all_over(uint64_t size) const;
   };
