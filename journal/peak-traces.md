@@ -34,6 +34,8 @@ The slowest 5% were all `toolchain`, apart from a `query` that fetched its rows 
 | Fetching waited 1.3 ms for the launcher's check of the machine | The spare's mount starts first | 1.3 ms for every job's prefetch |
 | A processor's first `create` read the servers' clock | It is read as the first job is prepared | 1 round trip |
 | A warm compiler faulted 357 times | [Pages are given ahead](pages-ahead.md) | 95 to 60 |
+| A compile waited for the absence of `SOURCE.gch` in a busy folder | Profiles keep such suffixes of operands | 1 round trip: 39 of 42 compiles waited, and now 5 |
+| The first miss in each folder of a search path crossed FUSE, to fill the index | Giving Linux a folder's names fills the index too | About 10 requests for a compile |
 
 The holders' 12 MiB cost them bytes: each job of a crowd that arrives slowly now takes that much from the servers. The ration keeps it to a fifth of a 10 Gbit/s link.
 

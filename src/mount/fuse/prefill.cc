@@ -37,6 +37,8 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
   }
   tree.loop.counter("mount_prefilled_names_total") += std::ssize(answers);
   reply.send();
+  // The job will probably look for names that are not here, too.
+  for (const Found& found : answers) tree.index.looked_up(*directory_, found.inode->entry.name);
   return {};
 }
 

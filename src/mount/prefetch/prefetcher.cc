@@ -11,6 +11,7 @@ namespace wick::mount {
 namespace {
 
 constexpr size_t kMostLessons = 64;
+constexpr size_t kMostSidecars = 64;
 // A job's first files, such as its program and its script, predict what it will read anywhere. A later file
 // predicts only the reads in its own folder, if it is the first that is opened there.
 constexpr size_t kFilesThatTellAll = 3;
@@ -78,11 +79,17 @@ void Prefetcher::follow_file_profile(const std::string& path) {
 
 void Prefetcher::follow(Lesson& lesson) {
   std::vector<const Profile::Use*> likely = lesson.profile.likely();
+  std::vector<std::string> sidecars;
   std::erase_if(likely, [&](const Profile::Use* use) {
+    if (Sidecars::is_pattern(use->path)) {
+      if (sidecars.size() < kMostSidecars) sidecars_.expand(use->path, sidecars);
+      return true;
+    }
     return use->need != Need::name && !expected_.emplace(use->path, use).second;
   });
   has_expectations_ = true;
   got_expectations_.notify_all();
+  if (!sidecars.empty()) threads_.spawn([this, sidecars] { fetcher_.resolve(sidecars); });
   if (likely.empty()) return;
   fetcher_.client().session.loop().counter("prefetch_paths_total") += std::ssize(likely);
   PrefetchedPaths found = fetcher_.resolve(likely, lesson.profile.hints);
@@ -119,7 +126,8 @@ std::optional<std::string> Prefetcher::first_opened_in(std::string_view path) {
 }
 
 void Prefetcher::looked_up(std::string_view folder, std::string_view name, bool exists) {
-  log_.add(join(folder, name), Need::name);
+  const std::string path = join(folder, name);
+  log_.add(sidecars_.pattern_of(path).value_or(path), Need::name);
   if (!exists) references_.add_search_folder(folder);
 }
 

@@ -16,6 +16,7 @@
 #include "mount/prefetch/profile_store.h"
 #include "mount/prefetch/reference_follower.h"
 #include "mount/prefetch/sequence_follower.h"
+#include "mount/prefetch/sidecars.h"
 #include "mount/prefetch/walk_follower.h"
 
 namespace wick::mount {
@@ -73,6 +74,7 @@ class Prefetcher {
   LibraryFollower libraries_;
   SequenceFollower sequences_;
   WalkFollower walks_;
+  Sidecars sidecars_{command_.paths()};
   AccessLog log_;
   std::vector<PathUse> unseen_;
   std::deque<Lesson> lessons_;
