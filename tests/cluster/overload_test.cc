@@ -2,6 +2,7 @@
 // There are a quarter as many clients as in the studio, so a server that is four times too slow is as busy as
 // a real one.
 #include "client/connect/channels.h"
+#include "support/server_costs.h"
 #include "support/sim_cluster.h"
 #include "wick/files.h"
 
@@ -35,7 +36,8 @@ class Overload : public testing::Test {
       }
       cluster_.loop().sleep_for(2s);
       slowness_ = slowness;
-      for (const std::string& name : cluster_.names(Role::server)) charge_for_packets(cluster_.machine(name));
+      for (const std::string& name : cluster_.names(Role::server))
+        charge_as_a_server(cluster_.machine(name), slowness_);
       events();
       calling_ = false;
       clients.join();
@@ -90,21 +92,6 @@ class Overload : public testing::Test {
         tally_.longest = std::max(tally_.longest, loop.now() - began);
       });
     }
-  }
-
-  // In the proportions of a real server's profile.
-  void charge_for_packets(sim::Machine& machine) {
-    const auto rise_of = [&](const char* name) {
-      return [&counter = machine.loop().counter(name), last = machine.loop().counter(name)]() mutable {
-        return std::max<int64_t>(counter - std::exchange(last, counter), 0);
-      };
-    };
-    machine.charge_for_work([this, received = rise_of("kernel_packets_received_total"),
-                             sent = rise_of("kernel_packets_sent_total"),
-                             requests = rise_of("kernel_requests_total"),
-                             welcomes = rise_of("kernel_server_channels")]() mutable -> Duration {
-      return slowness_ * (received() * 3us + sent() * 10us + requests() * 3us + welcomes() * 150us);
-    });
   }
 
   bool calling_ = true;
