@@ -88,7 +88,7 @@ dead holders of bytes. It was mostly [the pacer](pacing.md#the-trial-was-a-trap)
 What remains beyond 330 ms is mostly the successor working off 1,600 waiting calls on a busy machine. With 5,000 nodes on the same
 machines, and no jobs, the longest calls were 0.8 to 1.5 s, and 3.2 s from one machine. That was not profiled.
 
-**Most servers restart.** This is still missed. On one machine the last slow call ended 5.2 and 6.9 s after the start, in two runs,
+**Most servers restart.** This was missed, and [the causes were found later](outages.md). On one machine the last slow call ended 5.2 and 6.9 s after the start, in two runs,
 against 7.5 before. With 40 million files on separate machines, every group had a leader after about 2.5 s, and the last slow
 call ended after 5.7 to 7.9 s. Starting the process took 0.7 to 2 s of that. The rest is a backlog of some 200,000 calls and a
 handshake for each node and group. The profile of the callers was flat: 30% in `sendto` and 8% in X25519.

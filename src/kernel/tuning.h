@@ -21,6 +21,8 @@ struct Tuning {
   // They also end sooner if another server has taken the port over.
   Duration superseded_after = 1500ms;
   Duration shortest_probe_gap = 1ms;
+  // The same while no call is waiting for the answer.
+  Duration unhurried_probe_gap = 40ms;
   Duration longest_probe_gap = 200ms;
   // A search that has lasted for seconds probes less often, down to this.
   Duration probe_gap_in_outage = 1s;
@@ -34,6 +36,10 @@ struct Tuning {
   Duration longest_retry_gap = 200ms;
   // The most that delays on a kernel's other channels add to a request's timer.
   Duration most_for_common_delay = 50ms;
+  // The most that a server's own backlog adds.
+  Duration most_for_backlog = 400ms;
+  // The most that a long outage adds, at the end of which all clients come at once.
+  Duration most_after_outage = 100ms;
   // Without budget a request is still repeated, but too seldom to add to an overload.
   Duration unbudgeted_retry_gap = 10ms;
   // How long the wait of a server's last call is taken to foretell the next one's.

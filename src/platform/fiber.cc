@@ -62,7 +62,10 @@ void swap_record(void*&) {}
 #endif
 
 constexpr size_t kGuardSize = 64 << 10;
-constexpr size_t kMostIdleFibers = 2048;
+constexpr size_t kManyIdleFibers = 2048;
+// Beyond that, one in this many is destroyed as it finishes. Unmapping a stack holds up all the process's
+// system threads, and a backlog of calls ends just when they have most to do.
+constexpr unsigned kFinishesForEachDestroyed = 64;
 constexpr size_t kAlwaysKept = 128;
 constexpr int kGuardInstall = 102;  // MADV_GUARD_INSTALL, from Linux 6.13.
 // On older kernels a guard costs two of a process's 65,530 mappings, so only this many stacks get one.
@@ -72,6 +75,7 @@ std::atomic<int> live_stacks = 0;
 thread_local std::vector<std::unique_ptr<Fiber>> idle_fibers;
 // The fewest idle fibers that there have been since the last `take_spare`.
 thread_local size_t fewest_idle = 0;
+thread_local unsigned surplus_finishes = 0;
 
 char* map_stack() {
   void* memory = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
@@ -135,7 +139,8 @@ bool Fiber::resume() {
   if (body_ != nullptr) return false;
 
   std::unique_ptr<Fiber> finished(this);
-  if (idle_fibers.size() < kMostIdleFibers) idle_fibers.push_back(std::move(finished));
+  if (idle_fibers.size() < kManyIdleFibers || ++surplus_finishes % kFinishesForEachDestroyed != 0)
+    idle_fibers.push_back(std::move(finished));
   return true;
 }
 

@@ -177,7 +177,7 @@ TEST_F(Overload, SoIsItWhenTheServersAreShortOfCores) {
     cluster_.loop().sleep_for(5s);
     failed = watch_for(2s).failed;
   });
-  if (failed > 0) GTEST_SKIP() << "expected failure: calls fail for over 5 s after most servers restart";
+  EXPECT_EQ(failed, 0);
 }
 
 TEST(Outage, AnIdleNodeBacksOffWhileEveryServerIsDown) {

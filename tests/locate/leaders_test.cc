@@ -17,11 +17,11 @@ class Leaders : public testing::Test {
 
   Result<proto::LeaderNews> ask(const std::string& server, uint32_t group, uint64_t doubted) {
     proto::LeaderQuery query;
-    query.set_group(group);
-    query.set_doubted(doubted);
+    query.add_doubts()->set_group(group);
+    query.mutable_doubts(0)->set_address(doubted);
     return proto::FinderStub(cluster_.client().session.kernel())
-        .find_leader({cluster_.server(server)->context().own_port.port()}, query,
-                     {cluster_.loop().now() + 2s});
+        .find_leaders({cluster_.server(server)->context().own_port.port()}, query,
+                      {cluster_.loop().now() + 2s});
   }
 
   SimCluster cluster_{1};
@@ -32,7 +32,7 @@ TEST_F(Leaders, ALeaderThatIsStillThereIsNamedOnlyAfterAWait) {
     const std::string leader = cluster_.leader(kRunGroup);
     for (const uint64_t doubted : {uint64_t{1}, address_of(leader)}) {
       const Instant asked = cluster_.loop().now();
-      EXPECT_EQ(must(ask(other_than(leader), kRunGroup, doubted)).address(), address_of(leader));
+      EXPECT_EQ(must(ask(other_than(leader), kRunGroup, doubted)).leaders(0), address_of(leader));
       EXPECT_EQ(cluster_.loop().now() - asked > 100ms, doubted == address_of(leader));
     }
   });
@@ -43,7 +43,7 @@ TEST_F(Leaders, TheAnswerComesWithTheSuccessor) {
     const std::string old = cluster_.leader(kRunGroup);
     const uint64_t doubted = address_of(old);
     cluster_.kill(old);
-    const uint64_t named = must(ask(other_than(old), kRunGroup, doubted)).address();
+    const uint64_t named = must(ask(other_than(old), kRunGroup, doubted)).leaders(0);
     EXPECT_EQ(named, address_of(cluster_.leader(kRunGroup)));
   });
 }

@@ -27,5 +27,12 @@ TEST(Fibers, StacksStayWhileTheyAreNeededAndNoLonger) {
   EXPECT_LT(Fiber::count(), 200);
 }
 
+TEST(Fibers, TheStacksOfABacklogGoLittleByLittle) {
+  run_at_once(3000);
+  EXPECT_GT(Fiber::count(), 2900);
+  for (int round = 0; round < 1000; ++round) run_at_once(100);
+  EXPECT_LT(Fiber::count(), 2200);
+}
+
 }  // namespace
 }  // namespace wick

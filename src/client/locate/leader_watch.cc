@@ -8,41 +8,65 @@ namespace {
 // The question passes from server to server while none knows of a leader.
 constexpr Duration kPatience = 10s;
 constexpr Duration kQuestionGap = 50ms;
+// When this many groups have no leader, more will follow, and they are gathered into one question.
+constexpr size_t kManyGroups = 3;
 
 }  // namespace
 
 LeaderWatch::LeaderWatch(Kernel& kernel, Locator& locator, const Port& cluster_port, Shortcut shortcut)
     : kernel_(kernel),
+      loop_(kernel.loop()),
       locator_(locator),
       cluster_port_(cluster_port),
       shortcut_(std::move(shortcut)),
-      queries_(kernel.loop().counter("locate_queries_total")),
-      threads_(kernel.loop()) {}
+      queries_(loop_.counter("locate_queries_total")),
+      next_question_(loop_,
+                     [this] {
+                       question_.cancel();
+                       question_.spawn([this] { ask(); });
+                     }),
+      question_(loop_) {}
 
 void LeaderWatch::doubt(GroupId group, const Port& port, Address doubted, Resolver::Failure how) {
-  const Instant now = kernel_.loop().now();
-  if (now < next_question_[group]) return;
-  next_question_[group] = kNever;
-  threads_.spawn([=, this] {
-    const Result<Address> leader = ask(group, doubted);
-    next_question_[group] = now + kQuestionGap;
-    // A leader that is only silent is not hinted again, since that would cost it a handshake when it is
-    // probably just busy.
-    if (leader && (*leader != doubted || how == Resolver::Failure::refusal)) kernel_.hint(port, *leader);
-  });
+  const Instant now = loop_.now();
+  if (now < next_doubt_[group] || !doubts_.try_emplace(group, Doubt{port, doubted, how}).second) return;
+  next_doubt_[group] = now + kQuestionGap;
+  if (!next_question_.running())
+    next_question_.start(doubts_.size() < kManyGroups ? now : last_asked_ + kQuestionGap);
 }
 
-Result<Address> LeaderWatch::ask(GroupId group, Address doubted) {
-  if (const std::optional<Address> server = shortcut_(group, doubted)) return *server;
+void LeaderWatch::ask() {
   proto::LeaderQuery query;
-  query.set_group(group);
-  query.set_doubted(doubted.packed());
+  for (const auto& [group, doubt] : std::map(doubts_)) {
+    if (const std::optional<Address> server = shortcut_(group, doubt.address)) {
+      settle(group, server);
+      continue;
+    }
+    proto::LeaderQuery::Doubt& asked = *query.add_doubts();
+    asked.set_group(group);
+    asked.set_address(doubt.address.packed());
+  }
+  if (query.doubts().empty()) return;
   *query.mutable_known() = summary_of(*locator_.known());
   ++queries_;
-  const auto news = WICK_TRY(
-      proto::FinderStub(kernel_).find_leader({cluster_port_}, query, {kernel_.loop().now() + kPatience}));
-  if (news.has_map()) locator_.learn(news.map());
-  return Address::unpack(news.address());
+  last_asked_ = loop_.now();
+  const auto news =
+      proto::FinderStub(kernel_).find_leaders({cluster_port_}, query, {last_asked_ + kPatience});
+  if (news && news->has_map()) locator_.learn(news->map());
+  for (int index = 0; index < query.doubts_size(); ++index) {
+    const GroupId group = query.doubts(index).group();
+    if (!news || index >= news->leaders_size()) {
+      settle(group, std::nullopt);
+    } else if (news->leaders(index) != 0) {
+      settle(group, Address::unpack(news->leaders(index)));
+    }
+  }
+  if (!doubts_.empty()) next_question_.start(loop_.now());
+}
+
+void LeaderWatch::settle(GroupId group, std::optional<Address> leader) {
+  const Doubt doubt = doubts_.extract(group).mapped();
+  if (leader) kernel_.hint(doubt.port, *leader);
 }
 
 }  // namespace wick

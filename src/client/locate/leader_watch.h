@@ -1,7 +1,7 @@
 // Steers a session's calls to each group's leader. When the server that a group's calls go to is silent or
 // refuses them, this asks any one server who leads. That server answers as soon as it knows of another
 // leader, so a leader that is only busy costs no handshakes, and a new one is found within a round trip of
-// its being known.
+// its being known. One question is open at a time, and it is about all the groups that are in doubt.
 #pragma once
 
 #include <map>
@@ -22,16 +22,26 @@ class LeaderWatch {
   void doubt(GroupId group, const Port& port, Address doubted, Resolver::Failure how);
 
  private:
-  Result<Address> ask(GroupId group, Address doubted);
+  struct Doubt {
+    Port port;
+    Address address;
+    Resolver::Failure how{};
+  };
+
+  void ask();
+  void settle(GroupId group, std::optional<Address> leader);
 
   Kernel& kernel_;
+  Loop& loop_;
   Locator& locator_;
   Port cluster_port_;
   Shortcut shortcut_;
   int64_t& queries_;
-  // When each group's leader may next be asked for. It is `kNever` while a question is open.
-  std::map<GroupId, Instant> next_question_;
-  Threads threads_;
+  std::map<GroupId, Doubt> doubts_;
+  std::map<GroupId, Instant> next_doubt_;  // When each group's leader may next be asked for.
+  Instant last_asked_;
+  Timer next_question_;  // It replaces the one that is open.
+  Threads question_;
 };
 
 }  // namespace wick

@@ -19,7 +19,7 @@ ClientChannel::ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake
       timer_(endpoint().loop(), [this] { on_timer(); }) {
   state_.channels[id()] = this;
   ++endpoint().counters().client_channels;
-  poke();
+  poke_gently();
 }
 
 ClientChannel::~ClientChannel() {
@@ -32,7 +32,7 @@ ClientChannel::~ClientChannel() {
 }
 
 bool ClientChannel::spent(Instant now) const {
-  return liveness_.state() >= Life::disowned ||
+  return liveness_.state() >= Life::disowned || state_.server_news.has_forgotten(peer(), opened_at_) ||
          now - last_heard() > server_.idle_life - server_.idle_life / 10 ||
          slots_.tickets_issued() + packets_exchanged() > state_.packets_per_key / 2;
 }
@@ -48,12 +48,15 @@ bool ClientChannel::on_welcome(std::string_view datagram) {
   // If the hello was repeated, nothing says which copy this answers.
   on_handshake(accepted->terms.clock,
                handshake_->times_sent() == 1 ? std::optional(last_heard() - greeted_at) : std::nullopt);
+  opened_at_ = last_heard();
+  // A hello that was sent just twice has more likely met a loss than a queue.
+  if (handshake_->times_sent() != 2) note_round_trip(last_heard() - greeted_at);
   handshake_.reset();
   server_.stamp = accepted->terms.stamp;
   server_.idle_life = accepted->terms.idle_life;
   ++endpoint().counters().handshakes;
   on_sign_of_life();
-  if (probes_.confirm_when_open) poke();
+  if (probes_.confirm_when_open) poke_gently();
   return true;
 }
 
@@ -141,9 +144,14 @@ void ClientChannel::transmit(Exchange& exchange, Instant now) {
   expect_answer(std::max(now, exchange.retry_at_ - first));
 }
 
+Duration ClientChannel::patience(Instant now) const {
+  if (endpoint().favours(peer())) return {};
+  return std::max(state_.server_news.patience_with(peer(), now), now < crowd_.until ? crowd_.patience : 0ns);
+}
+
 Duration ClientChannel::time_until_lost(Instant now) const {
   const Duration common = std::min(3 * state_.common_delay.at(now), tuning().most_for_common_delay);
-  return std::max(retry_time(now), common);
+  return std::max({retry_time(now), common, patience(now)});
 }
 
 Duration ClientChannel::time_for_reply(const Exchange& exchange, Instant now) const {
@@ -192,7 +200,13 @@ void ClientChannel::retry(Exchange& exchange, Instant now) {
 
 void ClientChannel::on_packet(const Timestamps& packet) {
   state_.clock_check.compare(server_.clock, packet, endpoint().is_independent(peer()), last_heard());
-  if (packet.echo && !closed()) on_sign_of_life();
+  if (!packet.echo || closed()) return;
+  note_round_trip(between(*packet.echo, reading_at(last_heard())));
+  on_sign_of_life();
+}
+
+void ClientChannel::note_round_trip(Duration took) {
+  state_.server_news.on_answer(peer(), opened_at_, took - endpoint().usual_round_trip, last_heard());
 }
 
 void ClientChannel::on_frame(const Frame& frame) {
@@ -327,6 +341,11 @@ void ClientChannel::finish_unanswered(Exchange& exchange) {
 // Watching the server
 
 void ClientChannel::poke() {
+  probes_.hurried = true;
+  poke_gently();
+}
+
+void ClientChannel::poke_gently() {
   if (closed()) return;
   const Instant time = now();
   probes_.wanted_until = time + tuning().poke_lasts;
@@ -353,6 +372,7 @@ void ClientChannel::on_hint(PacketType type, uint8_t version) {
   // The other hints can only answer a hello, and this one only a sealed packet.
   if (!liveness_.awaits_answer() || closed() || disowns == (handshake_ != nullptr)) return;
   if (type == PacketType::other_version) server_.other_version = version;
+  if (disowns) state_.server_news.on_disowned(peer(), last_heard());
   const Life before = liveness_.state();
   liveness_.worsen_to(disowns ? Life::disowned : Life::suspect);
   if (liveness_.state() != before) on_change_();
@@ -364,6 +384,7 @@ void ClientChannel::on_sign_of_life() {
   liveness_.on_answer(time);
   server_.other_version.reset();
   probes_.longest_gap = tuning().longest_probe_gap;
+  probes_.hurried = false;
   if (queue_on_path(time) < tuning().long_queue / 4) pacer_.gather_until({});
   const bool backed_off = time < rounds_.next();
   rounds_.on_answer(backed_off ? retry_time(time) : 0ns, time);
@@ -425,11 +446,13 @@ void ClientChannel::probe(Instant now) {
 }
 
 Duration ClientChannel::probe_gap(Instant now) const {
+  if (liveness_.state() == Life::disowned) return tuning().longest_probe_gap;
   // Requests that are being repeated are probes already.
-  const Duration least = asking_.empty() ? tuning().shortest_probe_gap : tuning().suspect_after / 3;
+  const bool hurried = (probes_.hurried || endpoint().favours(peer())) && asking_.empty();
+  const Duration least = hurried ? tuning().shortest_probe_gap : tuning().unhurried_probe_gap;
   const Duration unanswered = std::min(silence(), now - probes_.expected_since);
   const Duration backed_off = handshake_ ? unanswered * 2 : unanswered;
-  return std::min(std::max({least, backed_off, retry_time(now)}), probes_.longest_gap);
+  return std::min(std::max({least, backed_off, retry_time(now), patience(now)}), probes_.longest_gap);
 }
 
 Instant ClientChannel::keep_alive_at() const {

@@ -15,6 +15,7 @@
 #include "kernel/calling/light_use.h"
 #include "kernel/calling/liveness.h"
 #include "kernel/calling/resend_rounds.h"
+#include "kernel/calling/server_news.h"
 #include "kernel/calling/slot_table.h"
 #include "kernel/channel_end.h"
 #include "kernel/clock/clock_check.h"
@@ -32,6 +33,7 @@ struct ClientState {
   RetryBudget budget = {};
   ServiceTimes service_times = {};
   CommonDelay common_delay = {};
+  ServerNews server_news{endpoint.tuning()};
   LightUse light_use = {};
 };
 
@@ -52,6 +54,10 @@ class ClientChannel final : public ChannelEnd {
 
   // Asks the server for a sign of life, and keeps asking for a while.
   void poke();
+  // The same, when no call is waiting for the answer.
+  void poke_gently();
+  // A crowd is about to reach the server, so for a while nothing is repeated sooner than this.
+  void expect_crowd(Duration patience, Instant now) { crowd_ = {patience, now + 2 * patience}; }
   // Pokes a silent server that another has named. If it was given up a while ago it is probably back, so the
   // probes start quickly again.
   void expect_return();
@@ -99,7 +105,13 @@ class ClientChannel final : public ChannelEnd {
     Instant expected_since;
     Instant wanted_until;  // Until then `poke` wants probes, even if there are no exchanges.
     bool answer_wanted = false;
+    bool hurried = false;
     bool confirm_when_open = false;
+  };
+
+  struct Crowd {
+    Duration patience{};
+    Instant until;
   };
 
   bool closed() const { return liveness_.state() == Life::gone; }
@@ -111,12 +123,14 @@ class ClientChannel final : public ChannelEnd {
   void release(Instant now);
   void launch(Exchange& exchange, Instant now);
   void transmit(Exchange& exchange, Instant now);
+  Duration patience(Instant now) const;
   Duration time_until_lost(Instant now) const;
   Duration time_for_reply(const Exchange& exchange, Instant now) const;
   void resend_overdue(Instant now);
   void retry(Exchange& exchange, Instant now);
 
   void on_packet(const Timestamps& packet) override;
+  void note_round_trip(Duration took);
   void on_frame(const Frame& frame) override;
   void on_gap() override;
   void on_ack(const Ack& ack) override;
@@ -139,10 +153,12 @@ class ClientChannel final : public ChannelEnd {
 
   ClientState& state_;
   std::unique_ptr<ClientHandshake> handshake_;  // It is null once the welcome has arrived.
+  Instant opened_at_ = kNever;
   Task on_change_;
   ServerFacts server_;
   Liveness liveness_;
   Probes probes_;
+  Crowd crowd_;
 
   ExchangeCounts exchanges_;
   SlotTable slots_;

@@ -20,18 +20,26 @@ std::optional<Urgency> Route::class_of(const Capability& capability, Operation o
 }
 
 const std::shared_ptr<ClientChannel>* Route::channel(Instant now) {
-  if (!candidates_.empty() && now >= paused_until_) {
-    if (candidates_[current_].silent()) report_silence(now);
+  const std::shared_ptr<ClientChannel>* channel = step(now);
+  if (channel == nullptr || (*channel)->open()) return channel;
+  (*channel)->poke();
+  resolve_if_due(now);
+  return nullptr;
+}
+
+const std::shared_ptr<ClientChannel>* Route::step(Instant now) {
+  if (!candidates_.empty() && now >= std::max(paused_until_, next_scout_.value_or(now))) {
+    if (const Candidate& last = candidates_[current_]; last.silent()) {
+      report_silence(now);
+      const bool named_lately = now < last_hinted_ + tuning().poke_lasts;
+      if (last.channel->spent(now) && !named_lately && !next_scout_ && steered()) next_scout_ = Instant();
+    }
     connect(candidates_[current_], now);
     if (candidates_[current_].silent()) {
       searching_since_ = std::min(searching_since_, now);
       move_to_next(now);
     }
-    const Candidate& candidate = candidates_[current_];
-    if (!candidate.silent()) {
-      if (candidate.channel->open()) return &candidate.channel;
-      candidate.channel->poke();
-    }
+    if (!candidates_[current_].silent()) return &candidates_[current_].channel;
   }
   resolve_if_due(now);
   return nullptr;
@@ -50,17 +58,35 @@ Instant Route::next_step(Instant now) const {
   return paused_until_ > now ? paused_until_ : now + tuning().longest_search_pause;
 }
 
+Instant Route::wait_in_line(RouteWaiter& call, Instant now) {
+  if (!call.is_linked()) line_.push_back(call);
+  return &line_.front() == &call ? next_step(now) : kNever;
+}
+
+void Route::leave_line(RouteWaiter& call) {
+  if (!call.is_linked()) return;
+  const bool was_first = &line_.front() == &call;
+  call.unlink();
+  if (was_first && !line_.empty()) line_.front().signal.notify_one();
+}
+
 void Route::connect(Candidate& candidate, Instant now) {
-  if (candidate.silent() && searching_since_ != kNever) {
-    const Duration gap = std::min((now - searching_since_) / 8, tuning().probe_gap_in_outage);
-    candidate.channel->set_longest_probe_gap(std::max(gap, tuning().longest_probe_gap));
+  if (!candidate.channel || candidate.channel->spent(now)) {
+    candidate.channel = std::make_shared<ClientChannel>(
+        state_,
+        std::make_unique<ClientHandshake>(state_.endpoint.take_ephemeral(), port_, reading_at(now),
+                                          state_.label.value_or(label_for(port_)),
+                                          state_.endpoint.versions()),
+        candidate.address, [this] { wake(); });
   }
-  if (candidate.channel && !candidate.channel->spent(now)) return;
-  candidate.channel = std::make_shared<ClientChannel>(
-      state_,
-      std::make_unique<ClientHandshake>(state_.endpoint.take_ephemeral(), port_, reading_at(now),
-                                        state_.label.value_or(label_for(port_)), state_.endpoint.versions()),
-      candidate.address, [this] { wake(); });
+  if (searching_since_ == kNever) return;
+  const Duration searched = now - searching_since_;
+  if (searched > 2 * tuning().suspect_after)
+    candidate.channel->expect_crowd(std::min(searched / 16, tuning().most_after_outage), now);
+  if (!candidate.silent()) return;
+  // A route that is steered can probe less, since the resolver tells it of the server's return.
+  const Duration gap = std::min(searched / (steered() ? 1 : 8), tuning().probe_gap_in_outage);
+  candidate.channel->set_longest_probe_gap(std::max(gap, tuning().longest_probe_gap));
 }
 
 // Takes the candidates in turn, so that no circle of hints can hide one.
@@ -83,6 +109,15 @@ void Route::move_to_next(Instant now) {
   if (candidates_[current_].silent()) candidates_[current_].channel->poke();
 }
 
+void Route::on_sent(Instant now) {
+  if (!next_scout_) return;
+  // The last scout may be a long call that is being served, and then only the resolver can say so.
+  if (*next_scout_ != Instant() && steered())
+    lookups_.resolver->on_failure(port_, address(), Resolver::Failure::refusal);
+  searching_since_ = std::min(searching_since_, now);
+  next_scout_ = now + std::max(next_pause(now), tuning().longest_search_pause);
+}
+
 void Route::on_served(const ClientChannel& channel) {
   if (channel.stamp() >= served_stamp(channel.last_heard()))
     served_stamp_ = {channel.stamp(), channel.last_heard()};
@@ -90,6 +125,7 @@ void Route::on_served(const ClientChannel& channel) {
   if (const Candidate* server = find(channel.peer())) current_ = server - candidates_.data();
   for (Candidate& candidate : candidates_) candidate.refused_in_round.reset();
   searching_since_ = kNever;
+  next_scout_.reset();
   paused_until_ = next_resolution_ = {};
   round_ = resolutions_ = 0;
   resolver_error_.reset();
@@ -98,8 +134,9 @@ void Route::on_served(const ClientChannel& channel) {
 
 void Route::on_refused(const ClientChannel& channel, std::optional<Address> elsewhere) {
   const Instant now = state_.endpoint.loop().now();
-  // Calls that were sent together are refused together, and only the first refusal moves the search.
-  if (candidates_.empty() || candidates_[current_].address != channel.peer() || now < paused_until_) return;
+  // Calls that were sent together are refused together, and only the first refusal moves the search. Calls
+  // that end with an earlier channel say nothing of the server as it is now.
+  if (present_channel() != &channel || now < paused_until_) return;
   ++state_.endpoint.counters().redirections;
   candidates_[current_].refused_in_round = round_;
   searching_since_ = std::min(searching_since_, now);
@@ -109,14 +146,21 @@ void Route::on_refused(const ClientChannel& channel, std::optional<Address> else
   // itself, so every third round moves on anyway.
   const bool awaits_news = elsewhere && find(*elsewhere)->silent() && round_ % 3 != 2;
   if (!awaits_news) move_to_next(now);
-  if (candidates_[current_].refused()) {
-    // A search that outlasts any failover is more likely up against an overload, which it must not feed.
-    // A route that is steered can pause sooner, since the resolver's hint ends the pause.
-    const Duration longest = std::clamp((now - searching_since_) / (steered() ? 3 : 24),
-                                        tuning().longest_search_pause, 8 * tuning().longest_search_pause);
-    paused_until_ =
-        now + jittered(state_.endpoint.loop(), doubled(tuning().first_search_pause, round_++, longest));
-  }
+  if (!candidates_[current_].refused()) return;
+  paused_until_ = now + next_pause(now);
+  if (steered()) next_scout_ = paused_until_;
+}
+
+Duration Route::next_pause(Instant now) {
+  // A search that outlasts any failover is more likely up against an overload, which it must not feed.
+  // A route that is steered can pause sooner, since the resolver's hint ends the pause.
+  const Duration searched = now - searching_since_;
+  const Duration longest =
+      std::clamp(searched / 24, tuning().longest_search_pause, 8 * tuning().longest_search_pause);
+  const Duration least =
+      steered() ? std::min(std::min(searched, now - last_hinted_) / 2, tuning().probe_gap_in_outage) : 0ns;
+  return jittered(state_.endpoint.loop(),
+                  std::max(least, doubled(tuning().first_search_pause, round_++, longest)));
 }
 
 // False if the hint leads in a circle, or to a silent server when no resolver would steer the route away
@@ -128,6 +172,7 @@ bool Route::follow(Address hint, Instant now) {
   if (hinted.silent()) hinted.channel->expect_return();
   if ((hinted.silent() && !steered()) || hinted.refused_in_round == round_) return false;
   current_ = index;
+  if (std::exchange(next_scout_, std::nullopt)) wake();
   return true;
 }
 
@@ -136,7 +181,8 @@ void Route::hint(Address address) {
   const size_t index = add(address);
   Candidate& candidate = candidates_[index];
   resolver_error_.reset();
-  if (index == current_ && candidate.channel && !candidate.silent() && !candidate.refused()) return;
+  if (index == current_ && candidate.channel && !candidate.silent() && !candidate.refused() && !next_scout_)
+    return;
   if (candidate.silent() && steered() && !candidate.channel->spent(last_hinted_)) {
     // The server may only be busy, and then has done its half of this key exchange, or has queued it.
     candidate.channel->expect_at_once();
@@ -145,6 +191,7 @@ void Route::hint(Address address) {
     candidate.channel.reset();
   }
   current_ = index;
+  next_scout_.reset();
   paused_until_ = {};
   wake();
 }
@@ -155,8 +202,8 @@ bool Route::has_left(const ClientChannel& channel, Instant now) const {
 
 void Route::warm() {
   warming_ = candidates_.empty();
-  const std::shared_ptr<ClientChannel>* open = channel(state_.endpoint.loop().now());
-  if (open != nullptr && (*open)->has_exchanges()) (*open)->poke();
+  const std::shared_ptr<ClientChannel>* current = step(state_.endpoint.loop().now());
+  if (current != nullptr && (*current)->has_exchanges()) (*current)->poke_gently();
   if (candidates_.empty()) return;
   if (candidates_[current_].channel) candidates_[current_].channel->confirm_when_open();
   if (const auto standby = lookups_.resolver != nullptr ? lookups_.resolver->standby(port_) : std::nullopt)
@@ -172,7 +219,7 @@ void Route::keep_ready(Address standby) {
   connect(candidate, state_.endpoint.loop().now());
   candidate.channel->confirm_when_open();
   // The channel is probed, since no call would find out that the standby has restarted.
-  if (candidate.channel->open()) candidate.channel->poke();
+  if (candidate.channel->open()) candidate.channel->poke_gently();
 }
 
 void Route::ping() {

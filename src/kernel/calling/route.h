@@ -20,8 +20,8 @@ namespace wick::kernel {
 
 // A call that is woken whenever its route changes.
 struct RouteWaiter : ListHook {
-  explicit RouteWaiter(Loop& loop) : signal(loop) {}
-  Signal signal;
+  explicit RouteWaiter(Signal& woken) : signal(woken) {}
+  Signal& signal;
 };
 
 // The resolver, and the threads that wait for it.
@@ -59,7 +59,12 @@ class Route {
   // caller should ask again when woken, or at `next_step`.
   const std::shared_ptr<ClientChannel>* channel(Instant now);
   Instant next_step(Instant now) const;
+  // For a call that has been given no channel: when to ask again. Only the first in line takes the search's
+  // steps, and it wakes the next as it leaves, so a backlog costs nothing while it waits.
+  Instant wait_in_line(RouteWaiter& call, Instant now);
+  void leave_line(RouteWaiter& call);
 
+  void on_sent(Instant now);
   void on_served(const ClientChannel& channel);
   void on_refused(const ClientChannel& channel, std::optional<Address> elsewhere);
   void hint(Address address);
@@ -99,6 +104,8 @@ class Route {
 
   Candidate* find(Address address);
   size_t add(Address address);
+  // The current server's channel, unless the search is paused or that server is silent.
+  const std::shared_ptr<ClientChannel>* step(Instant now);
   void report_silence(Instant now);
   void connect(Candidate& candidate, Instant now);
   void keep_ready(Address standby);
@@ -106,6 +113,7 @@ class Route {
   void move_to_next(Instant now);
   bool steered() const { return lookups_.resolver != nullptr && lookups_.resolver->steers(port_); }
   const Tuning& tuning() const { return state_.endpoint.tuning(); }
+  Duration next_pause(Instant now);
   bool exhausted(Instant now) const;
   void resolve_if_due(Instant now);
   void resolve(bool stale);
@@ -116,6 +124,7 @@ class Route {
   Lookups& lookups_;
   Port port_;
   List<RouteWaiter> calls_;
+  List<RouteWaiter> line_;
 
   std::vector<Candidate> candidates_;
   size_t current_ = 0;
@@ -124,6 +133,9 @@ class Route {
   unsigned round_ = 0;  // The pauses that the search has made since the port was last served.
   Instant paused_until_;
   Instant searching_since_ = kNever;
+  // Set while a steered route's server has refused or restarted, and nobody has named it since. Calls then go
+  // there one by one, and this is when the next may.
+  std::optional<Instant> next_scout_;
 
   bool resolving_ = false;
   Instant next_silence_report_;

@@ -34,11 +34,12 @@ Transaction::Transaction(Endpoint& endpoint, Route& route, const Capability& cap
       urgency_(urgency_of(route.class_of(capability, operation))),
       started_(endpoint.loop().now()),
       deadline_(options.deadline),
-      waiter_(endpoint.loop()) {
+      woken_(endpoint.loop()) {
   route_.join(waiter_);
 }
 
 Transaction::~Transaction() {
+  route_.leave_line(place_in_line_);
   if (id_) route_.retire(*id_);
   endpoint_.counters().record_latency((answered_ ? *answered_ : endpoint_.loop().now()) - started_);
 }
@@ -49,7 +50,7 @@ Result<Message> Transaction::run() {
     if (now >= deadline_) return give_up();
     const Instant next = advance(now);
     if (is_hopeless(now)) return give_up();
-    waiter_.signal.wait(std::min(next, next_look));
+    woken_.wait(std::min(next, next_look));
     for (Copy& copy : copies_) {
       if (!copy.exchange || !copy.exchange->result()) continue;
       if (Outcome outcome = judge(copy)) return std::move(*outcome);
@@ -77,16 +78,25 @@ Instant Transaction::advance(Instant now) {
     const bool held = copy.exchange && copy.exchange->stage() == Exchange::Stage::held;
     if (held && copy.exchange->channel().peer() != route_.address()) abandon(copy);
   }
-  if (!needs_another_copy(now)) return watch_for_successor(now);
-  if (now < not_before_) return not_before_;
+  if (const bool needed = needs_another_copy(now); !needed || now < not_before_) {
+    route_.leave_line(place_in_line_);
+    return needed ? not_before_ : watch_for_successor(now);
+  }
   const std::shared_ptr<ClientChannel>* channel = route_.channel(now);
-  if (channel == nullptr) return route_.next_step(now);
+  if (channel == nullptr) return wait_in_line(now);
   if (!is_fresh_enough(**channel, now)) {
     (*channel)->poke();
-    return route_.next_step(now);
+    return wait_in_line(now);
   }
   send_copy(*channel, now);
+  route_.on_sent(now);
+  route_.leave_line(place_in_line_);
   return kNever;
+}
+
+Instant Transaction::wait_in_line(Instant now) {
+  const Instant hopeless_at = started_ + kPatienceWithAbsence;
+  return std::min(route_.wait_in_line(place_in_line_, now), now < hopeless_at ? hopeless_at : kNever);
 }
 
 // A copy that cannot go elsewhere need not wait out a silent server once another has taken its port over.
@@ -141,7 +151,7 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Insta
   options.deadline = deadline_;
   copy.exchange.emplace(channel, operation_, urgency_,
                         Encoded(capability_, operation_, id_, request_, route_.pass(), copy.shown), options,
-                        waiter_.signal, now);
+                        woken_, now);
 }
 
 void Transaction::abandon(Copy& copy) {

@@ -31,6 +31,7 @@ class Transaction {
 
   Instant stretch_deadline(Instant now);
   Instant advance(Instant now);
+  Instant wait_in_line(Instant now);
   Instant watch_for_successor(Instant now);
   bool needs_another_copy(Instant now) const;
   bool goes_anywhere() const;
@@ -55,7 +56,9 @@ class Transaction {
   Instant started_;
   Instant deadline_;
   std::optional<Instant> answered_;
-  RouteWaiter waiter_;
+  Signal woken_;
+  RouteWaiter waiter_{woken_};
+  RouteWaiter place_in_line_{woken_};
   std::optional<CallId> id_;
   // Why a copy that is no longer awaited may have run. Never set for a harmless call.
   std::string refusal_;  // Why the port's own server will not take the call for now.

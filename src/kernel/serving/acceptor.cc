@@ -99,7 +99,9 @@ bool Acceptor::on_hello(Address from, ChannelId id, std::string_view datagram) {
   if (!port) return false;
   if (const auto known = channels_.find(id); known != channels_.end()) {
     if (known->second->confirmed()) return false;
-    endpoint_.send(from, known->second->welcome());
+    // A copy that was already here when the welcome left does not show that the welcome was lost.
+    if (endpoint_.arrival(from, endpoint_.loop().now()) >= known->second->last_heard())
+      endpoint_.send(from, known->second->welcome());
     return true;
   }
   if (responder_.is_answering(id)) return true;

@@ -32,9 +32,20 @@ void Raft::postpone_election(Instant earliest) {
   election_due_ = free + kStagger * ahead + random_up_to(kStagger / 4);
 }
 
+// After an outage the preferred leader goes first, once the promises of the returning members have run out.
+// Anyone else would soon hand over to it, and every client would open two channels. A server that restarts
+// within a failover must not lengthen that, nor may one that keeps restarting hold up the election for ever.
+void Raft::note_return(ServerId server, Instant now) {
+  if (last_leader_ != 0 && now - 2 * kPromise < last_backed_) return;
+  if (last_return_ < last_backed_) returned_.clear();
+  if (returned_.insert(server).second) last_return_ = now;
+}
+
 Instant Raft::election_due() const {
   const bool eligible = phase_ == Phase::recovered && role_ != Role::leader && !outnumbered();
-  return eligible ? election_due_ : kNever;
+  if (!eligible) return kNever;
+  const bool gives_way = self_ != preferred_ && last_return_ > last_backed_;
+  return gives_way ? std::max(election_due_, last_return_ + kPromise + kElectionTime) : election_due_;
 }
 
 void Raft::check_election(Instant now) {

@@ -141,6 +141,7 @@ uint32_t Raft::merge_lives(ServerId from, const RaftMessage& message, Instant no
     if (server == self_) distrust_disk();
     lives_[server] = life;
     state_changed_ = true;
+    note_return(server, now);
     if (server != self_ && votes_.erase(server) > 0) observe_("earlier_life_discounted");
     if (const auto found = followers_.find(server); found != followers_.end()) {
       Follower& follower = found->second;

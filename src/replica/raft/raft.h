@@ -175,6 +175,7 @@ class Raft {
 
   // election.cc
   void postpone_election(Instant earliest);
+  void note_return(ServerId server, Instant now);
   void campaign(Role role, Instant now, bool handed_over = false);
   void on_vote_request(ServerId from, uint64_t term, const VoteRequest& request, Instant now);
   void on_vote(ServerId from, const Vote& vote, Instant now);
@@ -261,6 +262,8 @@ class Raft {
   Instant promised_until_;
   Instant last_backed_;  // When it last heard from a leader, or was confirmed as one.
   Instant election_due_ = kNever;
+  std::set<ServerId> returned_;  // Those that have started again in the latest outage.
+  Instant last_return_ = kLongAgo;
   int failed_elections_ = 0;
   bool handed_over_ = false;
   std::set<ServerId> votes_;

@@ -1,5 +1,7 @@
 #include "servers/locate/finder.h"
 
+#include <bitset>
+
 #include "client/locate/locator.h"
 #include "client/locate/map_watch.h"
 #include "replica/raft/succession.h"
@@ -28,6 +30,12 @@ constexpr Duration kLookGap = 1ms;
 constexpr Duration kComparisonWorth = 5s;
 constexpr Duration kRumourLife = 30s;
 constexpr ptrdiff_t kMostSeedsFromRumours = 3;
+
+// The groups' ports never change, and without them a map of a dozen servers fits in one packet.
+proto::ClusterMap without_ports(proto::ClusterMap map) {
+  map.clear_group_ports();
+  return map;
+}
 
 }  // namespace
 
@@ -153,8 +161,9 @@ Result<proto::ClusterMap> Finder::get_map(Call& call, const proto::MapQuery& que
   }
   // Every session is told of a failover at once, so that answer is kept small.
   const auto map = context_.session.locator().known();
-  const bool has_the_rest = !query.leaders().empty() && !is_ahead(*map, query) && !has_news(*map, query);
-  return has_the_rest ? with_leaders({}) : with_leaders(*map);
+  if (query.leaders().empty()) return with_leaders(*map);
+  return is_ahead(*map, query) || has_news(*map, query) ? with_leaders(without_ports(*map))
+                                                        : with_leaders({});
 }
 
 Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& query) {
@@ -182,40 +191,72 @@ Result<proto::PortAddress> Finder::find(Call& /*call*/, const proto::PortQuery& 
 
 // A caller is sent on in case this server is the one that is cut off. One that keeps coming back has found no
 // better, so it waits for a quarter of the time that it has spent.
-Duration Finder::wait_for_asker(GroupId group, Address from) {
-  auto& askers = askers_[group];
-  if (askers.size() >= kMostAskers) askers.clear();
+Duration Finder::wait_for_asker(Address from) {
+  if (askers_.size() >= kMostAskers) askers_.clear();
   const Instant now = context_.loop().now();
-  Asker& asker = askers[from.packed()];
+  Asker& asker = askers_[from.packed()];
   if (asker.expires < now) asker.since = now;
   const Duration wait = std::clamp((now - asker.since) / 4, kSuccessorWait, kLongestSuccessorWait);
   asker.expires = now + wait + kTimeToAskAgain;
   return wait;
 }
 
-Result<proto::LeaderNews> Finder::find_leader(Call& call, const proto::LeaderQuery& query) {
-  if (query.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+Result<proto::LeaderNews> Finder::find_leaders(Call& call, const proto::LeaderQuery& query) {
+  const auto is_of_a_group = [](const proto::LeaderQuery::Doubt& one) { return one.group() < kMostGroups; };
+  if (query.doubts_size() > kMostGroups || !std::ranges::all_of(query.doubts(), is_of_a_group))
+    return fail(Code::invalid, "there is no such group");
   if (has_gone(*context_.session.locator().known(), context_.self)) return fail(Code::not_here);
   ++requests_;
-  const uint64_t& leader = leaders_[query.group()];
-  const bool doubted_here = query.doubted() == context_.kernel().address().packed();
-  bool was_leaderless = false;
-  const auto settled = [&] {
-    was_leaderless |= leader == 0;
-    return leader == 0 ? doubted_here : was_leaderless || leader != query.doubted();
+  proto::LeaderNews news = WICK_TRY(await_leaders(call.from, query));
+  if (!is_ahead(*context_.session.locator().known(), query.known())) return news;
+  *news.mutable_map() = query.known().version() > 0 ? without_ports(map_with_leaders()) : map_with_leaders();
+  return news;
+}
+
+Result<proto::LeaderNews> Finder::await_leaders(Address from, const proto::LeaderQuery& query) {
+  Loop& loop = context_.loop();
+  const uint64_t here = context_.kernel().address().packed();
+  std::bitset<kMostGroups> was_leaderless;
+  const auto is_settled = [&](const proto::LeaderQuery::Doubt& doubt) {
+    const uint64_t leader = leaders_[doubt.group()];
+    if (leader == 0) was_leaderless.set(doubt.group());
+    return leader != 0 && (was_leaderless[doubt.group()] || leader != doubt.address());
   };
-  const Instant asked = context_.loop().now();
-  for (Instant until = asked + wait_for_asker(query.group(), call.from); until > context_.loop().now();) {
+  const auto settled = [&] { return std::ranges::count_if(query.doubts(), is_settled); };
+  // This server has failed the caller in all these groups, and another is likelier to know more.
+  const auto is_at_a_loss = [&] {
+    return std::ranges::all_of(query.doubts(), [&](const proto::LeaderQuery::Doubt& doubt) {
+      return doubt.address() == here && leaders_[doubt.group()] == 0;
+    });
+  };
+  const auto wait_for = [&](const auto& holds, Instant until) {
     leaders_wanted_until_ = std::max(leaders_wanted_until_, until);
     if (!next_look_.running()) look_at_leaders();
-    if (leaders_changed_.wait_for(settled, until) || leader != 0) break;
+    return leaders_changed_.wait_for(holds, until);
+  };
+
+  const Instant asked = loop.now();
+  const bool is_old_news = wait_for([&] { return settled() > 0; }, asked);
+  for (Instant until = asked + wait_for_asker(from); until > loop.now();) {
+    if (wait_for([&] { return settled() > 0 || is_at_a_loss(); }, until) || was_leaderless.none()) break;
     until = std::min(last_return_, asked + kWaitAfterReturn) + kWaitAfterReturn;
   }
-  if (leader == 0) return fail(Code::not_here);
-  askers_[query.group()].clear();
+  if (settled() > 0 && !is_old_news)
+    wait_for([&] { return settled() + 1 >= query.doubts_size(); }, loop.now() + kWaitForOtherGroups);
+
+  const bool has_any = settled() > 0;
   proto::LeaderNews news;
-  news.set_address(leader);
-  if (is_ahead(*context_.session.locator().known(), query.known())) *news.mutable_map() = map_with_leaders();
+  for (const proto::LeaderQuery::Doubt& doubt : query.doubts())
+    news.add_leaders(!has_any || is_settled(doubt) ? leaders_[doubt.group()] : 0);
+  const auto unknown = std::ranges::count(news.leaders(), 0);
+  if (has_any || unknown == 0) {
+    askers_.erase(from.packed());
+    return news;
+  }
+  // If some leaders are unknown and the rest are unchanged, the two answers take turns.
+  bool& sent_on = askers_[from.packed()].sent_on;
+  sent_on = !sent_on || unknown == news.leaders_size();
+  if (sent_on) return fail(Code::not_here);
   return news;
 }
 

@@ -40,6 +40,7 @@ class Finder final : public proto::FinderService {
   struct Asker {
     Instant since;
     Instant expires = Instant::min();
+    bool sent_on = false;  // By the last answer.
   };
 
   Result<void> verify(Call& /*call*/) override { return {}; }
@@ -47,7 +48,7 @@ class Finder final : public proto::FinderService {
   Result<proto::ClusterMap> get_map(Call& call, const proto::MapQuery& query) override;
   Result<proto::PortAddress> find(Call& call, const proto::PortQuery& query) override;
   Result<proto::ClusterMap> announce(Call& call, const proto::ClusterMap& news) override;
-  Result<proto::LeaderNews> find_leader(Call& call, const proto::LeaderQuery& query) override;
+  Result<proto::LeaderNews> find_leaders(Call& call, const proto::LeaderQuery& query) override;
   Result<proto::Acquaintances> introduce(Call& call, const proto::Nothing& nothing) override;
 
   void note_rumours(const proto::MapQuery& query);
@@ -58,7 +59,8 @@ class Finder final : public proto::FinderService {
   void note_leader(GroupId group, ServerId leader);
   void tell_of_successors();
   bool has_new_leader(const proto::MapQuery& query) const;
-  Duration wait_for_asker(GroupId group, Address from);
+  Duration wait_for_asker(Address from);
+  Result<proto::LeaderNews> await_leaders(Address from, const proto::LeaderQuery& query);
   void look_at_leaders();
 
   const ServerContext& context_;
@@ -75,8 +77,8 @@ class Finder final : public proto::FinderService {
   std::array<ServerId, kMostGroups> told_{};        // The successors that sessions may be told of so far.
   // Packed addresses, or 0. They are kept fresh only while callers may be waiting for a change.
   std::array<uint64_t, kMostGroups> leaders_{};
-  std::array<std::map<uint64_t, Asker>, kMostGroups> askers_;  // By address, since the last answer.
-  replica::Placement succession_;  // The members of each group, in the order in which they campaign.
+  std::map<uint64_t, Asker> askers_;  // By address, since its last news.
+  replica::Placement succession_;     // The members of each group, in the order in which they campaign.
   Instant leaders_wanted_until_;
   Signal leaders_changed_;
   Timer next_look_;

@@ -1,0 +1,44 @@
+# Coming back from an outage
+
+## The problem
+
+After eight servers of twelve had restarted at the peak, calls were slow for 7 to 9 s, although every group had a leader within 2.
+[We had blamed the handshakes](failover.md#at-full-size). A profile of a real restart gave X25519 only 1 to 2% of the time, and `sendto`
+a third. The servers received 2.75 million packets and 407,000 repeated requests, for 720,000 calls.
+
+`build/bench_outages` repeats the restart in the simulator, where servers are charged for each packet, request and handshake. With 250
+nodes and servers 16 times slower than a fast core, it took 10.3 s, like the real one. Counting its packets by kind showed the causes.
+
+## Causes, and what was done
+
+| Cause | Now |
+| --- | --- |
+| A node's whole backlog went again and again to a server that had refused it | One call scouts, until one is served or the server is named |
+| A channel carries four calls a second, and forgot a queue within 200 ms. So a server that was behind got each request, hello and ping five to ten times. The budget for resends was no help: a quarter of a node's calls is three times one server's share | A kernel remembers each server's last delay for a second, over all its channels |
+| Pings and hellos that no call awaited were repeated after 1, 2, 4 ms and so on | After 40 ms |
+| Each leaderless group had its own question, passing from server to server, and each answer carried the map in three packets | One question for all groups. The map omits the groups' ports if the caller has them |
+| Each channel found a restart out for itself, by losing its backlog in it | One channel's hint ends all that are as old |
+| Whichever member campaigned first won, and handed over a second later, so every client opened two channels | After an outage the preferred leader gets 120 ms to itself |
+| Every waiting call woke 20 times a second to look at its route | Only the first in line does |
+| Each ended call unmapped its stack, under a lock of the whole process: 1.4 s for the 128,000 of the load generator | One in 64 does |
+
+## Figures
+
+Seconds from the restart to the end of the last slow call, by `bench_outages restart 250 SLOWNESS`. Each is one seed, and who wins the
+elections moves it by up to a second. The last two rows above cost nothing in the simulator.
+
+| Slowness | 4 | 10 | 16 | Packets at 10, in the 5 s after the start; 180,000 are usual |
+| --- | --- | --- | --- | --- |
+| Before | 1.5 | 6.3 | 10.3 | 455,000 |
+| Scouts, remembered delays and gentle probes | 2.7 | 3.1 | 6.8 | 288,000 |
+| One question, and the short map | 1.7 | 3.3 | 4.9 | 277,000 |
+| One hint for all channels | 1.2 | 3.9 | 5.5 | 270,000 |
+| The preferred leader first | @@ | |
+
+## What went wrong
+
+- Slower probes first made the fast case worse. A leader that restarted and was elected again was never named to its clients, since its address
+  was the one in doubt. It now is, which costs a leader that is only busy a ping.
+- Calls that ended with a dead channel counted as refusals by the server at that address, and paused a route that had just been told of
+  its new leader there.
+- Giving the preferred leader its turn only when it had itself restarted gained nothing. Those that had stayed up lost just as often.

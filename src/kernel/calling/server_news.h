@@ -1,0 +1,66 @@
+// What any of a kernel's channels has lately learnt of the server at an address, for the others to use. Most
+// channels carry a few calls a second, and one that has just opened knows nothing. Each would send a server
+// that is behind the same request five times, and together they would keep it behind.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "kernel/tuning.h"
+#include "wick/address.h"
+
+namespace wick::kernel {
+
+class ServerNews {
+ public:
+  explicit ServerNews(const Tuning& tuning) : tuning_(tuning) {}
+
+  // An answer has spent `delay` in queues, on a channel that opened at `opened`.
+  void on_answer(Address server, Instant opened, Duration delay, Instant now) {
+    Entry& entry = entry_of(server);
+    entry.delay = delay;
+    entry.answered_at = now;
+    if (opened <= entry.forgotten_to) entry.forgotten_to = Instant::min();
+  }
+
+  // The server no longer knows a channel that it knew at `last_heard`, so it has probably restarted since.
+  void on_disowned(Address server, Instant last_heard) {
+    Entry& entry = entry_of(server);
+    entry.forgotten_to = std::max(entry.forgotten_to, last_heard);
+  }
+
+  bool has_forgotten(Address server, Instant opened) const {
+    const Entry& entry = entries_[bucket(server)];
+    return entry.server == server && opened <= entry.forgotten_to;
+  }
+
+  // How long an answer may take before asking again is of any use. It is 0 unless the last met a long queue.
+  Duration patience_with(Address server, Instant now) const {
+    const Entry& entry = entries_[bucket(server)];
+    const bool behind = entry.server == server && entry.delay >= tuning_.long_queue &&
+                        now - entry.answered_at < tuning_.overload_memory;
+    return behind ? std::min(2 * entry.delay, tuning_.most_for_backlog) : 0ns;
+  }
+
+ private:
+  struct Entry {
+    Address server;
+    Duration delay{};
+    Instant answered_at{};
+    Instant forgotten_to = Instant::min();
+  };
+
+  // Servers that collide push each other out, which costs only packets.
+  static size_t bucket(Address server) { return server.packed() * 0x9e3779b97f4a7c15U >> 57; }
+
+  Entry& entry_of(Address server) {
+    Entry& entry = entries_[bucket(server)];
+    if (entry.server != server) entry = {server};
+    return entry;
+  }
+
+  const Tuning& tuning_;
+  std::array<Entry, 128> entries_{};
+};
+
+}  // namespace wick::kernel

@@ -1,0 +1,50 @@
+// One channel's experience of a server spares the next calls the same.
+#include "kernel/rig.h"
+
+namespace wick::testing {
+namespace {
+
+TEST(ServerNews, AServerThatIsBehindGetsEachRareCallOnce) {
+  Rig rig;
+  rig.add_client({address_of(rig.add_server())}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    const auto call_seldom = [&](int times) {
+      for (; times > 0; --times, loop.sleep_for(400ms)) EXPECT_TRUE(client.call("", Resend::harmless));
+    };
+    call_seldom(2);
+    rig.world->network().delay = 40ms;
+    call_seldom(2);
+    const int64_t before = loop.counter("kernel_packets_sent_total");
+    call_seldom(10);
+    EXPECT_EQ(loop.counter("kernel_packets_sent_total") - before, 10);
+  });
+  rig.run();
+}
+
+TEST(ServerNews, OneChannelFindsARestartOutForAll) {
+  Rig rig;
+  sim::Machine& server = rig.world->add_machine("server");
+  const auto serve = [&] {
+    const auto kernel = Kernel::open(server.loop(), address_of(server)).value();
+    std::ignore = parallel_for(server.loop(), 2, 2, [&](size_t port) -> Result<void> {
+      for (const auto listener = kernel->listen(key_number(port));;)
+        listener->put_reply(listener->get_request(), Message());
+    });
+  };
+  server.start(serve);
+  rig.add_client({address_of(server)}, [&](Client& client) {
+    const auto call = [&](uint8_t port, Resend resend) {
+      return client.call("", resend, 5s, {}, key_number(port).port);
+    };
+    for (const uint8_t port : {0, 1, 0}) EXPECT_TRUE(call(port, Resend::never));
+    server.kill();
+    server.start(serve);
+    EXPECT_TRUE(call(0, Resend::harmless));
+    // On its old channel this call would end as `outcome_unknown`.
+    EXPECT_TRUE(call(1, Resend::never));
+  });
+  rig.run();
+}
+
+}  // namespace
+}  // namespace wick::testing
