@@ -33,7 +33,21 @@ elections moves it by up to a second. The last two rows above cost nothing in th
 | Scouts, remembered delays and gentle probes | 2.7 | 3.1 | 6.8 | 288,000 |
 | One question, and the short map | 1.7 | 3.3 | 4.9 | 277,000 |
 | One hint for all channels | 1.2 | 3.9 | 5.5 | 270,000 |
-| The preferred leader first | @@ | |
+| The preferred leader first | 1.0 | 3.3 | 5.0 | |
+
+## Key exchanges
+
+With the repeated packets gone, X25519 was 15% of the callers' time in a real restart, and 7% of the servers'. One operation takes 35 µs, and
+each end did three.
+
+| Option | Operations at a server, for a client's three channels | Verdict |
+| --- | --- | --- |
+| As it was | 9 | |
+| One channel for all of a server's ports | 5, since each port must still be proved | Not built. Stamps, gaps, goodbyes and the choice of a shard all belong to a port |
+| Tickets under the port's key | 0 | Not built. Whoever stole that key later could read what had been recorded |
+| Ephemeral keys that last 10 s and remember their results | 4, or 5 if one channel is on another shard | Chosen. It has no new message, and nothing to fall back from. A client does one for each server and one for each port |
+
+The simulator still charges each handshake in full.
 
 ## What went wrong
 

@@ -23,12 +23,13 @@ real servers and 80 other nodes the time was 2.5 s, whether the servers had been
 | 2.5 to 5 | Lead, but survivors have up to four groups each, and then hand them to the preferred leaders. Each move costs every client an exchange |
 | From 5 | Two or three stay saturated, with a queue of hellos and then the backlog of calls. About 1,900 of the hellos had been abandoned |
 
-**Fix, in part.** A client that was told of a leader dropped its unanswered hello, or its silent channel, and made a new one. It now asks again
-on the same one. The last failure came at 11, 10.5 and over 11 s before, and comes at 9.5, 7 and 9 s now. The rest is open. One exchange for all
-of a server's ports would remove most of the work, but changes the protocol.
+**First fix.** A client that was told of a leader dropped its unanswered hello, or its silent channel, and made a new one. It now asks again
+on the same one. The last failure came at 11, 10.5 and over 11 s before, and comes at 9.5, 7 and 9 s with that.
+
+**Second fix.** Most of the work was [repeated packets, and not key exchanges](../outages.md). The last slow call now ends after 5 s in that column.
 
 **Wrong guess.** Giving key exchanges a smaller share of each turn brought the elections half a second sooner, but the last failure no sooner.
 
 **Cost.** One more round trip to a leader that has restarted since a client last used it.
 
-**Test.** `BusyLeader` in tests/locate for the part that is fixed. For the rest, `Overload.SoIsItWhenTheServersAreShortOfCores`, which is expected to fail, and the benchmark's `restart` scene.
+**Test.** `BusyLeader` in tests/locate, `OutageCosts`, `Overload.SoIsItWhenTheServersAreShortOfCores`, and the benchmark's `restart` scene.

@@ -41,7 +41,7 @@ class Endpoint {
   Counters& counters() { return counters_; }
   const Tuning& tuning() const { return tuning_; }
   BurstTurns& burst_turns() { return burst_turns_; }
-  PortKey take_ephemeral() { return ephemerals_.take(); }
+  Ephemeral take_ephemeral() { return ephemerals_.take(); }
 
   void favour(std::vector<Address> peers) { socket_->favour(favoured_ = std::move(peers)); }
   bool favours(Address peer) const { return std::ranges::find(favoured_, peer) != favoured_.end(); }

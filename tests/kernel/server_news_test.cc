@@ -27,14 +27,14 @@ TEST(ServerNews, OneChannelFindsARestartOutForAll) {
   const auto serve = [&] {
     const auto kernel = Kernel::open(server.loop(), address_of(server)).value();
     std::ignore = parallel_for(server.loop(), 2, 2, [&](size_t port) -> Result<void> {
-      for (const auto listener = kernel->listen(key_number(port));;)
+      for (const auto listener = kernel->listen(key_number(1 + port));;)
         listener->put_reply(listener->get_request(), Message());
     });
   };
   server.start(serve);
   rig.add_client({address_of(server)}, [&](Client& client) {
     const auto call = [&](uint8_t port, Resend resend) {
-      return client.call("", resend, 5s, {}, key_number(port).port);
+      return client.call("", resend, 5s, {}, key_number(1 + port).port);
     };
     for (const uint8_t port : {0, 1, 0}) EXPECT_TRUE(call(port, Resend::never));
     server.kill();

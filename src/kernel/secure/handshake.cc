@@ -2,7 +2,6 @@
 
 #include <sodium.h>
 
-#include "capability/random_secret.h"
 #include "wick/bytes.h"
 
 namespace wick::kernel {
@@ -12,7 +11,7 @@ constexpr size_t kFirstMessageOffset = kHintSize + sizeof(Port);
 constexpr size_t kPadding = kHelloSize - kFirstMessageOffset - noise::kFirstOverhead;
 constexpr size_t kNewestOffset = kHelloSize - kPadding + sizeof(ClockReading);
 constexpr size_t kTermsSize = 17;
-constexpr size_t kWelcomeSize = kPrefixSize + noise::kSecondOverhead + kTermsSize;
+constexpr size_t kWelcomeSize = kPrefixSize + sizeof(Salt) + noise::kSecondOverhead + kTermsSize;
 static_assert(kWelcomeSize <= kHelloSize);
 
 // The part of a hello between its channel and its Noise message.
@@ -20,9 +19,9 @@ std::string heading(ProtocolVersion oldest, const Port& port) { return big_endia
 
 std::string prologue(std::string_view heading) { return "wick" + std::string(heading); }
 
-std::string first_payload(ClockReading clock, ProtocolVersion newest) {
+std::string first_payload(ClockReading clock, ProtocolVersion newest, const Salt& salt) {
   std::string payload(kPadding, '\0');
-  Writer(payload.data()).number(clock).number(newest);
+  Writer(payload.data()).number(clock).number(newest).bytes(view_of(salt));
   return payload;
 }
 
@@ -40,22 +39,12 @@ Label label_for(const Port& port) {
   return std::max<Label>(Reader(view_of(port.bytes)).number<Label>(), kServersLabel + 1);
 }
 
-PortKey Ephemerals::make(Loop& loop) { return PortKey::from_secret(random_secret(loop)); }
-
-PortKey Ephemerals::take() {
-  timer_.start_when_idle();
-  if (!spare_) return make(loop_);
-  const PortKey key = *spare_;
-  sodium_memzero(spare_->secret.data(), spare_->secret.size());
-  spare_.reset();
-  return key;
-}
-
-ClientHandshake::ClientHandshake(const PortKey& ephemeral, const Port& port, ClockReading clock, Label label,
-                                 VersionRange versions)
+ClientHandshake::ClientHandshake(const Ephemeral& ephemeral, const Port& port, ClockReading clock,
+                                 Label label, VersionRange versions)
     : port_(port),
       versions_(versions),
-      initiator_(prologue(heading(versions.oldest, port)), ephemeral, first_payload(clock, versions.newest)),
+      initiator_(prologue(heading(versions.oldest, port)), ephemeral,
+                 first_payload(clock, versions.newest, ephemeral.salt())),
       channel_(channel_of(label, heading(versions.oldest, port) + initiator_.first_message())) {}
 
 std::string ClientHandshake::hello() {
@@ -70,7 +59,8 @@ std::string ClientHandshake::hello() {
 
 std::optional<ClientHandshake::Accepted> ClientHandshake::accept(std::string_view welcome) const {
   if (welcome.size() != kWelcomeSize) return std::nullopt;
-  const auto finished = initiator_.finish(welcome.substr(kPrefixSize));
+  const auto finished = initiator_.finish(welcome.substr(kPrefixSize + sizeof(Salt)),
+                                          welcome.substr(kPrefixSize, sizeof(Salt)));
   if (!finished || Port::of(finished->responder) != port_) return std::nullopt;
   Reader reader(finished->payload);
   const Terms terms{reader.number<uint64_t>(), reader.number<uint32_t>() * 1ms, reader.number<ClockReading>(),
@@ -101,7 +91,7 @@ ClockReading clock_of_hello(std::string_view hello) {
   return Reader(hello.substr(kHelloSize - kPadding)).number<ClockReading>();
 }
 
-std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view hello, const PortKey& key,
+std::optional<Welcome> answer_hello(const Ephemeral& ephemeral, std::string_view hello, const PortKey& key,
                                     const Terms& terms) {
   std::array<char, kTermsSize> payload;
   Writer(payload.data())
@@ -109,12 +99,13 @@ std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view h
       .number(static_cast<uint32_t>(terms.idle_life / 1ms))
       .number(terms.clock)
       .number(terms.version);
-  const auto response =
-      noise::respond(prologue(heading(static_cast<ProtocolVersion>(hello[kPrefixSize]), key.port)), key,
-                     ephemeral, hello.substr(kFirstMessageOffset), view_of(payload));
+  const auto response = noise::respond(
+      prologue(heading(static_cast<ProtocolVersion>(hello[kPrefixSize]), key.port)), key, ephemeral,
+      hello.substr(kFirstMessageOffset), view_of(payload), view_of(ephemeral.salt()));
   if (!response) return std::nullopt;
   std::string packet(kWelcomeSize, '\0');
   write_prefix(packet.data(), PacketType::welcome, read_prefix(hello)->channel)
+      .bytes(view_of(ephemeral.salt()))
       .bytes(response->second_message);
   return Welcome{std::move(packet), response->keys, terms.version};
 }

@@ -35,21 +35,6 @@ struct Terms {
   ProtocolVersion version = built_versions().newest;
 };
 
-// The key pairs that each serve one handshake. Making one is a third of either end's work, so the next is
-// made while the other end does its part.
-class Ephemerals {
- public:
-  explicit Ephemerals(Loop& loop) : loop_(loop), timer_(loop, [this] { spare_ = make(loop_); }) {}
-
-  static PortKey make(Loop& loop);
-  PortKey take();
-
- private:
-  Loop& loop_;
-  std::optional<PortKey> spare_;
-  Timer timer_;
-};
-
 // The client's half.
 class ClientHandshake {
  public:
@@ -58,7 +43,7 @@ class ClientHandshake {
     noise::Keys keys;
   };
 
-  ClientHandshake(const PortKey& ephemeral, const Port& port, ClockReading clock = 0,
+  ClientHandshake(const Ephemeral& ephemeral, const Port& port, ClockReading clock = 0,
                   Label label = kServersLabel, VersionRange versions = built_versions());
 
   ChannelId channel() const { return channel_; }
@@ -93,7 +78,7 @@ struct Welcome {
 };
 
 // For a hello that `port_of_hello` has passed.
-std::optional<Welcome> answer_hello(const PortKey& ephemeral, std::string_view hello, const PortKey& key,
+std::optional<Welcome> answer_hello(const Ephemeral& ephemeral, std::string_view hello, const PortKey& key,
                                     const Terms& terms);
 
 }  // namespace wick::kernel

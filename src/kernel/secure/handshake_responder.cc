@@ -1,11 +1,7 @@
 #include "kernel/secure/handshake_responder.h"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <vector>
-
-#include "capability/random_secret.h"
 
 namespace wick::kernel {
 namespace {
@@ -28,7 +24,7 @@ bool HandshakeResponder::answer(Hello hello) {
   const Duration gap = endpoint_.tuning().key_exchange_gap;
   if (endpoint_.favours(hello.from) || loop_repaid_at_ < now + kBurstOnLoop * gap) {
     loop_repaid_at_ = std::max(loop_repaid_at_, now) + gap;
-    auto welcome = answer_hello(endpoint_.take_ephemeral(), hello.datagram, hello.key, hello.terms);
+    auto welcome = answer_hello(ephemerals_.take(), hello.datagram, hello.key, hello.terms);
     if (!welcome) return false;
     welcomed_(hello, std::move(*welcome));
     return true;
@@ -48,19 +44,18 @@ bool HandshakeResponder::answer(Hello hello) {
 void HandshakeResponder::answer_waiting() {
   struct Answer {
     Hello hello;
-    Secret ephemeral;
+    Ephemeral ephemeral;
     std::optional<Welcome> welcome;
   };
   while (!waiting_.empty()) {
     std::vector<Answer> batch;
     batch.reserve(kHellosInBatch);
     for (; !waiting_.empty() && batch.size() < kHellosInBatch; waiting_.pop_front()) {
-      batch.push_back({std::move(waiting_.front()), random_secret(endpoint_.loop())});
+      batch.push_back({std::move(waiting_.front()), ephemerals_.take()});
     }
     endpoint_.loop().offload([&batch] {
       for (auto& [hello, ephemeral, welcome] : batch) {
-        welcome = answer_hello(PortKey::from_secret(ephemeral), hello.datagram, hello.key, hello.terms);
-        sodium_memzero(ephemeral.data(), ephemeral.size());
+        welcome = answer_hello(ephemeral, hello.datagram, hello.key, hello.terms);
       }
     });
     for (Answer& each : batch) {

@@ -37,6 +37,7 @@ class HandshakeResponder {
   Endpoint& endpoint_;
   size_t most_waiting_;
   Welcomed welcomed_;
+  Ephemerals ephemerals_{endpoint_.loop()};
   Instant loop_repaid_at_;
   std::deque<Hello> waiting_;
   // The channels of the hellos that are waiting, or are being answered on another core.

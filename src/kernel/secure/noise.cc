@@ -42,11 +42,15 @@ void Transcript::mix_hash(std::string_view data) {
   crypto_hash_sha256(hash_.data(), as_octets(input).data(), input.size());
 }
 
-bool Transcript::mix_key(const Secret& ours, const PublicKey& theirs) {
-  Secret shared;
-  if (crypto_scalarmult(shared.data(), ours.data(), theirs.data()) != 0) return false;
-  std::tie(chaining_key_, key_) = hkdf(chaining_key_, view_of(shared));
-  return true;
+void Transcript::mix_salt(std::string_view salt) {
+  if (salt.empty()) return;
+  mix_hash(salt);
+  std::tie(chaining_key_, key_) = hkdf(chaining_key_, view_of(hash_));
+}
+
+bool Transcript::mix_key(const std::optional<Secret>& shared) {
+  if (shared) std::tie(chaining_key_, key_) = hkdf(chaining_key_, view_of(*shared));
+  return shared.has_value();
 }
 
 std::string Transcript::encrypt_and_hash(std::string_view plaintext) {
@@ -69,35 +73,38 @@ Keys Transcript::split() const {
   return {first, second};
 }
 
-Initiator::Initiator(std::string_view prologue, const PortKey& ephemeral, std::string_view payload)
-    : transcript_(prologue), ephemeral_(ephemeral.secret), first_message_(view_of(ephemeral.public_key)) {
+Initiator::Initiator(std::string_view prologue, Ephemeral ephemeral, std::string_view payload)
+    : transcript_(prologue),
+      ephemeral_(std::move(ephemeral)),
+      first_message_(view_of(ephemeral_.public_key())) {
   transcript_.mix_hash(first_message_);
   transcript_.mix_hash(payload);
   first_message_ += payload;
 }
 
-Initiator::~Initiator() { sodium_memzero(ephemeral_.data(), ephemeral_.size()); }
-
-std::optional<Initiator::Finished> Initiator::finish(std::string_view second_message) const {
+std::optional<Initiator::Finished> Initiator::finish(std::string_view second_message,
+                                                     std::string_view salt) const {
   Transcript transcript = transcript_;
   Reader reader(second_message);
   PublicKey theirs;
   if (!copy_exactly(reader.bytes(theirs.size()), theirs)) return std::nullopt;
   transcript.mix_hash(view_of(theirs));
-  if (!transcript.mix_key(ephemeral_, theirs)) return std::nullopt;
+  transcript.mix_salt(salt);
+  if (!transcript.mix_key(ephemeral_.agree_with(theirs))) return std::nullopt;
 
   PublicKey responder;
   const auto identity = transcript.decrypt_and_hash(reader.bytes(responder.size() + kTagSize));
   if (!identity || !copy_exactly(*identity, responder)) return std::nullopt;
-  if (!transcript.mix_key(ephemeral_, responder)) return std::nullopt;
+  if (!transcript.mix_key(ephemeral_.agree_with(responder))) return std::nullopt;
 
   auto payload = transcript.decrypt_and_hash(reader.rest());
   if (!payload) return std::nullopt;
   return Finished{responder, std::move(*payload), transcript.split()};
 }
 
-std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const PortKey& ephemeral,
-                                std::string_view first_message, std::string_view payload) {
+std::optional<Response> respond(std::string_view prologue, const PortKey& identity,
+                                const Ephemeral& ephemeral, std::string_view first_message,
+                                std::string_view payload, std::string_view salt) {
   Transcript transcript(prologue);
   Reader reader(first_message);
   PublicKey theirs;
@@ -105,11 +112,12 @@ std::optional<Response> respond(std::string_view prologue, const PortKey& identi
   transcript.mix_hash(view_of(theirs));
   transcript.mix_hash(reader.rest());
 
-  std::string message(view_of(ephemeral.public_key));
+  std::string message(view_of(ephemeral.public_key()));
   transcript.mix_hash(message);
-  if (!transcript.mix_key(ephemeral.secret, theirs)) return std::nullopt;
+  transcript.mix_salt(salt);
+  if (!transcript.mix_key(ephemeral.agree_with(theirs))) return std::nullopt;
   message += transcript.encrypt_and_hash(view_of(identity.public_key));
-  if (!transcript.mix_key(identity.secret, theirs)) return std::nullopt;
+  if (!transcript.mix_key(agree(identity.secret, theirs))) return std::nullopt;
   message += transcript.encrypt_and_hash(payload);
 
   const Keys keys = transcript.split();

@@ -4,13 +4,17 @@
 //   <- e, ee, s, es
 //
 // The responder proves its static key, the initiator stays anonymous, and both add fresh randomness.
+//
+// There is one addition, because ephemeral keys serve several handshakes. The responder may send a salt in
+// the clear. After its `e`, both ends then do MixHash(salt) and MixKey(h). So every key depends on the whole
+// first message, in which the initiator has a salt of its own, and on the responder's.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "wick/capability.h"
+#include "kernel/secure/ephemeral.h"
 
 namespace wick::kernel::noise {
 
@@ -29,8 +33,9 @@ class Transcript {
   explicit Transcript(std::string_view prologue);
 
   void mix_hash(std::string_view data);
-  // Mixes in the Diffie-Hellman result. False for a public key of low order.
-  [[nodiscard]] bool mix_key(const Secret& ours, const PublicKey& theirs);
+  void mix_salt(std::string_view salt);
+  // Mixes in a Diffie-Hellman result. False if there is none.
+  [[nodiscard]] bool mix_key(const std::optional<Secret>& shared);
   std::string encrypt_and_hash(std::string_view plaintext);
   std::optional<std::string> decrypt_and_hash(std::string_view ciphertext);
   // The initiator's keys; the responder swaps them.
@@ -50,16 +55,15 @@ class Initiator {
     Keys keys;
   };
 
-  Initiator(std::string_view prologue, const PortKey& ephemeral, std::string_view payload);
-  ~Initiator();
+  Initiator(std::string_view prologue, Ephemeral ephemeral, std::string_view payload);
 
   const std::string& first_message() const { return first_message_; }
   // Changes nothing, so a forged message does not spoil the real one.
-  std::optional<Finished> finish(std::string_view second_message) const;
+  std::optional<Finished> finish(std::string_view second_message, std::string_view salt = {}) const;
 
  private:
   Transcript transcript_;
-  Secret ephemeral_;
+  Ephemeral ephemeral_;
   std::string first_message_;
 };
 
@@ -68,7 +72,8 @@ struct Response {
   Keys keys;
 };
 
-std::optional<Response> respond(std::string_view prologue, const PortKey& identity, const PortKey& ephemeral,
-                                std::string_view first_message, std::string_view payload);
+std::optional<Response> respond(std::string_view prologue, const PortKey& identity,
+                                const Ephemeral& ephemeral, std::string_view first_message,
+                                std::string_view payload, std::string_view salt = {});
 
 }  // namespace wick::kernel::noise

@@ -43,7 +43,7 @@ inline constexpr uint8_t kTypeBits = 0x1f;
 inline constexpr size_t kPrefixSize = 1 + sizeof(ChannelId);
 inline constexpr size_t kHintSize = kPrefixSize + 1;
 inline constexpr size_t kCookiePacketSize = kPrefixSize + sizeof(Cookie);
-inline constexpr size_t kHelloSize = 128;
+inline constexpr size_t kHelloSize = 144;
 inline constexpr size_t kTagSize = 16;
 inline constexpr size_t kSealedHeaderSize = kPrefixSize + 8;
 // The frames follow the header and two timestamps.
