@@ -121,3 +121,8 @@ members differed, and while a file cannot be restored the audit runs without pau
 
 **A starved machine.** One run on a single machine whose host gave it little time reached latencies of 17 s. Its 660 jobs made 10,585
 calls to ask where files had gone, one for each late chunk. A file's chunks now share one such question.
+
+## The tunnel's own limit
+
+**The question.** At five times the peak each server received 50,000 to 82,000 packets a second, with its loops a third idle. Was that all that
+the machines' network can carry? Only such machines can say, and three are enough: two send plain UDP at fixed rates, and one echoes it.
