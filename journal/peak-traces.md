@@ -39,7 +39,31 @@ The slowest 5% were all `toolchain`, apart from a `query` that fetched its rows 
 
 The holders' 12 MiB cost them bytes: each job of a crowd that arrives slowly now takes that much from the servers. The ration keeps it to a fifth of a 10 Gbit/s link.
 
+## At the peak
+
+`wick bench studio --duration 20s` ran on 1,012 nodes on a 32-core virtual machine, in turns with `ed28e76`. The new side also had `feae8a7`'s claims, and the tracing. No job or call failed.
+The host was busy, so these runs do not establish the gain.
+
+| Pair | Before: p50, p99 | Control | Seconds waited for the host | After | Control | Seconds waited |
+| --- | --- | --- | --- | --- | --- | --- |
+| The warm-up, whose first run was the machine's first | 99, 321 | 11, 86 | 2 | 75, 207 | 12, 56 | 7 |
+| First | 181, 518 | 19, 167 | 5 | 413, 1,547 | 23, 210 | 120 |
+| Second | 138, 420 | 16, 108 | 29 | 127, 359 | 15, 100 | 38 |
+| Third | 85, 228 | 4, 38 | 14 | 64, 178 | 6, 42 | 16 |
+
+In the last run a quarter of the jobs were cold. The slowest kinds at p50 were `unpack` (129), `link` (105) and `make` (89), and a cold `toolchain` took 144.
+On the small cluster, the mix went from 56 and 51 to 45 and 43 at p50, and from 155 and 154 to 114 and 106 at p99.
+
+## What remains
+
+- Each open of a small file is a request, and so is its release: 60 to 150 of each for a compile, a link or an import. `unpack` makes six for each file.
+- A linker that maps its new output faults in its zeros, 45 times.
+- Operands are fetched only once the profile has come, which took 18 ms in one trace at the peak.
+- The first job of a kind takes about 250 ms more than locally, and is given no program's pages.
+- `python3 -m venv` makes 15,800 requests, of which 6,400 are lookups, mostly of names that it is making. CMake's configuring makes 2,000. Neither was improved.
+
 ## Wrong guesses
 
 - **Couriers** start four threads and a dozen handshakes in a processor's first large fetch. With them off on every other processor, 4 to 10 MB took the same time, and 35 MB took 35 ms longer. They stay.
+- **Taking all 35 MB from the holders** left a cold `toolchain` at 101 ms.
 - **The price of a miss** in `ReadPatterns` was blamed for `query`. It was not changed.
