@@ -6,17 +6,18 @@ add_custom_command(
   DEPENDS cmake/check_layers.py ${layered}
   COMMENT "Checking the layers")
 
-add_executable(wick src/cli/main.cc layers.checked)
-target_link_libraries(wick wick_cli)
-add_executable(wick-tools tools/main.cc)
-target_link_libraries(wick-tools wick_tools)
-
-# Loading shared libraries would take longer than all else that a short command does.
-if(NOT WICK_SANITIZE AND NOT WICK_RACES)
-  foreach(program wick wick-tools)
+function(wick_link_program program layer)
+  target_link_libraries(${program} ${layer})
+  # Loading shared libraries would take longer than all else that a short command does.
+  if(NOT WICK_SANITIZE AND NOT WICK_RACES)
     set_property(TARGET ${program} PROPERTY WICK_STATIC ON)
     target_link_options(${program} PRIVATE -static-libstdc++ -static-libgcc -no-pie -Wl,--as-needed)
     # The C library's allocator takes over a third of a busy server's loop.
     target_link_libraries(${program} -l:libjemalloc.a)
-  endforeach()
-endif()
+  endif()
+endfunction()
+
+add_executable(wick src/cli/main.cc layers.checked)
+wick_link_program(wick wick_cli)
+add_executable(wick-tools tools/main.cc)
+wick_link_program(wick-tools wick_tools)

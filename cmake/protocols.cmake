@@ -9,6 +9,7 @@ add_custom_command(
   DEPENDS src/protocol/wick/options.proto)
 add_executable(protoc-gen-wick src/protocol/generator/main.cc ${CMAKE_BINARY_DIR}/generator/wick/options.pb.cc)
 target_include_directories(protoc-gen-wick SYSTEM PRIVATE ${CMAKE_BINARY_DIR}/generator)
+target_include_directories(protoc-gen-wick PRIVATE src)
 target_link_libraries(protoc-gen-wick protobuf::libprotoc protobuf::libprotobuf fmt::fmt)
 
 include(cmake/stubs.cmake)

@@ -55,6 +55,9 @@ add_executable(twin_file tests/system/twin_file/main.cc)
 target_link_libraries(twin_file wick_client)
 add_executable(failing_disk tests/system/failing_disk/main.cc)
 target_link_libraries(failing_disk PkgConfig::fuse)
+add_executable(next_release $<TARGET_OBJECTS:wick> tests/system/next_release/built_versions.cc)
+wick_link_program(next_release wick_cli)
+set_target_properties(next_release PROPERTIES OUTPUT_NAME wick RUNTIME_OUTPUT_DIRECTORY next)
 
 include(cmake/fuzz.cmake)
 

@@ -105,6 +105,9 @@ std::vector<Witness> ask_nodes(Survey& survey, Observer& observer, Duration pati
     row.up = true;
     row.waiting_for = status->waiting_for();
     row.version = status->version();
+    row.protocol = status->newest_protocol();
+    if (status->cluster_protocol() > survey.protocol.value_or(0))
+      survey.protocol = status->cluster_protocol();
     row.retiring = status->retiring();
     if (!status->groups().empty()) witnesses.push_back({&row, std::move(*status)});
   }

@@ -22,6 +22,7 @@ struct Survey {
     bool up = false;  // For a node that is here, its process exists. For any other, it answers.
     std::string waiting_for;
     std::string version;
+    std::optional<uint32_t> protocol;  // The newest that its release has.
     // These fields apply only to servers.
     bool retiring = false;
     std::optional<uint64_t> files_to_move;
@@ -37,6 +38,7 @@ struct Survey {
 
   std::vector<Node> nodes;
   std::vector<Group> groups;
+  std::optional<uint32_t> protocol;  // The version that the cluster uses.
   // Unknown while a name group has no leader, or a server whose copies are counted on has not answered.
   std::optional<uint64_t> files_short_of_copies;
   std::optional<uint64_t> files_short_of_third_copy;  // It includes those.

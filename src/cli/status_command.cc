@@ -1,6 +1,8 @@
 // `wick status`: prints a survey of the cluster, or what each node holds in memory.
 #include <fmt/format.h>
 
+#include <map>
+
 #include "admin/survey.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -33,7 +35,8 @@ Json json_of(const Survey& survey) {
                      {"up", node.up},
                      {"leads", node.leads},
                      {"waiting_for", node.waiting_for},
-                     {"version", node.version}});
+                     {"version", node.version},
+                     {"protocol", or_null(node.protocol)}});
     if (node.role != Role::server) continue;
     Json disks = Json::array();
     for (const proto::DiskState& disk : node.disks) disks.push_back(json_of(disk));
@@ -48,6 +51,7 @@ Json json_of(const Survey& survey) {
   }
   return {{"nodes", nodes},
           {"groups", groups},
+          {"protocol", or_null(survey.protocol)},
           {"files_short_of_copies", or_null(survey.files_short_of_copies)},
           {"files_short_of_third_copy", or_null(survey.files_short_of_third_copy)}};
 }
@@ -80,6 +84,21 @@ std::string disk_lines(const Survey::Node& server, bool all) {
   return text;
 }
 
+std::string versions_in(const Survey& survey) {
+  constexpr size_t kMostNamed = 12;
+  std::map<std::pair<uint32_t, std::string>, std::vector<std::string>> releases;
+  for (const Survey::Node& node : survey.nodes) {
+    if (node.protocol) releases[{*node.protocol, printable(node.version)}].push_back(printable(node.name));
+  }
+  std::string text;
+  for (const auto& [release, names] : releases) {
+    text += fmt::format("\nRelease {}, for protocols up to {}: {}", release.second, release.first,
+                        names.size() > kMostNamed ? fmt::format("{} nodes", names.size())
+                                                  : fmt::to_string(fmt::join(names, " ")));
+  }
+  return survey.protocol ? text + fmt::format("\nThe cluster uses protocol {}", *survey.protocol) : text;
+}
+
 std::string text_of(const Survey& survey, bool all) {
   std::string text = fmt::format("{:<8} {:<12} {:<22} {:<8} STATE\n", "NODE", "ROLE", "ADDRESS", "PID");
   size_t left_out = 0;
@@ -94,6 +113,7 @@ std::string text_of(const Survey& survey, bool all) {
     }
   }
   if (left_out > 0) text += fmt::format("and {} more that are up; --all lists them\n", left_out);
+  text += versions_in(survey);
 
   std::vector<std::string> leaderless;
   for (const Survey::Group& group : survey.groups) {

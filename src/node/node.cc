@@ -22,6 +22,7 @@ Node::Node(std::unique_ptr<Session> session, const NodeConfig& config)
 Result<proto::NodeStatus> Node::status(Call& /*call*/, const proto::Nothing& /*nothing*/) {
   proto::NodeStatus status;
   status.set_version(kVersion);
+  status.set_newest_protocol(built_versions().newest);
   status.set_instance(instance_);
   status.set_waiting_for(waiting_for());
   return status;

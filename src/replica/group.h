@@ -17,6 +17,7 @@
 #include "platform/encoding.h"
 #include "protocol/cluster.h"
 #include "protocol/record.h"
+#include "protocol/schema.h"
 #include "wick/service.h"
 
 namespace wick {
@@ -75,6 +76,8 @@ class Transaction : public View {
   virtual void invalidate(Topic topic) = 0;
   // The leader's wall clock when it proposed the entry, for file times.
   virtual int64_t wall_time() const = 0;
+  // The group's protocol version at this entry, which says what gates are open. See protocol/gates.h.
+  virtual ProtocolVersion version() const = 0;
 };
 
 // Stored in log entries: never renumber.
@@ -93,9 +96,10 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // This must depend only on the command and the transaction. An error discards the writes. Either way the
-  // result is the caller's reply, so a value must be the call's serialised reply message. `busy` alone is not
-  // stored as the reply, so that the call may commit again.
+  // This must depend only on the command and the transaction. Members compare their writes, so a later
+  // release may write otherwise only behind a gate. An error discards the writes. Either way the result is
+  // the caller's reply, so a value must be the call's serialised reply message. `busy` alone is not stored as
+  // the reply, so that the call may commit again.
   virtual Result<std::string> apply(Transaction& transaction, std::string_view command) = 0;
   // The state has been loaded or replaced by a snapshot: rebuild or drop whatever is kept in memory.
   virtual void reload(View& /*view*/) {}
@@ -115,8 +119,9 @@ class Group {
   virtual GroupId id() const = 0;
   virtual const Port& port() const = 0;
 
-  // These four are for start-up, before `Replicas::start`.
-  virtual void add_machine(MachineId id, StateMachine& machine) = 0;
+  // These four are for start-up, before `Replicas::start`. `commands` is null if the machine only stores
+  // their bytes.
+  virtual void add_machine(MachineId id, StateMachine& machine, Schema commands) = 0;
   virtual void add_service(Service& service) = 0;
   // Surrounds every call that reaches a service.
   virtual void set_gate(Server::Wrapper gate) = 0;
@@ -126,6 +131,7 @@ class Group {
 
   // Blocks until the command is applied here, and returns its result. `not_here` and `busy` mean that it
   // never will be; `outcome_unknown` means that leadership was lost meanwhile. Handlers pass all three on.
+  // A command that holds anything which the group's version does not define is `invalid`.
   virtual Result<std::string> commit(MachineId machine, std::string command,
                                      const CommitOptions& options) = 0;
 

@@ -20,6 +20,7 @@ const std::map<std::string, Function>& targets() {
       {"requests", check_requests},
       {"replies", check_replies},
       {"index", check_index},
+      {"schemas", check_schemas},
       {"log", check_log},
       {"volume", check_volume},
   };

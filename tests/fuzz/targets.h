@@ -32,6 +32,7 @@ void check_requests(std::string_view input);
 void check_replies(std::string_view input);
 void check_index(std::string_view input);
 
+void check_schemas(std::string_view input);
 void check_log(std::string_view input);
 void check_volume(std::string_view input);
 

@@ -30,7 +30,7 @@ class Replies : public testing::Test {
         SharedStore store(machine_.loop(), machine_.disk(), reserve, limits_.cache_bytes);
         must(store.open());
         state_.emplace(machine_.loop(), store, 0, limits_);
-        state_->add_machine(MachineId::directory, counting_);
+        state_->add_machine(MachineId::directory, counting_, /*commands=*/nullptr);
         state_->load();
         body();
       });

@@ -104,11 +104,13 @@ void Rig::run(size_t founders, const std::function<void(Client&)>& body) {
     ASSERT_TRUE(await_settled());
     Client client(*this, loop());
     body(client);
+    EXPECT_TRUE(has_miscounter_ || total("digests_differed") == 0);
   });
 }
 
 void Rig::serve(Node& node) {
-  const auto kernel = must(Kernel::open(node.machine->loop(), {node.machine->ip(), kUdpPort}));
+  const auto kernel =
+      must(Kernel::open(node.machine->loop(), {node.machine->ip(), kUdpPort}, {.versions = node.versions}));
   kernel->set_resolver(this);
   Server own_port(*kernel, own_key(keys_, node.id));
   WitnessRecord record{node.saved};
@@ -119,8 +121,15 @@ void Rig::serve(Node& node) {
     node.saved = witnessed;
     return {};
   };
-  const auto replicas = must(Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always,
-                                            limits_, std::move(record)));
+  ReplicaLimits limits = limits_;
+  limits.versions = node.versions;
+  const auto opened = Replicas::open(*kernel, node.machine->disk(), keys_, node.id, own_port, always, limits,
+                                     std::move(record));
+  node.refusal = opened ? "" : opened.error().message;
+  if (node.refusal.contains("protocol version")) return;
+  WICK_CHECK(opened.has_value());
+  const std::unique_ptr<Replicas>& replicas = *opened;
+  has_miscounter_ |= node.miscounts_in.has_value();
   std::deque<TallyServer> tallies;
   const Finally stop([&] {
     node.replicas = nullptr;
@@ -128,7 +137,8 @@ void Rig::serve(Node& node) {
     replicas->stop();
   });
   for (GroupId group = 0; group < kFoundedGroups; ++group)
-    tallies.emplace_back(kernel->loop(), replicas->group(group), keys_);
+    tallies.emplace_back(kernel->loop(), replicas->group(group), keys_).miscounts =
+        node.miscounts_in == group;
   replicas->set_roster(node.roster.value_or(roster_));
   replicas->start();
   replicas->set_roster(node.roster.value_or(roster_));

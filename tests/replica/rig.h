@@ -25,6 +25,9 @@ class Rig : private Resolver {
     Witnessed saved = {};                          // In the node's folder, beside its data.
     Witnessed noted = {};                          // In its machine's memory.
     std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
+    VersionRange versions = built_versions();      // These two take effect at its next start.
+    std::optional<GroupId> miscounts_in = {};
+    std::string refusal = {};  // Why it did not start.
   };
 
   class Client {
@@ -91,6 +94,7 @@ class Rig : private Resolver {
   ReplicaLimits limits_;
   proto::ClusterMap roster_;
   std::deque<Node> nodes_;
+  bool has_miscounter_ = false;
   std::unique_ptr<sim::World> world_;
 };
 

@@ -3,6 +3,7 @@
 
 #include "platform/encoding.h"
 #include "replica/group.h"
+#include "replica/tally.schema.h"
 #include "replica/tally.wick.h"
 
 namespace wick::test {
@@ -11,9 +12,11 @@ class TallyServer final : public TallyService, public StateMachine {
  public:
   TallyServer(Loop& loop, Group& group, const ClusterKeys& keys)
       : TallyService(keys.mint()), loop_(loop), group_(group), keys_(keys) {
-    group.add_machine(MachineId::directory, *this);
+    group.add_machine(MachineId::directory, *this, schema_of<Addition>);
     group.add_service(*this);
   }
+
+  bool miscounts = false;  // A bug in this server alone.
 
   static uint64_t value_of(View& view, const std::string& counter) {
     const auto bytes = view.get("c" + counter);
@@ -41,13 +44,14 @@ class TallyServer final : public TallyService, public StateMachine {
   Result<std::string> apply(Transaction& transaction, std::string_view command) override {
     const auto addition = parse_record<Addition>(command);
     const uint64_t before = value_of(transaction, addition.counter());
+    const uint64_t after = before + 1 + addition.extra() + (miscounts ? 1 : 0);
     // Written before the check, so that a refusal has something to undo.
-    transaction.put("c" + addition.counter(), big_endian(before + 1));
-    transaction.put("h" + addition.counter() + "/" + big_endian(before + 1),
+    transaction.put("c" + addition.counter(), big_endian(after));
+    transaction.put("h" + addition.counter() + "/" + big_endian(after),
                     big_endian(addition.id()) + addition.padding());
     WICK_TRY(check(before, addition));
     Count count;
-    count.set_value(before + 1);
+    count.set_value(after);
     return count.SerializeAsString();
   }
 

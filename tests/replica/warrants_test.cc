@@ -25,7 +25,7 @@ class Warrant : public testing::Test {
         SharedStore store(machine_.loop(), machine_.disk(), reserve, limits_.cache_bytes);
         must(store.open());
         state_.emplace(machine_.loop(), store, 0, limits_);
-        state_->add_machine(MachineId::directory, writing_);
+        state_->add_machine(MachineId::directory, writing_, /*commands=*/nullptr);
         state_->load();
         warrants_.emplace(machine_.loop()).set_lease_end(machine_.loop().now() + 1h);
         body();

@@ -23,6 +23,7 @@ class Store final : public Transaction {
   void observe(const Topic& /*topic*/) override {}
   void invalidate(Topic /*topic*/) override {}
   int64_t wall_time() const override { return 0; }
+  ProtocolVersion version() const override { return built_versions().newest; }
 
   std::map<std::string, std::string, std::less<>> values_;
 };

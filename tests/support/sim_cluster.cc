@@ -59,6 +59,7 @@ void SimCluster::run(const std::function<void()>& body, Duration limit) {
         for (const auto& [name, member] : members_) start(name);
         if (wait_until_serving()) body();
         for (const std::string& name : names(Role::server)) expect_short_turns(machine(name));
+        EXPECT_EQ(world_->total("replica_digests_differed_total"), 0);
         client_.reset();
         session_.reset();
         for (const auto& [name, member] : members_) kill(name);

@@ -1,5 +1,5 @@
 // protoc-gen-wick: from NAME.proto, makes the lite message classes NAME.pb.h and NAME.pb.cc, and NAME.wick.h
-// with a typed stub and a server base class for each service.
+// with a typed stub and a server base class for each service. Wick's own files also get NAME.schema.h.
 #include <fmt/format.h>
 #include <google/protobuf/compiler/code_generator.h>
 #include <google/protobuf/compiler/cpp/cpp_generator.h>
@@ -16,13 +16,14 @@
 #include <stdexcept>
 #include <string>
 
+#include "protocol/generator/schemas.h"
 #include "wick/options.pb.h"
 
 namespace {
 
 namespace pb = google::protobuf;
+using wick::generator::kOptionsFile;
 
-constexpr std::string_view kOptionsFile = "wick/options.proto";
 constexpr uint32_t kDefaultServiceNumber = 256;
 
 constexpr std::string_view kServiceTemplate = R"(
@@ -167,9 +168,13 @@ class Generator : public pb::compiler::CodeGenerator {
   bool Generate(const pb::FileDescriptor* file, const std::string& /*parameter*/,
                 pb::compiler::GeneratorContext* context, std::string* error) const override try {
     const std::string stem = pb::compiler::cpp::StripProto(file->name());
-    const std::string header = stub_header(*file, stem);
-    const std::unique_ptr<pb::io::ZeroCopyOutputStream> output(context->Open(stem + ".wick.h"));
-    pb::io::Printer(output.get(), '$').PrintRaw(header);
+    const auto write = [&](const std::string& name, const std::string& text) {
+      const std::unique_ptr<pb::io::ZeroCopyOutputStream> output(context->Open(name));
+      pb::io::Printer(output.get(), '$').PrintRaw(text);
+    };
+    write(stem + ".wick.h", stub_header(*file, stem));
+    if (file->package().starts_with("wick."))
+      write(stem + ".schema.h", wick::generator::SchemaHeader(*file).text());
     pb::DescriptorPool pool;
     return pb::compiler::cpp::CppGenerator().Generate(messages_only(*file, pool), "", context, error);
   } catch (const std::invalid_argument& complaint) {

@@ -22,22 +22,22 @@ Applier::Applier(Loop& loop, const Raft& raft, GroupState& state, Warrants& warr
 void Applier::run() {
   const auto dropped = [&] { return raft_.log().blank() && !state_.blank(); };
   while (true) {
-    applicable_.wait_for([&] { return raft_.commit() > applied() || dropped(); });
+    applicable_.wait_for([&] { return can_apply() || dropped(); });
     Semaphore::Held alone = state_.lock();
     if (dropped()) {
       ++loop_.counter("replica_groups_dropped_total");
       state_.replace({});
       snapshots_.sweep_soon();
-    } else if (raft_.commit() > applied()) {
+    } else if (can_apply()) {
       apply_batch();
     }
     alone = {};
-    if (raft_.commit() > applied()) loop_.yield();
+    if (can_apply()) loop_.yield();
   }
 }
 
 void Applier::wake() {
-  if (raft_.commit() > applied() || raft_.log().blank() != state_.blank()) applicable_.notify_all();
+  if (can_apply() || raft_.log().blank() != state_.blank()) applicable_.notify_all();
 }
 
 void Applier::apply_batch() {

@@ -23,6 +23,7 @@ class Applier {
 
  private:
   uint64_t applied() const { return state_.applied().index(); }
+  bool can_apply() const { return raft_.commit() > applied() && state_.obstacle().empty(); }
   void apply_batch();
 
   Loop& loop_;

@@ -1,14 +1,20 @@
 #include "replica/host/group_state.h"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include <utility>
 
+#include "protocol/gates.h"
 #include "protocol/record.h"
 #include "replica/skipped_numbers.h"
+#include "replica/storage/storage.schema.h"
 
 namespace wick::replica {
 namespace {
 
 constexpr size_t kAllShares = size_t{1} << 30;
+constexpr Duration kCheckpointEvery = 1s;
 
 std::optional<CallId> call_of(const Command& command) {
   CallId call{.sequence = command.sequence(), .floor = command.floor(), .stamp = command.stamp()};
@@ -58,6 +64,7 @@ GroupState::GroupState(Loop& loop, SharedStore& store, GroupId group, const Repl
       group_(group),
       limits_(limits),
       lock_(loop, kAllShares),
+      newest_(limits.newest_version()),
       repeated_(loop.counter("replica_replies_repeated_total")) {}
 
 Semaphore::Held GroupState::lock() { return lock_.acquire(kAllShares); }
@@ -65,9 +72,10 @@ Semaphore::Held GroupState::lock() { return lock_.acquire(kAllShares); }
 void GroupState::load() {
   applied_ = read_applied(store_, group_);
   prefix_ = state_prefix(group_, applied_.generation());
+  checkpoints_.clear();
   Batch batch = view();
   if (!replies_.load(batch)) store_.report_damage("a stored reply is malformed");
-  for (const auto& [id, machine] : machines_) machine->reload(batch);
+  for (const auto& [id, machine] : machines_) machine.runs->reload(batch);
 }
 
 void GroupState::replace(const Applied& applied) {
@@ -83,7 +91,14 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
   outcomes.reserve(entries.size());
   Command command;
   for (const LogEntry& entry : entries) {
-    WICK_CHECK(command.ParseFromString(entry.data()));
+    if (std::optional<std::string> unknown = decode(entry, applied.version(), command)) {
+      obstacle_ = std::move(*unknown);
+      break;
+    }
+    const bool is_checkpoint =
+        entry.term() != applied.term() ||
+        Duration(command.time()) / kCheckpointEvery > Duration(applied.time()) / kCheckpointEvery;
+    applied.set_version(std::max(applied.version(), command.version()));
     applied.set_index(applied.index() + 1);
     if (entry.term() != applied.term() && entry.term() >= kLeastTermStep) {
       batch.set(kTermSpace, big_endian(applied.index()), big_endian(entry.term()));
@@ -96,6 +111,7 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
     if (entry.skip() != 0) batch.put(kSkippedNumbersKey, big_endian(skipped_numbers(batch) + entry.skip()));
     outcomes.push_back(execute(batch, applied, command));
     replies_.expire(batch, applied, limits_);
+    digest_entry(batch, applied, is_checkpoint);
   }
   warrants.on_written(batch.changes, prefix_.size());
   for (const Outcome& outcome : outcomes) warrants.on_invalidated(outcome.invalidated);
@@ -104,6 +120,49 @@ std::vector<Outcome> GroupState::apply(std::span<const LogEntry> entries, Warran
   store_.write(batch.changes);
   applied_ = std::move(applied);
   return outcomes;
+}
+
+std::optional<std::string> GroupState::decode(const LogEntry& entry, uint32_t version,
+                                              Command& command) const {
+  WICK_CHECK(command.ParseFromString(entry.data()));
+  version = std::max(version, command.version());
+  if (version > newest_) return fmt::format("protocol version {}", version);
+  if (!is_open(Gate::checked_commands, version)) return std::nullopt;
+  if (auto part = find_unknown(schema_of<LogEntry>, entry.SerializeAsString(), newest_)) return part;
+  if (auto part = find_unknown(schema_of<Command>, entry.data(), newest_)) return *part + " of its data";
+  return find_unknown_in(command, newest_);
+}
+
+std::optional<std::string> GroupState::find_unknown_in(const Command& command,
+                                                       ProtocolVersion version) const {
+  Schema schema = schema_of<Reply>;
+  if (command.machine() != 0) {
+    const auto machine = machines_.find(command.machine());
+    if (machine == machines_.end()) return fmt::format("a command for state machine {}", command.machine());
+    schema = machine->second.commands;
+  }
+  const auto part = schema != nullptr ? find_unknown(schema, command.body(), version) : std::nullopt;
+  if (!part) return std::nullopt;
+  return fmt::format("{} of a command for state machine {}", *part, command.machine());
+}
+
+void GroupState::digest_entry(Batch& batch, Applied& applied, bool is_checkpoint) {
+  const std::string writes = big_endian(batch.take_hash_of_writes());
+  if (!is_open(Gate::state_digests, applied.version())) return;
+  applied.set_digest(XXH3_64bits_withSeed(writes.data(), writes.size(), applied.digest()));
+  if (!is_checkpoint) return;
+  if (checkpoints_.size() == kKeptCheckpoints) checkpoints_.pop_front();
+  Checkpoint& checkpoint = checkpoints_.emplace_back();
+  checkpoint.set_group(group_);
+  checkpoint.set_term(applied.term());
+  checkpoint.set_index(applied.index());
+  checkpoint.set_digest(applied.digest());
+}
+
+void GroupState::mark_outvoted(uint64_t era) {
+  applied_.set_outvoted_in_era(era);
+  checkpoints_.clear();
+  store_.write({{applied_key(group_), applied_.SerializeAsString()}});
 }
 
 Outcome GroupState::execute(Batch& batch, const Applied& applied, const Command& command) {
@@ -128,10 +187,8 @@ Outcome GroupState::execute(Batch& batch, const Applied& applied, const Command&
 
 Result<std::string> GroupState::run_machine(Batch& batch, const Command& command) {
   if (command.machine() == 0) return result_of(parse_record<Reply>(command.body()));
-  // Skipping a command would leave this member's state unlike the others'.
-  const auto machine = machines_.find(command.machine());
-  if (machine == machines_.end()) panic("the log has a command from a later release: upgrade this server");
-  return machine->second->apply(batch, command.body());
+  WICK_CHECK(machines_.contains(command.machine()));
+  return machines_[command.machine()].runs->apply(batch, command.body());
 }
 
 }  // namespace wick::replica

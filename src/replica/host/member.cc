@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/storage/storage.schema.h"
+
 namespace wick::replica {
 
 Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
@@ -12,7 +14,7 @@ Member::Member(MemberContext& host, GroupId id, PersistentState persistent)
             [&loop = host.loop](std::string_view event) {
               ++loop.counter(fmt::format("replica_{}_total", event));
             }) {
-  state_.add_machine(MachineId::disputes, disputes_);
+  state_.add_machine(MachineId::disputes, disputes_, schema_of<DisputeRecord>);
 }
 
 void Member::start() {
@@ -26,6 +28,7 @@ void Member::start() {
   server_.raise_stamp(applied());
   threads_.spawn([this] { unless_damaged([&] { applier_.run(); }); });
   threads_.spawn([this] { unless_damaged([&] { snapshots_.run(); }); });
+  threads_.spawn([this] { unless_damaged([&] { digests_.run(); }); });
   threads_.spawn([this] { governor_.run(); });
   advance();
 }
@@ -68,7 +71,7 @@ void Member::enter_era(const Heirs& heirs, bool vouched_for) {
 void Member::advance() {
   raft_.check_invariants();
   tenure_.leases().set_confirmed(raft_.lease_end() - kLease);
-  if (tenure_.term() != 0 && !tenure_.serving()) stop_serving();
+  if (tenure_.term() != 0 && (!tenure_.serving() || is_halted())) stop_serving();
   if (tenure_.term() != 0) tenure_.warrants().set_lease_end(raft_.lease_end());
   if (!host_.stopped_by.empty()) tenure_.warrants().revoke_all();
   // Nobody waits for a follower to apply, so it does that while its disk syncs the next entries.
@@ -80,7 +83,7 @@ void Member::advance() {
 }
 
 void Member::step(ServerId from, const RaftMessage& message, Instant now) {
-  if (!is_running()) return;
+  if (!is_running() || is_halted()) return;
   raft_.step(from, message, now);
   if (message.has_append() && raft_.leader() == from) news_.on_heartbeat(from, now);
   advance();
@@ -102,6 +105,7 @@ void Member::tick(Instant now, Duration running, Duration syncing, bool disk_ful
 void Member::post_messages(Instant now) {
   if (!is_running() || !std::exchange(may_have_messages_, false)) return;
   raft_.take_messages(now, outgoing_);
+  if (is_halted()) outgoing_.clear();
   for (Outgoing& outgoing : outgoing_) host_.peers.post(std::move(outgoing));
   outgoing_.clear();
 }
@@ -118,13 +122,13 @@ void Member::announce(Envelope& envelope) const {
 
 void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
   if (!is_running()) return;
-  if (!raft_.agrees_with(from, {leadership.term(), leadership.applied()}, leadership.term()))
+  if (!is_halted() && !raft_.agrees_with(from, {leadership.term(), leadership.applied()}, leadership.term()))
     return advance();
   if (news_.overtakes(leadership, now)) return;
   news_.on_announcement(from, leadership, now);
   note_stop(leadership.stopped_by());
   server_.raise_stamp(leadership.applied());
-  if (leadership.has_members() && !is_member(leadership.members(), host_.self)) {
+  if (leadership.has_members() && !is_member(leadership.members(), host_.self) && !is_halted()) {
     raft_.leave(from, {leadership.term(), leadership.applied()}, now);
     advance();
   }
@@ -133,10 +137,12 @@ void Member::hear(ServerId from, const Leadership& leadership, Instant now) {
 
 void Member::on_applied(uint64_t first, std::vector<Outcome> outcomes) {
   disk_.on_applied();
+  digests_.on_applied();
+  host_.version.note(state_.applied().version());
   server_.raise_stamp(applied());
   if (tenure_.serving()) {
     for (Outcome& outcome : outcomes) proposals_.deliver(first++, std::move(outcome));
-  } else if (raft_.role() == Raft::Role::leader && state_.applied().term() == raft_.term()) {
+  } else if (raft_.role() == Raft::Role::leader && state_.applied().term() == raft_.term() && !is_halted()) {
     start_serving();
   }
   if (tenure_.serving()) note_stop(stopping_witness());
@@ -172,7 +178,6 @@ Result<void> Member::require_room() const {
 }
 
 Result<std::string> Member::commit(MachineId machine, std::string command, const CommitOptions& options) {
-  WICK_CHECK(state_.has_machine(machine));
   Command entry;
   entry.set_machine(static_cast<uint32_t>(machine));
   entry.set_body(std::move(command));
@@ -200,7 +205,8 @@ Result<void> Member::read_stale(const std::function<Result<void>(View&)>& reader
   const Semaphore::Held share = state_.share();
   Batch view = state_.view();
   Result<void> result;
-  if (state_.blank() || !unless_damaged([&] { result = reader(view); })) return tenure_.not_here();
+  if (state_.blank() || is_halted() || !unless_damaged([&] { result = reader(view); }))
+    return tenure_.not_here();
   return result;
 }
 
@@ -211,6 +217,12 @@ std::string Member::names(const std::set<ServerId>& servers) const {
 }
 
 std::string Member::refusal() const {
+  if (!state_.obstacle().empty()) {
+    return fmt::format(
+        "entry {} of {} has {}, which this release of Wick does not understand; this server's data was left "
+        "as it is, so install the release that the other servers have",
+        applied() + 1, group_name(id_), state_.obstacle());
+  }
   if (!raft_.outnumbered()) return "";
   return fmt::format(
       "this server's history of {} differs from that of {}, and its data was left as it is; to give that up, "
@@ -242,12 +254,15 @@ GroupStatus Member::status() const {
   std::ranges::sort(status.members);
   const bool expected = members.voters().empty() && among(host_.placement[id_], host_.self);
   status.member = expected || is_member(members, host_.self);
-  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self);
-  status.trusted = raft_.trusted();
+  status.voting = raft_.phase() == Raft::Phase::recovered && among(own.voters(), host_.self) && !is_halted();
+  status.trusted = raft_.trusted() && !is_halted();
   status.applied = applied();
+  status.version = state_.applied().version();
   if (!status.member || status.voting) return status;
 
-  if (!raft_.dissenters().empty()) {
+  if (is_halted()) {
+    status.waiting_for = digests_.verdict().empty() ? "a later release of Wick" : digests_.verdict();
+  } else if (!raft_.dissenters().empty()) {
     status.waiting_for =
         fmt::format("a choice between two histories, since {} has changes that this server lacks",
                     names(raft_.dissenters()));

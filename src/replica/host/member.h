@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replica/host/applier.h"
+#include "replica/host/digests.h"
 #include "replica/host/governor.h"
 #include "replica/host/group_server.h"
 
@@ -18,7 +19,9 @@ class Member final : public Group {
 
   GroupId id() const override { return id_; }
   const Port& port() const override { return host_.keys.group_key(id_).port; }
-  void add_machine(MachineId id, StateMachine& machine) override { state_.add_machine(id, machine); }
+  void add_machine(MachineId id, StateMachine& machine, Schema commands) override {
+    state_.add_machine(id, machine, commands);
+  }
   void add_service(Service& service) override { server_.add(service); }
   void set_gate(Server::Wrapper gate) override { server_.set_gate(std::move(gate)); }
   void while_leading(std::function<void()> duty) override { governor_.add_duty(std::move(duty)); }
@@ -42,6 +45,7 @@ class Member final : public Group {
 
   Raft& raft() { return raft_; }
   Disputes& disputes() { return disputes_; }
+  Digests& digests() { return digests_; }
   // Call it after every change to `raft`.
   void advance();
   void wake_applier() { applier_.wake(); }
@@ -58,6 +62,10 @@ class Member final : public Group {
 
   uint64_t applied() const { return state_.applied().index(); }
   bool awaits_laggard(Instant now) const { return retention_.awaits_laggard(now); }
+  // Its state cannot follow the log, or has not. To its group it is then as if cut off, so it erases nothing.
+  bool is_halted() const {
+    return !state_.obstacle().empty() || state_.is_outvoted(host_.era) || host_.version.is_too_old();
+  }
   GroupStatus status() const;
   Holding holding() const;
   // As `Replicas::refusal`.
@@ -81,6 +89,7 @@ class Member final : public Group {
   bool may_have_messages_ = false;
   std::vector<Outgoing> outgoing_;  // Reused, to save an allocation for each turn.
   GroupState state_{host_.loop, host_.store, id_, host_.limits};
+  Digests digests_{host_, id_, raft_, state_, [this] { advance(); }};
   DiskHealth disk_;
   LogRetention retention_{host_, raft_};
   SnapshotFetcher snapshots_{host_, id_, raft_, state_, [this] { advance(); }};
@@ -88,7 +97,7 @@ class Member final : public Group {
   Tenure tenure_{host_.loop, raft_, news_};
   Applier applier_{host_.loop,         raft_,      state_,
                    tenure_.warrants(), snapshots_, std::bind_front(&Member::on_applied, this)};
-  Proposals proposals_{host_.loop, raft_, state_, retention_, tenure_, [this] { advance(); }};
+  Proposals proposals_{host_.loop, raft_, state_, retention_, tenure_, host_.version, [this] { advance(); }};
   Governor governor_{host_, id_, raft_, disk_, tenure_, proposals_, [this] { advance(); }};
   Disputes disputes_{host_, raft_, state_, proposals_, id_};
   GroupServer server_{host_, id_, state_, tenure_, proposals_, disputes_};

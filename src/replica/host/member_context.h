@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "replica/host/cluster_version.h"
 #include "replica/host/peers.h"
 #include "replica/host/placement.h"
 #include "replica/host/replicas.h"
@@ -33,6 +34,7 @@ struct MemberContext {
   size_t laggards = 0;  // Groups for which `awaits_laggard` held at the last tick.
   Unheard unheard = {};
   uint64_t era = 0;
+  ClusterVersion version{self, limits.newest_version()};
   // Since then this server has run, and has kept hearing from every other.
   Instant whole_since = kNever;
   // The groups whose leaders say that a witness has stopped the cluster, each with that one's address.

@@ -12,6 +12,7 @@ constexpr int kMostCalls = 8;
 constexpr size_t kMostQueuedBytes = 40 << 20;
 constexpr size_t kMostBytesInReply = 128 << 10;
 constexpr int kMostQueuedMessages = 4096;
+constexpr int kMostQueuedCheckpoints = 2 * kMostGroups;
 // Servers that share no group still hear from each other this often.
 constexpr int kTicksBetweenAnnouncements = 4;
 constexpr Duration kCallTime = 500ms;
@@ -67,6 +68,12 @@ void Peers::post(Outgoing outgoing) {
   if (peer.queued_bytes > kMostQueuedBytes || peer.queued.messages_size() > kMostQueuedMessages) take(peer);
   peer.queued_bytes += entry_bytes(outgoing.message);
   *peer.queued.add_messages() = std::move(outgoing.message);
+}
+
+void Peers::post(ServerId to, const Checkpoint& checkpoint) {
+  const auto found = peers_.find(to);
+  if (found == peers_.end() || found->second.queued.checkpoints_size() >= kMostQueuedCheckpoints) return;
+  *found->second.queued.add_checkpoints() = checkpoint;
 }
 
 void Peers::announce_soon() {

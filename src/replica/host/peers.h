@@ -36,6 +36,8 @@ class Peers {
   void learn(const proto::ServerRecord& server);
   // Queues a message until `flush`.
   void post(Outgoing outgoing);
+  // Queues a checkpoint until an envelope leaves anyway.
+  void post(ServerId to, const Checkpoint& checkpoint);
   void announce_soon();
   void flush();
   // Every `kHeartbeat`, with the time for which this server has run since the last.

@@ -1,5 +1,7 @@
 #include "replica/host/proposals.h"
 
+#include <fmt/format.h>
+
 namespace wick::replica {
 namespace {
 
@@ -14,12 +16,13 @@ std::unexpected<Error> leadership_lost() {
 }
 
 Proposals::Proposals(Loop& loop, Raft& raft, const GroupState& state, const LogRetention& retention,
-                     Tenure& tenure, std::function<void()> advance)
+                     Tenure& tenure, const ClusterVersion& version, std::function<void()> advance)
     : loop_(loop),
       raft_(raft),
       state_(state),
       retention_(retention),
       tenure_(tenure),
+      version_(version),
       advance_(std::move(advance)),
       commits_(loop.counter("replica_commits_total")) {}
 
@@ -28,6 +31,13 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
     return fail(Code::too_large, "a change may be at most 8 MiB");
   tenure_.changed().wait_for([&] { return !held(); });
   if (!tenure_.serving()) return tenure_.not_here();
+  // Commands hold parts of requests, so a later client's could otherwise stop every member.
+  if (const auto unknown = state_.find_unknown_in(command, next_version())) {
+    ++loop_.counter("replica_commands_refused_total");
+    return fail(Code::invalid, fmt::format("the request needs a later protocol version than the cluster's, "
+                                           "which is {} and lacks {}; upgrade every server first",
+                                           next_version(), *unknown));
+  }
   const Log& log = raft_.log();
   if (unapplied_.size() >= kMostProposals ||
       log.bytes_after(state_.applied().index()) > kMostUnappliedBytes ||
@@ -43,9 +53,7 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
     return fail(Code::busy, "the group takes changes slowly while one of its servers catches up");
   }
 
-  last_proposed_ = tenure_.log_time();
-  command.set_time(tenure_.log_time().count());
-  command.set_wall_time(loop_.wall_time());
+  add_heading(command);
   const std::optional<CallId> call = options.answers != nullptr ? options.answers->id : std::nullopt;
   if (call) {
     command.set_client(call->client.data(), call->client.size());
@@ -78,11 +86,20 @@ Result<Outcome> Proposals::propose(Command command, const CommitOptions& options
   return std::move(outcome);
 }
 
-void Proposals::propose_time() {
+ProtocolVersion Proposals::next_version() const {
+  return std::max<uint32_t>(state_.applied().version(), version_.wanted());
+}
+
+void Proposals::add_heading(Command& command) {
   last_proposed_ = tenure_.log_time();
+  command.set_time(last_proposed_.count());
+  command.set_wall_time(loop_.wall_time());
+  if (next_version() > state_.applied().version()) command.set_version(next_version());
+}
+
+void Proposals::propose_time() {
   Command time;
-  time.set_time(last_proposed_.count());
-  time.set_wall_time(loop_.wall_time());
+  add_heading(time);
   raft_.propose(time.SerializeAsString());
   advance_();
 }

@@ -19,7 +19,7 @@ class Proposals {
  public:
   // `advance` is called after each change to `raft`.
   Proposals(Loop& loop, Raft& raft, const GroupState& state, const LogRetention& retention, Tenure& tenure,
-            std::function<void()> advance);
+            const ClusterVersion& version, std::function<void()> advance);
 
   // Blocks until the command has been applied, and the caches that it outdates have been dropped.
   Result<Outcome> propose(Command command, const CommitOptions& options);
@@ -49,11 +49,16 @@ class Proposals {
     std::optional<Outcome> outcome;
   };
 
+  // The version at which the next entry will be applied, at least.
+  ProtocolVersion next_version() const;
+  void add_heading(Command& command);
+
   Loop& loop_;
   Raft& raft_;
   const GroupState& state_;
   const LogRetention& retention_;
   Tenure& tenure_;
+  const ClusterVersion& version_;
   std::function<void()> advance_;
   WriteBrake brake_{retention_.usual_allowance()};
   Intake intake_ = Intake::open;

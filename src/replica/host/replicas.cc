@@ -65,6 +65,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       return fail(Code::invalid,
                   "this server's data was written by a later release of Wick: run that release");
     }
+    for (const Applied& each : applied) host_.version.note(each.version());
+    if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
 
     host_.era = era();
     std::array<PersistentState, kMostGroups> persistent;
@@ -167,6 +169,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return status;
   }
 
+  uint32_t version() const override { return host_.version.in_force(); }
   uint64_t era() const override { return eras_.number(); }
   void on_new_era(std::function<void()> listener) override { on_new_era_ = std::move(listener); }
   uint64_t progress() const override { return witness_.progress(); }
@@ -187,6 +190,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   std::string refusal() const override {
+    if (host_.version.is_too_old()) return host_.version.refusal();
     for (const auto& member : in_use()) {
       if (std::string reason = member->refusal(); !reason.empty()) return reason;
     }
@@ -285,7 +289,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& cursor) override {
     if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
     Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
-    if (running_ && cursor.era() == era()) unless_damaged([&] { part = snapshots_.read(cursor); });
+    if (running_ && cursor.era() == era() && !members_[cursor.group()]->is_halted())
+      unless_damaged([&] { part = snapshots_.read(cursor); });
     const Raft& raft = members_[cursor.group()]->raft();
     if (!raft.log().has_had({cursor.committed_term(), cursor.committed_index()}))
       return fail(Code::unavailable, "the source lacks an entry that the reader has committed");
@@ -325,6 +330,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     *envelope.mutable_presence() = presence();
     witness_.tell(envelope, in_full);
     envelope.set_era(era());
+    host_.version.tell(envelope);
   }
 
   bool recognise(const Envelope& envelope) {
@@ -334,6 +340,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   void deliver(const Envelope& envelope) {
     has_heard_any_ = true;
+    host_.version.hear(envelope);
     if (witness_.hear(envelope)) distrust_disk();
     if (!eras_.is_open()) return;
     const Instant now = loop_.now();
@@ -343,6 +350,10 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (const Leadership& leadership : envelope.leaderships()) {
       if (note_group(leadership.group()))
         members_[leadership.group()]->hear(envelope.from(), leadership, now);
+    }
+    for (const Checkpoint& checkpoint : envelope.checkpoints()) {
+      if (note_group(checkpoint.group()))
+        members_[checkpoint.group()]->digests().hear(envelope.from(), checkpoint);
     }
   }
 
@@ -385,6 +396,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       const Duration syncing = writer_->tick(running);
       peers_.tick(running, reserve_.trouble().empty() ? syncing > kLongestSync : !reserve_.is_only_full());
       host_.whole_since = paused < kLapse && hears_all() ? std::min(host_.whole_since, now) : now;
+      host_.version.poll(roster_, host_.whole_since < now);
       snapshots_.close_idle();
       host_.laggards =
           std::ranges::count_if(in_use(), [&](const auto& member) { return member->awaits_laggard(now); });

@@ -26,6 +26,7 @@ struct GroupStatus {
   bool voting = false;      // A member that has recovered and caught up.
   std::string waiting_for;  // For a member that is not voting: why, in one line.
   uint64_t applied = 0;
+  uint32_t version = 0;  // As of that entry.
 };
 
 // The defaults suit every cluster. Tests shrink them, to reach rare paths soon.
@@ -34,7 +35,10 @@ struct ReplicaLimits {
   uint64_t kept_log_bytes = 32 << 20;  // In memory, for each group. A member further behind gets a snapshot.
   size_t cache_bytes = 128 << 20;      // For recently read keys.
   Duration reply_lifetime = 5min;
-  size_t replies = 200'000;  // For each group.
+  size_t replies = 200'000;                             // For each group.
+  std::optional<VersionRange> versions = std::nullopt;  // As in `KernelLimits`.
+
+  ProtocolVersion newest_version() const { return versions.value_or(built_versions()).newest; }
 };
 
 class Replicas {
@@ -69,6 +73,8 @@ class Replicas {
   // must not block.
   virtual void on_new_leader(std::function<void(GroupId, ServerId)> listener) = 0;
   virtual GroupStatus status(GroupId id) const = 0;
+  // The cluster's protocol version, as far as this server has heard. See protocol/gates.h.
+  virtual uint32_t version() const = 0;
 
   // Whether a recovery since this start has left that server out, and it has not come back.
   virtual bool is_given_up(ServerId server) const = 0;
@@ -82,7 +88,8 @@ class Replicas {
   virtual std::string dispute() const = 0;
   // Of the points whose groups it has copies of.
   virtual bool lacks_latest(const std::vector<proto::GroupPoint>& points, Address witness) const = 0;
-  // Why this server must stop, if the cluster has gone on without its data; else empty.
+  // Why this server must stop, if the cluster has gone on without its data, or to a version that it lacks;
+  // else empty.
   virtual std::string refusal() const = 0;
   // Whether another server has been heard since the start, and none has shown that this one must stop.
   virtual bool is_admitted() const = 0;

@@ -57,10 +57,13 @@ Result<void> SnapshotFetcher::install(ServerId source) {
   const SnapshotPart last = WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source,
                                                    group_, generation, raft_.committed(), is_needless));
   const Applied& copied = last.applied();
+  context_.version.note(copied.version());
+  if (context_.version.is_too_old()) return fail(Code::invalid, context_.version.refusal());
   Terms terms = read_terms(context_.store, group_, copied);
   const Semaphore::Held alone = state_.lock();
   if (raft_.role() == Raft::Role::leader || copied.index() <= raft_.commit())
     return fail(Code::exists, "the log got there first");
+  if (state_.is_outvoted(context_.era)) return fail(Code::denied, "the state is kept for the operator");
   state_.replace(copied);
   // The snapshot is flushed first, because the log is about to rely on it.
   context_.store.flush();

@@ -1,5 +1,8 @@
 #include "replica/storage/batch.h"
 
+#include <xxhash.h>
+
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -59,6 +62,7 @@ void Batch::set(char space, std::string_view key, std::optional<std::string> val
   const size_t position = changes.place(std::move(whole), hash);
   Changes::Value before = std::exchange(changes.value_at(position), std::move(value));
   if (position < command_start_) overwritten_.emplace_back(position, std::move(before));
+  if (space == kMachineSpace) unhashed_.push_back(position);
 }
 
 void Batch::begin_command(int64_t wall_time) {
@@ -75,6 +79,21 @@ void Batch::undo_command() {
   overwritten_.clear();
   changes.truncate(command_start_);
   invalidated.clear();
+  unhashed_.clear();
+}
+
+uint64_t Batch::take_hash_of_writes() {
+  std::ranges::sort(unhashed_);
+  unhashed_.erase(std::ranges::unique(unhashed_).begin(), unhashed_.end());
+  uint64_t sum = 0;
+  for (const size_t position : unhashed_) {
+    // The prefix has the generation, which each member chooses for itself.
+    const uint64_t of_key = HashedKey(changes.key_at(position).substr(prefix_.size())).hash;
+    const Changes::Value& value = changes.value_at(position);
+    sum += value ? XXH3_64bits_withSeed(value->data(), value->size(), of_key) : of_key;
+  }
+  unhashed_.clear();
+  return sum;
 }
 
 }  // namespace wick::replica

@@ -41,6 +41,7 @@ class Batch final : public Transaction {
   uint64_t index() const override { return applied_.index(); }
   Duration time() const override { return Duration(applied_.time()); }
   int64_t wall_time() const override { return wall_time_; }
+  ProtocolVersion version() const override { return applied_.version(); }
   void observe(const Topic& topic) override;
   void forbid_reuse() override;
   void invalidate(Topic topic) override { invalidated.push_back(std::move(topic)); }
@@ -51,6 +52,9 @@ class Batch final : public Transaction {
 
   void begin_command(int64_t wall_time);
   void undo_command();
+  // A hash of what the machines have left under the keys that they wrote since the last call, in whatever
+  // order. 0 if there are none.
+  uint64_t take_hash_of_writes();
 
   Changes changes;
   Footprint* footprint = nullptr;  // If set, what is read is noted there.
@@ -69,6 +73,7 @@ class Batch final : public Transaction {
   // To undo the present command: how many changes came before it, and what it did to those.
   size_t command_start_ = 0;
   std::vector<std::pair<size_t, Changes::Value>> overwritten_;
+  std::vector<size_t> unhashed_;  // Positions in `changes`.
 };
 
 }  // namespace wick::replica

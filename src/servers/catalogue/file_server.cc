@@ -17,6 +17,7 @@
 #include "servers/storage/compactor.h"
 #include "servers/storage/disk_bays.h"
 #include "servers/storage/drainer.h"
+#include "servers/storage/records.schema.h"
 #include "servers/storage/scrubber_service.h"
 #include "servers/storage/storage_services.h"
 #include "servers/storage/upload_handover.h"
@@ -38,7 +39,7 @@ struct GroupCatalogue {
         salvage(context, group, reclaimer),
         ledger(context, group, debts, salvage, survey),
         census(context, group, reclaimer) {
-    group.add_machine(MachineId::catalogue, table);
+    group.add_machine(MachineId::catalogue, table, schema_of<proto::CatalogueCommand>);
     group.add_service(objects);
     group.add_service(ledger);
     group.add_service(census);

@@ -7,6 +7,7 @@
 #include "client/leases/permits.h"
 #include "replica/leases/lease_table.h"
 #include "servers/common/growth.h"
+#include "servers/common/removals.schema.h"
 #include "servers/common/removals.wick.h"
 #include "servers/common/silence.h"
 
@@ -37,7 +38,7 @@ class GroupRemovals final : public proto::RemovalsService, public StateMachine {
         group_(group),
         removed_(context.session.permits().removed),
         change_ended_(context.loop()) {
-    group.add_machine(MachineId::removals, *this);
+    group.add_machine(MachineId::removals, *this, schema_of<proto::Accounts>);
     group.add_service(*this);
     group.set_gate(std::bind_front(&GroupRemovals::serve, this));
   }

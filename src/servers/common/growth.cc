@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/locate/name_groups.h"
+#include "protocol/growth.schema.h"
 #include "protocol/growth.wick.h"
 
 namespace wick {
@@ -18,7 +19,7 @@ class GroupGrowth final : public proto::GrowthService, public StateMachine {
  public:
   GroupGrowth(const ClusterKeys& keys, Group& group, const std::vector<CommonKeys>& common)
       : GrowthService(keys.mint()), keys_(keys), group_(group), common_(common) {
-    group.add_machine(MachineId::growth, *this);
+    group.add_machine(MachineId::growth, *this, schema_of<proto::GrowthCommand>);
     group.add_service(*this);
   }
 

@@ -34,7 +34,7 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
  public:
   GroupProfiles(ServerContext& context, Group& group)
       : ProfilesService(context.keys.mint()), session_(context.session), group_(group) {
-    group.add_machine(MachineId::profiles, *this);
+    group.add_machine(MachineId::profiles, *this, /*commands=*/nullptr);
     group.add_service(*this);
     group.while_leading([this] {
       const Finally deposed([this] {

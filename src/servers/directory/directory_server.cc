@@ -9,6 +9,7 @@
 #include "servers/directory/machine.h"
 #include "servers/directory/mending_service.h"
 #include "servers/directory/peer_service.h"
+#include "servers/directory/records.schema.h"
 #include "servers/directory/search_service.h"
 #include "servers/directory/space_service.h"
 #include "servers/directory/sweeper.h"
@@ -20,7 +21,7 @@ namespace {
 struct HostedGroup {
   HostedGroup(ServerContext& context, Catalogue& catalogue, GroupId id) : names(context, catalogue, id) {
     Group& group = names.group();
-    group.add_machine(MachineId::directory, machine);
+    group.add_machine(MachineId::directory, machine, schema_of<stored::DirectoryCommand>);
     group.add_service(service);
     group.add_service(peers);
     group.add_service(cache);

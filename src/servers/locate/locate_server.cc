@@ -10,6 +10,7 @@
 #include "client/locate/map_watch.h"
 #include "servers/locate/finder.h"
 #include "servers/locate/group_founder.h"
+#include "servers/locate/table.schema.h"
 #include "servers/locate/table_service.h"
 
 namespace wick {
@@ -33,7 +34,7 @@ class LocateServer final : public Hosted {
         cluster_port_(context.kernel(), context.keys.cluster_key()),
         threads_(context.loop()) {
     Group& group = context.replicas.group(kLocateGroup);
-    group.add_machine(MachineId::locate, table_);
+    group.add_machine(MachineId::locate, table_, schema_of<locate::Command>);
     group.add_service(table_service_);
     group.while_leading([this, &group] { keep_table_current(group); });
     group.while_leading([this] { table_service_.spread_removals(); });

@@ -4,6 +4,7 @@
 
 #include "client/leases/passes.h"
 #include "servers/run/keys.h"
+#include "servers/run/records.schema.h"
 #include "servers/run/sweeper.h"
 
 namespace wick::run {
@@ -112,7 +113,7 @@ Reign::Reign(ServerContext& context)
       group_(context.replicas.group(kRunGroup)),
       changed_(context.loop()),
       dismantling_(context.loop()) {
-  group_.add_machine(MachineId::run, machine_);
+  group_.add_machine(MachineId::run, machine_, schema_of<stored::Command>);
   group_.while_leading([this] {
     for (;; context_.loop().sleep_for(10ms)) lead();
   });

@@ -1,0 +1,24 @@
+// Every change that a server of an earlier release could not follow, with the protocol version that brought
+// it. A gate opens once every server has that version, and never closes. See docs/internals/versions.md.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "wick/version.h"
+
+namespace wick {
+
+// Releases before this version kept none in their groups, and cannot run beside later ones.
+inline constexpr ProtocolVersion kFirstClusterVersion = 4;
+
+enum class Gate : ProtocolVersion {
+  // No command holds anything unknown. Earlier leaders logged whatever a client had added to its request.
+  checked_commands = 4,
+  // Each entry's writes go into a digest, which members compare.
+  state_digests = 4,
+};
+
+constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }
+
+}  // namespace wick

@@ -1,0 +1,8 @@
+// In place of the kernel's file of this name, this makes a `wick` that passes for the next release.
+#include "wick/version.h"
+
+namespace wick {
+
+VersionRange built_versions() { return {.oldest = 4, .newest = 5}; }
+
+}  // namespace wick
