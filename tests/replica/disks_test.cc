@@ -166,7 +166,7 @@ TEST(Disks, AGroupThatCannotRecoverSaysWhyAndTheOperatorCanOverrule) {
   rig.run(3, [&](Rig::Client& client) {
     must(client.add(kGroup));
     rig.kill(3);
-    rig.kill(2);
+    rig.lose_power(2);
     rig.start(2);
     rig.loop().sleep_for(1s);
     EXPECT_CODE(client.get(kGroup, 2s), Code::unavailable);

@@ -23,6 +23,8 @@ class SlowSource final : public ReplicaService {
     return proto::Nothing();
   }
 
+  Result<proto::Nothing> keep_baton(Call& /*call*/, const Baton& /*baton*/) override { return {}; }
+  Result<Baton> return_baton(Call& /*call*/, const Baton& /*sought*/) override { return {}; }
   Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& /*twin*/) override {
     return TwinVerdict();
   }

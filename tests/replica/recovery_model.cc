@@ -33,8 +33,9 @@ struct ModelMember {
   // Lost in a crash.
   Role role = follower;
   bool voted = false;
-  uint8_t backers = 0;  // A bit for each member whose vote, acknowledgement or answer it holds.
-  ModelLog best;        // Among the answers.
+  bool has_baton = false;  // It matters only while the member recovers.
+  uint8_t backers = 0;     // A bit for each member whose vote, acknowledgement or answer it holds.
+  ModelLog best;           // Among the answers.
 };
 
 struct State {
@@ -134,6 +135,10 @@ class Searcher {
     return member.in_new_era ? std::popcount(state.heirs) : model_.members;
   }
 
+  int answers_needed(const ModelMember& member) const {
+    return member.has_baton ? model_.members / 2 : (model_.members - 1) / 2 + 1;
+  }
+
   void campaign(State state, int i) {
     ModelMember& member = state.members[i];
     // Until somebody has campaigned or failed, the members are all alike.
@@ -156,7 +161,8 @@ class Searcher {
     if (asker.role == recovering) {
       if (model_.always_power_cut || !ask(state, i, j)) return;
       const int needed_heirs = model_.asks_every_heir ? others : (others + 1) / 2;
-      if (std::popcount(asker.backers) >= (asker.in_new_era ? needed_heirs : others / 2 + 1)) recover(asker);
+      if (std::popcount(asker.backers) >= (asker.in_new_era ? needed_heirs : answers_needed(asker)))
+        recover(asker);
       return reach(state);
     }
     if (other.role == recovering || other.term > asker.term) return;
@@ -208,13 +214,14 @@ class Searcher {
     if (member.best.term > member.log.term) member.log = member.best;
     member.voted = model_.spends_vote;
     member.disk = sound;
+    member.has_baton = false;
     take_role(member, follower);
   }
 
   void recover_at_once(const State& before, int i) {
     if (before.members[i].role != recovering) return;
     for (unsigned asked = 0; asked < 1U << model_.members; ++asked) {
-      if ((asked >> i & 1) != 0 || std::popcount(asked) != (model_.members - 1) / 2 + 1) continue;
+      if ((asked >> i & 1) != 0 || std::popcount(asked) != answers_needed(before.members[i])) continue;
       State state = before;
       for (int j = 0; j < model_.members; ++j) {
         if ((asked >> j & 1) != 0) ask(state, i, j);
@@ -228,6 +235,7 @@ class Searcher {
   void restart(State& state, int i) const {
     ModelMember& member = state.members[i];
     member.lives[i] = ++state.lives[i];
+    member.has_baton |= model_.batons && (member.role != recovering || !model_.baton_needs_recovery);
     member.voted = true;
     take_role(member, model_.recovers ? recovering : follower);
   }

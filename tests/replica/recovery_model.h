@@ -23,6 +23,9 @@ struct Model {
   // Every fault comes with a power cut. To keep five members small, each recovery is then one step.
   bool always_power_cut = false;
   bool new_era = false;
+  // A member that restarts with all that it had may also have a baton. baton_model_test.cc shows that no
+  // other does.
+  bool batons = false;
 
   // Each part of the rule can be left out, to show that it is needed.
   bool recovers = true;
@@ -32,6 +35,7 @@ struct Model {
   bool one_old_disk = true;
   bool asks_every_heir = true;
   bool keeps_to_its_era = true;
+  bool baton_needs_recovery = true;
 };
 
 struct Search {

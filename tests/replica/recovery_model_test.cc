@@ -42,6 +42,16 @@ TEST(RecoveryModel, AnyHeirsKeepWhatAnyOfThemHad) {
   EXPECT_NE(without(&Model::asks_every_heir, kHeirs), "");
 }
 
+TEST(RecoveryModel, AMemberOfThreeWithABatonCountsItself) {
+  constexpr Model kBatons{.campaigns = 2, .faults = 3, .batons = true};
+  expect_safe(kBatons);
+  EXPECT_NE(without(&Model::baton_needs_recovery, kBatons), "");
+}
+
+TEST(RecoveryModel, AMemberOfFiveWithABatonCountsItself) {
+  expect_safe({.members = 5, .campaigns = 2, .faults = 1, .always_power_cut = true, .batons = true});
+}
+
 TEST(RecoveryModel, TwoOldDisksAtOnceAreTooMany) { EXPECT_NE(without(&Model::one_old_disk, {}), ""); }
 
 }  // namespace

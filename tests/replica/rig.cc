@@ -115,7 +115,11 @@ void Rig::serve(Node& node) {
   Server own_port(*kernel, own_key(keys_, node.id));
   WitnessRecord record{node.saved};
   record.found.merge(node.noted);
-  record.note = [&node](const Witnessed& witnessed) { node.noted = witnessed; };
+  record.note = [&node](const Witnessed& witnessed, const std::string& batons) {
+    node.noted = witnessed;
+    node.batons = batons;
+  };
+  record.batons = node.batons;
   record.save = [&node](const Witnessed& witnessed) -> Result<void> {
     node.machine->loop().sleep_for(1ms);
     node.saved = witnessed;
@@ -178,6 +182,7 @@ void Rig::kill(ServerId server) {
 void Rig::lose_power(ServerId server) {
   machine(server).lose_power();
   node(server).noted = {};
+  node(server).batons.clear();
   node(server).running = false;
 }
 

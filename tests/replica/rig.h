@@ -24,6 +24,7 @@ class Rig : private Resolver {
     Replicas* replicas = nullptr;                  // Null until it has started.
     Witnessed saved = {};                          // In the node's folder, beside its data.
     Witnessed noted = {};                          // In its machine's memory.
+    std::string batons = {};                       // So are these.
     std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
     VersionRange versions = built_versions();      // These two take effect at its next start.
     std::optional<GroupId> miscounts_in = {};

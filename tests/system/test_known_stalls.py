@@ -4,13 +4,14 @@ import shutil
 
 from cluster import ClusterTest, eventually, known_bug
 from failing_disks import SERVERS, FailingDiskTest, spoil
+from old_disks import forget_memory
 
 
 class ThreeServers(ClusterTest):
-    @known_bug("with three servers, restarting one while another is down stalls every group")
-    def test_one_restarts_beside_a_dead_one(self) -> None:
-        self.cluster.run("fault", "kill", "s2")
-        self.cluster.run("node", "stop", "s1")
+    @known_bug("with three servers, a power cut of one while another is down stalls every group")
+    def test_one_loses_power_beside_a_dead_one(self) -> None:
+        self.cluster.run("fault", "kill", "s1", "s2")
+        forget_memory(self.cluster)
         self.cluster.run("node", "start", "s1", "--timeout", 3, status=None)
         self.cluster.run("mkdir", "/made", "--timeout", 3)
 
@@ -21,6 +22,7 @@ class FiveServers(ClusterTest):
     @known_bug("after a power cut, five servers stall if one is dead and another is blank")
     def test_four_start_together_and_one_of_them_is_blank(self) -> None:
         self.cluster.run("down")
+        forget_memory(self.cluster)
         shutil.rmtree(self.cluster.data("s0"))
         self.cluster.run("node", "start", "s0", "s1", "s2", "s3", "--timeout", 3, status=None)
         self.cluster.run("mkdir", "/made", "--timeout", 3)

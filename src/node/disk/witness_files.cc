@@ -1,5 +1,6 @@
 // Each file is overwritten in place. Its first line is a checksum, the format's name, and pairs of a server
-// and its progress. The second line is the node's folder.
+// and its progress. The second line is the node's folder. The file in memory has a third, with the batons in
+// hex.
 #include "node/disk/witness_files.h"
 
 #include <fcntl.h>
@@ -53,11 +54,17 @@ class WitnessFiles {
     memory_ =
         Descriptor(::open(memory.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
     is_own(memory) ? read(memory) : void(memory_ = {});
+    if (memory_) read_batons(memory);
     for (const int turn : {0, 1}) read(on_disk(turn));
   }
 
   const Witnessed& found() const { return found_; }
-  void note(const Witnessed& witnessed) const { std::ignore = write(memory_, witnessed); }
+  const std::string& batons() const { return batons_; }
+
+  void note(const Witnessed& witnessed, const std::string& batons) const {
+    if (!memory_ || write(memory_, witnessed, to_hex(batons) + '\n')) return;
+    if (::ftruncate(memory_.get(), 0) != 0) panic("an outdated baton cannot be erased from /dev/shm");
+  }
 
   // The two files take turns, so that a torn write leaves the other.
   Result<void> save(const Witnessed& witnessed) {
@@ -90,10 +97,17 @@ class WitnessFiles {
     found_.merge(witnessed);
   }
 
-  bool write(const Descriptor& file, const Witnessed& witnessed) const {
+  void read_batons(const Path& path) {
+    std::ifstream file(path);
+    std::string line;
+    for (int number = 0; number < 3; ++number) std::getline(file, line);
+    batons_ = from_hex(line).value_or("");
+  }
+
+  bool write(const Descriptor& file, const Witnessed& witnessed, std::string_view rest = {}) const {
     std::string line = fmt::format(" {}", kFormat);
     for (const auto& [server, progress] : witnessed.progress) line += fmt::format(" {} {}", server, progress);
-    const std::string text = fmt::format("{}{}\n{}\n", digest(line), line, node_.string());
+    const std::string text = fmt::format("{}{}\n{}\n{}", digest(line), line, node_.string(), rest);
     // A short write sets no errno, and means that the disk is full.
     errno = ENOSPC;
     return ::pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text);
@@ -103,6 +117,7 @@ class WitnessFiles {
   Secret secret_;
   Descriptor memory_;
   Witnessed found_;
+  std::string batons_;
   int turn_ = 0;
 };
 
@@ -125,8 +140,8 @@ Result<WitnessRecord> open_witness_files(Loop& loop, const Folder& folder, const
   const Path node = fs::canonical(folder.node(config.name), error);
   if (error) return system_error("cannot find " + folder.node(config.name).string(), error.value());
   const auto files = std::make_shared<WitnessFiles>(node, config.secret);
-  WitnessRecord record{.found = files->found()};
-  record.note = [files](const Witnessed& witnessed) { files->note(witnessed); };
+  WitnessRecord record{.found = files->found(), .batons = files->batons()};
+  record.note = std::bind_front(&WitnessFiles::note, files);
   record.save = [&loop, files](const Witnessed& witnessed) {
     Result<void> saved;
     loop.offload([&] { saved = files->save(witnessed); });

@@ -18,6 +18,8 @@ constexpr int kTicksBetweenAnnouncements = 4;
 constexpr Duration kCallTime = 500ms;
 constexpr Duration kCallTimePerByte = 1us;
 constexpr Duration kSilentSourceTime = 3s;
+// A call that is given up may lose the baton.
+constexpr Duration kBatonTime = 4s;
 
 size_t entry_bytes(const RaftMessage& message) {
   size_t bytes = 0;
@@ -194,9 +196,21 @@ Result<SnapshotPart> Peers::read_snapshot(ServerId server, SnapshotCursor cursor
   return part;
 }
 
+Via Peers::via(ServerId server, Duration patience) const {
+  return {kernel_.loop().now() + patience, peers_.at(server).port};
+}
+
 Result<Holdings> Peers::ask_for_holdings(ServerId server, const HoldingsQuery& query) {
-  const Via via{kernel_.loop().now() + kCallTime, peers_.at(server).port};
-  return ReplicaStub(kernel_).show_holdings(keys_.server_pass(), query, via);
+  return ReplicaStub(kernel_).show_holdings(keys_.server_pass(), query, via(server, kCallTime));
+}
+
+Result<void> Peers::leave_baton(ServerId server, const Baton& baton) {
+  WICK_TRY(ReplicaStub(kernel_).keep_baton(keys_.server_pass(), baton, via(server, kBatonTime)));
+  return {};
+}
+
+Result<Baton> Peers::ask_for_baton(ServerId server, const Baton& sought) {
+  return ReplicaStub(kernel_).return_baton(keys_.server_pass(), sought, via(server, kBatonTime));
 }
 
 std::vector<proto::ServerRecord> Peers::records() const {

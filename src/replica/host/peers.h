@@ -17,6 +17,8 @@
 namespace wick::replica {
 
 inline constexpr Duration kSnapshotPartTime = 20s;
+// A server that is silent for this long may have restarted, or been recovered without the rest.
+inline constexpr Duration kLapse = 500ms;
 
 class Peers {
  public:
@@ -50,6 +52,8 @@ class Peers {
 
   Result<SnapshotPart> read_snapshot(ServerId server, SnapshotCursor cursor);
   Result<Holdings> ask_for_holdings(ServerId server, const HoldingsQuery& query);
+  Result<void> leave_baton(ServerId server, const Baton& baton);
+  Result<Baton> ask_for_baton(ServerId server, const Baton& sought);
 
   // Where each was last heard or listed.
   std::vector<proto::ServerRecord> records() const;
@@ -60,6 +64,7 @@ class Peers {
   Duration silence(ServerId server) const;
   Duration absence(ServerId server) const;
   bool has_heard(ServerId server) const;
+  bool is_in_touch(ServerId server) const { return has_heard(server) && silence(server) < kLapse; }
   // Whether it can be reached only through another server, if at all.
   const ClusterKeys& keys() const { return keys_; }
   bool is_cut_off(ServerId server) const;
@@ -88,6 +93,7 @@ class Peers {
   void sign(Envelope& envelope, const Peer& peer) const;
   Envelope take(Peer& peer);
   void send(Peer& peer);
+  Via via(ServerId server, Duration patience) const;
 
   Kernel& kernel_;
   const ClusterKeys& keys_;

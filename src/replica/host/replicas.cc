@@ -8,6 +8,7 @@
 
 #include "protocol/group_counts.h"
 #include "protocol/points.h"
+#include "replica/host/baton_relay.h"
 #include "replica/host/eras.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
@@ -21,8 +22,6 @@ constexpr size_t kCopiesAtOnce = 2;
 constexpr Duration kLateness = 20ms;
 // A disk that takes this long over one write is as good as failed.
 constexpr Duration kLongestSync = 10s;
-// A server that is silent for this long may have restarted, or been recovered without the rest.
-constexpr Duration kLapse = 500ms;
 constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
 
 class ServerReplicas final : public Replicas, public ReplicaService {
@@ -90,6 +89,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
+    found_mark_ = frame.mark();
     writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
   }
@@ -100,9 +100,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void start() override {
     for (const auto& member : members_) member->start();
     running_ = true;
+    relay_.begin_at(found_mark_);
     writer_->start();
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
+    threads_.spawn([this] { relay_.fetch(); });
     threads_.spawn([this] { eras_.run(); });
     threads_.spawn([this] { replace_damaged_stores(); });
     peers_.announce_soon();
@@ -120,6 +122,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     handing.join();
     // This pause lets the last messages leave, and lets waiting callers be sent to the successors.
     loop_.sleep_for(kHeartbeat);
+    relay_.leave(roster_, *writer_);
   }
 
   void stop() override {
@@ -286,6 +289,15 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     return verdict;
   }
 
+  Result<proto::Nothing> keep_baton(Call& /*call*/, const Baton& baton) override {
+    WICK_TRY(relay_.keep(baton));
+    return proto::Nothing();
+  }
+
+  Result<Baton> return_baton(Call& /*call*/, const Baton& sought) override {
+    return relay_.give_back(sought);
+  }
+
   Result<SnapshotPart> read_snapshot(Call& /*call*/, const SnapshotCursor& cursor) override {
     if (cursor.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
     Result<SnapshotPart> part = fail(Code::unavailable, "the server's store is not ready");
@@ -379,8 +391,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
 
   bool hears_all() const {
     return std::ranges::all_of(roster_.servers(), [&](const proto::ServerRecord& server) {
-      return server.state() == proto::ServerRecord::GONE ||
-             (has_heard(server.id()) && silence(server.id()) < kLapse);
+      return server.state() == proto::ServerRecord::GONE || peers_.is_in_touch(server.id());
     });
   }
 
@@ -440,6 +451,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   MemberContext host_;
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
+  BatonRelay relay_{host_, witness_, members_};
+  uint64_t found_mark_ = 0;
   std::function<void()> on_new_era_;
   bool running_ = false;
   bool has_heard_any_ = false;

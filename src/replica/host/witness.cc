@@ -66,20 +66,26 @@ Presence Witness::presence(Address address) const {
 
 // The jump is saved with the members' distrust, or after it. So the evidence is not lost, and a disk that has
 // since recovered is not taken for old again.
-uint64_t Witness::begin_frame(bool counts) {
-  if (!counts) return progress_;
-  if (std::exchange(behind_, false)) {
+void Witness::begin_frame(Frame& frame, bool counts, GroupSet with_baton) {
+  if (counts && std::exchange(behind_, false)) {
     before_jump_ = settled_progress();
     settled_at_ = loop_.now() + kTimeToMeetTwin;
     progress_ = known_.progress[self_] + kJump;
   }
-  return ++progress_;
+  frame.set_progress(counts ? ++progress_ : progress_);
+  if (batons_.begin_frame(with_baton)) note();
+  frame.set_mark(batons_.mark_of_frame());
 }
 
 void Witness::end_frame(uint64_t progress) {
   known_.merge({{{self_, progress}}});
-  if (record_.note) record_.note(known_);
+  batons_.end_frame();
+  note();
   learned_.notify_one();
+}
+
+void Witness::note() const {
+  if (record_.note) record_.note(known_, batons_.wire());
 }
 
 void Witness::keep_saving() {

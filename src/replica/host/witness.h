@@ -9,7 +9,9 @@
 #include <map>
 
 #include "protocol/cluster.h"
+#include "replica/host/batons.h"
 #include "replica/host/peers.pb.h"
+#include "replica/storage/storage.pb.h"
 #include "wick/threads.h"
 
 namespace wick {
@@ -24,9 +26,11 @@ struct Witnessed {
 // Where a machine keeps the evidence. Whatever is missing or lost there only leaves an old disk unrecognised.
 struct WitnessRecord {
   Witnessed found = {};
-  std::function<void(const Witnessed&)> note = nullptr;          // It outlives the process, and never blocks.
+  // It outlives the process, and never blocks. If it fails, it must leave no earlier batons.
+  std::function<void(const Witnessed&, const std::string& batons)> note = nullptr;
   std::function<Result<void>(const Witnessed&)> save = nullptr;  // It outlives a power cut, and blocks.
   uint64_t place = 0;                                            // See rivals.h.
+  std::string batons = {};                                       // As last noted.
 };
 
 namespace replica {
@@ -46,11 +50,15 @@ class Witness {
   Presence presence(Address address) const;
   // The disk is old, and its progress will jump past what is known at the next frame that counts.
   bool is_behind() const { return behind_; }
-  // The progress to write in the next frame. It `counts` if the server may be promising anything.
-  uint64_t begin_frame(bool counts);
+  // Gives the next frame its progress and its mark. It `counts` if the server may be promising anything.
+  void begin_frame(Frame& frame, bool counts, GroupSet with_baton);
   // Call it once the frame is synced, and before anything in it is acknowledged.
   void end_frame(uint64_t progress);
   [[noreturn]] void keep_saving();
+
+  // Call `note` after changing them, and before acting on that.
+  Batons& batons() { return batons_; }
+  void note() const;
 
  private:
   bool falls_behind();
@@ -59,6 +67,7 @@ class Witness {
   Loop& loop_;
   ServerId self_;
   WitnessRecord record_;
+  Batons batons_{self_, record_.batons, loop_.random_below(UINT64_MAX)};
   Witnessed known_;
   Witnessed saved_;
   uint64_t progress_ = 0;  // That of the latest frame, which may not be synced or even begun yet.

@@ -294,6 +294,7 @@ void Raft::forget(Instant now) {
   if (!log_.blank() || trusted_) state_changed_ = true;
   phase_ = Phase::dormant;
   trusted_ = outdated_ = false;
+  counts_self_from_ = kNever;
   log_ = {};
   commit_ = written_ = durable_ = held_by_all_ = 0;
   checked_commit_ = {};

@@ -95,6 +95,10 @@ class Raft {
   // The disk has been shown to be old. Unless this member has recovered since its start, it counts as blank.
   void distrust_disk();
   bool outdated() const { return outdated_; }
+  // Its disk is the very one with which it last ran, unless a later life turns up. See host/batons.h.
+  void take_baton(Instant now);
+  // Whether that can be said at the next start, of a disk that has all of its present state.
+  bool has_baton() const;
   // The member to campaign first.
   void prefer(ServerId leader) { preferred_ = leader; }
   // A founder that was expelled before the group opened: majorities are counted without it.
@@ -208,7 +212,7 @@ class Raft {
   Answer own_answer() const;
   void on_answer(ServerId from, const Answer& answer, uint32_t life, Instant now);
   bool counts(ServerId server) const;
-  bool heard_from_most(const Members& members) const;
+  bool heard_from_most(const Members& members, bool counting_self) const;
   bool is_alone_with_bad_data(const Members& members) const;
   bool heard_enough_for_a_bad_disk(const Members& members) const;
   bool most_have_recovered(const Members& members) const;
@@ -293,6 +297,7 @@ class Raft {
   Phase phase_ = Phase::dormant;
   // It has recovered since this start, or the operator has vouched for its disk.
   bool beyond_doubt_ = false;
+  Instant counts_self_from_ = kNever;  // It is set only by a baton.
   Heirs heirs_;
   uint32_t life_ = 0;
   uint64_t nonce_;

@@ -10,6 +10,9 @@
 //
 // Members answer from their disks while they recover themselves, but the answer of one whose disk is blank,
 // or is known to be old, does not count. A member with no state is dormant until another writes to it.
+//
+// A member with a baton has lost nothing, so if too few others answer, it counts itself towards both
+// majorities.
 #include <tuple>
 #include <utility>
 
@@ -17,6 +20,9 @@
 
 namespace wick::replica {
 namespace {
+
+// The others get this long to answer first, since any of them may have evidence against the disk.
+constexpr Duration kWaitDespiteBaton = 500ms;
 
 Position last_of(const Answer& answer) { return {answer.last_term(), answer.last_index()}; }
 
@@ -77,7 +83,18 @@ void Raft::continue_recovery(Instant now) {
   send(source_).mutable_fetch()->set_after(fetch_after_);
 }
 
+void Raft::take_baton(Instant now) {
+  if (trusted_ && !beyond_doubt_) counts_self_from_ = now + kWaitDespiteBaton;
+}
+
+// A copy of this disk could take the same number as a life that has not been announced, and so go unnoticed.
+bool Raft::has_baton() const {
+  if (phase_ == Phase::recovered) return true;
+  return trusted_ && counts_self_from_ != kNever && (life_ == 0 || phase_ == Phase::catching_up);
+}
+
 void Raft::distrust_disk() {
+  counts_self_from_ = kNever;
   if (beyond_doubt_ || !trusted_) return;
   observe_("old_disks");
   trusted_ = false;
@@ -109,15 +126,15 @@ bool Raft::counts(ServerId server) const {
   return phase_ == Phase::numbering || found->second->life >= life_of(server);
 }
 
-bool Raft::heard_from_most(const Members& members) const {
-  int others = 0;
+bool Raft::heard_from_most(const Members& members, bool counting_self) const {
+  int asked = 0;
   int heard = 0;
   for (const ServerId voter : members.voters()) {
-    if (voter == self_ || is_given_up(members, voter)) continue;
-    ++others;
-    heard += counts(voter) ? 1 : 0;
+    if ((voter == self_ && !counting_self) || is_given_up(members, voter)) continue;
+    ++asked;
+    heard += voter == self_ || counts(voter) ? 1 : 0;
   }
-  return others == 0 || heard > others / 2;
+  return asked == 0 || heard > asked / 2;
 }
 
 // Nobody can make good what it has lost, so only the operator can say that it should go on.
@@ -190,7 +207,9 @@ void Raft::count_answers(Instant now) {
   const bool gone_back = has_gone_back(best.has_outgoing() ? best.outgoing() : best.members());
   if (gone_back && !most_have_recovered(best.members()) && !no_heir_has_a_later_log(last_of(best), now))
     return;
-  if (!heard_from_most(best.members()) || !heard_from_most(best.outgoing())) return;
+  const bool counting_self = trusted_ && now >= counts_self_from_ && !gone_back;
+  if (!heard_from_most(best.members(), counting_self) || !heard_from_most(best.outgoing(), counting_self))
+    return;
   if (!trusted_ && !heard_enough_for_a_bad_disk(best.members())) return;
 
   // When this member left, it erased what it had promised. So it must never rejoin the group as it was before
@@ -240,6 +259,7 @@ void Raft::on_copy(ServerId from, const Copy& copy, Instant now) {
 void Raft::finish_if_caught_up(Instant now) {
   if (phase_ != Phase::catching_up || log_.last() < target_) return;
   observe_("recoveries");
+  if (now >= std::exchange(counts_self_from_, kNever)) observe_("recoveries_by_baton");
   phase_ = Phase::recovered;
   beyond_doubt_ = true;
   answers_.clear();

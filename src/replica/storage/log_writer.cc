@@ -70,10 +70,14 @@ void LogWriter::write_frame() {
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
   }
-  const uint64_t progress = witness_.begin_frame(may_promise());
-  frame.set_progress(progress);
+  GroupSet with_baton;
+  for (const auto& member : in_use()) with_baton[member->id()] = member->raft().has_baton();
+  witness_.begin_frame(frame, may_promise(), with_baton);
+  const uint64_t progress = frame.progress();
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());
+  // A frame that was on its way when the baton left must promise nothing, and be the last.
+  work_.wait_for([&] { return !closed_; });
   witness_.end_frame(progress);
   ++syncs_;
   writing_ = false;

@@ -19,6 +19,8 @@ class LogWriter {
 
   void start();
   void stop();
+  // No further save ends. Unlike `stop`, it does not wait for the disk.
+  void close() { closed_ = true; }
   // A group may have something to save.
   void wake();
   // Every `kHeartbeat`. Says how long the present write has taken.
@@ -41,6 +43,7 @@ class LogWriter {
   Witness& witness_;
   const std::vector<std::unique_ptr<Member>>& members_;
   bool may_turn_ = false;
+  bool closed_ = false;
   bool writing_ = false;
   Duration writing_for_{};
   Signal work_;

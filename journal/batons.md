@@ -1,0 +1,28 @@
+# A restart beside a dead server
+
+Three servers [stalled](bugs/restart-beside-a-dead-server-stalls-all.md) whenever one restarted while another was down, since no disk can tell that it is not
+an old copy. The evidence must therefore be somewhere that is not copied with a disk, and there must be only one of it.
+
+| Option | Verdict |
+| --- | --- |
+| Use the count of frames that recognises old disks | It stands still while a member answers others' inquiries, and two histories can reach the same count |
+| A mark for the whole server, written with each frame | Wrong. A start on an old disk writes frames too, and would vouch for it at the next |
+| A mark for each group that has recovered, or inherited one | Wrong, if it stays good while a new life is saved but not announced. A copy elsewhere takes the same number, and no peer then knows a later one |
+| **The same, but void until that life is announced** | Chosen |
+
+The first model took a start as one step, and so passed both wrong rules. `baton_model_test.cc` has each step, and finds a loss without any one of four parts.
+`recovery_model.cc` then shows that Raft is safe with the smaller majority.
+
+A group also enters the baton only with a frame that has its recovered state. Otherwise a member that had caught up in memory alone would be vouched for.
+
+## Where it waits
+
+| Option | A restart, during which another server dies | A reboot beside a dead server |
+| --- | --- | --- |
+| Always in memory | Goes on | Stalls |
+| Always with a peer, after an orderly stop | Stalls if that peer is the one | Goes on |
+| In both places, or with both peers | Loses data in the model | |
+| **With a peer only if another is down already** | Goes on | Goes on |
+
+A reboot during which another server dies still stalls. The member also waits half a second before it uses its baton, so that
+whenever all servers run, recovery is as it was, and each can still show that the disk is old.
