@@ -28,9 +28,17 @@ partitioned. So there is no protocol to interrupt, and it works when the thief h
   must then not be able to report one with an old port.
 - Receipts and tags shared a key. Receipts now use the present secret.
 
-## What was left
+## Tags
 
-Tags stay under the first secret, since every entry for a file stores one. A tag binds a blob to a file, so a thief with a new login can
-forge one for any blob whose id and hash they know. Ending that means computing the tag at each lookup.
+Tags stay under the first secret, since every entry for a file stores one. A tag binds a blob to a file, so a thief with a new login could
+forge one for any blob whose id and hash they knew.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite every entry | It takes hours, during which the hole is open or the files unreadable |
+| Compute the tag at each lookup | Every place that gives out a description must do so, and one that is missed makes files unreadable only after a rekey |
+| **After a rekey, the server asks the file's group which blob it has** | Chosen. It costs one call for each file and server, and nothing in a cluster that keeps its first secret |
+
+## What was left
 
 Unfinished jobs end. Minting their capabilities again would also revive the thief's, which may have the whole name space and the network.

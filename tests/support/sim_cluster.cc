@@ -15,12 +15,16 @@ namespace {
 
 constexpr uint16_t kUdpPort = 7447;
 
+ClusterSecret secret_of(const Shape& shape, const Secret& present) {
+  return {present, shape.first_secret.value_or(present)};
+}
+
 }  // namespace
 
 SimCluster::SimCluster(uint64_t seed, const Shape& shape)
     : shape_(shape),
       world_(sim::World::create(seed)),
-      secret_(random_secret(loop())),
+      secret_(secret_of(shape, random_secret(loop()))),
       keys_(secret_),
       login_(founder_login(keys_)) {
   // Replaying one seed is the time to hear what the nodes say.

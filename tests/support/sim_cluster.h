@@ -33,6 +33,7 @@ struct Shape {
   size_t processors_per_machine = 1;  // Those that share one are killed and cut off together.
   ServerSettings settings = {};
   uint32_t server_cores = 1;
+  std::optional<Secret> first_secret = {};  // As if a rekey had replaced it.
 };
 
 class SimCluster {
@@ -110,7 +111,7 @@ class SimCluster {
   process::FakeCommands commands_;
   std::map<std::string, Member> members_;
   std::unique_ptr<sim::World> world_;
-  Secret secret_;
+  ClusterSecret secret_;
   ClusterKeys keys_;
   Login login_;
   std::unique_ptr<Session> session_;

@@ -64,7 +64,7 @@ Storage::Storage(ServerContext& context, Holdings& holdings, Repairer& repairer)
       context_(context),
       holdings_(holdings),
       repairer_(repairer),
-      signer_(context.keys),
+      owners_(context),
       tracker_(context.loop()),
       readers_(context.loop(), 1) {}
 
@@ -232,9 +232,7 @@ Result<Storage::ChunkId> Storage::identify(const proto::ChunkRequest& request) {
   const BlobId blob = WICK_TRY(fixed_field<BlobId>(request.blob()));
   const Hash hash = WICK_TRY(fixed_field<Hash>(request.hash()));
   WICK_TRY(permit(capability, ObjectKind::file, kRead));
-  if (!signer_.is_genuine(blob, capability.object, request.tag())) {
-    return fail(Code::bad_capability, "the capability is for another file");
-  }
+  WICK_TRY(owners_.require(blob, capability.object, request.tag(), context_.loop().now() + kPermitTime));
   if (!request.has_child()) return std::pair(blob, hash);
   const Result<Bytes> node = holdings_.read_verified(blob, hash);
   if (!node && node.error().code == Code::corrupt) repairer_.report(blob);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/file.wick.h"
+#include "servers/storage/blob_owners.h"
 #include "servers/storage/leaf_hash_cache.h"
 #include "servers/storage/records.wick.h"
 #include "servers/storage/repairer.h"
@@ -48,7 +49,7 @@ class Storage : public proto::StorageService {
   ServerContext& context_;
   Holdings& holdings_;
   Repairer& repairer_;
-  Signer signer_;
+  BlobOwners owners_;
   Tracker tracker_;
   LeafHashCache leaf_hashes_{context_.loop(), holdings_};
   Semaphore readers_;
