@@ -8,7 +8,7 @@ jobs failed with status 125. Cutting the link altogether did no harm. No answer 
 **Cause.** A link counts as cut only after a second with no packet at all. Any one packet ends its [detour](one-cut-link-between-servers-fails-calls.md),
 and lets its ends go on leading.
 
-**Fix.** Packets' numbers are not encrypted, so the detours count the gaps in them. A link that loses far more than another counts as cut for a minute. It cannot be measured
-meanwhile, so it is then used again, and calls are slow for the second or two that the next verdict takes.
+**Fix.** Packets' numbers are not encrypted, so the detours count the gaps in them. A link that loses far more than another counts as cut for a minute. At first it was then used again unmeasured, which slowed calls once a minute.
+Now a quarter of the short packets go both ways, and the minute starts again while too few of those come straight.
 
 **Test.** `LossyLinks.OneDoesNoMoreHarmThanACut`.

@@ -17,6 +17,8 @@ constexpr Duration kTryGap = 200ms;
 // A link that loses this much counts as cut for a while, if another loses under a third of that.
 constexpr double kTooMuchLoss = 0.35;
 constexpr Duration kShunnedFor = 60s;
+// That time starts again whenever it loses half as much of this many samples.
+constexpr int kSamples = 32;
 
 // Labels are short hashes of addresses, and may collide. So each server has several to choose from.
 constexpr int kLabelChoices = 4;
@@ -29,6 +31,11 @@ Label hashed(Address address, int choice) {
 
 Label label_in(std::span<const uint8_t> datagram) {
   return Reader(view_of(datagram.subspan(1))).number<Label>();
+}
+
+// A quarter of the short packets also go straight. Both ends can tell which, by a byte of the tag.
+bool is_sample(std::span<const uint8_t> datagram) {
+  return datagram.size() > kSealedHeaderSize && datagram.size() < kMaxFrames && datagram.back() % 4 == 0;
 }
 
 void mark(std::span<uint8_t> datagram, uint8_t type, Label label) {
@@ -121,7 +128,7 @@ void Detours::send_round(Peer& peer, std::span<const uint8_t> datagram) {
   const bool proven = now < peer.proven_until;
   if (!proven && now >= peer.next_via) choose_via(peer, now);
   const bool possible = peer.via != Address() && label_in(datagram) == kServersLabel;
-  if (!possible || !proven || now >= peer.next_direct) {
+  if (!possible || !proven || now >= peer.next_direct || is_sample(datagram)) {
     peer.next_direct = now + kTryGap;
     socket_->send(peer.address, datagram);
   }
@@ -146,6 +153,7 @@ void Detours::choose_via(Peer& peer, Instant now) {
 // Packets that take a detour would pass for lost.
 void Detours::measure(Peer& peer, std::span<const uint8_t> datagram) {
   const Instant now = loop_.now();
+  if (now < peer.shunned_until && is_sample(datagram) && datagram[0] <= kTypeBits) ++peer.samples_direct;
   if (now < std::max(peer.proven_until, peer.shunned_until)) return;
   peer.loss.on_packet(view_of(datagram), now);
   const auto is_sound = [&](const Peer& other) {
@@ -153,7 +161,15 @@ void Detours::measure(Peer& peer, std::span<const uint8_t> datagram) {
   };
   if (peer.loss.share() < kTooMuchLoss || std::ranges::none_of(peers_, is_sound)) return;
   peer.loss = {};
+  peer.samples_detoured = peer.samples_direct = 0;
   peer.shunned_until = now + kShunnedFor;
+}
+
+void Detours::count_detoured(Peer& peer, std::span<const uint8_t> datagram) {
+  const Instant now = loop_.now();
+  if (now >= peer.shunned_until || !is_sample(datagram) || ++peer.samples_detoured < kSamples) return;
+  if (kSamples - peer.samples_direct >= kSamples * kTooMuchLoss / 2) peer.shunned_until = now + kShunnedFor;
+  peer.samples_detoured = peer.samples_direct = 0;
 }
 
 // Packets are passed on only from one peer to another, and only once, so a stranger can reflect nothing.
@@ -174,6 +190,7 @@ void Detours::receive(Address from, std::span<uint8_t> datagram) {
     mark(datagram, (type & ~kPassOn) | kPassedOn, label_of(from));
     return socket_->send(far->address, datagram);
   }
+  count_detoured(*far, datagram);
   far->via = from;
   far->proven_until = loop_.now() + kDetourMemory;
   if ((type & kUnheard) != 0) far->asked_until = far->proven_until;

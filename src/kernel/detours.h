@@ -45,6 +45,9 @@ class Detours final : public Socket {
     Instant next_direct = Instant::min();
     LinkLoss loss = {};
     Instant shunned_until = Instant::min();  // Its link has lost so much that it counts as cut.
+    // Of the packets that it has sent both ways meanwhile, how many have come by each.
+    int samples_detoured = 0;
+    int samples_direct = 0;
 
     bool is_unheard(Instant now) const;
     bool is_cut_off(Instant now) const { return is_unheard(now) || now < asked_until; }
@@ -57,6 +60,7 @@ class Detours final : public Socket {
   void send_round(Peer& peer, std::span<const uint8_t> datagram);
   void choose_via(Peer& peer, Instant now);
   void measure(Peer& peer, std::span<const uint8_t> datagram);
+  void count_detoured(Peer& peer, std::span<const uint8_t> datagram);
   void receive(Address from, std::span<uint8_t> datagram);
 
   Loop& loop_;

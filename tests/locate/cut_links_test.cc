@@ -38,6 +38,16 @@ TEST_P(CutLinks, SavesGoOnAndTheLeadersComeBackAfterwards) {
   });
 }
 
+void keep_losing_packets(SimCluster& cluster, uint64_t one_arrives_in) {
+  for (;; cluster.loop().sleep_for(1ms)) {
+    cluster.world().heal();
+    for (const auto& [from, to] : {std::pair("s0", "s1"), std::pair("s1", "s0")}) {
+      if (cluster.loop().random_below(one_arrives_in) != 0)
+        cluster.world().cut_link(cluster.machine(from), cluster.machine(to));
+    }
+  }
+}
+
 void save_over_lossy_link(uint64_t seed, uint64_t one_arrives_in) {
   SimCluster cluster(seed);
   Duration slowest{};
@@ -45,15 +55,7 @@ void save_over_lossy_link(uint64_t seed, uint64_t one_arrives_in) {
     Loop& loop = cluster.loop();
     loop.sleep_for(10s);
     Threads losing(loop);
-    losing.spawn([&] {
-      for (;; loop.sleep_for(1ms)) {
-        cluster.world().heal();
-        for (const auto& [from, to] : {std::pair("s0", "s1"), std::pair("s1", "s0")}) {
-          if (loop.random_below(one_arrives_in) != 0)
-            cluster.world().cut_link(cluster.machine(from), cluster.machine(to));
-        }
-      }
-    });
+    losing.spawn([&] { keep_losing_packets(cluster, one_arrives_in); });
     loop.sleep_for(10s);
     for (int count = 0; count < 40; ++count) {
       const Instant began = loop.now();
@@ -66,6 +68,22 @@ void save_over_lossy_link(uint64_t seed, uint64_t one_arrives_in) {
 
 TEST(LossyLinks, OneDoesNoMoreHarmThanACut) { save_over_lossy_link(1, 4); }
 TEST_P(CutLinks, NorDoesOneThatLosesHalfItsPackets) { save_over_lossy_link(GetParam(), 2); }
+
+TEST_P(CutLinks, ALossyOneIsAvoidedUntilItIsSound) {
+  SimCluster cluster(GetParam());
+  cluster.run([&] {
+    const auto is_used = [&] {
+      return !cluster.node("s0")->session().kernel().is_cut_off(cluster.config("s1").address);
+    };
+    Threads losing(cluster.loop());
+    losing.spawn([&] { keep_losing_packets(cluster, 2); });
+    ASSERT_TRUE(cluster.eventually([&] { return !is_used(); }));
+    EXPECT_FALSE(cluster.eventually(is_used, 130s));
+    losing.cancel();
+    cluster.world().heal();
+    EXPECT_TRUE(cluster.eventually(is_used, 90s));
+  });
+}
 
 int64_t passed_on(SimCluster& cluster) { return cluster.world().total("kernel_packets_passed_on_total"); }
 
