@@ -7,10 +7,9 @@ management address, and stayed there.
 
 **Cause.** The interface in `node.toml` is that of the oldest former address, but it limited the return to every one.
 
-**Partly fixed.** It limits only the return to the oldest. A later former address can still be captured by an unrelated
-interface that gets exactly that address. Keeping an interface with each address would cure that, and has not been
-tried.
+**Fix.** At first it limited only the return to the oldest, so a later former address could be captured by an unrelated
+interface that got exactly that address. Now each start records its address's interface.
 
 **Cost.** None.
 
-**Test.** `tests/system/test_new_addresses.py`, with an expected failure for the rest.
+**Test.** `tests/system/test_new_addresses.py`.

@@ -179,7 +179,6 @@ class NewAddresses(MachinesTest):
     def test_nor_does_one_that_has_the_former_address_itself(self):
         self.expect_no_move_to("198.51.100.2")
 
-    @known_bug("only the oldest former address is tied to its interface")
     def test_nor_after_a_second_renumbering(self):
         self.expect_no_move_to("198.51.100.2", older='"203.0.113.9:7447", ')
 

@@ -95,6 +95,7 @@ void describe(Fields& fields, NodeFile& file) {
   fields.required("port", file.port);
   fields.optional("id", file.id);
   fields.optional("former_addresses", file.former_addresses);
+  fields.optional("addresses_interfaces", file.addresses_interfaces);
   fields.optional("interface", file.interface);
 }
 

@@ -45,7 +45,9 @@ struct NodeFile {
   // The addresses, oldest first, that were missing at a start. The node goes back to one whose network
   // returns.
   std::optional<std::vector<std::string>> former_addresses;
-  // The one that had the address at the last start with no former addresses.
+  // Each is one of those addresses or the present one, a space, and the interface that last had it.
+  std::optional<std::vector<std::string>> addresses_interfaces;
+  // For an address that is not among those. It had the address at the last start with no former addresses.
   std::optional<std::string> interface;
 };
 

@@ -62,6 +62,23 @@ Result<void> renew_login_seeds(const Folder& folder, const proto::ClusterMap& ma
                       static_cast<Access>(file.st_mode & ACCESSPERMS));
 }
 
+std::optional<std::string> interface_of(const NodeFile& file, const std::string& address) {
+  for (const std::string& each : file.addresses_interfaces.value_or(std::vector<std::string>())) {
+    if (each.starts_with(address + ' ')) return each.substr(address.size() + 1);
+  }
+  return file.interface;
+}
+
+void note_interface(NodeFile& file, const std::string& address, const std::string& interface) {
+  if (interface.empty()) return;
+  std::vector<std::string> all{address + ' ' + interface};
+  for (const std::string& former : file.former_addresses.value_or(std::vector<std::string>())) {
+    if (const auto known = interface_of(file, former)) all.push_back(former + ' ' + *known);
+  }
+  file.addresses_interfaces = std::move(all);
+  if (!file.former_addresses) file.interface = interface;
+}
+
 }  // namespace
 
 std::string host_name() {
@@ -136,9 +153,6 @@ std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Ad
   if (!file.former_addresses) return std::nullopt;
   std::vector<OwnAddress> all = own_addresses();
   std::erase_if(all, [](const OwnAddress& own) { return !own.running; });
-  // If the oldest address's interface has an address, its network is not late, and no other can stand for it.
-  std::vector<OwnAddress> for_oldest = all;
-  std::erase_if(for_oldest, [&](const OwnAddress& own) { return own.interface != file.interface; });
   // Any bridge or tunnel may come to use the range, so another address in it counts only if a server is
   // there.
   const auto leads_to_a_server = [&](const OwnAddress& own) {
@@ -149,7 +163,11 @@ std::optional<NodeFile> back_on_former_network(NodeFile file, std::span<const Ad
   for (auto former = formers.begin(); former != formers.end(); ++former) {
     const std::optional<Address> address = Address::parse(*former);
     if (!address) continue;
-    const auto& choices = former == formers.begin() && !for_oldest.empty() ? for_oldest : all;
+    // If the address's interface has an address, its network is not late, and no other can stand for it.
+    std::vector<OwnAddress> choices = all;
+    std::erase_if(choices,
+                  [&](const OwnAddress& own) { return own.interface != interface_of(file, *former); });
+    if (choices.empty()) choices = all;
     auto own = std::ranges::find(choices, address->ip, &OwnAddress::ip);
     if (own == choices.end()) {
       own = std::ranges::find_if(choices, [&](const OwnAddress& one) {
@@ -183,9 +201,9 @@ Result<void> follow_machine(const Folder& folder, NodeConfig& config) {
   }
   if (const std::optional<NodeFile> back = back_on_former_network(file, {})) return move_to(*back);
   if (!is_gone) {
-    const std::string interface = interface_with(config.address.ip);
-    if (file.former_addresses || interface.empty() || std::exchange(file.interface, interface) == interface)
-      return {};
+    const std::string before = toml_text(file);
+    note_interface(file, config.address.text(), interface_with(config.address.ip));
+    if (toml_text(file) == before) return {};
     // It is only a hint, so a full disk must not stop the node.
     std::ignore = replace_file(folder.node_file(config.name), toml_text(file), Access::everyone);
     return {};
