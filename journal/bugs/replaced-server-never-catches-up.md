@@ -13,8 +13,10 @@ not stop a healthy group, so the rate never falls below 1 MiB a second. Upkeep, 
 or [charged](write-brake-starves-large-changes.md).
 
 **Cost.** A group's writers are slowed while a member catches up, but only after 384 MiB have been logged meanwhile. The job queue
-commits in order, so at the lowest rate all of it may wait 2 s behind a very large order. A copy that takes longer than six minutes
-can still be outrun at that rate.
+commits in order, so at the lowest rate all of it may wait 2 s behind a very large order.
 
-**Test.** tests/replica/catching_up_test.cc. `SoDoesOneWhoseCopyTakesOverSixMinutes` is expected to fail. Its member catches up in
-556 s with no writer, and had not after 30 minutes beside one.
+**Fix, later.** A copy of over six minutes was still outrun at that rate: a member that caught up in 556 s with no writer had not after 30 minutes
+beside one. Now the member fetches the log during its copy, and keeps that in its own store. Keeping it on the leader's disk would have let a sick
+member fill a healthy server's, and be lost at each election.
+
+**Test.** tests/replica/catching_up_test.cc.

@@ -63,8 +63,7 @@ TEST(CatchingUp, SoDoesOneWhoseCopyTakesOverSixMinutes) {
     };
     caught_up = rig.await([&] { return applied(victim) + 50 > applied(victim % 3 + 1); }, 15min);
   });
-  if (!caught_up)
-    GTEST_SKIP() << "expected failure: writes at the lowest rate outrun a copy of over six minutes";
+  EXPECT_TRUE(caught_up);
 }
 
 TEST(CatchingUp, AMemberThatNeverDoesSoCannotStopTheWriters) {

@@ -25,6 +25,7 @@ class SlowSource final : public ReplicaService {
 
   Result<proto::Nothing> keep_baton(Call& /*call*/, const Baton& /*baton*/) override { return {}; }
   Result<Baton> return_baton(Call& /*call*/, const Baton& /*sought*/) override { return {}; }
+  Result<LogPart> read_log(Call& /*call*/, const LogPosition& /*after*/) override { return {}; }
   Result<TwinVerdict> meet_twin(Call& /*call*/, const TwinProgress& /*twin*/) override {
     return TwinVerdict();
   }

@@ -200,6 +200,10 @@ Via Peers::via(ServerId server, Duration patience) const {
   return {kernel_.loop().now() + patience, peers_.at(server).port};
 }
 
+Result<LogPart> Peers::read_log(ServerId server, const LogPosition& after) {
+  return ReplicaStub(kernel_).read_log(keys_.server_pass(), after, via(server, kSnapshotPartTime));
+}
+
 Result<Holdings> Peers::ask_for_holdings(ServerId server, const HoldingsQuery& query) {
   return ReplicaStub(kernel_).show_holdings(keys_.server_pass(), query, via(server, kCallTime));
 }

@@ -51,6 +51,7 @@ class Peers {
   Envelope reply_to(ServerId server);
 
   Result<SnapshotPart> read_snapshot(ServerId server, SnapshotCursor cursor);
+  Result<LogPart> read_log(ServerId server, const LogPosition& after);
   Result<Holdings> ask_for_holdings(ServerId server, const HoldingsQuery& query);
   Result<void> leave_baton(ServerId server, const Baton& baton);
   Result<Baton> ask_for_baton(ServerId server, const Baton& sought);

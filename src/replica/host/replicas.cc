@@ -10,6 +10,7 @@
 #include "protocol/points.h"
 #include "replica/host/baton_relay.h"
 #include "replica/host/eras.h"
+#include "replica/host/log_spool.h"
 #include "replica/host/member.h"
 #include "replica/host/snapshots.h"
 #include "replica/storage/log_writer.h"
@@ -307,6 +308,13 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     if (!raft.log().has_had({cursor.committed_term(), cursor.committed_index()}))
       return fail(Code::unavailable, "the source lacks an entry that the reader has committed");
     if (part) part->set_term(raft.term());
+    return part;
+  }
+
+  Result<LogPart> read_log(Call& /*call*/, const LogPosition& after) override {
+    if (after.group() >= kMostGroups) return fail(Code::invalid, "there is no such group");
+    LogPart part = WICK_TRY(read_committed(members_[after.group()]->raft(), {after.term(), after.index()}));
+    part.set_era(era());
     return part;
   }
 

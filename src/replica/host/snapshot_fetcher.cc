@@ -48,27 +48,34 @@ void SnapshotFetcher::run() {
 
 Result<void> SnapshotFetcher::install(ServerId source) {
   uint32_t generation = 0;
-  while (generation == 0 || generation == state_.applied().generation())
+  const auto is_free = [&](uint32_t number) {
+    return number != 0 && number != state_.applied().generation();
+  };
+  while (!is_free(generation) || !is_free(generation - 1))
     generation = context_.loop.random_below(UINT32_MAX);
+  LogSpool spool(context_, group_, source, generation - 1);
   // A needless copy would fill the link, and so make the member fall behind again.
   const auto is_needless = [&, before = raft_.commit()] {
     return raft_.snapshot_source() == 0 && raft_.commit() > before;
   };
-  const SnapshotPart last = WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source,
-                                                   group_, generation, raft_.committed(), is_needless));
+  const SnapshotPart last =
+      WICK_TRY(copy_snapshot(context_.loop, context_.store, context_.peers, source, group_, generation,
+                             raft_.committed(), is_needless, spool));
   const Applied& copied = last.applied();
   context_.version.note(copied.version());
   if (context_.version.is_too_old()) return fail(Code::invalid, context_.version.refusal());
-  Terms terms = read_terms(context_.store, group_, copied);
   const Semaphore::Held alone = state_.lock();
   if (raft_.role() == Raft::Role::leader || copied.index() <= raft_.commit())
     return fail(Code::exists, "the log got there first");
   if (state_.is_outvoted(context_.era)) return fail(Code::denied, "the state is kept for the operator");
   state_.replace(copied);
+  spool.apply_to(state_, [&] { return !is_needless(); });
+  const Applied reached = state_.applied();
+  Terms terms = read_terms(context_.store, group_, reached);
   // The snapshot is flushed first, because the log is about to rely on it.
   context_.store.flush();
-  raft_.restore({copied.term(), copied.index()}, copied.members(), std::move(terms), last.term(),
-                context_.loop.now());
+  raft_.restore({reached.term(), reached.index()}, reached.members(), std::move(terms),
+                std::max(last.term(), spool.source_term()), context_.loop.now());
   ++context_.loop.counter("replica_snapshots_installed_total");
   restored_();
   return {};

@@ -93,7 +93,7 @@ void SnapshotSource::close_idle() {
 
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
                                    GroupId group, uint32_t generation, Position committed,
-                                   const std::function<bool()>& is_needless) {
+                                   const std::function<bool()>& is_needless, LogSpool& spool) {
   const std::string prefix = state_prefix(group, generation);
   SnapshotPart part;
   part.mutable_next()->set_group(group);
@@ -111,6 +111,7 @@ Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers,
         part.keys_size() != part.values_size()) {
       return fail(Code::invalid, "the source has no state that this release can read");
     }
+    spool.follow(part.applied());
     std::vector<StoreChange> changes;
     changes.reserve(part.keys_size());
     for (int i = 0; i < part.keys_size(); ++i)

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "replica/host/log_spool.h"
 #include "replica/host/peers.h"
 #include "replica/storage/shared_store.h"
 
@@ -36,7 +37,7 @@ class SnapshotSource {
 // generation. It fails unless the source has the entry at `committed`, and gives up once `is_needless`.
 Result<SnapshotPart> copy_snapshot(Loop& loop, SharedStore& store, Peers& peers, ServerId source,
                                    GroupId group, uint32_t generation, Position committed,
-                                   const std::function<bool()>& is_needless);
+                                   const std::function<bool()>& is_needless, LogSpool& spool);
 
 // Erases the group's keys in every generation but this one.
 void sweep(Loop& loop, SharedStore& store, GroupId group, uint32_t generation);
