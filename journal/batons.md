@@ -26,3 +26,6 @@ A group also enters the baton only with a frame that has its recovered state. Ot
 
 A reboot during which another server dies still stalls. The member also waits half a second before it uses its baton, so that
 whenever all servers run, recovery is as it was, and each can still show that the disk is old.
+
+It has one cost. Two servers of three that were given up, and are restarted while the heir is away, used to wait by accident. They now go on until a witness stops them, as they
+always did if they had only been cut off.

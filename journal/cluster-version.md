@@ -40,3 +40,9 @@ before version 4, and stored replies. Those hold capabilities, so a member that 
 
 Stopping the whole server would have been simplest. But a bug that only leaders have would outvote a different server in each group at the same moment, and
 stop them all. So only the member stops. The verdict is stored, or a restart beside a dead peer would let it lead again.
+
+## One migration for 0.1.0
+
+It was not built. A server that rewrote its store at its start would do so at another index than its peers, so the rewrite would have to be a log entry. The entries before
+that must still replay as they ran, and the old frames must still be read, so the migration would add code and delete almost none.
+[The list of what is kept](../docs/internals/versions.md#what-is-kept-for-010) serves the day on which that data is dropped.
