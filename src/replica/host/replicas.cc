@@ -25,6 +25,14 @@ constexpr Duration kLateness = 20ms;
 constexpr Duration kLongestSync = 10s;
 constexpr std::string_view kOldDisk = "this server's data is older than what it had written before";
 
+// The store is seldom flushed, so only the log may have the entry that raised it.
+uint32_t version_on_disk(const Applied& applied, const PersistentState& persistent) {
+  uint32_t version = applied.version();
+  for (uint64_t index = applied.index() + 1; index <= persistent.state.commit(); ++index)
+    version = std::max(version, parse_record<Command>(persistent.log.at(index).data()).version());
+  return version;
+}
+
 class ServerReplicas final : public Replicas, public ReplicaService {
  public:
   ServerReplicas(Kernel& kernel, Disk& disk, const ClusterKeys& keys, ServerId self, const Port& own_port,
@@ -65,8 +73,6 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       return fail(Code::invalid,
                   "this server's data was written by a later release of Wick: run that release");
     }
-    for (const Applied& each : applied) host_.version.note(each.version());
-    if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
 
     host_.era = era();
     std::array<PersistentState, kMostGroups> persistent;
@@ -86,10 +92,12 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       if (applied[group].index() > 0) note_group(group);
       persistent[group].rest_on({applied[group].term(), applied[group].index()}, applied[group].members(),
                                 std::move(terms[group]));
+      host_.version.note(version_on_disk(applied[group], persistent[group]));
       persistent[group].behind = behind;
       persistent[group].heirs = eras_.heirs();
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
+    if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
     found_mark_ = frame.mark();
     writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
