@@ -10,6 +10,9 @@ date. After ten beckons it slowed to one every 3 s, whether or not it had the ro
 
 **Fix.** It keeps to the quick pace for four times as long while it has no roster. Of 80 seeds, 4 were late before and none after.
 
+**Cause, later.** Two seeds of twelve were late again. A session heeded beckoners in batches, one batch after another, so the first beckoner had a roll call of
+0.7 s to itself, and each server with no roster then held up the rest for 0.5 s. Each beckoner now has its own thread, and they share the roll calls. None of 60 seeds is late.
+
 **Cost.** Up to 30 more datagrams for each session that such a server knows.
 
 **Test.** `AllMoveUnluckily.AServerThatKnowsOfNoOtherStillFindsThemInTime` in tests/locate.

@@ -29,32 +29,35 @@ void Beckoners::add(Address beckoner) {
   if (is_listed(beckoner) || waiting_.size() >= kMostBeckoners || std::ranges::count(waiting_, beckoner) > 0)
     return;
   waiting_.push_back(beckoner);
-  if (waiting_.size() > 1) return;
-  threads_.spawn([this] {
-    while (!waiting_.empty()) {
-      const auto count = std::ssize(waiting_);
-      heed({waiting_.begin(), waiting_.end()});
-      waiting_.erase(waiting_.begin(), waiting_.begin() + count);
-    }
+  threads_.spawn([this, beckoner] {
+    heed(beckoner);
+    std::erase(waiting_, beckoner);
   });
 }
 
-// The roll is called after these have beckoned, so a server that answers it runs at the same time as they do.
-void Beckoners::heed(std::vector<Address> beckoners) {
-  std::erase_if(beckoners, [this](Address one) { return is_listed(one) || is_known_copy(one); });
-  if (beckoners.empty()) return;
-  const std::set<ServerId> present = call_the_roll();
-  Loop& loop = kernel_.loop();
-  Threads answers(loop);
-  for (const Address beckoner : beckoners) {
-    if (is_listed(beckoner)) continue;
-    if (present.empty()) {
-      if (has_history(beckoner)) follow_(beckoner, rumours(), loop.now() + kPatienceWithBeckoner);
-    } else {
-      answers.spawn([this, beckoner, &present] { direct(beckoner, present); });
-    }
+// The roll is called after it has beckoned, so a server that answers runs at the same time as it does.
+void Beckoners::heed(Address beckoner) {
+  if (is_listed(beckoner) || is_known_copy(beckoner)) return;
+  std::set<ServerId> present;
+  for (int count = 0; count < kRollCalls; ++count) {
+    present.merge(join_next_roll());
+    if (is_listed(beckoner)) return;
   }
-  answers.join();
+  if (!present.empty()) return direct(beckoner, present);
+  if (!has_history(beckoner)) return;
+  const Semaphore::Held turn = following_.acquire();
+  if (!is_listed(beckoner)) follow_(beckoner, rumours(), kernel_.loop().now() + kPatienceWithBeckoner);
+}
+
+// All the beckoners that wait share it.
+std::set<ServerId> Beckoners::join_next_roll() {
+  const uint64_t begun = rolls_begun_;
+  const Semaphore::Held turn = calling_roll_.acquire();
+  if (rolls_begun_ == begun) {
+    ++rolls_begun_;
+    last_present_ = call_the_roll();
+  }
+  return last_present_;
 }
 
 // Servers that have all moved know nothing of each other, so each is told of those that were found before it.
@@ -93,12 +96,10 @@ std::set<ServerId> Beckoners::call_the_roll() {
   Threads calls(kernel_.loop());
   for (const proto::ServerRecord* server : present_servers(kernel_.loop(), *map)) {
     calls.spawn([this, server, &present] {
-      for (int count = 0; count < kRollCalls; ++count) {
-        const auto news = ask_aside(port_of(*server), Address::unpack(server->address()), {}, kRollCallTime);
-        if (!news) continue;
-        present.insert(server->id());
-        return locator_.learn(*news);
-      }
+      const auto news = ask_aside(port_of(*server), Address::unpack(server->address()), {}, kRollCallTime);
+      if (!news) return;
+      present.insert(server->id());
+      locator_.learn(*news);
     });
   }
   calls.join();

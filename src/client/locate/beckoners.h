@@ -27,7 +27,8 @@ class Beckoners {
   void add(Address beckoner);
 
  private:
-  void heed(std::vector<Address> beckoners);
+  void heed(Address beckoner);
+  std::set<ServerId> join_next_roll();
   bool is_listed(Address address) const;
   bool has_history(Address beckoner);
   bool is_known_copy(Address beckoner);
@@ -42,9 +43,13 @@ class Beckoners {
   Locator& locator_;
   Port cluster_port_;
   Follow follow_;
-  std::deque<Address> waiting_;  // The first ones are being heeded.
+  std::deque<Address> waiting_;  // Each has a thread.
   // Those that have run beside their originals, with their address versions, which rise at each start.
   std::map<uint64_t, uint64_t> copies_;
+  Semaphore calling_roll_{kernel_.loop(), 1};
+  uint64_t rolls_begun_ = 0;
+  std::set<ServerId> last_present_;
+  Semaphore following_{kernel_.loop(), 1};
   Threads threads_;
 };
 
