@@ -29,3 +29,6 @@ whenever all servers run, recovery is as it was, and each can still show that th
 
 It has one cost. Two servers of three that were given up, and are restarted while the heir is away, used to wait by accident. They now go on until a witness stops them, as they
 always did if they had only been cut off.
+
+The stall had also hidden a race, in 2 runs of 9 of `test_its_early_roster_gives_way_however_often_it_has_started_alone`. A founder with another history answered a starting
+server before it stopped. That server then showed the founder's points to the real groups, which now had leaders, and stopped them. So servers that have just met exchange no points.

@@ -50,7 +50,11 @@ uint64_t Disputes::seal_of(const Point& point) const {
   return get_big_endian<uint64_t>(reinterpret_cast<const char*>(seal.data()));
 }
 
-const Point& Disputes::point() {
+std::optional<Point> Disputes::point_for(const Call& call) {
+  // A server of another history would take the point back to its own, and stop that.
+  if (call.pass && kind_of(call.pass->object) == ObjectKind::server_pass &&
+      !host_.peers.is_familiar(call.from))
+    return std::nullopt;
   const Applied& applied = state_.applied();
   if (point_.index != applied.index() || point_.term != applied.term()) {
     point_ = {host_.era, applied.term(), applied.index(), host_.loop.wall_time()};

@@ -20,7 +20,7 @@ class Disputes final : public StateMachine {
            GroupId group);
 
   // These three are for the leader. The point follows everything that has been applied.
-  const Point& point();
+  std::optional<Point> point_for(const Call& call);
   // `not_here` if the call must wait. It may block.
   Result<void> admit(const Call& call);
   Result<void> excuse(uint32_t witness_ip);

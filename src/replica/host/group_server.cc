@@ -28,7 +28,7 @@ Result<Message> GroupServer::serve(Call& call, const Server::Proceed& proceed) {
   WICK_TRY(tenure_.await_leading());
   WICK_TRY(disputes_.admit(call));
   Result<Message> reply = call.operation == kWitnessOperation ? Message() : serve_admitted(call, proceed);
-  if (reply && tenure_.serving()) reply->point = disputes_.point();
+  if (reply && tenure_.serving()) reply->point = disputes_.point_for(call);
   return reply;
 }
 

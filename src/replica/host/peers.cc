@@ -87,6 +87,7 @@ void Peers::tick(Duration running, bool disk_failing) {
   for (auto& [server, peer] : peers_) {
     peer.silence += running;
     peer.absence += running;
+    peer.in_touch_for = is_in_touch(server) ? peer.in_touch_for + running : Duration();
     peer.ticks_unannounced = std::min(peer.ticks_unannounced + 1, kTicksBetweenAnnouncements);
   }
 }
@@ -254,6 +255,12 @@ Duration Peers::absence(ServerId server) const {
   if (server == self_) return own_absence_;
   const auto found = peers_.find(server);
   return found == peers_.end() ? Duration() : found->second.absence;
+}
+
+bool Peers::is_familiar(Address address) const {
+  return address == kernel_.address() || std::ranges::any_of(peers_, [&](const auto& each) {
+           return each.second.address == address && each.second.in_touch_for > 2 * kLapse;
+         });
 }
 
 bool Peers::is_cut_off(ServerId server) const {

@@ -66,6 +66,9 @@ class Peers {
   Duration absence(ServerId server) const;
   bool has_heard(ServerId server) const;
   bool is_in_touch(ServerId server) const { return has_heard(server) && silence(server) < kLapse; }
+  // Whether the server there has been in touch for long enough to have compared its histories with this
+  // one's.
+  bool is_familiar(Address address) const;
   // Whether it can be reached only through another server, if at all.
   const ClusterKeys& keys() const { return keys_; }
   bool is_cut_off(ServerId server) const;
@@ -80,6 +83,7 @@ class Peers {
     bool heard = false;
     Duration silence{};
     Duration absence{};
+    Duration in_touch_for{};
     int ticks_unannounced = 0;
     Sightings sightings;
     Envelope queued;
