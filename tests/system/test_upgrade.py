@@ -1,4 +1,4 @@
-"""A cluster goes to the next release while it works. build/next/wick differs from wick only in its versions."""
+"""A cluster goes to the next release while it works. build/next/wick differs only in its versions."""
 
 import contextlib
 import itertools
