@@ -21,7 +21,14 @@ class BesideADeadServer(ClusterTest):
         self.cluster.run("fault", "kill", "s1")
         self.start_and_make("/after-a-crash")
 
-        self.cluster.run("node", "stop", "s1")
         [memory] = witnesses_in_memory(self.cluster.dir / "nodes/s1")
+
+        # It keeps its baton if its peer happens to be silent as it stops.
+        def stops_without_its_baton():
+            self.cluster.run("node", "start", "s1")
+            self.await_leaders()
+            self.cluster.run("node", "stop", "s1")
+            return memory.read_text().split("\n")[2] == ""
+        eventually(stops_without_its_baton, 60, "the handing over of the baton")
         memory.unlink()
         self.start_and_make("/after-a-reboot")
