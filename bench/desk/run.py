@@ -24,6 +24,7 @@ from rivals import WICK, run, stop_for_good  # noqa: E402
 FOLDERS, FILES_IN_FOLDER = 20, 20
 FILES = FOLDERS * FILES_IN_FOLDER
 SCENE_MB, FRAMES, FRAME_MB = 200, 48, 12
+PYTHON = sys.executable
 GIT = "git -c user.name=bench -c user.email=bench@localhost -c gc.auto=0 -c init.defaultBranch=main"
 
 
@@ -33,7 +34,7 @@ class Case(NamedTuple):
     name: str
     script: str
     check: str
-    megabytes: int = 0  # Otherwise it is timed for each file.
+    megabytes: int = 0  # Otherwise it is timed for each file, or each edit.
     before: str = "true"  # Run by the other workstation.
 
 
@@ -47,6 +48,22 @@ WORK = {
         Case("git clone", f"{GIT} clone -q file://$1/repo git", "diff -r -x .git git $1/repo"),
         Case("git checkout", f"{GIT} -C git checkout -q HEAD~", "diff -r -x .git git $1/tree"),
         Case("git status", f'test -z "$({GIT} -C git status --porcelain)"', "true"),
+    ],
+    "copiers": [
+        Case("rsync", "rsync -a $1/tree/ rsync", "diff -r rsync $1/tree"),
+        Case("unzip", "unzip -q $1/tree.zip -d zip", "diff -r zip $1/tree"),
+        Case("copytree", f"{PYTHON} -c 'import shutil, sys; shutil.copytree(*sys.argv[1:])' $1/tree py",
+             "diff -r py $1/tree"),
+        Case("sed -i", "sed -i '' py/*/*/*", "diff -r py $1/tree"),
+        Case("git commit", f"cd zip; {GIT} init -q; {GIT} add .; {GIT} commit -qm all", f"{GIT} -C zip fsck"),
+    ],
+    "edits": [
+        Case("append", f"for n in {{1..{FILES}}}; do echo $n >> log; done", f"seq {FILES} | cmp log"),
+        Case("vim", f"yes $'$put =0\\nw' | head -{2 * FILES} | vim -u NONE -i NONE -Nes text",
+             f"test $(grep -c 0 text) = {FILES}"),
+        *(Case(f"sqlite {mode}", f"(echo 'pragma journal_mode={mode}; create table t(n);'; "
+                                 f"seq -f 'insert into t values(%g);' {FILES}) | sqlite3 {mode}",
+               f"test $(sqlite3 {mode} 'select count(*) from t') = {FILES}") for mode in ("delete", "wal")),
     ],
     "save": [Case("save", "dd if=$1/scene of=scene bs=1M status=none", "cmp scene $1/scene", SCENE_MB)],
     "play": [Case("play", "cat frames/* > /dev/null", "diff -r $2/frames $1/frames", FRAMES * FRAME_MB,
@@ -70,7 +87,7 @@ def write_tree(folder: Path, seed: int) -> None:
 
 def make_inputs(inputs: Path, work: list[str]) -> None:
     write_tree(inputs / "tree", 0)
-    shell("tar -C tree -cf tree.tar .", inputs)
+    shell("tar -C tree -cf tree.tar . && cd tree && zip -qr ../tree.zip .", inputs)
     for seed in (0, 1):
         write_tree(inputs / "repo", seed)
         shell(f"{GIT} init -q; {GIT} add .; {GIT} commit -qm {seed}", inputs / "repo")
@@ -141,7 +158,7 @@ def main() -> None:
         local, wick = (figures[case.name, system] for system in ("local", "wick"))
         changes = statistics.median(figures[case.name, "wick changes"])
         unit = "MB/s" if case.megabytes else f"ms and {changes:.2f} changes a file"
-        print(f"{case.name:13}local {statistics.median(local):8.2f}   Wick {statistics.median(wick):8.2f}",
+        print(f"{case.name:15}local {statistics.median(local):8.2f}   Wick {statistics.median(wick):8.2f}",
               f"({min(wick):.2f} to {max(wick):.2f}) {unit}")
 
 

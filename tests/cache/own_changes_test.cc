@@ -14,7 +14,7 @@ TEST(OwnChanges, AResultIsNotKeptUnderALeaseThatBeganAfterALaterChange) {
       // A first lease from the group would empty the cache, and so hide the mistake.
       must(cache.list_page(client, neighbour, {}));
       TouchedName touched{directory, "f"};
-      must(cache.change(client, {&touched, 1}, [&](uint64_t) -> Result<void> {
+      must(cache.change(client, {&touched, 1}, [&](const auto&) -> Result<void> {
         // All this happens while the reply is on its way.
         touched.afterwards = must(other.put("/a/b/d/f", "own"));
         must(other.put("/a/b/d/f", "newer"));

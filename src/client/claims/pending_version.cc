@@ -20,33 +20,37 @@ PendingVersion::PendingVersion(const Client& client, const Target& target, std::
       name_(target.names.at(0)),
       on_recall_(std::move(on_recall)) {}
 
-Result<Entry> PendingVersion::send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk) {
-  const bool names_it = edit.has_publish();
+Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto::NameEdit edit,
+                                                const Bytes& bulk, bool is_new) {
   proto::ChangeRequest request;
   request.set_file_pass(client_.login.file_pass.wire());
-  *request.add_edits() = std::move(edit);
-  TouchedName touched{directory_, name_};
-  Entry entry;
-  WICK_TRY(
-      name_calls::send_change(client_, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
-        *request.mutable_origin() = origin;
-        if (!names_it) {
-          saved_under_ = origin.locks();
-        } else if (saved_->size == 0) {  // It may have lapsed.
-          *request.mutable_origin()->mutable_locks() = saved_under_;
-        } else {
-          // The locks were checked when it was saved, and the servers would name it without them.
-          request.mutable_origin()->clear_locks();
-        }
-        auto changed = WICK_TRY(name_calls::send_renewing_uploads(
-            client_, directory_, {&change, 1}, request, {.deadline = client_.deadline(), .bulk = bulk}));
-        std::vector<Entry> entries = WICK_TRY(name_calls::entries_of(changed));
-        if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
-        entry = std::move(entries.front());
-        if (names_it) touched.afterwards = entry;
-        return {};
-      }));
-  return entry;
+  const proto::NameEdit& sent = *request.add_edits() = std::move(edit);
+  std::vector<TouchedName> touched = {{directory_, name_}};
+  if (!sent.sequel().name().empty()) touched.push_back({directory_, sent.sequel().name()});
+  if (sent.has_publish()) name_calls::ask_for_news(client_, touched);
+  std::vector<Entry> entries;
+  WICK_TRY(name_calls::send_change(client_, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
+    *request.mutable_origin() = origin;
+    // The locks were checked when it was saved, and the servers would name it without them.
+    if (!is_new) request.mutable_origin()->clear_locks();
+    if (!sent.has_publish()) {
+      saved_under_ = origin.locks();
+    } else if (saved_->size == 0) {  // It may have lapsed.
+      request.mutable_origin()->mutable_locks()->MergeFrom(saved_under_);
+    }
+    auto changed = WICK_TRY(name_calls::send_renewing_uploads(
+        client_, directory_, {&change, 1}, request, {.deadline = client_.deadline(), .bulk = bulk}));
+    entries = WICK_TRY(name_calls::entries_of(changed));
+    if (entries.size() < touched.size()) return fail(Code::outcome_unknown, "the reply is malformed");
+    is_alone_ = changed.is_alone();
+    if (!sent.has_publish()) return {};
+    name_calls::take_news(changed, touched);
+    const bool stays = !sent.has_sequel() || sent.sequel().kind() == Sequel::Kind::HARD_LINK;
+    touched[0].afterwards.emplace(stays ? std::optional(entries.back()) : std::nullopt);
+    if (touched.size() > 1) touched[1].afterwards = entries[1];
+    return {};
+  }));
+  return entries;
 }
 
 proto::RecallReply PendingVersion::recalled(const proto::RecallRequest& request) {
@@ -78,7 +82,7 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   saved_.reset();
   saved_with_ = options;
   may_go_first_ = options.rewrite && options.rewrite->goes_first;
-  saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk));
+  saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk, true)).front();
   return saved_->file();
 }
 
@@ -150,11 +154,25 @@ Result<Entry> PendingVersion::find_fate() {
 
 Result<Entry> PendingVersion::publish(const NameOptions& options) {
   if (!claim_ || !saved_) return fail(Code::not_found, "no version is pending");
-  Result<Entry> named = send({name_, NameChange::SetAttributes{}, options}, naming(options), {});
+  const auto sent = send({name_, NameChange::SetAttributes{}, options}, naming(options), {}, false);
+  Result<Entry> named = sent ? Result<Entry>(sent->front()) : fail(sent.error());
   if (!named && named.error().code == Code::not_found) named = find_fate();
   if (!named) return named;
   end_named(options);
   return named;
+}
+
+Result<std::vector<Entry>> PendingVersion::publish_with_change(const NameOptions& options,
+                                                               const std::optional<Sequel>& sequel) {
+  if (!claim_ || !saved_) return fail(Code::not_found, "no version is pending");
+  proto::NameEdit edit = naming(options);
+  if (sequel) {
+    edit.mutable_sequel()->set_kind(sequel->kind);
+    edit.mutable_sequel()->set_name(sequel->name);
+  }
+  auto entries = send({name_, NameChange::SetAttributes{}, options}, std::move(edit), {}, true);
+  if (entries) end_named(options);
+  return entries;
 }
 
 proto::NameEdit PendingVersion::naming(const NameOptions& options) const {

@@ -12,6 +12,14 @@
 
 namespace wick {
 
+// As in `NameEdit`.
+struct Sequel {
+  using Kind = proto::NameEdit::Sequel;
+
+  Kind::Kind kind;
+  std::string name = {};
+};
+
 // Its calls must not overlap. Destroying it withdraws the version in the background.
 class PendingVersion {
  public:
@@ -42,6 +50,12 @@ class PendingVersion {
   // Names what was last saved. If the servers have done so, or a later change has taken its place, the name
   // is left alone and the call succeeds.
   Result<Entry> publish(const NameOptions& options);
+  // Names it as part of a new change: other attributes in the options, or a sequel. Gives the entries of each
+  // step. If this fails, as it does once the servers have named the version, `publish` must still be called.
+  Result<std::vector<Entry>> publish_with_change(const NameOptions& options,
+                                                 const std::optional<Sequel>& sequel);
+  // Whether its name is new, and nobody else can have used that or been shown the version.
+  bool is_undisturbed() const { return saved_ && is_alone_ && client_.session.loop().now() < safe_until_; }
   // Names staged versions in one step, wherever their directories are. Gives the entries, without versions.
   static Result<std::vector<Entry>> publish_together(
       std::span<const std::unique_ptr<PendingVersion>> versions);
@@ -56,7 +70,9 @@ class PendingVersion {
 
  private:
   proto::RecallReply recalled(const proto::RecallRequest& request);
-  Result<Entry> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk);
+  // A change that `is_new` rests on the locks that are in use now. There is at least one entry.
+  Result<std::vector<Entry>> send(const NameChange& change, proto::NameEdit edit, const Bytes& bulk,
+                                  bool is_new);
   proto::NameEdit naming(const NameOptions& options) const;
   void end_named(const NameOptions& options);
   Result<void> amend(bool lapses);
@@ -70,6 +86,7 @@ class PendingVersion {
   std::function<bool()> is_closed_;
   bool may_go_first_ = false;
   bool lapses_ = false;
+  bool is_alone_ = false;        // As in `Changed`.
   bool outlived_close_ = false;  // The servers may have been told that it lapses for that reason.
   uint64_t number_ = 0;          // As in `ClaimTerms`.
   std::optional<Entry> saved_;

@@ -69,7 +69,7 @@ class LeasedPermits final : public Permits, public LeasedCache {
     });
   }
 
-  void remember(const Capability& capability) {
+  void remember(const Capability& capability) override {
     if (known(capability)) return;
     OfGroup& group = groups_[group_of(capability.object)];
     const Instant now = session_.loop().now();

@@ -30,6 +30,8 @@ class Permits {
 
   // Whether a verdict is cached. It counts only while its group's lease runs.
   virtual bool known(const Capability& capability) const = 0;
+  // Caches a verdict that the present lease covers.
+  virtual void remember(const Capability& capability) = 0;
 
   // This is used on servers. After a `check` has succeeded, it has every account that the object's group
   // knows to be removed.

@@ -39,7 +39,7 @@ class LeasedNames final : public NameCache, public LeasedCache {
   const CachedDirectory* cached(const Capability& directory) override { return directories_.find(directory); }
   void note_read(const Client& client, const Capability& directory, const Capability& parent) override;
   Result<void> change(const Client& client, std::span<TouchedName> touched,
-                      const std::function<Result<void>(uint64_t changer)>& send) override;
+                      const std::function<Result<void>(const proto::LeaseRequest&)>& send) override;
   std::shared_ptr<void> watch(NameWatcher& watcher) override;
 
   void forget(uint64_t object, std::string_view name) override;
@@ -104,6 +104,10 @@ class LeasedNames final : public NameCache, public LeasedCache {
                         std::span<proto::FetchedDirectory> directories, const Fetch& fetch);
   Result<void> keep(const Capability& directory, proto::FetchedDirectory& fetched);
   Result<void> keep_in_mirror(const Capability& directory, proto::FetchedDirectory& fetched, Instant sent);
+  // `later` is a fetch that is known to be answered after the change.
+  Result<void> while_changing(const Client& client, std::span<TouchedName> touched, const Fetch* later,
+                              const std::function<Result<void>()>& send);
+  Result<void> keep_news(const Leases::Ticket& ticket, const std::string& news, const Fetch& fetch);
   void forget_own_changes(const Capability& directory, const Fetch& fetch);
   void release_unused();
   void prefetch_neighbours(const Client& client, std::span<const Capability> parents, uint64_t budget);

@@ -17,6 +17,10 @@
 
 namespace wick {
 
+namespace proto {
+class LeaseRequest;
+}
+
 class CachedDirectory;
 
 // A name that a running task has written as a declared output, under the locks with these digests.
@@ -54,6 +58,9 @@ struct TouchedName {
   std::string_view name;
   // The sender of a change that succeeds sets this if it knows what the name now stands for.
   std::optional<std::optional<Entry>> afterwards = std::nullopt;
+  // A sender that can pass on `Changed.afterwards` gives its first name an empty string here, and fills it
+  // in.
+  std::optional<std::string> news = std::nullopt;
 };
 
 // Answers for a directory that the caller has claimed, which no cache may hold, and gives nothing for any
@@ -119,10 +126,10 @@ class NameCache {
   // the round trips spent so far, it starts that. `parent` leads to its neighbours. Never blocks.
   virtual void note_read(const Client& client, const Capability& directory, const Capability& parent) = 0;
 
-  // Drops the names, here and from every watcher but the client's own, and runs `send` with the holder id
-  // that the change must carry as its `changer`. So a node's own changes cost it no notices.
+  // Drops the names, here and from every watcher but the client's own, and runs `send` with a request for a
+  // lease, whose holder the change must carry as its `changer`. So a node's own changes cost it no notices.
   virtual Result<void> change(const Client& client, std::span<TouchedName> touched,
-                              const std::function<Result<void>(uint64_t changer)>& send) = 0;
+                              const std::function<Result<void>(const proto::LeaseRequest&)>& send) = 0;
 
   // Until the result is destroyed, which cancels any `drop` in progress.
   virtual std::shared_ptr<void> watch(NameWatcher& watcher) = 0;

@@ -1,4 +1,6 @@
 // Keeps the name cache, and the copies above it, true as names change.
+#include "client/leases/permits.h"
+#include "client/locate/locator.h"
 #include "client/names/leased_names.h"
 #include "client/names/name_calls.h"
 #include "protocol/safety_times.h"
@@ -92,7 +94,39 @@ void LeasedNames::forget_own_changes(const Capability& directory, const Fetch& f
 }
 
 Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> touched,
-                                 const std::function<Result<void>(uint64_t changer)>& send) {
+                                 const std::function<Result<void>(const proto::LeaseRequest&)>& send) {
+  // Only a group of this cluster may give a lease.
+  const bool wants_news = !touched.empty() && touched.front().news &&
+                          session_.locator().group_at(touched.front().directory.port) ==
+                              group_of(touched.front().directory.object);
+  const std::shared_ptr<Fetch> fetch = wants_news ? begin_fetch({}) : nullptr;
+  Leases::Ticket ticket;
+  WICK_TRY(while_changing(client, touched, fetch.get(), [&] {
+    proto::LeaseRequest lease;
+    lease.set_holder(leases_.holder());
+    if (fetch) ticket = leases_.ask(group_of(touched.front().directory.object), lease);
+    return send(lease);
+  }));
+  // The change has happened, whatever is wrong with the rest of the reply.
+  if (fetch) std::ignore = keep_news(ticket, *touched.front().news, *fetch);
+  return {};
+}
+
+Result<void> LeasedNames::keep_news(const Leases::Ticket& ticket, const std::string& news,
+                                    const Fetch& fetch) {
+  proto::FetchReply reply;
+  if (!reply.ParseFromString(news)) return fail(Code::corrupt, "the reply is malformed");
+  std::vector<proto::FetchedDirectory> directories = WICK_TRY(directories_in(reply));
+  if (!WICK_TRY(keep_all(ticket, reply.grant(), directories, fetch)) || reply.valid_file().empty()) return {};
+  const Capability file = WICK_TRY(Capability::from_wire(reply.valid_file()));
+  if (group_of(file.object) == ticket.group &&
+      leases_.still_current(ticket.group, reply.grant(), file.object))
+    session_.permits().remember(file);
+  return {};
+}
+
+Result<void> LeasedNames::while_changing(const Client& client, std::span<TouchedName> touched,
+                                         const Fetch* later, const std::function<Result<void>()>& send) {
   std::vector<std::pair<TouchedName*, decltype(own_changes_)::iterator>> records;
   for (TouchedName& each : touched) {
     // A change to a whole object needs no record here, because the server notifies even its sender.
@@ -118,7 +152,9 @@ Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> to
           kept.set(record->first.second, *each->afterwards);
         });
       }
-      for (Fetch& fetch : fetches_) fetch.own_changes.push_back(record->first);
+      for (Fetch& fetch : fetches_) {
+        if (&fetch != later) fetch.own_changes.push_back(record->first);
+      }
       own_changes_.erase(record);
     }
     if (may_yet_happen) leases_.start_afresh();
@@ -127,7 +163,7 @@ Result<void> LeasedNames::change(const Client& client, std::span<TouchedName> to
   for (const auto& [each, record] : records)
     drop_from_watchers(each->directory.port, {record->first}, client.watcher);
   may_yet_happen = true;
-  const Result<void> outcome = send(leases_.holder());
+  const Result<void> outcome = send();
   succeeded = outcome.has_value();
   may_yet_happen = !outcome && outcome.error().code == Code::outcome_unknown;
   return outcome;

@@ -140,6 +140,16 @@ proto::ChangeOrigin origin_of(const Client& client) {
   return origin;
 }
 
+void ask_for_news(const Client& client, std::span<TouchedName> touched) {
+  // A job has claims instead, and a short command should leave no lease to be waited out.
+  if (client.watcher != nullptr && !client.login.fence && !touched.empty()) touched.front().news.emplace();
+}
+
+void take_news(proto::Changed& changed, std::span<TouchedName> touched) {
+  if (!touched.empty() && touched.front().news)
+    touched.front().news = std::move(*changed.mutable_afterwards());
+}
+
 Result<void> send_change(const Client& client, std::span<TouchedName> touched,
                          const std::function<Result<void>(const proto::ChangeOrigin&)>& send,
                          std::optional<Port> to) {
@@ -167,9 +177,10 @@ Result<void> send_change(const Client& client, std::span<TouchedName> touched,
 
 Result<void> send_past_gate(const Client& client, std::span<TouchedName> touched,
                             const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
-  return client.session.name_cache().change(client, touched, [&](uint64_t changer) {
+  return client.session.name_cache().change(client, touched, [&](const proto::LeaseRequest& lease) {
     proto::ChangeOrigin origin = origin_of(client);
-    origin.set_changer(changer);
+    origin.set_changer(lease.holder());
+    if (!touched.empty() && touched.front().news) *origin.mutable_lease() = lease;
     return client.claimant ? client.claimant->send_change(origin, send) : send(origin);
   });
 }

@@ -50,6 +50,10 @@ Result<Capability> resolve_directory(const Client& client, const Capability& sta
 // The directory with the target's last name. `invalid` if it has no names.
 Result<Capability> resolve_parent(const Client& client, const Target& target);
 
+// Before and after a call to the first name's group, these have the cache get `Changed.afterwards`.
+void ask_for_news(const Client& client, std::span<TouchedName> touched);
+void take_news(proto::Changed& changed, std::span<TouchedName> touched);
+
 // `send` makes the call, with `origin` in its request. It calls `to`, or else the last name's group, and may
 // be asked again after a refusal.
 Result<void> send_change(const Client& client, std::span<TouchedName> touched,

@@ -98,12 +98,14 @@ Result<std::vector<Entry>> Names::change(const Capability& directory, std::span<
     if (std::holds_alternative<Upload>(change.action)) request.set_file_pass(client_.login.file_pass.wire());
     touched.push_back({directory, change.name});
   }
+  name_calls::ask_for_news(client_, touched);
   std::vector<Entry> entries;
   const Via via{.deadline = client_.deadline(), .bulk = bulk.empty() ? Bytes() : Bytes(std::move(bulk))};
   WICK_TRY(name_calls::send_change(client_, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
     *request.mutable_origin() = origin;
     auto changed = WICK_TRY(send_renewing_uploads(client_, directory, changes, request, via));
     entries = WICK_TRY(entries_of(changed));
+    name_calls::take_news(changed, touched);
     auto entry = entries.begin();
     for (size_t index = 0; index < changes.size(); ++index) {
       if (std::holds_alternative<Removal>(changes[index].action)) {
@@ -171,12 +173,14 @@ Result<Entry> Names::rename(const Target& from, const Target& to, const NameOpti
   if (options.if_version) request.set_if_version(*options.if_version);
   if (options.reservation != nullptr) request.set_reservation(options.reservation->token());
   TouchedName touched[] = {{source, from.names.back()}, {destination, to.names.back()}};
+  if (source.port == destination.port) name_calls::ask_for_news(client_, touched);
   WICK_TRY(name_calls::send_change(client_, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
     *request.mutable_origin() = origin;
     auto changed = WICK_TRY(
         proto::DirectoryStub(client_.session.kernel()).rename(destination, request, {client_.deadline()}));
     std::vector<Entry> entries = WICK_TRY(entries_of(changed));
     if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
+    name_calls::take_news(changed, touched);
     touched[0].afterwards.emplace();
     touched[1].afterwards = std::move(entries.front());
     return {};

@@ -79,6 +79,7 @@ void Drafts::wait_for_releases() {
 
 void Drafts::collect_closes() {
   if (!open_.empty()) releases_.collect();
+  sequels_.hurry();
   releases_.wait();
 }
 
@@ -92,6 +93,7 @@ void Drafts::wait_to_open(const Inode* inode) {
   if (behind_ != nullptr) behind_->queue().wait_for_room();
   while (inode != nullptr && inode->writing &&
          (inode->writing->closing || inode->writing->is(DraftState::queued))) {
+    sequels_.hurry();
     inode->writing->closing ? static_cast<void>(released_.wait()) : behind_->queue().flush();
   }
 }
@@ -100,6 +102,7 @@ Result<void> Drafts::wait_until_named(const Inode& inode) {
   const auto is_named = [&] {
     return !inode.writing || !inode.writing->closing || !inode.writing->is(DraftState::pending);
   };
+  if (!is_named()) sequels_.hurry();
   if (released_.wait_for(is_named, client_.deadline())) return {};
   return fail(Code::timeout, "the servers have not named the file yet");
 }
@@ -325,6 +328,7 @@ void Drafts::recalled(const std::weak_ptr<Inode>& file) {
   releases_.collect();
   const InodeRef kept = file.lock();
   if (!kept) return;
+  sequels_.hurry();
   released_.wait_for([&] { return !kept->writing || !kept->writing->closing; });
   if (kept->writing) kept->writing->passed_over = true;
 }
@@ -558,6 +562,7 @@ Result<void> Drafts::release(Inode& inode) {
   // Withdrawing the version of its last close would show the old file until the mapping's pages were saved.
   if (behind_ == nullptr && writing->pending_version && writers.outlived_by_mapping() && may_publish(inode))
     std::ignore = save_closed(inode);
+  if (!for_job_) sequels_.wait_for_one(inode);
   const Result<void> outcome = finish(inode);
   if (acknowledged && !outcome) failures_.lose_change(outcome.error());
   if (writing->spoiled()) failures_.keep(inode);

@@ -16,6 +16,7 @@
 #include "mount/drafts/growing_logs.h"
 #include "mount/drafts/publisher.h"
 #include "mount/drafts/releases.h"
+#include "mount/drafts/sequels.h"
 #include "mount/freshness/kernel_turns.h"
 
 namespace wick::mount {
@@ -84,6 +85,7 @@ class Drafts {
   // Blocks until the servers have those lines, or never will. An error if they may yet.
   Result<void> publish_so_far(const InodeRef& log);
   GrowingLogs& logs() { return logs_; }
+  Sequels& sequels() { return sequels_; }
 
   // For a claimed name that is being given back, or with no name for the directory. A close that relied on
   // the claim may not have been released yet, so its draft gets a pending version. The caller has no inode's
@@ -154,6 +156,7 @@ class Drafts {
   KernelTurns& kernel_turns_;
   DeclaredOutputs& outputs_;
   Releases releases_;
+  Sequels sequels_{loop_, inodes_};
   Failures failures_;
   std::map<uint64_t, InodeRef> open_;  // By id: those with handles for writing.
   std::map<uint64_t, InodeRef> held_;

@@ -127,6 +127,21 @@ Result<void> Publisher::publish_as_new(Inode& inode) {
   return {};
 }
 
+Result<std::vector<Entry>> Publisher::publish_with_change(Inode& inode, const NameOptions& attributes,
+                                                          const std::optional<Sequel>& sequel) {
+  NameOptions options = options_for(client_.session.loop(), inode);
+  if (attributes.mode) options.mode = attributes.mode;
+  if (attributes.mode && options.rewrite) options.rewrite->keeps_mode = false;
+  if (attributes.modified) options.modified = attributes.modified;
+  if (!sequel) options.changed = std::max(inode.entry.changed, committer_.wall_time());
+  auto entries = inode.writing->pending_version->publish_with_change(options, sequel);
+  if (!entries) return is_outage(entries.error()) ? entries : std::vector<Entry>();
+  ++client_.session.loop().counter("mount_sequels_total");
+  take_entry(inode, entries->back());
+  mark_saved(inode);
+  return entries;
+}
+
 // Finds out whether a save with an unknown outcome took effect. Otherwise a log's own earlier save would be
 // taken for another machine's, and its lines added again.
 Result<void> Publisher::resolve_doubt(Inode& inode) {

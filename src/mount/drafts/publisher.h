@@ -23,6 +23,10 @@ class Publisher {
   Result<void> publish_queued(Inode& inode);
   // As `publish`, but `exists` if another machine has made the name meanwhile.
   Result<void> publish_as_new(Inode& inode);
+  // Names a pending version with another mode or time, or with a sequel. Gives the entries, or none if that
+  // was refused. The two must then be done one after the other.
+  Result<std::vector<Entry>> publish_with_change(Inode& inode, const NameOptions& attributes,
+                                                 const std::optional<Sequel>& sequel);
   // Makes it the name's pending version, which `publish` names without sending it again.
   // The two functions are as in `PendingVersion`.
   Result<void> save_as_pending(Inode& inode, std::function<void()> on_recall, std::function<bool()> is_closed,

@@ -18,6 +18,8 @@ constexpr size_t kMissesOfAScan = 4;
 // A thread that is slower spends little of its time on names, and they would expire before it came to them.
 constexpr Duration kLongestTimeForAName = 200us;
 constexpr Duration kLongestPause = 2ms;
+// A helper may be queued for a lock that the scan's own lookup holds.
+constexpr Duration kLongestWait = 50ms;
 constexpr size_t kLeastWindow = 128;
 constexpr size_t kLargestWindow = 1024;
 // Listing a folder takes three trips through FUSE.
@@ -50,8 +52,11 @@ Renewals::Scan* Renewals::scan_of(pid_t thread) {
   return oldest.is_ordered ? nullptr : &(oldest = {.thread = thread});
 }
 
-void Renewals::looked_up(pid_t thread, const Inode& inode) {
-  if (!place_ || thread == 0 || inode.lookups == 0 || helped_by(thread) != nullptr) return;
+void Renewals::before_lookup(pid_t thread, const Inode& parent, const std::string& name) {
+  if (!place_ || thread == 0 || helped_by(thread) != nullptr) return;
+  const auto [oldest, end] = parent.directory->children.equal_range(name);
+  if (oldest == end || std::prev(end)->second->lookups == 0) return;
+  const Inode& inode = *std::prev(end)->second;
   Scan* scan = scan_of(thread);
   std::optional<std::string> path = path_of(inode);
   if (scan == nullptr || !path) return;
@@ -60,7 +65,11 @@ void Renewals::looked_up(pid_t thread, const Inode& inode) {
       pause > kLongestPause + static_cast<int64_t>(scan->window) * kLongestTimeForAName)
     scan->misses_in_order = scan->window = 0;
   scan->last_path = *std::move(path);
-  if (++scan->misses_in_order >= kMissesOfAScan && !scan->is_ordered) order(*scan, inode);
+  // The folders of a single path come in order too.
+  if (!inode.directory) ++scan->misses_in_order;
+  if (scan->misses_in_order < kMissesOfAScan || scan->is_ordered) return;
+  order(*scan, inode);
+  order_done_.wait_for([&] { return !scan->is_ordered; }, loop_.now() + kLongestWait);
 }
 
 // A guess must not make the mount call the servers.
@@ -116,6 +125,7 @@ bool Renewals::start_helpers() {
 void Renewals::receive() {
   for (TurnOrder done; recv(helpers_.get(), &done, sizeof done, MSG_DONTWAIT) == sizeof done;)
     scans_.at(done.token).is_ordered = false;
+  order_done_.notify_all();
 }
 
 std::optional<Renewals::Names> Renewals::take_names(pid_t thread, const Inode& directory) {

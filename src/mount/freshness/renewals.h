@@ -25,8 +25,9 @@ class Renewals {
            std::optional<MountRecord> place)
       : loop_(loop), cache_(cache), kernel_cache_(kernel_cache), place_(std::move(place)) {}
 
-  // Call it before the reply to each lookup that finds an inode.
-  void looked_up(pid_t thread, const Inode& inode);
+  // Call it as each lookup begins. It blocks while a helper works for the thread, which would otherwise race
+  // that helper for the names, or end its scan and find the mount still in use.
+  void before_lookup(pid_t thread, const Inode& parent, const std::string& name);
   // For a folder that is being opened. Nothing unless the thread is a helper.
   std::optional<Names> take_names(pid_t thread, const Inode& directory);
 
@@ -63,6 +64,7 @@ class Renewals {
   std::array<Scan, kMostScans> scans_;
   std::shared_ptr<Orders> orders_;  // One for each scan, once the helpers have been started.
   Descriptor helpers_;
+  Signal order_done_{loop_};
   std::unique_ptr<LinuxLoop::Watch> watch_;
 };
 

@@ -1,6 +1,7 @@
 #include "mount/fuse/connection.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -26,6 +27,11 @@ Connection::Message message_buffer() {
 // Set while libfuse answers INIT, to the `flags2` that are wanted and that it does not know.
 thread_local std::optional<uint32_t> answering_init;
 
+bool is_unmounted(int descriptor) {
+  pollfd device = {descriptor, 0, 0};
+  return poll(&device, 1, 0) > 0;
+}
+
 // libfuse 3.14 leaves parallel lookups out of its reply to INIT.
 // Without those, lookups in one directory take turns, and the ones that wait for their turn cannot be killed.
 ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
@@ -35,9 +41,9 @@ ssize_t write_reply(int descriptor, iovec* parts, int count, void* /*owner*/) {
     reply.flags2 |= *flags2;
   }
   const ssize_t written = writev(descriptor, parts, count);
-  // After `end` the descriptor cannot be written. That is no more worth a message than an interrupted request
-  // is.
-  if (written < 0 && errno == EBADF) errno = ENOENT;
+  // After `end` the descriptor cannot be written, and after an unmount Linux calls a notice invalid. Neither
+  // is more worth a message than an interrupted request is.
+  if (written < 0 && (errno == EBADF || (errno == EINVAL && is_unmounted(descriptor)))) errno = ENOENT;
   return written;
 }
 

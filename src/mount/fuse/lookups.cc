@@ -113,9 +113,37 @@ InodeRef rewritten_version(const Tree& tree, const Inode& inode) {
   return nullptr;
 }
 
+Result<bool> name_with_attributes(Tree& tree, const Inode& inode, const NameOptions& options) {
+  const Place place = {inode.parent, inode.entry.name};
+  if (const InodeRef closed = tree.drafts.sequels().borrow(place);
+      !closed || WICK_TRY(tree.publisher.publish_with_change(*closed, options, std::nullopt)).empty())
+    return false;
+  tree.kernel_cache.drop(*place.parent, place.name);
+  return true;
+}
+
+// Copiers and editors give a file that they have just saved the mode that it has. That would only move the
+// time of its last change by about the time that a commit takes.
+bool changes_nothing(Tree& tree, const Inode& inode, const NameOptions& options) {
+  constexpr Duration kSameMoment = 50ms;
+  const InodeRef parent = inode.parent;
+  const Entry ours = inode.entry;
+  if (tree.processes.for_job() || !parent || options.modified || options.mode != ours.mode ||
+      (inode.writing && !inode.writing->is(DraftState::saved)) ||
+      std::abs(tree.committer.wall_time() - ours.changed) > kSameMoment.count())
+    return false;
+  const auto current = find_entry(tree, *parent, ours.name);
+  return current && current->value && current->value->version == ours.version &&
+         current->value->mode == ours.mode;
+}
+
 Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
   if (tree.behind.set_attributes(inode, options)) return apply_attributes(inode, options);
+  if (WICK_TRY(name_with_attributes(tree, inode, options)) || changes_nothing(tree, inode, options))
+    return true;
   if (!inode.unpublished() || inode.writing->closing) tree.drafts.wait_for_releases();
+  // Naming a file that has been closed would set the directory's time again.
+  if (inode.directory && options.modified) WICK_TRY(tree.drafts.notice_namings_in(inode));
   auto turn = take_turn(tree.loop, inode);
   if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
   const InodeRef parent = inode.parent;
@@ -170,7 +198,8 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
   tree.behind.queue().wait_for_removal(*parent, name);
   WICK_TRY(merge_shared_logs(tree, *parent, name));
-  if (const InodeRef draft = tree.inodes.unpublished(*parent, name)) {
+  if (const InodeRef draft = tree.inodes.unpublished(*parent, name);
+      draft && !tree.drafts.sequels().note_lookup(*draft)) {
     WICK_TRY(tree.drafts.notice_naming(*draft));
     WICK_TRY(tree.drafts.wait_until_named(*draft));
     tree.behind.queue().wait_for_sent(*parent, name);
@@ -206,6 +235,7 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
   const auto yielding = tree.lock_holders.add(request);
   const auto in_hand = tree.kernel_cache.late_replies().add_lookup(
       {parent, name}, [&](const InodeRef& listed) { tree.replies.answer(request, parent, name, {listed}); });
+  tree.renewals.before_lookup(request.thread(), *parent, name);
   if (tree.kernel_cache.checks_search()) refresh_mode(tree, *parent);
   if (const int refusal = refusal_by_mode(tree, request, *parent, X_OK)) return request.refuse(refusal);
   Found found = WICK_TRY(find(tree, parent, name));
@@ -218,7 +248,6 @@ Result<void> lookup(Tree& tree, Request& request, const InodeRef& parent, const 
     tree.kernel_cache.clear(found.inode);
     found.fresh_until = {};
   }
-  if (found.inode) tree.renewals.looked_up(request.thread(), *found.inode);
   tree.index.looked_up(*parent, name);
   if (!tree.inputs.is_lister(request.thread())) tree.inputs.looked_up(*parent, name, found.inode != nullptr);
   if (!request.is_answered()) tree.replies.answer(request, parent, name, found);

@@ -249,10 +249,35 @@ void unlink_inodes(Tree& tree, const Place& place) {
   for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) Inodes::unlink(*inode);
 }
 
+Result<bool> rename_as_sequel(Tree& tree, const Place& from, const Place& to, bool replace,
+                              HardLinks& links) {
+  const InodeRef closed = tree.drafts.sequels().borrow(from);
+  if (!closed || from.parent != to.parent) return false;
+  const LockedInodes replaced(tree, to);
+  const Sequel rename = {replace ? Sequel::Kind::RENAME : Sequel::Kind::RENAME_IF_FREE, to.name};
+  if (replaced.draft || WICK_TRY(tree.publisher.publish_with_change(*closed, {}, rename)).empty())
+    return false;
+  replaced.unlink(to, links);
+  tree.inodes.move(*closed, to.parent, to.name);
+  for (const Place* place : {&from, &to}) tree.kernel_cache.changed(place->parent, place->name);
+  return true;
+}
+
 Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, HardLinks& links) {
+  if (const InodeRef closed = tree.drafts.sequels().borrow(place);
+      closed &&
+      !WICK_TRY(tree.publisher.publish_with_change(*closed, {}, Sequel{Sequel::Kind::REMOVAL})).empty()) {
+    Inodes::unlink(*closed);
+    return {};
+  }
   tree.drafts.wait_for_releases();
   const LockedInodes there(tree, place);
   if (there.has_drafts_inside(tree)) return fail(Code::not_empty);
+  if (there.has_links() && std::ranges::none_of(there.inodes, &Inode::being_written) &&
+      WICK_TRY(links.remove_first_of_pair(place))) {
+    for (const InodeRef& inode : there.inodes) Inodes::unlink(*inode);
+    return {};
+  }
   WICK_TRY(remove_entry(tree, place, there, removal));
   there.unlink(place, links);
   return {};
@@ -354,6 +379,8 @@ Result<void> make_link(Tree& tree, Request& request, const InodeRef& inode, cons
   HardLinks links(tree);
   const Result<void> outcome = make_entry(tree, request, place, [&]() -> Result<InodeRef> {
     if (InodeRef made = tree.behind.link(*inode, place)) return made;
+    if (const std::optional<Entry> made = WICK_TRY(links.add_as_sequel(*inode, place)))
+      return tree.inodes.add(place.parent, *made);
     WICK_TRY(tree.drafts.sync_under_lock(*inode));
     const auto turn = take_turn(tree.loop, *inode);
     if (inode->unpublished()) return fail(Code::denied, "it is being written");
@@ -412,6 +439,7 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
         tree.inodes.move(*inode, to.parent, to.name);
       return request.answer();
     }
+    if (WICK_TRY(rename_as_sequel(tree, from, to, flags == 0, links))) return request.answer();
     // A close that relies on the old name's claim must not be left without one while it moves.
     tree.claimed_names.give_back(from.parent->entry.capability, from.name);
     tree.drafts.wait_for_releases();

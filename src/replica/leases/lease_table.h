@@ -53,6 +53,11 @@ class LeaseTable {
   bool settle(uint64_t index, std::span<const Topic> topics);
   // The same for every topic: for a stored reply, whose topics are no longer known.
   bool settle_all(uint64_t index);
+  // Whether `settle` might have to wait for any holder.
+  bool has_unsettled_changes() {
+    prune();
+    return !unsettled_.empty();
+  }
 
   // The rest is for services. Within a `Group::read`, `grant` gives a lease and the `cover_` calls say what
   // it is for; do not block between them. Null if no lease was asked for, or if there are too many holders.

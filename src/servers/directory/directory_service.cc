@@ -8,6 +8,7 @@
 #include "replica/leases/lease_table.h"
 #include "replica/skipped_numbers.h"
 #include "servers/common/callers.h"
+#include "servers/directory/afterwards.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/audit.h"
 #include "servers/directory/claims/batch_planner.h"
@@ -293,6 +294,7 @@ Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeR
     add_spares(names_.keys(), made + 1, std::min(request.edits(0).claim().spares(), kMostSpares),
                call.capability.rights, *changed.mutable_spares());
   }
+  if (!request.edits().empty()) add_afterwards(names_, call, request.origin(), request.edits(0), changed);
   return changed;
 }
 
@@ -358,7 +360,9 @@ Result<proto::ClaimedDirectory> DirectoryService::claim_directory(
 }
 
 Result<proto::Changed> DirectoryService::rename(Call& call, const proto::RenameRequest& request) {
-  return plan_and_commit<proto::Changed>(call, request, &Planner::rename);
+  proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::rename));
+  add_afterwards(names_, call, request.origin(), {}, changed);
+  return changed;
 }
 
 Result<proto::Changed> DirectoryService::hard_link(Call& call, const proto::RenameRequest& request) {

@@ -194,6 +194,14 @@ Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const
   return true;
 }
 
+Result<void> LeasedRead::add_verdict(const Capability& file) {
+  WICK_TRY(names_.keys().mint().verify(file, WICK_TRY(names_.catalogue().generation(view_, file.object))));
+  WICK_TRY(require_rights(file, kRead));
+  objects_.push_back(file.object);
+  reply_.set_valid_file(file.wire());
+  return {};
+}
+
 Result<bool> LeasedRead::has(const Opened& directory, std::string_view name) {
   return WICK_TRY(get_entry(view_, directory.capability.object, directory.record, name)).has_value();
 }

@@ -46,6 +46,8 @@ class LeasedRead {
   // Adds the answers for these names and, unless the limit is 0, a page of entries.
   Result<void> add_part(const Opened& directory, std::span<const std::string_view> names,
                         const std::string& page_after = {}, size_t page_limit = 0);
+  // Says that the capability, for a file of this group, is valid.
+  Result<void> add_verdict(const Capability& file);
   // Adds the answers for these names, and what a mirror of a busy directory needs. False if it has added
   // nothing, since that would not pay.
   Result<bool> add_for_mirror(const Opened& directory, std::span<const std::string_view> names,

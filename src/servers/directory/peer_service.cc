@@ -17,7 +17,7 @@ Result<proto::Inspection> PeerService::inspect(Call& /*call*/, const proto::Insp
 Result<proto::PrepareReply> PeerService::prepare(Call& /*call*/, const proto::PrepareRequest& request) {
   // Claims are recalled first only for a step that removes a directory. Any other step would wait for a
   // claim, but this one would be refused.
-  if (request.part().step().has_retire()) WICK_TRY(names_.recalls().make_way(request.part().step()));
+  if (stored::Step step = request.part().step(); step.has_retire()) WICK_TRY(names_.recalls().make_way(step));
   WICK_TRY(name_closed_edits(names_, request.part().step()));
   stored::DirectoryCommand command;
   *command.mutable_prepare()->mutable_part() = request.part();

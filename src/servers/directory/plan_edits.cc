@@ -155,7 +155,7 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
     }
     case NameEdit::kPublish:
       add_put(edit, EntryKind::file).set_pending(edit.publish());
-      return {};
+      return edit.has_sequel() ? add_sequel(edit) : Result<void>();
     case NameEdit::kReserve:
       add_step(edit).mutable_take();
       return take_claim(edit, stored::Claim::RESERVATION);

@@ -52,6 +52,7 @@ class Planner {
 
   // Has the last step take the claim, if the edit asks for one.
   Result<void> take_claim(const proto::NameEdit& edit, stored::Claim::Kind kind);
+  Result<void> add_sequel(const proto::NameEdit& naming);
   Result<void> mkdir(const proto::NameEdit& edit);
   Result<void> link(const proto::NameEdit& edit);
   // For the last step.

@@ -87,12 +87,12 @@ Result<void> Steps::check_name_is_free(const Step& step, const Subject& subject,
 }
 
 // It may have been saved after the recalls that made way for the step.
-bool Steps::is_pending_for_another(const Step& step) const {
-  return std::ranges::any_of(names_.claims().in_directory(step.object(), step.name()),
-                             [&](const stored::Claim* claim) {
-                               return claim->kind() == stored::Claim::PENDING_VERSION && !claim->lapsed() &&
-                                      claim->claimant() != step.claimant();
-                             });
+bool Steps::is_pending_for_another(const Step& step, uint64_t after_ticket) const {
+  return std::ranges::any_of(
+      names_.claims().in_directory(step.object(), step.name()), [&](const stored::Claim* claim) {
+        return claim->kind() == stored::Claim::PENDING_VERSION && !claim->lapsed() &&
+               claim->claimant() != step.claimant() && claim->first_ticket() > after_ticket;
+      });
 }
 
 // A name that was given out under a reservation of all the directory's may since have got its own.
@@ -151,6 +151,9 @@ Result<void> Steps::check_name_step(const Step& step, const Subject& subject) {
   if (step.put().has_pending() && !has_claim(step, step.put().pending(), stored::Claim::PENDING_VERSION))
     return fail(Code::not_found, "the version is not pending any more");
   WICK_TRY(check_condition(step, subject.entry));
+  // The holder of a new name's pending version answers for that name until it is recalled.
+  if (!subject.entry && step.has_recalled_through() && is_pending_for_another(step, step.recalled_through()))
+    return held_up();
   // One may have been saved since the others were named.
   if (!closed_edits_before(names_.claims(), step).empty()) return held_up();
 

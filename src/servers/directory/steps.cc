@@ -114,8 +114,19 @@ void Steps::store(const Step& step, const Subject& subject) {
   transaction_.put(key::directory(step.object()), subject.directory.SerializeAsString());
 }
 
+Result<Step> Steps::with_last_entry(Step step) const {
+  if (!last_named_) return fail(Code::exists, "a later version has taken the name");
+  Step::Put& put = *step.mutable_put();
+  const uint64_t reference = put.add_reference() ? put.entry().reference() : last_named_->reference();
+  *put.mutable_entry() = *last_named_;
+  put.mutable_entry()->set_reference(reference);
+  put.clear_follows();
+  return step;
+}
+
 Result<void> Steps::run(const Step& step) {
   if (step.has_create()) return create(step);
+  if (step.put().follows()) return run(WICK_TRY(with_last_entry(step)));
   if (step.has_settle()) {
     WICK_TRY(hold_moves(transaction_, step.settle()));
     finish_moves(names_, transaction_, step.settle(), true);
@@ -307,10 +318,17 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
     transaction_.put(key::entry(step.object(), step.name()), subject.entry->SerializeAsString());
     return {};
   }
+  last_named_.reset();
   stored::Entry entry = WICK_TRY(new_entry(put, subject));
   if (step.has_claim() && !step.claim().staged() && subject.entry && subject.entry->has_link())
     names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
-  if (step.has_claim()) return keep_pending(step, std::move(entry));
+  if (step.has_claim()) {
+    const auto is_own = [&](const stored::Claim* claim) { return claim->claimant() == step.claimant(); };
+    reply_.set_is_alone(
+        !subject.entry &&
+        std::ranges::all_of(names_.claims().in_directory(step.object(), step.name()), is_own));
+    return keep_pending(step, std::move(entry));
+  }
   directory.set_version(
       versions_.for_entry(step.object(), step.name(), std::max(directory.version(), put.version_floor())));
   note_floor(directory, put);
@@ -348,6 +366,7 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
   if (has_claim(step, put.uses_claim(), stored::Claim::RESERVATION))
     names_.claims().erase(transaction_, put.uses_claim());
   transaction_.put(key::entry(step.object(), step.name()), entry.SerializeAsString());
+  if (put.has_pending()) last_named_ = std::move(entry);
   return {};
 }
 
@@ -381,6 +400,7 @@ Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
     drop_pending(names_, transaction_, names_.claims().find(step.claim().id())->pending());
   Step later = step;
   later.clear_claim();
+  later.clear_recalled_through();
   later.clear_shown_rights();
   later.mutable_put()->clear_source();
   later.mutable_put()->clear_needs_claim();

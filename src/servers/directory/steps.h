@@ -43,6 +43,7 @@ class Steps {
     std::optional<stored::Reservation> reservation;
   };
 
+  Result<stored::Step> with_last_entry(stored::Step step) const;
   Subject load(const stored::Step& step);
   void store(const stored::Step& step, const Subject& subject);
 
@@ -51,7 +52,7 @@ class Steps {
   Result<void> check_put(const stored::Step& step, const Subject& subject);
   Result<void> check_empty(const stored::Step& step, const Subject& subject);
   const stored::Claim* reservation_for(const stored::Step& step) const;
-  bool is_pending_for_another(const stored::Step& step) const;
+  bool is_pending_for_another(const stored::Step& step, uint64_t after_ticket = 0) const;
   Result<void> check_name_is_free(const stored::Step& step, const Subject& subject, uint64_t token);
   bool reserved_whole_by_another(const Subject& subject, uint64_t reserver) const;
   bool reserved_by_another(const Subject& subject, uint64_t token) const;
@@ -83,6 +84,7 @@ class Steps {
   uint32_t format_;
   Versions versions_;
   uint64_t created_ = 0;
+  std::optional<stored::Entry> last_named_;  // If the last put has named a pending version.
   stored::Links ended_links_;
   proto::Changed reply_;
 };

@@ -33,7 +33,7 @@ constexpr Duration kForgottenAfter = 7 * 24h;
 Recalls::Recalls(NameGroup& names)
     : names_(names), one_contested_(names.loop()), contended_(kContendedSlots) {}
 
-Result<void> Recalls::make_way(const stored::Step& step) {
+Result<void> Recalls::make_way(stored::Step& step) {
   if (step.has_create() || step.has_reparent() || step.put().unfinished() || occupies(step) ||
       is_intent(step.claim()))
     return {};
@@ -43,7 +43,9 @@ Result<void> Recalls::make_way(const stored::Step& step) {
                              step.has_destroy() || step.put().uses_claim() != 0 ||
                              (step.has_if_version() && step.if_version() == 0);
   std::vector<uint64_t> ids;
+  step.set_recalled_through(0);
   for (const stored::Claim* claim : names_.claims().in_directory(step.object(), step.name())) {
+    step.set_recalled_through(std::max(step.recalled_through(), claim->ticket()));
     // Two holders that each had to wait for the other before naming a pending version would wait for ever.
     if (step.put().has_pending() && claim->kind() == stored::Claim::PENDING_VERSION) continue;
     if (names_.claims().lets_name(*claim, step)) continue;

@@ -21,7 +21,7 @@ class Recalls {
   explicit Recalls(NameGroup& names);
 
   // Blocks until each claim that is in the step's way has ended, or its holder has said that it keeps it.
-  Result<void> make_way(const stored::Step& step);
+  Result<void> make_way(stored::Step& step);
   // The same for these claims.
   Result<void> recall_all(std::span<const uint64_t> ids, const proto::RecallRequest& request = {},
                           Reason reason = Reason::wanted);
