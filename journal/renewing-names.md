@@ -16,4 +16,10 @@ and 133, 109 and 112 with it, in turns. The local disk took 16 to 32 ms, so the 
 
 What is left is four requests for each folder that git lists, three for each that a helper does, the lookups that race the helper, and the commits of git's lock file.
 
-**A cost.** A helper may go on for some milliseconds after a scan has stopped, and the mount is in use until then.
+**The scan now waits for its helper,** for up to 50 ms. At first it ran on, and raced the helper for the same names. The helper also outlived the scan, so 4 of 12
+unmounts just after one found the mount busy. Now none of 12 did. For 2,269 files, lookups fell from 308 to about 140 and all requests from 1,200 to 1,000.
+
+| Another option | Verdict |
+| --- | --- |
+| Long timeouts for files, and short ones for their folders' names | A path from an `O_PATH` descriptor passes no folder's name, and the mount is not told of such a descriptor |
+| `FOPEN_CACHE_DIR`, which would halve a listing's requests | Linux answers `rewinddir` from that cache without asking, so a stopped mount would show old names |

@@ -1,4 +1,4 @@
-"""A change that follows a close at once may share its commit, and gives the same result as on a local disk."""
+"""A change that follows a close at once may share its commit, with the same result as on a local disk."""
 
 import os
 import tempfile
@@ -39,9 +39,9 @@ def rename_onto_folder(file, _):
         file.chmod(0o400)
 
 
-SEQUELS = [os.rename, os.link, link_and_remove, link_twice_and_remove, replace, stamp_and_rename, rename_onto_folder,
-           lambda file, _: file.unlink(), lambda file, _: file.chmod(0o751), lambda file, _: file.write_text("again"),
-           lambda file, other: other.write_text(file.read_text()),
+SEQUELS = [os.rename, os.link, link_and_remove, link_twice_and_remove, replace, stamp_and_rename,
+           rename_onto_folder, lambda file, _: file.unlink(), lambda file, _: file.chmod(0o751),
+           lambda file, _: file.write_text("again"), lambda file, other: other.write_text(file.read_text()),
            lambda file, other: os.rename(file, file.parent / "folder" / other.name)]
 
 
@@ -78,6 +78,18 @@ class SequelsTest(MountTest):
                     self.assertEqual(describe(root / name), describe(self.local / name), root / name)
 
         work(self.a, compare)
+
+    def test_a_folder_keeps_a_time_that_is_set_just_after_a_close(self):
+        open(self.a / "lock", "x").close()
+        os.utime(self.a, (1000, 1000))
+        self.assertEqual((os.listdir(self.b), self.b.stat().st_mtime), (["lock"], 1000))
+
+    def test_an_unmount_just_after_a_close_keeps_the_file_and_reports_nothing(self):
+        mount, folder = self.new_mount("w0")
+        with open(folder / "lock", "x"):
+            mount.unmount()
+        self.assertEqual(os.listdir(self.b), ["lock"])
+        self.assertNotIn("fuse:", mount.log.read_text())
 
     def test_a_machine_that_keeps_listing_the_folder_changes_nothing(self):
         done = threading.Event()

@@ -205,6 +205,8 @@ Result<Entry> Names::hard_link(const Target& from, uint64_t serial, const Target
         proto::DirectoryStub(client_.session.kernel()).hard_link(destination, request, {client_.deadline()}));
     std::vector<Entry> entries = WICK_TRY(entries_of(changed));
     if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
+    // The first name's entry follows, if it is in the same group.
+    if (entries.size() > 1) touched[0].afterwards = std::move(entries[1]);
     touched[1].afterwards = std::move(entries.front());
     return {};
   }));

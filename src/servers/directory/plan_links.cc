@@ -43,6 +43,7 @@ Result<Plan> Planner::hard_link(const proto::RenameRequest& request) {
 
   Step first = renewal_of(from.object, request.from_name(), source);
   first.set_generation(found.generation());
+  first.set_shown_rights(from.rights);
 
   proto::NameEdit edit;
   edit.set_name(request.name());
