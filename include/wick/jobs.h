@@ -70,7 +70,9 @@ struct JobOptions {
   bool foreground = false;
   std::vector<std::string> tags = {};         // Its processor must have all of these.
   std::map<std::string, uint32_t> uses = {};  // The units of each counted limit that a running task holds.
-  bool service = false;  // It takes no slot, may serve ports, and is started again whenever it ends.
+  bool service = false;       // It takes no slot, may serve ports, and is started again whenever it ends.
+  uint32_t max_running = 0;   // Tasks at once, unless 0.
+  uint32_t max_failures = 0;  // While this many tasks have failed, those that wait are cancelled; unless 0.
 };
 
 struct RetryOptions {

@@ -153,7 +153,7 @@ class Connection:
                retries: int = 0, *, frames: str | int | None = None, chunk: int = 1, after: _Jobs = None,
                after_frames: _Jobs = None, priority: int = 0, name: str = "", paused: bool = False,
                tags: str | Sequence[str] = (), uses: str | Sequence[str] | Mapping[str, int] = (),
-               service: bool = False,
+               service: bool = False, max_running: int | None = None, max_failures: int | None = None,
                root: _Target | None = None, cores: int = 0, memory: int | str = 0,
                time_limit: float | str | None = None, network: bool = False, input: _Data = b"",
                outputs: Sequence[_Text] = (), clean_env: bool = False,

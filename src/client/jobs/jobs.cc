@@ -99,6 +99,8 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
   submission.set_paused(options.paused);
   submission.set_foreground(options.foreground);
   submission.set_service(options.service);
+  submission.set_max_running(options.max_running);
+  submission.set_max_failures(options.max_failures);
   submission.mutable_tags()->Add(options.tags.begin(), options.tags.end());
   for (const auto& [name, units] : options.uses) {
     proto::LimitUse& use = *submission.add_uses();

@@ -78,6 +78,12 @@ Result<void> read_tags(JobRequest& job, Text text) {
   return {};
 }
 
+Result<void> read_cap(Text text, uint32_t& cap) {
+  WICK_TRY(read_number(text, cap));
+  if (cap == 0) return fail(Code::invalid, "it is at least 1; leave it out for no limit");
+  return {};
+}
+
 constexpr JobOption kOptions[] = {
     {"--cwd", "cwd", process, one, "TARGET", "where it starts (default: here, inside a mount; otherwise /)",
      read_cwd},
@@ -114,6 +120,11 @@ constexpr JobOption kOptions[] = {
      [](JobRequest& job, Text text) { return read_number(text, job.options.priority); }},
     {"--retries", "retries", queued_job, one, "N", "more attempts for a task that fails or is lost",
      [](JobRequest& job, Text text) { return read_number(text, job.options.retries); }},
+    {"--max-running", "max_running", queued_job, one, "N", "run at most this many of its tasks at once",
+     [](JobRequest& job, Text text) { return read_cap(text, job.options.max_running); }},
+    {"--max-failures", "max_failures", queued_job, one, "N",
+     "once this many tasks have failed, cancel those that wait",
+     [](JobRequest& job, Text text) { return read_cap(text, job.options.max_failures); }},
     {"--tag", "tags", queued_job, many, "TAG", "run only on processors that have this tag", read_tags},
     {"--uses", "uses", queued_job, many, "LIMIT[=N]",
      "each running task holds 1 or N units of this counted limit", read_use},

@@ -24,6 +24,8 @@ Prerequisites::Prerequisites(const Job& job) : job_(job) {
       whole_ = {verdict, parent.job->id()};
     }
   }
+  // It counts as its own failed prerequisite, so retrying or skipping the failures brings the rest back.
+  if (job.has_failed_too_often()) whole_ = {Verdict::failed, job.id()};
 }
 
 Prerequisites::Outcome Prerequisites::of(uint32_t task) const {
@@ -65,8 +67,11 @@ uint64_t review_slice(Job& job, Span& span) {
     const TaskTable::Readiness ready = job.failed_on.contains(task) ? after_failure : fresh;
     job.tasks.set_readiness(task, verdict == Verdict::done ? ready : not_ready);
   }
-  if (failed_parent != 0)
-    explain(job, fmt::format("job {}, which it depends on, did not succeed", failed_parent));
+  if (failed_parent != 0) {
+    explain(job, failed_parent == job.id()
+                     ? fmt::format("it has reached --max-failures {}", job.record.max_failures())
+                     : fmt::format("job {}, which it depends on, did not succeed", failed_parent));
+  }
   if (had_cancelled && job.tasks.count(proto::CANCELLED) == 0) explain(job, "");
   return job.parents.size() + uint64_t{slice.end - slice.first} * prerequisites.cost();
 }

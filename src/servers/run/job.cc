@@ -25,6 +25,12 @@ Verdict Job::verdict(Span span) const {
   return tasks.any(span, {proto::WAITING, proto::RUNNING}) ? Verdict::pending : Verdict::done;
 }
 
+size_t Job::startable() const {
+  if (has_failed_too_often()) return 0;
+  if (record.max_running() == 0) return tasks.ready_count();
+  return std::min<size_t>(tasks.ready_count(), record.max_running() - tasks.count(proto::RUNNING));
+}
+
 Span Job::matching(const Job& other, Span span) const {
   if (span.empty()) return {};
   const auto [first, end] =

@@ -54,6 +54,11 @@ class Job {
   Progress state() const;
   Verdict verdict() const;
   Verdict verdict(Span span) const;
+  bool has_failed_too_often() const {
+    return record.max_failures() != 0 && tasks.count(proto::FAILED) >= record.max_failures();
+  }
+  // How many of its ready tasks its own limits let start now.
+  size_t startable() const;
 
   // Empty for a job without frames.
   std::span<const Chunk> chunks() const { return chunks_; }

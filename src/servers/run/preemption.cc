@@ -49,7 +49,7 @@ class Chooser {
       : rushed_(rushed),
         running_(running),
         held_(held),
-        wanted_(std::min(rushed.tasks.ready_count(), kMostVictimsAtOnce)) {}
+        wanted_(std::min(rushed.startable(), kMostVictimsAtOnce)) {}
 
   // No task is stopped for units that the job has no place to use, nor for a place that it has no units for.
   std::vector<uint64_t> choose(Pool& pool, const Limits& limits) {

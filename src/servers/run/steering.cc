@@ -136,6 +136,12 @@ Result<void> Steering::carry_out(Job& job, Span rest) {
     apply(job, pass, rest.take(kSlice));
   }
   if (!revives(order)) return {};
+  // Undoing a failure may bring back tasks in slices that have been passed, and the descendants must see
+  // that.
+  while (job.record.max_failures() != 0 && !job.unreviewed.empty()) {
+    WICK_TRY(journal_.pace());
+    jobs_.review(job, std::exchange(job.unreviewed, {}));
+  }
   StaleTasks stale;
   if (order.dependants()) WICK_TRY(find_stale(job, pass, stale));
   WICK_TRY(review_descendants(job, stale));

@@ -169,6 +169,8 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   record.set_chunk(submission.chunk());
   record.set_priority(submission.priority());
   record.set_retries(submission.retries());
+  record.set_max_running(submission.max_running());
+  record.set_max_failures(submission.max_failures());
   record.set_cores(process.cores());
   record.set_memory(process.memory());
   record.set_foreground(submission.foreground() && !submission.service());

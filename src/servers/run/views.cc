@@ -21,6 +21,8 @@ constexpr size_t kMaxJobsPassedOver = 4096;
 std::string why_unplaced(Farm& farm, const Job& job) {
   const stored::Job& record = job.record;
   if (farm.context.loop().now() < job.not_before) return "it keeps ending, and will be started again shortly";
+  if (record.max_running() != 0 && job.tasks.count(proto::RUNNING) == record.max_running())
+    return fmt::format("it has reached --max-running {}", record.max_running());
   if (!farm.pool.any_up([](const Processor&) { return true; })) return "no processor is taking work";
   const std::string tags =
       fmt::format("the {} {}", record.tags_size() == 1 ? "tag" : "tags", fmt::join(record.tags(), ", "));
