@@ -66,7 +66,7 @@ struct JobOptions {
   std::string name = {};
   bool paused = false;
   // For a caller that stands in for the command, as `wick run` does. It learns of a missing directory from
-  // the result, and its job is never pre-empted.
+  // the result, and its job is never pre-empted. On a full pool it may get an extra slot.
   bool foreground = false;
   std::vector<std::string> tags = {};         // Its processor must have all of these.
   std::map<std::string, uint32_t> uses = {};  // The units of each counted limit that a running task holds.

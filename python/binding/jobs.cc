@@ -225,6 +225,7 @@ void bind_reports(py::module_& module) {
           "tags", [](const Processor& self) { return std::vector(self.tags().begin(), self.tags().end()); })
       .def_property_readonly("slots", &Processor::slots)
       .def_property_readonly("running", &Processor::running)
+      .def_property_readonly("extras", &Processor::extras)
       .def_property_readonly("cores", &Processor::cores)
       .def_property_readonly("memory", &Processor::memory);
 }

@@ -73,6 +73,7 @@ class Processor:
     tags: builtins.list[str]
     slots: int
     running: int
+    extras: int
     cores: int
     memory: int
 

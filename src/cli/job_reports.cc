@@ -233,17 +233,19 @@ Result<void> pool_command(Command& command) {
     const proto::PoolStatus pool = WICK_TRY(Jobs(client).pool());
     for (const proto::ProcessorStatus& each : pool.processors()) {
       const std::string state = state_name(each.state());
-      text +=
-          fmt::format(kRow, printable(each.name()), state, fmt::format("{}/{}", each.running(), each.slots()),
-                      fmt::format("{}/{}", each.cores_reserved(), each.cores()),
-                      size_text(each.memory_reserved()) + "/" + size_text(each.memory()),
-                      each.has_cgroup() ? "yes" : "no", each.succeeded(), each.failed(),
-                      printable(fmt::to_string(fmt::join(each.tags(), ","))));
+      const std::string extras = each.extras() == 0 ? "" : fmt::format("+{}", each.extras());
+      text += fmt::format(kRow, printable(each.name()), state,
+                          fmt::format("{}/{}{}", each.running(), each.slots(), extras),
+                          fmt::format("{}/{}", each.cores_reserved(), each.cores()),
+                          size_text(each.memory_reserved()) + "/" + size_text(each.memory()),
+                          each.has_cgroup() ? "yes" : "no", each.succeeded(), each.failed(),
+                          printable(fmt::to_string(fmt::join(each.tags(), ","))));
       processors.push_back({{"name", each.name()},
                             {"state", state},
                             {"address", Address::unpack(each.address()).text()},
                             {"slots", each.slots()},
                             {"running", each.running()},
+                            {"extras", each.extras()},
                             {"cores", each.cores()},
                             {"cores_reserved", each.cores_reserved()},
                             {"memory", each.memory()},

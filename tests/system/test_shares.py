@@ -1,6 +1,6 @@
 """How the pool is divided, from the command and from Python."""
 
-from cluster import ClusterTest
+from cluster import ClusterTest, eventually
 
 import wick
 
@@ -20,3 +20,11 @@ class Shares(ClusterTest):
             counts = job.status().counts
             self.assertEqual((counts["failed"], counts["cancelled"]), (2, 498))
         self.cluster.error("submit", "--max-failures", 0, "--", "true", status=2)
+
+    def test_a_command_runs_on_a_full_pool(self):
+        frames = self.w.submit(["sleep", "600"], frames="1-8")
+        self.addCleanup(frames.kill)
+        eventually(lambda: frames.status().counts["running"] == 4)
+        self.assertEqual(self.cluster.text("run", "--", "echo", "hello"), "hello")
+        self.assertEqual([(each.slots, each.extras) for each in self.w.processors()], [(4, 0)])
+        self.assertEqual(max(task.attempts for task in frames.tasks()), 1)

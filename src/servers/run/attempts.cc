@@ -73,7 +73,8 @@ Result<void> Attempts::load() {
     const auto record = parse_record<stored::Placement>(bytes);
     const std::shared_ptr<Job>& job = jobs_.unfinished().at(record.job());
     const proto::Fence& fence = record.fence();
-    pool_.occupy(pool_.at(fence.processor()), job->id(), fence.epoch(), need_of(*job), fence.slot());
+    pool_.occupy(pool_.at(fence.processor()), job->id(), fence.epoch(), need_of(*job, record.extra()),
+                 fence.slot());
     Placement& inherited = *enter(record, job);
     inherited.stage = Stage::ordered;
     inherited.may_have_pieces = true;
@@ -120,8 +121,10 @@ std::shared_ptr<Placement> Attempts::find(uint64_t epoch) const {
 }
 
 std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::shared_ptr<Job>& job) {
-  auto attempt = std::make_shared<Placement>(
-      Placement{std::move(record), job, need_of(*job), Stage::placed, loop_.now()});
+  const Need need = need_of(*job, record.extra());
+  if (record.extra()) backlog_.extras().add_use(job->record.account(), 1);
+  auto attempt =
+      std::make_shared<Placement>(Placement{std::move(record), job, need, Stage::placed, loop_.now()});
   limits_.take(job->record.uses());
   job->running.emplace(attempt->task(), attempt->epoch());
   backlog_.charge(job->record.account(), attempt->need.cores);
@@ -151,6 +154,7 @@ void Attempts::leave(Placement& attempt) {
   journal_.erase(key(Table::placement, attempt.epoch()));
   pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
   backlog_.refund(job.record.account(), attempt.need.cores);
+  if (attempt.record.extra()) backlog_.extras().add_use(job.record.account(), -1);
   if (attempt.lasts) {
     Processor& processor = processor_of(attempt);
     --processor.lasting_services;
@@ -222,7 +226,9 @@ void Attempts::place(const Scheduler::Choice& choice) {
   record.set_port(processor.boot().port());
   record.mutable_fence()->set_processor(processor.id());
   record.mutable_fence()->set_epoch(++last_epoch_);
-  record.mutable_fence()->set_slot(pool_.occupy(processor, job.id(), last_epoch_, need_of(job)));
+  record.mutable_fence()->set_slot(
+      pool_.occupy(processor, job.id(), last_epoch_, need_of(job, choice.extra)));
+  record.set_extra(choice.extra);
   proto::Attempt& shown = *record.mutable_attempt();
   shown.set_task(choice.task);
   shown.set_epoch(last_epoch_);

@@ -51,6 +51,7 @@ void Backlog::change_lane(const Place& place, const std::function<void(Lane&)>& 
 
 void Backlog::update(Job& job) {
   const bool may_start = job.startable() > 0 && !job.record.paused() && !job.record.has_order();
+  extras_.update(job, may_start);
   if (const auto old = places_.find(job.id()); old != places_.end()) {
     if (may_start && old->second == place_of(job)) return;
     change_lane(old->second, [&](Lane& lane) { lane.erase(old->second.rank); });

@@ -12,7 +12,7 @@
 #include <tuple>
 #include <unordered_map>
 
-#include "servers/run/job.h"
+#include "servers/run/extra_queue.h"
 
 namespace wick::run {
 
@@ -35,6 +35,8 @@ class Backlog {
   void offer(const std::function<Answer(Job&)>& take) const;
   // The same for services and rushed jobs alone.
   void offer_urgent(const std::function<Answer(Job&)>& take) const;
+
+  ExtraQueue& extras() { return extras_; }
 
  private:
   using Rank = std::pair<int64_t, uint64_t>;
@@ -67,6 +69,7 @@ class Backlog {
   std::map<Turn, const Account*> turns_;  // The accounts with jobs.
   std::map<uint64_t, Place> places_;      // By job. A hash table would stall the loop each time that it grew.
   uint64_t served_ = 0;
+  ExtraQueue extras_;
 };
 
 }  // namespace wick::run

@@ -12,6 +12,7 @@ namespace wick::run {
 namespace {
 
 constexpr int kMaxTags = 64;
+constexpr int kMostLooksForExtraSlot = 32;
 
 }  // namespace
 
@@ -33,8 +34,9 @@ bool Processor::can_run_when_empty(const stored::Job& job) const {
 }
 
 bool Processor::has_room(Need need) const {
-  const bool has_place =
-      need.kind == Need::Kind::service ? services < kMaxServices : slots_in_use() < boot().slots();
+  const bool has_place = need.kind == Need::Kind::service ? services < kMaxServices
+                         : need.kind == Need::Kind::extra ? extras < kExtraSlots
+                                                          : slots_in_use() < boot().slots();
   return state() == proto::ProcessorStatus::UP && has_place && epochs.size() < kMaxSlots &&
          is_large_enough(need) &&
          is_large_enough({reserved.cores + need.cores, reserved.memory + need.memory});
@@ -104,7 +106,42 @@ void Pool::change_machine(uint32_t ip, const std::function<void(Machine&)>& chan
   if (machine.slots == 0) machines_.erase(ip);
 }
 
+void Pool::list_by_tag(Processor& processor) {
+  const bool up = processor.state() == proto::ProcessorStatus::UP;
+  const Rank rank{processor.extras, processor.last_extra, processor.id()};
+  if (const auto old = listings_.find(processor.id()); old != listings_.end()) {
+    const Listing& listed = old->second;
+    if (up && listed.rank == rank &&
+        std::ranges::equal(listed.tags | std::views::drop(1), processor.record.tags()))
+      return;
+    for (const std::string& tag : listed.tags) {
+      up_by_tag_.at(tag).erase(listed.rank);
+      if (up_by_tag_.at(tag).empty()) up_by_tag_.erase(tag);
+    }
+    listings_.erase(old);
+  }
+  if (!up) return;
+  Listing& listing = listings_[processor.id()] = {rank, {""}};
+  std::ranges::copy(processor.record.tags(), std::back_inserter(listing.tags));
+  for (const std::string& tag : listing.tags) up_by_tag_[tag].emplace(rank, &processor);
+}
+
+Processor* Pool::with_extra_slot(const stored::Job& job, const Filter& passes) const {
+  if (listings_.empty()) return nullptr;
+  const auto* fewest = &up_by_tag_.at("");
+  for (const std::string& tag : job.tags()) {
+    const auto tagged = up_by_tag_.find(tag);
+    if (tagged == up_by_tag_.end()) return nullptr;
+    if (tagged->second.size() < fewest->size()) fewest = &tagged->second;
+  }
+  for (const auto& [rank, each] : *fewest | std::views::take(kMostLooksForExtraSlot)) {
+    if (each->has_room({.kind = Need::Kind::extra}) && each->can_run(job) && passes(*each)) return each;
+  }
+  return nullptr;
+}
+
 void Pool::update(Processor& processor) {
+  list_by_tag(processor);
   if (const auto old = parts_.extract(processor.id())) {
     change_machine(old.mapped().ip, [&, &part = old.mapped()](Machine& machine) {
       machine.tasks -= part.tasks;
@@ -151,6 +188,10 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
   while (!processor.epochs.try_emplace(chosen, epoch).second) ++chosen;
   ++processor.tasks_by_job[job];
   if (need.kind == Need::Kind::service) ++processor.services;
+  if (need.kind == Need::Kind::extra) {
+    ++processor.extras;
+    processor.last_extra = ++uses_;
+  }
   processor.reserved.cores += need.cores;
   processor.reserved.memory += need.memory;
   processor.last_used = ++uses_;
@@ -162,6 +203,7 @@ void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need)
   processor.epochs.erase(slot);
   if (--processor.tasks_by_job.at(job) == 0) processor.tasks_by_job.erase(job);
   if (need.kind == Need::Kind::service) --processor.services;
+  if (need.kind == Need::Kind::extra) --processor.extras;
   processor.reserved.cores -= need.cores;
   processor.reserved.memory -= need.memory;
   update(processor);

@@ -14,11 +14,12 @@
 namespace wick::run {
 
 inline constexpr uint32_t kMaxServices = 16;  // On one processor.
+inline constexpr uint32_t kExtraSlots = 4;    // On each processor. See extra_queue.h.
 
 // What one attempt reserves.
 struct Need {
   // A service takes no slot, so that a full pool cannot keep it from moving.
-  enum class Kind : uint8_t { task, service };
+  enum class Kind : uint8_t { task, service, extra };
 
   uint32_t cores = 0;
   uint64_t memory = 0;
@@ -32,6 +33,8 @@ struct Processor {
   std::map<uint32_t, uint64_t> epochs;  // The epoch of the attempt in each slot that is in use.
   std::map<uint64_t, uint32_t> tasks_by_job;
   uint32_t services = 0;
+  uint32_t extras = 0;
+  uint64_t last_extra = 0;
   // The jobs for which attempts here were pre-empted. While there are any, its room is kept for rushed jobs.
   std::set<uint64_t> cleared_for;
   Need reserved;
@@ -65,7 +68,7 @@ struct Processor {
   bool can_run(const stored::Job& job) const;
   // Whether it could once its tasks had ended. Its lasting services stay.
   bool can_run_when_empty(const stored::Job& job) const;
-  uint32_t slots_in_use() const { return static_cast<uint32_t>(epochs.size()) - services; }
+  uint32_t slots_in_use() const { return static_cast<uint32_t>(epochs.size()) - services - extras; }
   bool has_room(Need need) const;
   Capability capability(uint64_t object, Rights rights = kAllRights, uint64_t generation = 0) const;
 };
@@ -100,6 +103,9 @@ class Pool {
   bool any_open() const { return !open_.empty(); }
   // Of those that do and pass the filter, the least loaded on the least loaded machine.
   Processor* idlest(const Filter& passes) const;
+  // Of the first few with the job's rarest tag that pass the filter, the one with the most extra slots free.
+  Processor* with_extra_slot(const stored::Job& job, const Filter& passes) const;
+  size_t count_up() const { return listings_.size(); }
   // Whether it or its machine runs more tasks than the other's.
   bool is_busier(const Processor& one, const Processor& other) const;
   // Whether any that is up, busy or not, passes the filter.
@@ -125,6 +131,13 @@ class Pool {
     Rank rank;
   };
 
+  // Where a processor is in `up_by_tag_`.
+  struct Listing {
+    Rank rank;
+    std::vector<std::string> tags;
+  };
+
+  void list_by_tag(Processor& processor);
   void change_machine(uint32_t ip, const std::function<void(Machine&)>& change);
   Processor& enter(stored::Processor record);
 
@@ -134,6 +147,9 @@ class Pool {
   std::map<uint64_t, Part> parts_;  // By processor.
   std::map<uint32_t, Machine> machines_;
   std::map<Rank, const Machine*> open_;
+  std::map<uint64_t, Listing> listings_;  // Of the processors that are up.
+  std::map<std::string, std::map<Rank, Processor*>>
+      up_by_tag_;  // By extra slots in use. All have the empty tag.
   uint64_t uses_ = 0;
 };
 

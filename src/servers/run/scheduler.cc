@@ -97,6 +97,21 @@ std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
   return Choice{&job, *fresh, processor};
 }
 
+std::optional<Scheduler::Choice> Scheduler::choose_extra(Job& job) {
+  const auto failures = job.failed_on.find(0);
+  const auto untried = [&](const Processor& each) {
+    return failures == job.failed_on.end() ||
+           std::ranges::count(failures->second, each.id(), &Job::Failure::processor) == 0;
+  };
+  Processor* processor = pool_.with_extra_slot(job.record, untried);
+  // A command that has at least started there is better tried again than left to wait for a frame.
+  if (processor == nullptr && failures != job.failed_on.end() &&
+      failures->second.back().cause != proto::Ending::NOT_STARTED && !pool_.any_open())
+    processor = pool_.with_extra_slot(job.record, [](const Processor&) { return true; });
+  if (processor == nullptr) return std::nullopt;
+  return Choice{&job, 0, processor, true};
+}
+
 // Small tasks would keep a large one waiting for ever, so one processor is left to empty for it. Returns 0 if
 // none would then have room.
 uint64_t Scheduler::hold_for(Job& job) {
@@ -146,6 +161,9 @@ std::optional<Scheduler::Choice> Scheduler::next() {
     return job.tasks.first_after_failure() ? Backlog::Answer::job_waits : Backlog::Answer::lane_waits;
   };
   pool_.any_open() ? backlog_.offer(take) : backlog_.offer_urgent(take);
+  if (!choice)
+    backlog_.extras().offer(pool_.count_up(),
+                            [&](Job& job) { return (choice = choose_extra(job)).has_value(); });
   if (choice) {
     if (std::exchange(choice->job->held_processor, 0) == last_held_) last_held_ = 0;
     warmth_.note(choice->job->record.similarity(), choice->processor->id());

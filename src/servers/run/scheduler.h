@@ -19,6 +19,7 @@ class Scheduler {
     Job* job = nullptr;
     uint32_t task = 0;
     Processor* processor = nullptr;
+    bool extra = false;
   };
 
   Scheduler(Loop& loop, Backlog& backlog, Pool& pool, const Limits& limits)
@@ -29,6 +30,7 @@ class Scheduler {
 
  private:
   std::optional<Choice> choose(Job& job, uint64_t held);
+  std::optional<Choice> choose_extra(Job& job);
   Processor* place(const Job& job, const Pool::Filter& suits);
   Processor* place_service(const Job& job);
   Processor* place_again(Job& job, uint32_t task, uint64_t held);
