@@ -73,6 +73,7 @@ struct JobOptions {
   bool service = false;       // It takes no slot, may serve ports, and is started again whenever it ends.
   uint32_t max_running = 0;   // Tasks at once, unless 0.
   uint32_t max_failures = 0;  // While this many tasks have failed, those that wait are cancelled; unless 0.
+  std::string show = {};      // If empty, the SHOW of a `cwd` under /shows/SHOW.
 };
 
 struct RetryOptions {
@@ -170,6 +171,7 @@ class Jobs {
   // These calls need the admin pass. Setting a limit with no count lifts it.
   Result<void> tag(std::string_view tag, std::span<const std::string> processors, bool present = true);
   Result<void> set_limit(std::string_view name, std::optional<uint32_t> count);
+  Result<void> set_share(std::string_view show, std::optional<uint32_t> weight);
   Result<void> set_wrangler(std::string_view user, bool granted = true);
   Result<uint64_t> account_of(std::string_view user);
 

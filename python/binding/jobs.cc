@@ -194,6 +194,7 @@ void bind_reports(py::module_& module) {
                              [](const Status& self) { return word(proto::Progress_Name(self.state())); })
       .def_property_readonly("why", [](const Status& self) { return str_from(self.why()); })
       .def_property_readonly("paused", &Status::paused)
+      .def_property_readonly("show", [](const Status& self) { return str_from(self.show()); })
       .def_property_readonly("priority", &Status::priority)
       .def_property_readonly("rushed", &Status::rushed)
       .def_property_readonly("service", &Status::service)
@@ -338,6 +339,23 @@ void bind_wrangling(py::module_& module, ConnectionClass& connection) {
            "Puts a job, or the one with that id, ahead of every user's.");
 }
 
+void bind_shares(py::module_& module, ConnectionClass& connection) {
+  using Share = proto::ShareStatus;
+  py::class_<Share>(module, "Share", "A show's share at one moment. The one with no show is all other jobs'.")
+      .def_property_readonly("show", [](const Share& self) { return str_from(self.show()); })
+      .def_property_readonly("weight", &Share::weight)
+      .def_property_readonly("cores_in_use", &Share::cores_in_use);
+  const auto shares = [](PyConnection& self) {
+    const proto::PoolStatus pool = self.call([](Client& client) { return Jobs(client).pool(); });
+    return std::vector(pool.shares().begin(), pool.shares().end());
+  };
+  const auto set_share = [](PyConnection& self, const py::object& show, std::optional<uint32_t> weight) {
+    self.call([&, name = text_from(show)](Client& client) { return Jobs(client).set_share(name, weight); });
+  };
+  connection.def("shares", shares)
+      .def("set_share", set_share, "show"_a, "weight"_a, "Sets a show's weight; None takes its share away.");
+}
+
 template <typename Kind>
 Kind handle(const std::shared_ptr<PyConnection>& connection, const py::object& target) {
   const auto resolve = [text = text_from(target)](Client& client) { return capability_at(client, text); };
@@ -348,6 +366,7 @@ Kind handle(const std::shared_ptr<PyConnection>& connection, const py::object& t
 
 void bind_jobs(py::module_& module, ConnectionClass& connection) {
   bind_wrangling(module, connection);
+  bind_shares(module, connection);
   bind_reports(module);
   bind_handles(module);
   connection

@@ -53,6 +53,7 @@ class JobStatus:
     state: str
     why: str
     paused: bool
+    show: str
     priority: int
     rushed: bool
     service: bool
@@ -82,6 +83,11 @@ class Limit:
     count: int
     in_use: int
     withheld: int
+
+class Share:
+    show: str
+    weight: int
+    cores_in_use: int
 
 class Job:
     capability: Capability
@@ -155,6 +161,7 @@ class Connection:
                after_frames: _Jobs = None, priority: int = 0, name: str = "", paused: bool = False,
                tags: str | Sequence[str] = (), uses: str | Sequence[str] | Mapping[str, int] = (),
                service: bool = False, max_running: int | None = None, max_failures: int | None = None,
+               show: str | None = None,
                root: _Target | None = None, cores: int = 0, memory: int | str = 0,
                time_limit: float | str | None = None, network: bool = False, input: _Data = b"",
                outputs: Sequence[_Text] = (), clean_env: bool = False,
@@ -167,6 +174,8 @@ class Connection:
     def tag(self, tag: str, nodes: Sequence[str], undo: bool = False) -> None: ...
     def limits(self) -> builtins.list[Limit]: ...
     def set_limit(self, name: str, count: int | None) -> None: ...
+    def shares(self) -> builtins.list[Share]: ...
+    def set_share(self, show: str, weight: int | None) -> None: ...
     def set_wrangler(self, user: str, undo: bool = False) -> None: ...
     def rush(self, job: Job | int, preempt: bool = False, undo: bool = False) -> None: ...
     def spawn(self, node: str, argv: Sequence[_Text], cwd: _Target = "/",

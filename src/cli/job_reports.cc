@@ -34,6 +34,7 @@ Json job_json(const proto::JobStatus& job) {
   json["tags"] = std::vector(job.tags().begin(), job.tags().end());
   json["uses"] = Json::object();
   for (const proto::LimitUse& use : job.uses()) json["uses"][use.name()] = use.units();
+  json["show"] = job.show();
   json["cores"] = job.cores();
   json["memory"] = job.memory();
   json["rushed"] = job.rushed();

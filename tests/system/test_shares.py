@@ -28,3 +28,19 @@ class Shares(ClusterTest):
         self.assertEqual(self.cluster.text("run", "--", "echo", "hello"), "hello")
         self.assertEqual([(each.slots, each.extras) for each in self.w.processors()], [(4, 0)])
         self.assertEqual(max(task.attempts for task in frames.tasks()), 1)
+
+    def test_a_jobs_show_is_named_or_follows_from_its_folder(self):
+        self.w.mkdir("/shows/dragons/sh010", parents=True)
+        for options, show in (({}, ""), ({"cwd": "/shows"}, ""), ({"cwd": "/shows/dragons/sh010"}, "dragons"),
+                              ({"root": "/shows/dragons"}, "dragons"),
+                              ({"root": "/shows", "cwd": "/dragons"}, "dragons"),
+                              ({"cwd": "/shows/dragons", "show": "advert"}, "advert")):
+            self.assertEqual(self.w.submit(["true"], paused=True, **options).status().show, show, options)
+
+    def test_setting_shares(self):
+        self.cluster.run("share", "dragons", 3)
+        self.assertEqual(self.cluster.json("share", "dragons")["shares"],
+                         [{"show": "dragons", "weight": 3, "cores_in_use": 0}])
+        self.cluster.error("share", "dragons", "half", status=2)
+        self.w.set_share("dragons", None)
+        self.assertEqual([(each.show, each.weight) for each in self.w.shares()], [("", 1)])

@@ -7,6 +7,7 @@
 #include "client/jobs/each.h"
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
+#include "client/jobs/shows.h"
 #include "protocol/cluster.h"
 #include "protocol/descriptor.h"
 #include "wick/names.h"
@@ -101,6 +102,7 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
   submission.set_service(options.service);
   submission.set_max_running(options.max_running);
   submission.set_max_failures(options.max_failures);
+  submission.set_show(options.show.empty() ? show_at(submission.process().directory()) : options.show);
   submission.mutable_tags()->Add(options.tags.begin(), options.tags.end());
   for (const auto& [name, units] : options.uses) {
     proto::LimitUse& use = *submission.add_uses();

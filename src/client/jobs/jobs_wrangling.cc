@@ -26,6 +26,16 @@ Result<void> Jobs::set_limit(std::string_view name, std::optional<uint32_t> coun
   return {};
 }
 
+Result<void> Jobs::set_share(std::string_view show, std::optional<uint32_t> weight) {
+  proto::ShareSetting setting;
+  setting.set_show(std::string(show));
+  if (weight) setting.set_weight(*weight);
+  const Capability pass = WICK_TRY(admin_pass_of(client_));
+  WICK_TRY(
+      proto::RunStub(client_.session.kernel()).set_share(pass, setting, WICK_TRY(via_run_group(client_))));
+  return {};
+}
+
 Result<void> Jobs::rush(uint64_t id, Rush how) {
   proto::Rushing rushing;
   rushing.set_job(id);

@@ -4,6 +4,7 @@
 
 #include "client/connect/target_text.h"
 #include "client/jobs/present_folder.h"
+#include "client/jobs/shows.h"
 
 namespace wick {
 namespace {
@@ -38,15 +39,8 @@ Result<std::optional<KnownFolder>> present_folder_within(const Client& client, c
   return std::nullopt;
 }
 
-}  // namespace
-
-Result<void> choose_starting_place(const Client& client, JobRequest& request) {
+Result<void> choose_folder(const Client& client, JobRequest& request, const std::optional<Target>& root) {
   Command& process = request.process;
-  std::optional<Target> root;
-  if (request.root) {
-    root = WICK_TRY(find_root(client, request));
-    process.root = WICK_TRY(capability_at(client, root->start.text() + path_of(*root)));
-  }
   process.cwd = request.cwd.value_or(".");
   if (!is_relative(process.cwd)) return {};
   const Submitter& submitter = request.submitter;
@@ -64,6 +58,24 @@ Result<void> choose_starting_place(const Client& client, JobRequest& request) {
   // The root needs no check, since the job has it by its capability.
   if (here && here->path != "/" && is_within(path_of(WICK_TRY(Target::parse({}, process.cwd))), here->path))
     process.origin = here;
+  return {};
+}
+
+}  // namespace
+
+Result<void> choose_starting_place(const Client& client, JobRequest& request) {
+  Command& process = request.process;
+  std::optional<Target> root;
+  if (request.root) {
+    root = WICK_TRY(find_root(client, request));
+    process.root = WICK_TRY(capability_at(client, root->start.text() + path_of(*root)));
+  }
+  WICK_TRY(choose_folder(client, request, root));
+  // A narrower root hides the part of the path that names the show.
+  if (root && !root->names.empty() && request.options.show.empty()) {
+    const Target start = WICK_TRY(Target::parse(*process.root, process.cwd));
+    if (start.start == *process.root) request.options.show = show_at(path_of(*root) + path_of(start));
+  }
   return {};
 }
 

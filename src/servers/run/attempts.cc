@@ -127,7 +127,7 @@ std::shared_ptr<Placement> Attempts::enter(stored::Placement record, const std::
       std::make_shared<Placement>(Placement{std::move(record), job, need, Stage::placed, loop_.now()});
   limits_.take(job->record.uses());
   job->running.emplace(attempt->task(), attempt->epoch());
-  backlog_.charge(job->record.account(), attempt->need.cores);
+  backlog_.charge(*job, attempt->need.cores);
   attempts_.emplace(attempt->epoch(), attempt);
   return attempt;
 }
@@ -153,7 +153,7 @@ void Attempts::leave(Placement& attempt) {
   attempt.stage = Stage::gone;
   journal_.erase(key(Table::placement, attempt.epoch()));
   pool_.release(processor_of(attempt), job.id(), attempt.record.fence().slot(), attempt.need);
-  backlog_.refund(job.record.account(), attempt.need.cores);
+  backlog_.refund(job, attempt.need.cores);
   if (attempt.record.extra()) backlog_.extras().add_use(job.record.account(), -1);
   if (attempt.lasts) {
     Processor& processor = processor_of(attempt);

@@ -5,6 +5,7 @@
 #include "client/leases/passes.h"
 #include "servers/run/keys.h"
 #include "servers/run/records.schema.h"
+#include "servers/run/shares.h"
 #include "servers/run/sweeper.h"
 
 namespace wick::run {
@@ -35,6 +36,7 @@ Result<void> Farm::open() {
   WICK_TRY(journal.begin_reign());
   WICK_TRY(pool.load());
   WICK_TRY(limits.load());
+  WICK_TRY(load_shares(journal, backlog));
   const std::vector<std::shared_ptr<Job>> steered = WICK_TRY(jobs.load());
   WICK_TRY(attempts.load());
   steering.resume(steered);

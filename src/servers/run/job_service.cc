@@ -9,6 +9,7 @@
 #include "servers/run/job_changes.h"
 #include "servers/run/keys.h"
 #include "servers/run/logs.h"
+#include "servers/run/shares.h"
 #include "servers/run/submission.h"
 #include "servers/run/views.h"
 #include "servers/run/wranglers.h"
@@ -167,6 +168,15 @@ Result<proto::Nothing> JobService::set_limit(Call& call, const proto::LimitSetti
   WICK_TRY(farm->limits.set(setting));
   farm->attempts.dispatch();
   return farm->journal.answer(call, proto::Nothing{});
+}
+
+Result<proto::Nothing> JobService::set_share(Call& call, const proto::ShareSetting& setting) {
+  const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::admin_pass));
+  WICK_TRY(run::set_share(*farm, setting));
+  WICK_TRY(farm->journal.answer(call, proto::Nothing{}));
+  // It fails only if the reign ends, and the next one files every job afresh.
+  std::ignore = refile_jobs(*farm, setting.show());
+  return proto::Nothing{};
 }
 
 Result<proto::Nothing> JobService::set_wrangler(Call& call, const proto::Wrangling& wrangling) {

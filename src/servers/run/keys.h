@@ -25,6 +25,7 @@ enum class Table : char {
   placement = 'r',     // epoch -> Placement
   processor = 'p',     // id -> Processor
   limit = 'm',         // its name, as text -> LimitSetting
+  share = 's',         // its show, as text -> ShareSetting
   withheld = 'g',      // processor, epoch -> Withheld
   wrangler = 'v',      // account -> nothing
   listing = 'u',       // account or kEveryone, the complement of the job -> nothing

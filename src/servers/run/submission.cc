@@ -8,6 +8,7 @@
 #include "protocol/descriptor.h"
 #include "protocol/job_pass.h"
 #include "servers/common/shared_settings.h"
+#include "servers/run/shares.h"
 #include "servers/run/warmth.h"
 
 namespace wick::run {
@@ -38,6 +39,7 @@ Result<void> check_limits(const proto::Submission& submission) {
   if (submission.frames().size() > kMaxFramesText) return frames_too_long();
   if (submission.name().size() > kMaxNameSize)
     return fail(Code::too_large, "a job's name takes at most 255 bytes");
+  if (!submission.show().empty()) WICK_TRY(check_show(submission.show()));
   if (submission.after_size() > kMaxParents) {
     return fail(Code::too_large, fmt::format("a job can depend on at most {} others", kMaxParents));
   }
@@ -171,6 +173,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   record.set_retries(submission.retries());
   record.set_max_running(submission.max_running());
   record.set_max_failures(submission.max_failures());
+  record.set_show(submission.show());
   record.set_cores(process.cores());
   record.set_memory(process.memory());
   record.set_foreground(submission.foreground() && !submission.service());

@@ -156,6 +156,7 @@ proto::JobStatus job_status(Farm& farm, const Job& job) {
   status.set_id(job.id());
   status.set_account(record.account());
   status.set_name(record.name());
+  status.set_show(record.show());
   status.set_state(job.state());
   status.set_why(job.tasks.count(proto::WAITING) > 0 ? why_waiting(farm, job) : record.why());
   if (job.state() == proto::SUCCEEDED) status.clear_why();
@@ -304,6 +305,9 @@ proto::PoolStatus pool_status(Farm& farm) {
     status.set_in_use(limit.in_use);
     status.set_withheld(limit.withheld);
   }
+  for (const std::string& show : farm.backlog.weighted_shows())
+    *pool.add_shares() = farm.backlog.status_of(show);
+  *pool.add_shares() = farm.backlog.status_of("");
   return pool;
 }
 
