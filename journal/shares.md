@@ -24,3 +24,10 @@ With that, the two shows get 8 and 8 at equal weights, and 4 and 12 at 1 to 3 (`
 A processor has 4, and a user may have 4, or as many as there are processors. So it takes four users to fill even one processor's.
 They are counted apart from ordinary slots, or a stream of commands would keep a finished frame's slot from the next frame.
 Processors are listed under each of their tags, so that finding one takes no walk through the pool.
+
+## Usage
+
+Adding up the jobs' records would take millions of reads, and they last only a week. So the leader keeps a row for each hour, user and show, and
+writes it in the commit that records an attempt: one more small write, and no round trip. Rows belong to one reign, since a row
+that outlived its leader would have to be read before the next attempt could be recorded. Rows by the minute would make `--since` exact, but 60 times as many. With 300 users
+busy in every hour, hourly rows come to 2.6 million a year, at about 60 bytes each, so none is ever erased.

@@ -86,6 +86,21 @@ struct RetryOptions {
   std::optional<Duration> time_limit = {};
 };
 
+struct UsageOptions {
+  std::string by = "show,user";  // Either or both.
+  Duration since = 30 * 24h;     // Ago. It is rounded back to the start of that hour.
+};
+
+// What some attempts have used. What they are not grouped by is empty, or 0.
+struct PoolUsage {
+  std::string show;
+  uint64_t account = 0;
+  std::string user;  // Only an administrator is told it, and only while the user exists.
+  uint64_t attempts = 0;
+  double core_seconds = 0;  // The time for which each held its place, times its reserved cores or 1.
+  double cpu_seconds = 0;
+};
+
 enum class Rush : uint8_t { off, ahead, preempting };
 
 struct JobResult {
@@ -164,6 +179,8 @@ class Jobs {
   // The capability of the job with that id: one of the login's own, or any for an administrator.
   Result<Capability> find(uint64_t id);
   Result<proto::PoolStatus> pool();
+  // Of the attempts that have ended: the login's own, or everyone's for an administrator.
+  Result<std::vector<PoolUsage>> usage(const UsageOptions& options = {});
   Result<void> drain(std::string_view processor, bool drain = true);
 
   // For an administrator or a wrangler. The job is anyone's.

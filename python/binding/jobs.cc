@@ -356,6 +356,21 @@ void bind_shares(py::module_& module, ConnectionClass& connection) {
       .def("set_share", set_share, "show"_a, "weight"_a, "Sets a show's weight; None takes its share away.");
 }
 
+void bind_usage(py::module_& module, ConnectionClass& connection) {
+  py::class_<PoolUsage>(module, "Usage", "What a show's or a user's attempts have used.")
+      .def_property_readonly("show", [](const PoolUsage& self) { return str_from(self.show); })
+      .def_property_readonly("user", [](const PoolUsage& self) { return str_from(self.user); })
+      .def_readonly("account", &PoolUsage::account)
+      .def_readonly("attempts", &PoolUsage::attempts)
+      .def_readonly("core_seconds", &PoolUsage::core_seconds)
+      .def_readonly("cpu_seconds", &PoolUsage::cpu_seconds);
+  const auto usage = [](PyConnection& self, const std::string& by, const py::object& since) {
+    const UsageOptions options{by, value_or_raise(parse_duration(option_text(since)))};
+    return self.call([&](Client& client) { return Jobs(in_steps(client)).usage(options); });
+  };
+  connection.def("usage", usage, "by"_a = "show,user", "since"_a = "30d", "As `wick usage`.");
+}
+
 template <typename Kind>
 Kind handle(const std::shared_ptr<PyConnection>& connection, const py::object& target) {
   const auto resolve = [text = text_from(target)](Client& client) { return capability_at(client, text); };
@@ -367,6 +382,7 @@ Kind handle(const std::shared_ptr<PyConnection>& connection, const py::object& t
 void bind_jobs(py::module_& module, ConnectionClass& connection) {
   bind_wrangling(module, connection);
   bind_shares(module, connection);
+  bind_usage(module, connection);
   bind_reports(module);
   bind_handles(module);
   connection

@@ -89,6 +89,14 @@ class Share:
     weight: int
     cores_in_use: int
 
+class Usage:
+    show: str
+    user: str
+    account: int
+    attempts: int
+    core_seconds: float
+    cpu_seconds: float
+
 class Job:
     capability: Capability
     id: int
@@ -176,6 +184,7 @@ class Connection:
     def set_limit(self, name: str, count: int | None) -> None: ...
     def shares(self) -> builtins.list[Share]: ...
     def set_share(self, show: str, weight: int | None) -> None: ...
+    def usage(self, by: str = "show,user", since: float | str = "30d") -> builtins.list[Usage]: ...
     def set_wrangler(self, user: str, undo: bool = False) -> None: ...
     def rush(self, job: Job | int, preempt: bool = False, undo: bool = False) -> None: ...
     def spawn(self, node: str, argv: Sequence[_Text], cwd: _Target = "/",

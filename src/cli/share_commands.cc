@@ -44,4 +44,34 @@ Result<void> share_command(Command& command) {
   });
 }
 
+Result<void> usage_command(Command& command) {
+  UsageOptions options;
+  command.option("--by", options.by, "show, user, or show,user (the default)");
+  command.option("--since", options.since, "count attempts that ended in that hour or later (default: 30d)");
+  command.parse();
+  return command.with_client([&](Client& client) -> Result<void> {
+    constexpr std::string_view kRow = "{}{}{:>10} {:>12} {:>12}\n";
+    const auto column = [&](std::string_view by, std::string_view name, std::string_view otherwise = "") {
+      return options.by.contains(by) ? fmt::format("{:<20} ", printable(name.empty() ? otherwise : name))
+                                     : "";
+    };
+    const auto hours = [](double seconds) { return fmt::format("{:.3f}", seconds / (1h / 1s)); };
+    std::string text = fmt::format(kRow, column("show", "SHOW"), column("user", "USER"), "ATTEMPTS",
+                                   "CORE HOURS", "CPU HOURS");
+    Json rows = Json::array();
+    for (const PoolUsage& each : WICK_TRY(Jobs(client).usage(options))) {
+      text += fmt::format(kRow, column("show", each.show, "(none)"),
+                          column("user", each.user, client.login.admin_pass ? "(removed)" : "(you)"),
+                          each.attempts, hours(each.core_seconds), hours(each.cpu_seconds));
+      Json& row = rows.emplace_back(Json::object());
+      if (options.by.contains("show")) row["show"] = each.show;
+      if (options.by.contains("user")) row.update({{"user", each.user}, {"account", each.account}});
+      row.update({{"attempts", each.attempts},
+                  {"core_seconds", each.core_seconds},
+                  {"cpu_seconds", each.cpu_seconds}});
+    }
+    return command.json() ? print_json({{"usage", rows}}) : write_out(text);
+  });
+}
+
 }  // namespace wick::cli

@@ -44,3 +44,15 @@ class Shares(ClusterTest):
         self.cluster.error("share", "dragons", "half", status=2)
         self.w.set_share("dragons", None)
         self.assertEqual([(each.show, each.weight) for each in self.w.shares()], [("", 1)])
+
+    def test_usage_outlives_the_job(self):
+        ann = {"WICK_LOGIN": self.cluster.text("user", "add", "ann")}
+        job = self.cluster.text("submit", "--show", "pilot", "--frames", "1-3", "--", "sleep", ".1", env=ann)
+        self.cluster.run("wait", job)
+        self.cluster.run("destroy", job)
+        [own] = self.cluster.json("usage", "--by", "show", "--since", "1d", env=ann)["usage"]
+        self.assertEqual((own["show"], own["attempts"]), ("pilot", 3))
+        self.assertGreater(own["core_seconds"], 0.29)
+        self.assertIn(("pilot", "ann", 3), [(each.show, each.user, each.attempts) for each in self.w.usage()])
+        self.assertRegex(self.cluster.text("usage"), r"\npilot +ann +3 ")
+        self.assertIn("by show", self.cluster.error("usage", "--by", "shot"))

@@ -59,6 +59,7 @@ Attempts::Attempts(ServerContext& context, Journal& journal, JobTable& jobs, Bac
       limits_(limits),
       scheduler_(loop_, backlog, pool, limits),
       blame_(loop_, pool),
+      ledger_(journal, backlog),
       large_orders_(loop_, kOrderBytesInFlight),
       fence_needed_(loop_),
       fenced_(loop_),
@@ -484,6 +485,7 @@ void Attempts::record(Placement& attempt) {
       shown.mutable_ending()->mutable_reason()->append(". " + unfinished);
   }
   journal_.put(key(Table::attempt, job.id(), shown.task(), shown.number()), shown);
+  ledger_.add(attempt);
   job.set_state(attempt.task(), judge(attempt, processor_of(attempt), blame_, loop_.now()));
   if (has_ended(job.state())) job.last_attempt = std::make_unique<proto::Attempt>(shown);
   leave(attempt);

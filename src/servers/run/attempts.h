@@ -11,6 +11,7 @@
 #include "servers/common/context.h"
 #include "servers/run/blame.h"
 #include "servers/run/job_table.h"
+#include "servers/run/ledger.h"
 #include "servers/run/scheduler.h"
 
 namespace wick::run {
@@ -83,6 +84,7 @@ class Attempts {
   Limits& limits_;
   Scheduler scheduler_;
   Blame blame_;
+  Ledger ledger_;
   Semaphore large_orders_;  // Counts the bytes of those that are on their way.
 
   uint64_t last_epoch_ = 0;

@@ -112,6 +112,13 @@ Result<proto::JobPage> JobService::list_jobs(Call& call, const proto::JobQuery& 
   return once_committed(*farm, WICK_TRY(job_page(*farm, account, query, call.capability.rights)));
 }
 
+Result<proto::UsagePage> JobService::list_usage(Call& call, const proto::UsageQuery& query) {
+  const bool everyone = kind_of(call.object()) == ObjectKind::admin_pass;
+  const auto farm = WICK_TRY(farm_for(call, everyone ? ObjectKind::admin_pass : ObjectKind::run_pass));
+  return usage_page(farm->journal, everyone ? kEveryone : sequence_of(call.object()), query,
+                    context_.loop().wall_time());
+}
+
 Result<proto::PoolStatus> JobService::list_processors(Call& call, const proto::Nothing& /*nothing*/) {
   const std::shared_ptr<Farm> farm = WICK_TRY(farm_for(call, ObjectKind::run_pass));
   return once_committed(*farm, pool_status(*farm));

@@ -30,6 +30,7 @@ class JobService : public proto::RunService {
 
   Result<proto::Granted> submit(Call& call, const proto::Submission& submission) override;
   Result<proto::JobPage> list_jobs(Call& call, const proto::JobQuery& query) override;
+  Result<proto::UsagePage> list_usage(Call& call, const proto::UsageQuery& query) override;
   Result<proto::PoolStatus> list_processors(Call& call, const proto::Nothing& nothing) override;
   Result<proto::ProcessorAccess> find_processor(Call& call, const proto::ProcessorName& wanted) override;
   Result<proto::Nothing> drain(Call& call, const proto::Draining& draining) override;

@@ -26,6 +26,7 @@ enum class Table : char {
   processor = 'p',     // id -> Processor
   limit = 'm',         // its name, as text -> LimitSetting
   share = 's',         // its show, as text -> ShareSetting
+  usage = 'y',         // hour, reign, a count -> Usage
   withheld = 'g',      // processor, epoch -> Withheld
   wrangler = 'v',      // account -> nothing
   listing = 'u',       // account or kEveryone, the complement of the job -> nothing
