@@ -16,3 +16,9 @@ may both join before either starts, and a pass may be carried out of the fleet's
 new boot and each new address, at the cost of one call to the locate group. A job pays nothing.
 
 Without `--network`, the ticket is limited to the networks that its issuer shares with the servers, and never open to all.
+
+## A trial
+
+700 processors joined with one ticket, 24 at a time, each from a blank folder and a loopback address of its own. They were tagged, stopped and
+wiped, and joined again. The two boots took 19 s and 20 s, no join failed, and all 700 had their tag. Expelling the fleet took about a
+second. That was one run, on a busy 32-core VM. It has no systemd, so `wick-join.service` has not been run.
