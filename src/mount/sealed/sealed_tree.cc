@@ -51,9 +51,9 @@ void SealedTree::remove_user(TreeUser& user) {
   holds_.reset();
 }
 
-TreeUser* SealedTree::user_of(const ProcFolder& proc, pid_t thread) {
+TreeUser* SealedTree::user_of(const std::function<pid_t()>& own_id) {
   if (users_.size() <= 1) return users_.empty() ? nullptr : users_.front();
-  const auto has_it = [id = own_id_of(proc, thread)](const TreeUser* user) { return user->has_thread(id); };
+  const auto has_it = [id = own_id()](const TreeUser* user) { return user->has_thread(id); };
   const auto found = std::ranges::find_if(users_, has_it);
   return found != users_.end() && std::none_of(std::next(found), users_.end(), has_it) ? *found : nullptr;
 }

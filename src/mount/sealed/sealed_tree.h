@@ -38,8 +38,8 @@ class SealedTree {
 
   void add_user(TreeUser& user);
   void remove_user(TreeUser& user);
-  // For a thread in `proc`. Null if it is not certain whose that is.
-  TreeUser* user_of(const ProcFolder& proc, pid_t thread);
+  // `own_id` is asked only if there are several users. Null if it is not certain whose thread that is.
+  TreeUser* user_of(const std::function<pid_t()>& own_id);
 
   // Call it just before Linux is given names or pages of the inode, once its capability has been accepted.
   void trust(Inode& inode);

@@ -20,6 +20,7 @@ constexpr size_t kCacheBytesForEachInode = 4096;
 constexpr size_t kFewestInodes = 1024;
 constexpr size_t kMostInodes = 1 << 17;
 constexpr Duration kSheddingGap = 250ms;
+constexpr Duration kOwnIdsKeptFor = 100ms;
 constexpr unsigned kMostReadsAhead = 1024;
 constexpr uint64_t kDots = 2;
 // Linux keeps the pages for later jobs, so its guesses in a smaller file soon pay.
@@ -95,8 +96,19 @@ bool SealedTrees::is_in_linux(const Entry& entry) const {
   return entry.sealed && objects_read_.contains(entry.capability.object);
 }
 
-TreeUser* SealedTrees::user_of(const Call& call) const {
-  return call.tree ? call.tree->user_of(*processes_.folder(), call.request.thread()) : nullptr;
+// Reading /proc costs as much as a request does. An id that has been reused meanwhile can mislead only a
+// profile.
+TreeUser* SealedTrees::user_of(const Call& call) {
+  if (!call.tree) return nullptr;
+  return call.tree->user_of([&] {
+    if (const Instant now = processes_.loop().now(); now >= own_ids_until_) {
+      own_ids_.clear();
+      own_ids_until_ = now + kOwnIdsKeptFor;
+    }
+    const auto [known, is_new] = own_ids_.try_emplace(call.request.thread());
+    if (is_new) known->second = own_id_of(*processes_.folder(), known->first);
+    return known->second;
+  });
 }
 
 Result<void> SealedTrees::check(const Inode& inode) {
@@ -263,10 +275,9 @@ Result<void> SealedTrees::read(const Call& call, files::Extent read, bool is_dir
 }
 
 void SealedTrees::lock(fuse_req_t raw, uint64_t id, uint64_t owner, int how) {
-  const ProcFolder& proc = *processes_.folder();
-  const pid_t thread = fuse_req_ctx(raw)->pid;
-  TreeUser* user = known_.at(id).tree->user_of(proc, thread);
-  if (user == nullptr || !user->takes_lock(raw, own_id_of(proc, thread), *inodes_.at(id), owner, how))
+  const pid_t own_id = own_id_of(*processes_.folder(), fuse_req_ctx(raw)->pid);
+  TreeUser* user = known_.at(id).tree->user_of([=] { return own_id; });
+  if (user == nullptr || !user->takes_lock(raw, own_id, *inodes_.at(id), owner, how))
     fuse_reply_err(raw, ENOLCK);
 }
 

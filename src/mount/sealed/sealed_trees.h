@@ -64,7 +64,7 @@ class SealedTrees {
   void lock(fuse_req_t raw, uint64_t id, uint64_t owner, int how);
   void note_read(const Inode& inode);
   Result<void> check(const Inode& inode);
-  TreeUser* user_of(const Call& call) const;
+  TreeUser* user_of(const Call& call);
 
   Client client_;
   PatientReads read_names_{client_};
@@ -77,6 +77,8 @@ class SealedTrees {
   std::map<uint64_t, std::weak_ptr<SealedTree>> trees_;  // By the id of the top.
   std::unordered_map<uint64_t, Known> known_;
   std::unordered_multiset<uint64_t> objects_read_;
+  std::unordered_map<pid_t, pid_t> own_ids_;
+  Instant own_ids_until_ = {};
   Instant next_shedding_ = {};
   Threads threads_;
 };
