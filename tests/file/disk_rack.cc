@@ -103,4 +103,23 @@ std::map<std::string, std::string> DiskRack::contents(size_t number) {
   return files;
 }
 
+Racked::Racked(uint64_t seed, size_t servers, size_t disks) : cluster(seed, {.servers = servers}) {
+  for (const std::string& name : cluster.names(Role::server)) racks.emplace_back(cluster, name, disks);
+}
+
+void Racked::save_more(size_t count, size_t size) {
+  for (size_t made = 0; made < count; ++made)
+    saved.push_back(save(cluster.client(), saved.size(), made % 3 == 0 ? 5000 : size));
+}
+
+void Racked::fill(size_t count) {
+  save_more(count);
+  ASSERT_TRUE(gets_third_copies(cluster));
+}
+
+void Racked::expect_whole() {
+  ASSERT_TRUE(gets_third_copies(cluster));
+  expect_two_good_copies(cluster, saved);
+}
+
 }  // namespace wick::test

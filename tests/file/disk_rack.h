@@ -1,8 +1,10 @@
 // The further disks of one simulated server, and the bays in which they are mounted.
 #pragma once
 
+#include <deque>
+
+#include "file/file_testing.h"
 #include "platform/sim/memory_disk.h"
-#include "support/sim_cluster.h"
 
 namespace wick::test {
 
@@ -41,6 +43,23 @@ class DiskRack {
   bool labelled_ = false;
   DiskList list_{{}};
   std::map<std::string, size_t> mounted_;
+};
+
+// A cluster whose servers all have racks, and the files that have been saved in it.
+struct Racked {
+  Racked(uint64_t seed, size_t servers, size_t disks);
+
+  // Every third file is small.
+  void save_more(size_t count, size_t size = 2 * kChunk + 100);
+  // The same, and waits for their third copies.
+  void fill(size_t count = 45);
+  // Every listed holder is asked for every byte.
+  void expect_whole();
+  int64_t count(const char* counter) { return cluster.world().total(counter); }
+
+  SimCluster cluster;
+  std::deque<DiskRack> racks;
+  std::vector<Saved> saved;
 };
 
 }  // namespace wick::test

@@ -1,6 +1,4 @@
 // A disk that dies, hangs, fills up, goes missing or is the wrong one costs only its own copies.
-#include <deque>
-
 #include "file/disk_rack.h"
 #include "file/file_testing.h"
 #include "platform/random.h"
@@ -13,41 +11,11 @@ using proto::DiskState;
 constexpr size_t kDisks = 3;
 constexpr size_t kSpareDisk = 9;
 
-class Racked {
- public:
-  explicit Racked(uint64_t seed, size_t servers = 3, size_t disks = kDisks)
-      : cluster(seed, {.servers = servers}) {
-    for (const std::string& name : cluster.names(Role::server)) racks.emplace_back(cluster, name, disks);
-  }
-
-  void save_more(size_t count, size_t size = 2 * kChunk + 100) {
-    for (size_t made = 0; made < count; ++made)
-      saved.push_back(save(cluster.client(), saved.size(), made % 3 == 0 ? 5000 : size));
-  }
-
-  void fill(size_t count = 45) {
-    save_more(count);
-    ASSERT_TRUE(gets_third_copies(cluster));
-  }
-
-  // Every listed holder is asked for every byte.
-  void expect_whole() {
-    ASSERT_TRUE(gets_third_copies(cluster));
-    expect_two_good_copies(cluster, saved);
-  }
-
-  int64_t count(const char* counter) { return cluster.world().total(counter); }
-
-  SimCluster cluster;
-  std::deque<DiskRack> racks;
-  std::vector<Saved> saved;
-};
-
 // The body gets the disks of s0.
 void with_racks(const std::function<void(Racked&, DiskRack&)>& body, size_t servers = 3) {
   for (const uint64_t seed : seeds(1)) {
     SCOPED_TRACE(seed);
-    Racked racked(seed, servers);
+    Racked racked(seed, servers, kDisks);
     racked.cluster.run([&] { body(racked, racked.racks[0]); });
   }
 }
@@ -354,7 +322,7 @@ TEST(ManyDisks, AServerWithOnlyItsOwnFolderMovesToDisksWhileItRuns) {
 TEST(ManyDisks, AnyTwoFaultsAtOnceLoseNoFile) {
   for (const uint64_t seed : seeds(3)) {
     SCOPED_TRACE(seed);
-    Racked all(seed, 3 + seed % 2);
+    Racked all(seed, 3 + seed % 2, kDisks);
     Random random(seed);
     all.cluster.run([&] {
       size_t next_disk = kDisks;

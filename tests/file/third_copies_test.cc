@@ -161,16 +161,28 @@ TEST(ThirdCopies, ABlankDiskTakesNoneBeforeItHasItsOwnCopiesAgain) {
   cluster.run([&] {
     cluster.loop().sleep_for(1min);
     std::vector<Saved> saved = fill(cluster, 1 << 20);
+    const int64_t own =
+        std::ranges::count_if(
+            saved,
+            [&](const Saved& each) { return std::ranges::count(holders_of(cluster, each.file), "s1") > 0; })
+        << 20;
     cluster.kill("s1");
     cluster.machine("s1").wipe_disk();
     // The leaders then find its room long before it is full again.
     cluster.world().network().link_bytes_per_second = 20'000'000;
     const int64_t before = cluster.world().total("file_third_copy_bytes_total");
     const int64_t moved_before = cluster.world().total("file_copies_moved_total");
+    const auto expect_no_others = [&] {
+      EXPECT_EQ(cluster.world().total("file_third_copy_bytes_total"), before);
+      EXPECT_EQ(cluster.world().total("file_copies_moved_total"), moved_before);
+    };
     cluster.start("s1");
+    ASSERT_TRUE(
+        cluster.eventually([&] { return cluster.world().total("file_bytes_restored_total") >= own; }));
+    expect_no_others();
     ASSERT_TRUE(becomes_whole(cluster));
-    EXPECT_EQ(cluster.world().total("file_third_copy_bytes_total"), before);
-    EXPECT_EQ(cluster.world().total("file_copies_moved_total"), moved_before);
+    // Chance may have left it under 80% full, and it then has room for more.
+    if (own > (64 << 20) * 4 / 5) expect_no_others();
     expect_two_good_copies(cluster, saved);
   });
 }

@@ -24,13 +24,31 @@ void with_machine(const std::function<void(Loop&, Disk&)>& script) {
 }
 
 // The input is a series of (offset, size, bytes) to write; a size of 0 cuts the file off there.
-void damage(Disk& disk, const std::string& folder, std::string_view input) {
+void damage(Disk& disk, const std::string& folder, std::string_view input, uint64_t from = 0) {
   const auto file = disk.open_file(folder + "/" + disk.list(folder).value().front()).value();
   for (kernel::Reader reader(input); !reader.rest().empty();) {
-    const uint64_t offset = std::min<uint64_t>(reader.number<uint16_t>() % 4096, file->size());
+    const uint64_t offset = std::min<uint64_t>(from + reader.number<uint16_t>() % 4096, file->size());
     const std::array bytes{Bytes(std::string(reader.bytes(reader.number<uint8_t>())))};
     WICK_CHECK((bytes[0].empty() ? file->truncate(offset) : file->write(offset, bytes, true)).has_value());
   }
+}
+
+void check_summary(std::string_view input) {
+  with_machine([&](Loop& loop, Disk& disk) {
+    const Bytes bytes(std::string(files::kChunkSize, 'c'));
+    std::vector<files::Location> written;
+    const auto note = [&](files::VolumeId, uint64_t, std::span<const files::Record> records) -> Result<void> {
+      for (const files::Record& record : records) written.push_back(record.location);
+      return {};
+    };
+    files::Volumes volumes(loop, disk, ClusterKeys(Secret()), 1, note);
+    WICK_CHECK(volumes.load(2 * bytes.size()).has_value());
+    WICK_CHECK(volumes.append({{{1}, {{}, bytes}}, {{2}, {{}, bytes}}}, files::Lane::bulk).has_value());
+    WICK_CHECK(volumes.read_summary(written.front().volume).has_value());
+    damage(disk, "volumes", input, volumes.stored() - files::kSectorSize);
+    if (const auto records = volumes.read_summary(written.front().volume))
+      WICK_CHECK(std::ranges::equal(*records, written, {}, &files::Record::location));
+  });
 }
 
 }  // namespace
@@ -50,6 +68,7 @@ void check_log(std::string_view input) {
 }
 
 void check_volume(std::string_view input) {
+  check_summary(input);
   with_machine([&](Loop& loop, Disk& disk) {
     const auto written = [](files::VolumeId, uint64_t,
                             std::span<const files::Record> records) -> Result<void> {

@@ -18,6 +18,8 @@ namespace {
 // Copying this much costs the loop about as much as a trip off it does.
 constexpr size_t kLargestReadOnLoop = 64 << 10;
 constexpr size_t kLargestReadInSpareTime = 256 << 10;
+// Linux may ignore the rest of any longer advice.
+constexpr size_t kLongestAdvice = 256 << 10;
 
 // Tells what Linux has cached of a file. Trying a read with `RWF_NOWAIT` would not do, since that starts the
 // disk.
@@ -133,6 +135,9 @@ class LinuxFile final : public DiskFile {
   }
 
   Result<size_t> read_fully(uint64_t offset, std::span<char> out) const {
+    // Linux would give the disk a long read piece by piece, with other readers' seeks in between.
+    for (size_t at = 0; out.size() > kLongestAdvice && at < out.size(); at += kLongestAdvice)
+      posix_fadvise(file_.get(), offset + at, std::min(kLongestAdvice, out.size() - at), POSIX_FADV_WILLNEED);
     size_t done = 0;
     while (done < out.size()) {
       const ssize_t count = pread(file_.get(), out.data() + done, out.size() - done, offset + done);

@@ -27,7 +27,7 @@ void StoreMemory::fit_cache_to(rocksdb::DB& store) {
   Sizes all;
   for (const auto& [folder, sizes] : sizes_) all = {all.tables + sizes.tables, all.indexes + sizes.indexes};
   index_bytes_ = all.indexes;
-  const uint64_t room = kMostCacheBytes - std::min(all.indexes, kMostCacheBytes - kLeastCacheBytes);
+  const uint64_t room = kMostCacheBytes - std::min(all.indexes, kMostCacheBytes / 2);
   cache_->SetCapacity(std::clamp(all.tables * kCachePerTableByte, kLeastCacheBytes, room));
 }
 

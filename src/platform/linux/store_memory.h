@@ -2,7 +2,7 @@
 //
 // RocksDB leaves the blocks of deleted tables in its cache until they are pushed out, so a cache of fixed
 // size fills with them however little is stored. This one's size follows that of the tables. Their
-// indexes and filters are always in memory, and the cache gives way to them.
+// indexes and filters are always in memory, and the cache gives up to half of its room to them.
 #pragma once
 
 #include <rocksdb/cache.h>

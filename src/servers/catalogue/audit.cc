@@ -4,6 +4,7 @@
 
 #include "client/locate/locator.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/refill.h"
 #include "servers/common/growth.h"
 #include "servers/storage/usage_survey.h"
 
@@ -19,21 +20,18 @@ constexpr int kIdleFactor = 20;
 constexpr Duration kLongestPause = 200ms;
 constexpr size_t kLocalPage = 4096;
 constexpr size_t kMaxListed = 1 << 22;
-constexpr uint64_t kUnknown = UINT64_MAX;
-constexpr size_t kFetchWidth = 128;
 constexpr size_t kRehouseWidth = 16;
-constexpr int kGivenAwayTogether = 256;
-constexpr Duration kGiveAwayTime = 1h;
 
 // This is more than its tree and its records' headers add.
 uint64_t room_for_blob(uint64_t size) { return size + size / 1024 + kSectorSize; }
 
 }  // namespace
 
-Audit::Audit(ServerContext& context, Holdings& holdings, Repairer& repairer)
+Audit::Audit(ServerContext& context, Holdings& holdings, Restorer& restorer, Repairer& repairer)
     : context_(context),
       loop_(context.loop()),
       holdings_(holdings),
+      restorer_(restorer),
       repairer_(repairer),
       ledger_(context.kernel()),
       threads_(loop_) {
@@ -68,19 +66,14 @@ void Audit::run() {
 
 // It stops once the shelves have changed, since what is lacking then may be more urgent.
 void Audit::act_on(Findings findings) {
-  uint64_t owed = 0;
   if (!findings.lacking.empty())
     spdlog::info("fetching {} files that are missing from this server", findings.lacking.size());
-  // What would nearly fill the disks that are left is first offered to the other servers.
-  const DiskSpace space = shelves_.space().value_or(DiskSpace());
-  const std::vector<uint64_t> left =
-      fetch_all(findings.lacking, space.free - std::min(space.free, space.total / 10), owed);
-  give_away(left);
-  fetch_all(left, UINT64_MAX, owed);
-  if (has_checked() && owed != kUnknown) {
-    for (const ShelfPointer& shelf : shelves_.all()) shelf->store.set_owed(owed);
+  Refill refill(context_, shelves_, restorer_, [this] { return has_checked(); }, missing_);
+  if (const std::optional<uint64_t> owed = refill.fetch_all(std::move(findings.lacking));
+      owed && has_checked()) {
+    for (const ShelfPointer& shelf : shelves_.all()) shelf->store.set_owed(*owed);
   }
-  give_away(findings.homeless);
+  refill.give_away(findings.homeless);
   std::ignore =
       parallel_for(loop_, findings.doubled.size(), kRehouseWidth, [&](size_t index) -> Result<void> {
         if (!has_checked()) return fail(Code::busy);
@@ -88,46 +81,6 @@ void Audit::act_on(Findings findings) {
         if (!single && single.error().code == Code::corrupt) repairer_.report(findings.doubled[index]);
         return {};
       });
-}
-
-// Returns those that did not fit in `room`.
-std::vector<uint64_t> Audit::fetch_all(std::span<const uint64_t> files, uint64_t room, uint64_t& owed) {
-  std::vector<uint64_t> left;
-  std::ignore = parallel_for(loop_, files.size(), kFetchWidth, [&](size_t index) -> Result<void> {
-    if (!has_checked()) return fail(Code::busy);
-    const Result<bool> fetched = fetch(files[index], room, owed);
-    if (fetched == false) {
-      left.push_back(files[index]);
-    } else if (fetched || fetched.error().code == Code::not_found) {
-      --missing_;
-    }
-    return {};
-  });
-  return left;
-}
-
-// A group is asked no further once it has found no room for any of a batch.
-void Audit::give_away(std::span<const uint64_t> files) {
-  if (files.empty()) return;
-  std::ignore = for_each_name_group(context_, [&](GroupId group) -> Result<void> {
-    proto::Surplus surplus;
-    surplus.set_server(context_.self);
-    // The start is random, so that files which can go nowhere do not always stand in the way.
-    const size_t start = loop_.random_below(files.size());
-    for (size_t seen = 1; seen <= files.size() && has_checked(); ++seen) {
-      if (const uint64_t file = files[(start + seen) % files.size()]; group_of(file) == group)
-        surplus.add_files(file);
-      if (surplus.files_size() < (seen == files.size() ? 1 : kGivenAwayTogether)) continue;
-      const Via via = context_.to_group(group, loop_.now() + kGiveAwayTime);
-      if (ledger_.relieve(context_.keys.server_pass(), surplus, via)
-              .value_or(proto::Surplus())
-              .files()
-              .empty())
-        break;
-      surplus.clear_files();
-    }
-    return {};
-  });
 }
 
 void Audit::hurry() {
@@ -261,25 +214,6 @@ Result<Audit::Findings> Audit::survey() {
   checked_changes_ = changes;
   ++loop_.counter("file_audits_total");
   return findings;
-}
-
-// False if the file does not fit in `room`, from which it is otherwise taken.
-Result<bool> Audit::fetch(uint64_t file, uint64_t& room, uint64_t& owed) {
-  proto::FileReference request;
-  request.set_file(file);
-  auto described = ledger_.describe(context_.keys.server_pass(), request, via(group_of(file)));
-  if (!described && described.error().code != Code::not_found) owed = kUnknown;
-  const proto::FileRecord record = WICK_TRY(std::move(described));
-  const Content content = WICK_TRY(Content::parse(record.content()));
-  if (std::ranges::count(content.places, context_.self) == 0) return true;
-  if (record.size() > room) return false;
-  room -= record.size();
-  const auto restored =
-      repairer_.restore({content.blob, record.size(), content.root}, content.places, Need::ordinary);
-  if (restored) return true;
-  // A file of which no server has a good copy will never need the room.
-  if (owed != kUnknown && restored.error().code != Code::corrupt) owed += record.size();
-  return fail(restored.error());
 }
 
 }  // namespace wick::files

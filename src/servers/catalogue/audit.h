@@ -14,7 +14,7 @@ namespace wick::files {
 
 class Audit {
  public:
-  Audit(ServerContext& context, Holdings& holdings, Repairer& repairer);
+  Audit(ServerContext& context, Holdings& holdings, Restorer& restorer, Repairer& repairer);
 
   // Files that this server should hold and does not.
   uint64_t missing() const { return missing_; }
@@ -41,7 +41,6 @@ class Audit {
 
   void run();
   void act_on(Findings findings);
-  void give_away(std::span<const uint64_t> files);
   bool is_hurried() const { return rounds_ended_ < rounds_wanted_; }
   bool is_steady() const;
   uint64_t inherited_time() const;
@@ -51,14 +50,13 @@ class Audit {
   Result<Listing> list_from(const std::string& from);
   Result<std::string> compare_page(const std::string& from, Findings& findings);
   Result<Findings> survey();
-  std::vector<uint64_t> fetch_all(std::span<const uint64_t> files, uint64_t room, uint64_t& owed);
-  Result<bool> fetch(uint64_t file, uint64_t& room, uint64_t& owed);
   Via via(GroupId group) const;
 
   ServerContext& context_;
   Loop& loop_;
   Holdings& holdings_;
   Shelves& shelves_ = holdings_.shelves();
+  Restorer& restorer_;
   Repairer& repairer_;
   proto::LedgerStub ledger_;
   uint64_t horizon_ = 0;  // Every group has committed at least this.

@@ -50,6 +50,8 @@ Result<void> require_others_heard(const ServerContext& context, const std::vecto
   return {};
 }
 
+}  // namespace
+
 Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   size_t sound = 0;
   size_t lacking = 0;
@@ -65,8 +67,6 @@ Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content) {
   if (unknown > 0) return fail(Code::busy, "a server has not said whether it has the file");
   return CopiesLeft::none;
 }
-
-}  // namespace
 
 bool is_unreliable(const ServerContext& context, ServerId server) {
   const auto map = context.session.locator().known();

@@ -12,6 +12,8 @@ bool is_unreliable(const ServerContext& context, ServerId server);
 
 // `busy` if that cannot be told yet. A file that has gone, or needs no holders, has all its copies.
 Result<CopiesLeft> check_copies(ServerContext& context, uint64_t file);
+// The same, going only by these places.
+Result<CopiesLeft> ask_holders(ServerContext& context, const Content& content);
 
 // For a file whose record is lost: the servers that have its bytes, made up to two from the content's hints.
 // Nothing if no server has them, and no hint names one that may yet come back with them.

@@ -251,12 +251,13 @@ class HostedFiles : public FileServer, private Catalogue {
 
   files::Shelves shelves_{loop_};
   files::Holdings holdings_{loop_, shelves_, context_.keys, context_.self};
-  files::Repairer repairer_{context_, holdings_};
-  files::Audit audit_{context_, holdings_, repairer_};
+  files::Restorer restorer_{context_, holdings_};
+  files::Repairer repairer_{loop_, holdings_, restorer_};
+  files::Audit audit_{context_, holdings_, restorer_, repairer_};
   files::Compactor compactor_{loop_, holdings_, [this] { return checked() && lacking() == 0; }};
   files::GivingWay giving_way_{context_, holdings_, audit_, compactor_};
   files::Storage storage_{context_, holdings_, repairer_};
-  files::Copies copies_{context_, holdings_, repairer_, survey_};
+  files::Copies copies_{context_, holdings_, restorer_, repairer_, survey_};
   files::Scrubber scrubber_{context_, holdings_, repairer_};
   files::UploadHandover handover_{context_, holdings_};
   files::PermitPrimer primer_{context_.session, context_.keys.server_pass()};

@@ -89,6 +89,11 @@ const Placement::Target* Placement::third_for(const Places& pair, uint64_t size,
   return best[(pair[0] + pair[1]) % best.size()];
 }
 
+bool Placement::is_near_loss(const Places& places) const {
+  return std::cmp_less(std::ranges::count_if(places, [&](ServerId server) { return !is_absent(server); }),
+                       kCopies);
+}
+
 ServerId Placement::misplaced(const Places& places) {
   const auto absent = [&](ServerId server) { return is_absent(server); };
   if (std::ranges::all_of(places, absent)) return 0;

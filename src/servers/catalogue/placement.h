@@ -29,6 +29,8 @@ class Placement {
   // How many of these are on the server's machine.
   size_t neighbours(ServerId server, const Places& others) const;
 
+  // Whether the loss of one more server could lose the file.
+  bool is_near_loss(const Places& places) const;
   // Which of a file's places to give up; 0 for none.
   ServerId misplaced(const Places& places);
   // What a copy in place of the one at `from` would be for.

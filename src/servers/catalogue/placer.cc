@@ -1,7 +1,5 @@
 #include "servers/catalogue/placer.h"
 
-#include <set>
-
 #include "client/locate/locator.h"
 #include "servers/catalogue/departures.h"
 #include "servers/catalogue/file_table.h"
@@ -13,7 +11,13 @@ namespace {
 constexpr Duration kRest = 2s;
 constexpr int kRestFactor = 10;
 constexpr size_t kPage = 512;
-constexpr size_t kMoveWidth = 16;
+constexpr size_t kFilesBetweenLooks = 4096;
+// Twelve groups at this width give each disk enough to write in large batches.
+constexpr size_t kWidthForADisk = 4;
+constexpr size_t kLeastWidth = 16;
+constexpr size_t kMostWidth = 512;
+// This is well within the life of a third copy's receipt.
+constexpr Duration kCommitEvery = 1500ms;
 
 // Evening out ends when the emptiest server is this close to the fullest.
 constexpr double kEvenShare = 0.04;
@@ -22,10 +26,11 @@ constexpr double kEvenShare = 0.04;
 
 void Placer::run() {
   while (true) {
-    const Instant started = loop_.now();
+    looked_at_ = loop_.now();
     const bool moved = round().value_or(false);
     // Files that cannot be moved must not be scanned over and over.
-    loop_.sleep_for(moved ? 10ms : std::clamp<Duration>(kRestFactor * (loop_.now() - started), kRest, 30s));
+    loop_.sleep_for(moved ? 10ms
+                          : std::clamp<Duration>(kRestFactor * (loop_.now() - looked_at_), kRest, 30s));
   }
 }
 
@@ -35,6 +40,7 @@ Result<proto::HolderTotals> Placer::look() {
 
   WICK_TRY(learn_departures(group_, departures_in(*context_.session.locator().known())));
   placement_.emplace(context_, survey_, totals);
+  looked_at_ = loop_.now();
   return totals;
 }
 
@@ -55,22 +61,46 @@ Result<proto::Surplus> Placer::relieve(const proto::Surplus& surplus) {
 // Returns whether it moved anything.
 Result<bool> Placer::round() {
   const proto::HolderTotals totals = WICK_TRY(look());
-  std::set<ServerId> to_scan;
-  for (const proto::HolderTotal& total : totals.totals()) {
-    if (const ServerId server = placement_->misplaced(places_of(total))) to_scan.insert(server);
-  }
-
-  size_t moved = 0;
-  for (const ServerId server : to_scan) {
-    std::string cursor;
-    do {
-      moved += WICK_TRY(move_page(
-          server, cursor, [&](const Places& places, uint64_t) { return placement_->misplaced(places); }));
-    } while (!cursor.empty());
-  }
+  const Judge any = [&](const Places& places, uint64_t) { return placement_->misplaced(places); };
+  const Judge urgent = [&](const Places& places, uint64_t size) {
+    return placement_->is_near_loss(places) ? any(places, size) : 0;
+  };
+  const bool some_are_misplaced = std::ranges::any_of(
+      totals.totals(), [&](const proto::HolderTotal& total) { return any(places_of(total), 0) != 0; });
+  const uint64_t near_loss = count_near_loss(totals);
+  size_t moved = near_loss > 0 ? WICK_TRY(sweep(urgent, near_loss)) : 0;
+  if (moved == 0 && some_are_misplaced) moved = WICK_TRY(sweep(any, near_loss));
   if (moved == 0 && (evening_ || survey_.is_uneven())) moved = WICK_TRY(even_out());
-  evening_ = moved > 0 && to_scan.empty();
+  evening_ = moved > 0 && !some_are_misplaced;
   return moved > 0;
+}
+
+uint64_t Placer::count_near_loss(const proto::HolderTotals& totals) {
+  uint64_t count = 0;
+  for (const proto::HolderTotal& total : totals.totals()) {
+    const Places places = places_of(total);
+    if (placement_->is_near_loss(places) && placement_->misplaced(places) != 0) count += total.files();
+  }
+  return count;
+}
+
+// Goes through the files in the order in which they were saved, which is about that of their volumes. It ends
+// early if more files come near to loss.
+Result<size_t> Placer::sweep(const Judge& judge, uint64_t near_loss) {
+  size_t moved = 0;
+  std::vector<uint64_t> files;
+  for (uint64_t after = 0;; loop_.yield()) {
+    const FileRecords page = WICK_TRY(
+        group_.query([&](View& view) -> Result<FileRecords> { return records_after(view, after, kPage); }));
+    for (const auto& [file, record] : page) {
+      const Result<Content> content = Content::parse(record.content());
+      if (content && !record.carried() && judge(content->places, record.size()) != 0) files.push_back(file);
+      after = file;
+    }
+    if (!page.empty() && files.size() < kFilesBetweenLooks) continue;
+    moved += move_all(std::exchange(files, {}), judge).size();
+    if (page.empty() || count_near_loss(WICK_TRY(look())) > near_loss) return moved;
+  }
 }
 
 // Each group evens out its own files, which evens out the cluster without the groups having to agree.
@@ -108,39 +138,54 @@ Result<size_t> Placer::move_page(ServerId server, std::string& cursor, const Jud
 
 // Returns those that moved.
 std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Judge& judge) {
-  std::vector<uint64_t> moved;
-  std::ignore = parallel_for(loop_, files.size(), kMoveWidth, [&](size_t index) -> Result<void> {
-    if (move(files[index], judge)) moved.push_back(files[index]);
-    loop_.yield();
-    return {};
+  size_t disks = 0;
+  for (const auto& [server, target] : placement_->targets()) disks += target.disk.disks();
+  const size_t width = std::clamp(disks * kWidthForADisk, kLeastWidth, kMostWidth);
+  proto::CopyMoves prepared;
+  Threads copying(loop_);
+  copying.spawn([&] {
+    std::ignore = parallel_for(loop_, files.size(), width, [&](size_t index) -> Result<void> {
+      if (Result<proto::CopyMove> move = prepare_move(files[index], judge))
+        *prepared.add_moves() = std::move(*move);
+      loop_.yield();
+      return {};
+    });
   });
+  std::vector<uint64_t> moved;
+  for (bool ended = false; !ended;) {
+    ended = copying.join(loop_.now() + kCommitEvery);
+    const proto::CopyMoves moves = std::exchange(prepared, {});
+    std::vector<uint64_t> refused = commit_moves(group_, moves);
+    std::ranges::sort(refused);
+    for (const proto::CopyMove& move : moves.moves()) {
+      if (std::ranges::binary_search(refused, move.file())) continue;
+      moved.push_back(move.file());
+      loop_.counter("file_copies_moved_total") += move.has_to() ? 1 : 0;
+    }
+  }
   return moved;
 }
 
-Result<void> Placer::move(uint64_t file, const Judge& judge) {
+Result<proto::CopyMove> Placer::prepare_move(uint64_t file, const Judge& judge) {
   const auto record = WICK_TRY(group_.query([&](View& view) { return read_record(view, file); }));
   const Content content = WICK_TRY(Content::parse(record.content()));
   const ServerId from = judge(content.places, record.size());
   if (from == 0) return fail(Code::unavailable);
   Placement::Target* to = placement_->target_for(content.places, from, record.size());
   const Need need = placement_->need_without(content.places, from);
-  Result<void> moved = fail(Code::no_space);
+  Result<proto::CopyMove> moved = fail(Code::no_space);
   if (to != nullptr) {
     to->bytes += record.size();
     if (const auto old = placement_->targets().find(from); old != placement_->targets().end())
       old->second.bytes -= std::min(old->second.bytes, record.size());
-    moved = change_holder(context_, group_, file, record, from, to->server, need);
+    moved = request_copy(context_, to->server, file, record, need);
+    if (moved) moved->set_from(from);
   }
   if (!moved && moved.error().code == Code::no_space && need == Need::third_copy &&
       placement_->is_departing(from)) {
-    proto::CatalogueCommand command;
-    *command.mutable_move() = WICK_TRY(plan_drop(context_, file, record, from));
-    WICK_TRY(commit_to_catalogue(group_, command));
-    return {};
+    return plan_drop(context_, file, record, from);
   }
-  WICK_TRY(std::move(moved));
-  ++loop_.counter("file_copies_moved_total");
-  return {};
+  return moved;
 }
 
 }  // namespace wick::files

@@ -2,7 +2,8 @@
 // when two are on one machine, and from full servers to empty ones.
 //
 // The new holder fetches the bytes and gives a receipt, one commit swaps the two, and the old holder's audit
-// then erases its copy. A departing server's copy is dropped only if it is one of three, and fits nowhere.
+// then erases its copy. Files that are down to one copy go first. A departing server's copy is dropped only
+// if it is one of three, and fits nowhere.
 #pragma once
 
 #include "servers/catalogue/placement.h"
@@ -25,16 +26,19 @@ class Placer {
 
   Result<proto::HolderTotals> look();
   Result<bool> round();
+  uint64_t count_near_loss(const proto::HolderTotals& totals);
+  Result<size_t> sweep(const Judge& judge, uint64_t near_loss);
   Result<size_t> even_out();
   Result<size_t> move_page(ServerId server, std::string& cursor, const Judge& judge);
   std::vector<uint64_t> move_all(std::span<const uint64_t> files, const Judge& judge);
-  Result<void> move(uint64_t file, const Judge& judge);
+  Result<proto::CopyMove> prepare_move(uint64_t file, const Judge& judge);
 
   ServerContext& context_;
   Loop& loop_;
   Group& group_;
   UsageSurvey& survey_;
   std::optional<Placement> placement_;
+  Instant looked_at_;
   bool evening_ = false;
 };
 

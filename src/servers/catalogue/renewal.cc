@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kTakeTime = 15s;
 constexpr Duration kTakeTimePerByte = 500ns;
 constexpr Duration kSilentTakerTime = 2s;
+constexpr int kMovesInACommit = 128;
 
 // A large file has a long deadline, which must not be waited out if the server dies.
 Result<void> call_about_copy(ServerContext& context, const proto::ServerRecord& server, uint64_t size,
@@ -108,6 +109,19 @@ Result<proto::CopyMove> request_copy(ServerContext& context, const proto::Server
   }));
   move.mutable_to()->clear_signature();
   return move;
+}
+
+std::vector<uint64_t> commit_moves(Group& group, const proto::CopyMoves& all) {
+  std::vector<uint64_t> refused;
+  for (int first = 0; first < all.moves_size(); first += kMovesInACommit) {
+    proto::CatalogueCommand command;
+    command.mutable_moves()->mutable_moves()->Add(
+        all.moves().begin() + first,
+        all.moves().begin() + std::min(first + kMovesInACommit, all.moves_size()));
+    const auto failed = commit_to_catalogue<proto::CopyMoves>(group, command).value_or(command.moves());
+    for (const proto::CopyMove& move : failed.moves()) refused.push_back(move.file());
+  }
+  return refused;
 }
 
 Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,

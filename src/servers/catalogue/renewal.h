@@ -18,6 +18,9 @@ Result<proto::CopyMove> request_copy(ServerContext& context, const proto::Server
                                      const proto::FileRecord& record, Need need,
                                      std::string_view lender = {});
 
+// On the leader. Returns the files whose moves were refused, or may have been.
+std::vector<uint64_t> commit_moves(Group& group, const proto::CopyMoves& all);
+
 // On the leader: has `to` check or fetch the bytes, and makes it a holder in place of `from`.
 Result<void> change_holder(ServerContext& context, Group& group, uint64_t file,
                            const proto::FileRecord& record, ServerId from, const proto::ServerRecord& to,

@@ -22,7 +22,6 @@ constexpr size_t kLargeAtOnce = 4;
 constexpr size_t kSmallAtOnce = 64;
 constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostUncommitted = 1024;
-constexpr int kMovesInACommit = 128;
 
 constexpr Duration kLeastSweepRest = 2s;
 constexpr Duration kLongestSweepRest = 1min;
@@ -35,20 +34,6 @@ std::optional<Places> pair_of(const proto::FileRecord& record) {
   const Result<Content> content = Content::parse(record.content());
   if (!content || record.carried() || content->places.size() != kCopies) return std::nullopt;
   return content->places;
-}
-
-// Returns the files whose moves were refused, or may have been.
-std::vector<uint64_t> commit_moves(Group& group, const proto::CopyMoves& all) {
-  std::vector<uint64_t> refused;
-  for (int first = 0; first < all.moves_size(); first += kMovesInACommit) {
-    proto::CatalogueCommand command;
-    command.mutable_moves()->mutable_moves()->Add(
-        all.moves().begin() + first,
-        all.moves().begin() + std::min(first + kMovesInACommit, all.moves_size()));
-    const auto failed = commit_to_catalogue<proto::CopyMoves>(group, command).value_or(command.moves());
-    for (const proto::CopyMove& move : failed.moves()) refused.push_back(move.file());
-  }
-  return refused;
 }
 
 class ThirdCopies {

@@ -146,6 +146,16 @@ Result<std::vector<BlobId>> ChunkIndex::unchecked(std::string_view after, size_t
   return blobs;
 }
 
+Result<std::vector<Indexed>> ChunkIndex::first_chunks(const BlobId& blob, size_t limit) {
+  std::vector<Indexed> lines;
+  WICK_TRY(watch(store_->scan(chunks_key(blob), prefix_end(chunks_key(blob)),
+                              [&](std::string_view key, std::string_view value) {
+                                lines.push_back(parse_line(key, value));
+                                return lines.size() < limit;
+                              })));
+  return lines;
+}
+
 Result<void> ChunkIndex::visit_range(Loop& loop, std::string from, const std::string& end,
                                      const std::function<void(const Indexed&)>& visit) {
   while (true) {

@@ -53,6 +53,7 @@ class ChunkIndex {
   // Up to `limit`, from the blob `from` on.
   Result<std::vector<Seal>> seals(std::string_view from, size_t limit);
   Result<std::vector<BlobId>> unchecked(std::string_view after, size_t limit);
+  Result<std::vector<Indexed>> first_chunks(const BlobId& blob, size_t limit);
   // These two pause between pages. `visit` must not block.
   Result<void> visit_all(Loop& loop, const std::function<void(const Indexed&)>& visit);
   Result<void> visit_chunks(Loop& loop, const BlobId& blob, const std::function<void(const Indexed&)>& visit);

@@ -16,6 +16,7 @@ constexpr Duration kFlushEvery = 2s;
 constexpr uint64_t kFlushBytes = 32 << 20;
 constexpr int kTurnsBeforeReleasesAreFlushed = 5;
 constexpr int kTurnsBetweenRereads = 5;
+constexpr size_t kRecordsPerTurn = 512;
 
 // Compacting one volume must fit well within the disk's reserve.
 uint64_t volume_limit_of(uint64_t total) { return reserve_of(total) / 8; }
@@ -41,6 +42,8 @@ ChunkStore::ChunkStore(Loop& loop, Disk& disk, Disk& index_disk, std::string ind
                  return index_->add(volume, end, records);
                }),
       threads_(loop) {
+  // Only the disk with the index is taken to be flash.
+  if (&disk != &index_disk) volumes_.keep_blobs_together();
   threads_.spawn([this] { keep_open(); });
 }
 
@@ -124,18 +127,44 @@ Result<void> ChunkStore::open_index() {
 
 Result<void> ChunkStore::replay(VolumeId volume, uint64_t from) {
   unflushed_bytes_ += volumes_.sizes().at(volume) - from;
-  return volumes_.replay(volume, from,
-                         [&](VolumeId, uint64_t end, std::span<const Record> found) -> Result<void> {
-                           // Volumes are replayed in no particular order, but a blob's stamp must never go
-                           // down.
-                           std::vector<Record> records(found.begin(), found.end());
-                           for (Record& record : records) {
-                             if (!record.is_root()) continue;
-                             const std::optional<Seal> seal = WICK_TRY(index_->seal_of(record.blob));
-                             if (seal) record.stamp = std::max(record.stamp, seal->stamp);
-                           }
-                           return index_->add(volume, end, records);
-                         });
+  if (from == 0 && WICK_TRY(replay_summary(volume))) return {};
+  return volumes_.replay(volume, from, std::bind_front(&ChunkStore::add_replayed, this));
+}
+
+// False if the volume must be read through after all. A chunk that was mended has two records, and the
+// damaged one must not win.
+Result<bool> ChunkStore::replay_summary(VolumeId volume) {
+  const std::optional<std::vector<Record>> records = volumes_.read_summary(volume);
+  if (!records) return false;
+  std::vector<Record> page;
+  for (const Record& record : *records) {
+    const bool has_rival = record.is_root()
+                               ? WICK_TRY(index_->seal_of(record.blob)).has_value()
+                               : WICK_TRY(index_->location_of(record.blob, record.chunk.hash)).has_value();
+    if (has_rival) {
+      const Result<Bytes> bytes = volumes_.read(record.location, DiskPriority::read);
+      if (!bytes) return false;
+      if (hash_of(loop_, *bytes) != record.chunk.hash) continue;
+    }
+    page.push_back(record);
+    if (page.size() < kRecordsPerTurn) continue;
+    WICK_TRY(add_replayed(volume, 0, std::exchange(page, {})));
+    loop_.yield();
+  }
+  WICK_TRY(add_replayed(volume, volumes_.sizes().at(volume), page));
+  ++loop_.counter("file_summaries_replayed_total");
+  return true;
+}
+
+// Volumes are replayed in no particular order, but a blob's stamp must never go down.
+Result<void> ChunkStore::add_replayed(VolumeId volume, uint64_t end, std::span<const Record> found) {
+  std::vector<Record> records(found.begin(), found.end());
+  for (Record& record : records) {
+    if (!record.is_root()) continue;
+    const std::optional<Seal> seal = WICK_TRY(index_->seal_of(record.blob));
+    if (seal) record.stamp = std::max(record.stamp, seal->stamp);
+  }
+  return index_->add(volume, end, records);
 }
 
 Result<DiskSpace> ChunkStore::space() {

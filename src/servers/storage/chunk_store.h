@@ -94,6 +94,8 @@ class ChunkStore {
   Result<void> open_index();
   void tend();
   Result<void> replay(VolumeId volume, uint64_t from);
+  Result<bool> replay_summary(VolumeId volume);
+  Result<void> add_replayed(VolumeId volume, uint64_t end, std::span<const Record> found);
 
   Loop& loop_;
   Disk& disk_;

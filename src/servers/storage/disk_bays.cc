@@ -131,13 +131,14 @@ Result<void> DiskBays::use_disk(Bay& bay) {
     return use_shelf(bay, nullptr, std::string(ChunkIndex::kName));
   }
   std::shared_ptr<Disk> plain = WICK_TRY(source_.open(bay.path));
-  const DiskId id = WICK_TRY(identify_disk(*plain, context_.keys, context_.self));
+  const Bytes label = WICK_TRY(read_label(*plain));
+  const DiskId id = WICK_TRY(identify_disk(*plain, label, context_.keys, context_.self));
   if (const Result<void> tested = plain->self_test(); !tested && tested.error().code != Code::no_space)
     return tested;
   WICK_TRY(claim(id));
-  const auto disk = std::make_shared<WatchedDisk>(
-      loop_, std::move(plain), [&keys = context_.keys, self = context_.self, id](Disk& now) -> Result<void> {
-        if (WICK_TRY(read_label(now, keys, self)) == id) return {};
+  const auto disk =
+      std::make_shared<WatchedDisk>(loop_, std::move(plain), [label](Disk& now) -> Result<void> {
+        if (WICK_TRY(read_label(now)).view() == label.view()) return {};
         return fail(Code::not_found, "another disk has taken its place");
       });
   const Result<void> used = use_shelf(bay, disk, fmt::format("{}/{}", kIndexFolder, index_file(id)));

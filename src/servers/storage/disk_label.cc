@@ -32,13 +32,16 @@ std::optional<std::string> without_checksum(std::string_view bytes) {
   return body;
 }
 
-Result<DiskId> read_label(Disk& disk, const ClusterKeys& keys, ServerId server) {
+Result<Bytes> read_label(Disk& disk) {
   // Opening a file would create it.
   if (std::ranges::count(WICK_TRY(disk.list("")), kLabelName) == 0)
     return fail(Code::not_found,
                 "its folder has no label; mount the disk, or add a new one with `wick disk add`");
-  const Bytes bytes = WICK_TRY(WICK_TRY(disk.open_file(kLabelName))->read(0, kLongestLabel));
-  const std::optional<std::string> body = without_checksum(bytes.view());
+  return WICK_TRY(disk.open_file(kLabelName))->read(0, kLongestLabel);
+}
+
+Result<DiskId> identify_disk(Disk& disk, const Bytes& label_bytes, const ClusterKeys& keys, ServerId server) {
+  const std::optional<std::string> body = without_checksum(label_bytes.view());
   proto::DiskLabel label;
   if (!body || !label.ParseFromString(*body))
     return fail(Code::corrupt, "its label is damaged; `wick disk add` writes a new one");
@@ -49,18 +52,14 @@ Result<DiskId> read_label(Disk& disk, const ClusterKeys& keys, ServerId server) 
     return fail(Code::denied,
                 fmt::format("it belongs to another server, {} (number {})", label.name(), label.server()));
   }
-  return label.id();
-}
-
-Result<DiskId> identify_disk(Disk& disk, const ClusterKeys& keys, ServerId server) {
-  const DiskId id = WICK_TRY(read_label(disk, keys, server));
   WICK_TRY(require_own_volumes(disk, keys, server));
-  return id;
+  return label.id();
 }
 
 Result<void> label_disk(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId server,
                         const std::string& server_name) {
-  const Result<DiskId> known = identify_disk(disk, keys, server);
+  const Result<Bytes> found = read_label(disk);
+  const Result<DiskId> known = found ? identify_disk(disk, *found, keys, server) : fail(found.error());
   if (known) return {};
   if (known.error().code != Code::not_found && known.error().code != Code::corrupt)
     return fail(known.error());

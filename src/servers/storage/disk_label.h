@@ -21,11 +21,10 @@ std::string with_checksum(std::string bytes);
 // Nothing if they are damaged.
 std::optional<std::string> without_checksum(std::string_view bytes);
 
-// `not_found` if the disk has no label, `corrupt` if that is damaged, and `denied` if it is not this
-// server's.
-Result<DiskId> read_label(Disk& disk, const ClusterKeys& keys, ServerId server);
-// The same, and also `denied` if another server wrote any of its volumes.
-Result<DiskId> identify_disk(Disk& disk, const ClusterKeys& keys, ServerId server);
+// Its bytes, unchecked. `not_found` if the disk has none.
+Result<Bytes> read_label(Disk& disk);
+// `corrupt` if the label is damaged, and `denied` if it, or any of the disk's volumes, is not this server's.
+Result<DiskId> identify_disk(Disk& disk, const Bytes& label_bytes, const ClusterKeys& keys, ServerId server);
 
 // Labels a disk that is empty, or has only this server's volumes. One that is this server's already stays as
 // it is, and any other is `denied`.

@@ -26,9 +26,9 @@ uint64_t room_for(std::span<const Chunk> chunks) {
 
 // Until a shelf has found its borrowed chunks again, it cannot tell that it lacks one.
 template <typename Read>
-Result<Bytes> unless_recovering(const Shelf& shelf, const Read& read) {
+std::invoke_result_t<Read> unless_recovering(const Shelf& shelf, const Read& read) {
   const bool recovered = shelf.shared_chunks.recovered();
-  Result<Bytes> bytes = read();
+  auto bytes = read();
   if (bytes || bytes.error().code != Code::corrupt || (recovered && shelf.shared_chunks.recovered()))
     return bytes;
   return still_reading();
@@ -293,11 +293,15 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   // A writer that sends all the data with the seal never reads any back, so the blob is released at once.
   records.back().released = size <= (chunks.size() - 1) * kChunkSize;
   note_stamp(stamp);
+  // On a further disk, the root joins its chunks.
+  if (home->disk && lane == Lane::quick && size > kChunkSize) lane = Lane::bulk;
   WICK_TRY(home->append(std::move(records), lane, need));
   if (const auto writer = writers_.find(blob); writer != writers_.end()) {
     writer->second.sealed = true;
     writer->second.shelf = home;
   }
+  // A blob that came all at once has no spare chunks, and looking for some would cost a seek.
+  if (parts.empty() && chunks.size() > 1) WICK_TRY(WICK_TRY(home->store.access()).index().set_checked(blob));
   // After a failure the audit finds the blob twice, and has it sealed again.
   std::ignore = erase_gathered(blob, parts, *home);
   return signer_.receipt(summary, self_, run, stamp);
@@ -359,6 +363,12 @@ Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority 
 Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
   return search(blob, [&](Shelf& shelf) {
     return unless_recovering(shelf, [&] { return shelf.read_verified(blob, hash, priority); });
+  });
+}
+
+Result<std::vector<Chunk>> Holdings::read_run(const BlobId& blob, std::span<const Hash> hashes) {
+  return search(blob, [&](Shelf& shelf) {
+    return unless_recovering(shelf, [&] { return shelf.read_run(blob, hashes, DiskPriority::repair); });
   });
 }
 

@@ -4,24 +4,12 @@
 
 #include <ranges>
 
-#include "client/files/file_cache.h"
-#include "client/locate/locator.h"
 #include "platform/encoding.h"
-#include "servers/storage/records.wick.h"
-#include "servers/storage/usage_survey.h"
 
 namespace wick::files {
 namespace {
 
-constexpr size_t kChunksOfOneBlob = 32;
-constexpr size_t kChunksInAll = 256;
-constexpr size_t kChunksOfThirdCopies = 32;
 constexpr size_t kChunksChecked = 8;
-constexpr Duration kPullTime = 10s;
-// A pull waits behind its source's own clients, and asking a second source would only lengthen a second
-// queue.
-constexpr Duration kPullPatience = 1s;
-constexpr Duration kPullLimit = 5s;
 constexpr size_t kMaxDamaged = 1 << 16;
 constexpr size_t kMendWidth = 16;
 constexpr Duration kRetryAfter = 5s;
@@ -33,13 +21,15 @@ constexpr Duration kRecoveryCheckEvery = 10ms;
 constexpr size_t kMostSharingAPace = 4;
 constexpr Duration kScrubTimePerByte = 20ns;
 constexpr Duration kScrubTimePerChunk = 500us;
+// It also takes only a fifth of a further disk's time, counting its waits, and so gives way to other work.
+constexpr int kYieldFactor = 5;
+constexpr Duration kLongestYield = 5s;
 constexpr Duration kScrubBurst = 20ms;
 constexpr size_t kScrubPage = 256;
 constexpr int kHurryFactor = 10;
 // Each read waits for the disk and for other threads, so one at a time falls far behind that pace on a busy
 // server.
-constexpr size_t kHurriedBlobs = 32;
-constexpr size_t kHurriedChunksOfOneBlob = 4;
+constexpr size_t kHurriedBlobs = 32;  // For all disks together.
 // A disk that has shown no damage for this long is left to the slow scrub.
 constexpr Duration kHurryFor = 5min;
 constexpr Duration kLeastScrubRest = 20s;
@@ -50,93 +40,12 @@ constexpr Duration kUncacheEvery = 24h;
 
 }  // namespace
 
-Repairer::Repairer(ServerContext& context, Holdings& holdings)
-    : context_(context),
-      loop_(context.loop()),
-      holdings_(holdings),
-      reported_(loop_),
-      pulls_(loop_, kChunksInAll),
-      third_pulls_(loop_, kChunksOfThirdCopies),
-      threads_(loop_) {
+Repairer::Repairer(Loop& loop, Holdings& holdings, Restorer& restorer)
+    : loop_(loop), holdings_(holdings), restorer_(restorer), reported_(loop_), threads_(loop_) {
   threads_.spawn([this] { keep_mending(); });
   threads_.spawn([this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_tidying(shelf); }); });
   threads_.spawn(
       [this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_scrubbing(shelf); }); });
-}
-
-// The file's known holders come first. The other servers matter when the holders are unknown, or have just
-// changed.
-Result<std::vector<Candidate>> Repairer::sources(const Places& places) {
-  const Instant deadline = loop_.now() + kPullTime;
-  const auto map = WICK_TRY(context_.session.locator().map(deadline));
-  std::vector<Candidate> found;
-  for (const proto::ServerRecord& server : map->servers()) {
-    if (server.id() == context_.self) continue;
-    const auto source = WICK_TRY(context_.session.file_cache().holders.find(server.id(), deadline));
-    if (source) found.push_back(*source);
-  }
-  std::ranges::sort(found, {}, [&](const Candidate& source) {
-    return std::pair(context_.replicas.absence(source.server) > 1s,
-                     std::ranges::count(places, source.server) == 0);
-  });
-  return found;
-}
-
-Result<Bytes> Repairer::pull(const BlobId& blob, const Hash& hash, std::vector<Candidate>& sources) {
-  proto::BlobChunk request;
-  request.set_blob(std::string(view_of(blob)));
-  request.set_hash(std::string(view_of(hash)));
-  const Race race{.candidates = sources, .patience = kPullPatience, .limit = kPullLimit, .retry_until = {}};
-  Bytes found;
-  WICK_TRY(context_.session.file_cache().holders.race(race, [&](const Candidate& source) -> Result<void> {
-    Bytes bytes;
-    WICK_TRY(proto::CopiesStub(context_.kernel())
-                 .pull(context_.keys.server_pass(), request,
-                       {.deadline = loop_.now() + kPullTime, .to = source.port, .reply_bulk = &bytes}));
-    if (hash_of(loop_, bytes) != hash) return fail(Code::corrupt, "another server's copy is damaged too");
-    found = std::move(bytes);
-    const auto good = std::ranges::find(sources, source.server, &Candidate::server);
-    std::rotate(sources.begin(), good, good + 1);
-    return {};
-  }));
-  return found;
-}
-
-Result<proto::Receipt> Repairer::restore(const BlobSummary& blob, const Places& places, Need need,
-                                         const std::optional<BlobId>& lender) {
-  WICK_TRY(require_admitted(context_));
-  std::vector<Candidate> from = WICK_TRY(sources(places));
-  const bool is_first_third = need == Need::third_copy && places.size() == kCopies;
-  const Position top = TreeShape(blob.size).root();
-  const bool has_part = WICK_TRY(holdings_.has_part_of(blob.id));
-  const auto obtain = [&](Position position, const Hash& hash) -> Result<Bytes> {
-    const bool is_root = position == top;
-    const bool is_data = position.level == 0 && !is_root;
-    const Semaphore::Held slot = (need == Need::third_copy ? third_pulls_ : pulls_).acquire();
-    if (Result<Bytes> here = has_part || top.level > 1
-                                 ? holdings_.read_verified(blob.id, hash, DiskPriority::repair)
-                                 : lacking();
-        here || here.error().code != Code::corrupt)
-      return here;
-    if (lender && is_data && WICK_TRY(holdings_.borrow(blob.id, *lender, {&hash, 1})).front()) return Bytes();
-    const std::shared_ptr<void> turn = is_data ? recent_.take_turn({hash}) : nullptr;
-    if (const std::optional<BlobId> version = recent_.blob_with(hash); version && is_data) {
-      WICK_TRY(holdings_.borrow(blob.id, *version, {&hash, 1}));
-      if (Result<Bytes> borrowed = holdings_.read_verified(blob.id, hash, DiskPriority::repair))
-        return borrowed;
-      // Borrowing counts as writing, so trying again and again would keep an unwanted blob from being erased.
-      recent_.forget(hash);
-    }
-    const Chunk chunk{hash, WICK_TRY(pull(blob.id, hash, from))};
-    loop_.counter(is_first_third ? "file_third_copy_bytes_total" : "file_bytes_restored_total") +=
-        static_cast<int64_t>(chunk.bytes.size());
-    if (!is_root) WICK_TRY(holdings_.put(blob.id, {&chunk, 1}, need, Lane::background));
-    if (is_data) recent_.note(chunk, blob.id);
-    return chunk.bytes;
-  };
-  const Chunk root{blob.root, WICK_TRY(obtain(top, blob.root))};
-  WICK_TRY(visit_below(loop_, top, root.bytes, kChunksOfOneBlob, obtain));
-  return holdings_.seal(blob.id, blob.size, {&root, 1}, need, Lane::background);
 }
 
 Result<void> Repairer::check(const BlobSummary& blob) {
@@ -188,7 +97,7 @@ Result<void> Repairer::mend(const BlobId& blob) {
   const Result<Seal> seal = holdings_.seal_of(blob);
   // If the whole blob is missing, the audit finds that out.
   if (!seal) return seal.error().code == Code::corrupt ? Result<void>() : fail(seal.error());
-  WICK_TRY(restore(seal->blob, {}, Need::upkeep));
+  WICK_TRY(restorer_.restore(seal->blob, {}, Need::upkeep));
   spdlog::info("mended blob {}", to_hex(view_of(blob)));
   ++loop_.counter("file_blobs_mended_total");
   return {};
@@ -226,21 +135,43 @@ void Repairer::keep_tidying(Shelf& shelf) {
   }
 }
 
+void Repairer::keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> read) {
+  Duration pace{};
+  for (const Chunk& chunk : read)
+    pace += std::max(kScrubTimePerChunk, std::ssize(chunk.bytes) * kScrubTimePerByte);
+  pace *= static_cast<int64_t>(std::min(holdings_.shelves().size(), kMostSharingAPace));
+  if (is_hurrying(shelf)) {
+    pace /= kHurryFactor;
+  } else if (shelf.disk) {
+    pace = std::max(pace, std::min(kLongestYield, kYieldFactor * (loop_.now() - started)));
+  }
+  Instant& until = shelf.scrubbed_until;
+  until = std::max(until, started - kScrubBurst) + pace;
+  // The scrub sleeps only after a burst, since a sleep for each small file would keep the loop spinning.
+  if (until > loop_.now() + kScrubBurst / 4) loop_.sleep_until(until);
+}
+
 Result<void> Repairer::verify(Shelf& shelf, const BlobSummary& blob) {
   if (!shelf.shared_chunks.recovered()) return still_reading();
-  const auto sharing = static_cast<int64_t>(std::min(holdings_.shelves().size(), kMostSharingAPace));
-  const auto read = [&](Position, const Hash& hash) -> Result<Bytes> {
-    Bytes bytes = WICK_TRY(shelf.read_verified(blob.id, hash, DiskPriority::scrub));
-    const Duration pace =
-        sharing * std::max(kScrubTimePerChunk, static_cast<int64_t>(bytes.size()) * kScrubTimePerByte);
-    Instant& until = shelf.scrubbed_until;
-    until = std::max(until, loop_.now() - kScrubBurst) + (is_hurrying(shelf) ? pace / kHurryFactor : pace);
-    // The scrub sleeps only after a burst, since a sleep for each small file would keep the loop spinning.
-    if (until > loop_.now() + kScrubBurst / 4) loop_.sleep_until(until);
-    return bytes;
+  const auto read_one = [&](const Hash& hash) -> Result<Bytes> {
+    const Instant started = loop_.now();
+    const Chunk chunk{hash, WICK_TRY(shelf.read_verified(blob.id, hash, DiskPriority::scrub))};
+    keep_pace(shelf, started, {&chunk, 1});
+    return chunk.bytes;
   };
-  const size_t width = is_hurrying(shelf) ? kHurriedChunksOfOneBlob : 1;
-  return visit_below(loop_, TreeShape(blob.size).root(), WICK_TRY(read({}, blob.root)), width, read);
+  const auto verify_run = [&](std::span<const Hash> hashes) -> Result<void> {
+    const Semaphore::Held memory = shelf.scrub_memory.acquire(hashes.size());
+    const Instant started = loop_.now();
+    const auto run = shelf.read_run(blob.id, hashes, DiskPriority::scrub).value_or(std::vector<Chunk>());
+    const std::vector<Hash> sound = sound_among(loop_, run);
+    keep_pace(shelf, started, run);
+    // Any other is read by itself, which finds out what is wrong with it.
+    for (const Hash& hash : hashes) {
+      if (std::ranges::count(sound, hash) == 0) WICK_TRY(read_one(hash));
+    }
+    return {};
+  };
+  return visit_runs(loop_, blob.size, WICK_TRY(read_one(blob.root)), 1, read_one, verify_run);
 }
 
 // It ends early if there is a later request.
@@ -261,16 +192,18 @@ Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
     const std::vector<Seal> page = WICK_TRY(WICK_TRY(shelf.store.access()).index().seals(from, kScrubPage));
     const auto is_due = [&](const Seal& seal) { return !wrapped || seal.blob.id < start; };
     const size_t due = std::ranges::count_if(page, is_due);
-    WICK_TRY(
-        parallel_for(loop_, due, is_hurrying(shelf) ? kHurriedBlobs : 1, [&](size_t index) -> Result<void> {
-          Result<void> verified = verify(shelf, page[index].blob);
-          if (verified || verified.error().code != Code::corrupt) return verified;
-          // It may have just been moved or erased.
-          if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(page[index].blob.id))) return {};
-          report(page[index].blob.id);
-          if (is_hurrying(shelf)) shelf.hurry_until = Instant::max();
-          return {};
-        }));
+    const size_t width =
+        is_hurrying(shelf) ? kHurriedBlobs / std::clamp<size_t>(holdings_.shelves().size(), 1, kHurriedBlobs)
+                           : 1;
+    WICK_TRY(parallel_for(loop_, due, width, [&](size_t index) -> Result<void> {
+      Result<void> verified = verify(shelf, page[index].blob);
+      if (verified || verified.error().code != Code::corrupt) return verified;
+      // It may have just been moved or erased.
+      if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(page[index].blob.id))) return {};
+      report(page[index].blob.id);
+      if (is_hurrying(shelf)) shelf.hurry_until = Instant::max();
+      return {};
+    }));
     if (due < page.size()) return {};
     if (page.size() == kScrubPage) {
       from = std::string(view_of(page.back().blob.id)) + '\0';

@@ -1,25 +1,18 @@
-// Makes this server's copy of a blob whole from other servers' copies, and finds the blobs that need it by
-// scrubbing: slowly reading everything, for ever. The first scrub after a start is a hurried one, because a
-// disk may have been damaged while its server was down, and the operator waits for it before taking the next
-// away. So is one that the operator asks for.
+// Mends this server's damaged copies, and finds them by scrubbing: slowly reading everything, for ever. The
+// first scrub after a start is a hurried one, because a disk may have been damaged while its server was down,
+// and the operator waits for it before taking the next away. So is one that the operator asks for.
 #pragma once
 
 #include <map>
 
-#include "client/files/holders.h"
-#include "servers/common/context.h"
-#include "servers/storage/holdings.h"
+#include "servers/storage/restorer.h"
 
 namespace wick::files {
 
 class Repairer {
  public:
-  Repairer(ServerContext& context, Holdings& holdings);
+  Repairer(Loop& loop, Holdings& holdings, Restorer& restorer);
 
-  // Fetches every chunk that is missing or wrong here, from `places` or any other server, and seals the blob.
-  // Chunks that the `lender` has here are borrowed instead.
-  Result<proto::Receipt> restore(const BlobSummary& blob, const Places& places, Need need,
-                                 const std::optional<BlobId>& lender = std::nullopt);
   // Reads the whole blob now. `corrupt` if it is missing or damaged.
   Result<void> check(const BlobSummary& blob);
   // Has the blob checked and mended soon. Never blocks.
@@ -42,25 +35,21 @@ class Repairer {
   enum class Mending : uint8_t { untried, failed, no_good_copy };
 
   bool is_hurrying(const Shelf& shelf) const;
-  Result<std::vector<Candidate>> sources(const Places& places);
-  Result<Bytes> pull(const BlobId& blob, const Hash& hash, std::vector<Candidate>& sources);
   Result<void> mend(const BlobId& blob);
+  void keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> read);
   Result<void> verify(Shelf& shelf, const BlobSummary& blob);
   Result<void> scrub_once(Shelf& shelf, uint64_t request);
   void keep_mending();
   void keep_tidying(Shelf& shelf);
   void keep_scrubbing(Shelf& shelf);
 
-  ServerContext& context_;
   Loop& loop_;
   Holdings& holdings_;
+  Restorer& restorer_;
   std::map<BlobId, Mending> damaged_;
   uint64_t last_request_ = 0;
   Signal requested_{loop_};
   Signal reported_;
-  RecentChunks recent_{loop_};
-  Semaphore pulls_;
-  Semaphore third_pulls_;
   Threads threads_;
 };
 

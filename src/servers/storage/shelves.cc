@@ -4,7 +4,6 @@ namespace wick::files {
 namespace {
 
 constexpr Duration kLookWait = 2s;
-constexpr size_t kQuickLaneBytes = 64 << 10;
 
 bool is_open(const ShelfPointer& shelf) { return shelf->store.is_open(); }
 
@@ -15,50 +14,6 @@ Duration expected_wait(const Shelf& shelf) {
 }
 
 }  // namespace
-
-Shelf::Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, std::string index_name,
-             const ClusterKeys& keys, ServerId self)
-    : loop(loop),
-      disk(std::move(disk)),
-      store(loop, this->disk ? *this->disk : own_folder, own_folder, std::move(index_name), keys, self),
-      shared_chunks(loop, store) {}
-
-bool Shelf::takes(uint64_t bytes, Need need) const {
-  return store.is_open() && !retiring && !is_suspect() && store.room(need) > bytes;
-}
-
-Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
-  const ChunkStore::Access access = WICK_TRY(store.access());
-  std::optional<Location> tried;
-  while (true) {
-    const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
-    const std::optional<Location> location =
-        seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
-    if (!location || location == tried) return lacking();
-    const Extent stored = part.within({0, location->size});
-    Result<Bytes> bytes = access.volumes().read(
-        {location->volume, location->offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
-    if (bytes || bytes.error().code == Code::unavailable) return bytes;
-    // Compaction may have just moved it.
-    tried = location;
-  }
-}
-
-Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
-  Result<Bytes> bytes = read(blob, hash, priority);
-  if (bytes && hash_of(loop, *bytes) != hash) bytes = lacking();
-  if (!bytes && bytes.error().code == Code::corrupt) shared_chunks.note_damage(blob, hash);
-  return bytes;
-}
-
-Result<void> Shelf::append(std::vector<Record> records, Lane lane, Need need) {
-  const ChunkStore::Access access = WICK_TRY(store.access());
-  uint64_t bytes = 0;
-  for (const Record& record : records) bytes += kRecordHeaderSize + record.chunk.bytes.size();
-  const std::shared_ptr<void> room = WICK_TRY(store.take_room(bytes, need));
-  return access.volumes().append(std::move(records),
-                                 lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
-}
 
 void Shelves::add(ShelfPointer shelf) {
   all_.push_back(std::move(shelf));

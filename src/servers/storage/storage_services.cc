@@ -337,18 +337,27 @@ Result<proto::ReadReply> Storage::read(Call& call, const proto::ReadRequest& req
   return reply;
 }
 
-Result<proto::Nothing> Copies::pull(Call& call, const proto::BlobChunk& request) {
+Result<proto::PullReply> Copies::pull(Call& call, const proto::PullRequest& request) {
+  if (std::cmp_greater(request.hashes_size(), kChunksInARun))
+    return fail(Code::too_large, "one call pulls at most 16 chunks");
   const BlobId blob = WICK_TRY(fixed_field<BlobId>(request.blob()));
-  call.reply_bulk =
-      WICK_TRY(holdings_.read(blob, WICK_TRY(fixed_field<Hash>(request.hash())), DiskPriority::repair));
-  return proto::Nothing();
+  const std::vector<Hash> hashes = WICK_TRY(hashes_in(request.hashes()));
+  const std::vector<Chunk> chunks = WICK_TRY(holdings_.read_run(blob, hashes));
+  proto::PullReply reply;
+  for (const Chunk& chunk : chunks) reply.add_sizes(chunk.bytes.size());
+  if (chunks.size() == 1) {
+    call.reply_bulk = chunks.front().bytes;
+  } else {
+    loop_.offload([&] { call.reply_bulk = join(chunks); });
+  }
+  return reply;
 }
 
 Result<proto::Receipt> Copies::take(Call& /*call*/, const proto::TakeRequest& request) {
   const Content content = WICK_TRY(Content::parse(request.file().content()));
   std::optional<BlobId> lender;
   if (!request.lender().empty()) lender = WICK_TRY(fixed_field<BlobId>(request.lender()));
-  auto receipt = repairer_.restore({content.blob, request.file().size(), content.root}, content.places,
+  auto receipt = restorer_.restore({content.blob, request.file().size(), content.root}, content.places,
                                    request.is_third() ? Need::third_copy : Need::ordinary, lender);
   // No draft reads from a third copy, so nothing need wait for one before that gives way.
   if (receipt ? request.is_third() : receipt.error().code == Code::no_space)
@@ -369,6 +378,7 @@ Result<proto::DiskUsage> Copies::usage(Call& /*call*/, const proto::Nothing& /*r
   usage.set_free(disk.free);
   usage.set_free_for_thirds(holdings_.shelves().free_for_thirds());
   usage.set_owes_copies(holdings_.shelves().owes_copies());
+  usage.set_disks(holdings_.shelves().size());
   usage.set_stored(holdings_.shelves().stored());
   usage.set_saw_unevenness(survey_.saw_unevenness());
   return usage;

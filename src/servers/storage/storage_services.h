@@ -58,22 +58,27 @@ class Storage : public proto::StorageService {
 
 class Copies : public proto::CopiesService {
  public:
-  Copies(ServerContext& context, Holdings& holdings, Repairer& repairer, const UsageSurvey& survey)
+  Copies(ServerContext& context, Holdings& holdings, Restorer& restorer, Repairer& repairer,
+         const UsageSurvey& survey)
       : CopiesService(context.keys.mint()),
+        loop_(context.loop()),
         keys_(context.keys),
         holdings_(holdings),
+        restorer_(restorer),
         repairer_(repairer),
         survey_(survey) {}
 
  private:
   Result<void> verify(Call& call) override { return keys_.require_server(call.capability); }
-  Result<proto::Nothing> pull(Call& call, const proto::BlobChunk& request) override;
+  Result<proto::PullReply> pull(Call& call, const proto::PullRequest& request) override;
   Result<proto::Receipt> take(Call& call, const proto::TakeRequest& request) override;
   Result<proto::Nothing> check(Call& call, const proto::FileRecord& record) override;
   Result<proto::DiskUsage> usage(Call& call, const proto::Nothing& request) override;
 
+  Loop& loop_;
   const ClusterKeys& keys_;
   Holdings& holdings_;
+  Restorer& restorer_;
   Repairer& repairer_;
   const UsageSurvey& survey_;
 };

@@ -80,7 +80,10 @@ Result<void> UploadHandover::add_unfinished(Shelf& shelf, std::set<BlobId>& blob
 }
 
 // Those that are not yet holders come first, so that there are two copies again.
-std::vector<Port> UploadHandover::takers(const proto::BlobChunk& first) {
+std::vector<Port> UploadHandover::takers(const BlobId& blob, const Hash& one_chunk) {
+  proto::PullRequest first;
+  first.set_blob(std::string(view_of(blob)));
+  first.add_hashes(std::string(view_of(one_chunk)));
   const auto map = context_.session.locator().known();
   std::vector<Port> ports;
   for (const proto::ServerRecord* server : present_servers(context_.loop(), *map)) {
@@ -112,7 +115,7 @@ Result<void> UploadHandover::hand_over(const BlobId& blob) {
                                          [&](const Indexed& entry) { hashes.push_back(entry.hash); }));
   }
   if (hashes.empty()) return {};
-  const std::vector<Port> ports = takers(chunk_of(blob, hashes.front()));
+  const std::vector<Port> ports = takers(blob, hashes.front());
   size_t full = 0;
   for (const Port& taker : ports) {
     const Result<void> sent = send(blob, hashes, taker);

@@ -25,7 +25,7 @@ class UploadHandover : public proto::HandoverService {
   Result<std::set<BlobId>> unfinished();
   Result<void> add_unfinished(Shelf& shelf, std::set<BlobId>& blobs);
   Result<void> hand_over(const BlobId& blob);
-  std::vector<Port> takers(const proto::BlobChunk& first);
+  std::vector<Port> takers(const BlobId& blob, const Hash& one_chunk);
   Result<void> send(const BlobId& blob, const std::deque<Hash>& hashes, const Port& taker);
 
   ServerContext& context_;

@@ -12,12 +12,20 @@ constexpr std::string_view kMagic = "WKV1";
 constexpr size_t kCheckedSize = kRecordHeaderSize - sizeof(uint64_t);
 // While one writer syncs, the others copy into the page cache.
 constexpr size_t kBulkWriters = 3;
+// A sync costs a hard disk two seeks, so servers' own copies gather for one writer until they are this large.
+constexpr size_t kBackgroundBatch = 32 << 20;
+constexpr size_t kStreamBatch = 4 << 20;
 // The quick lane writes over zeros, since a sync that need not record a new size takes half as long.
 constexpr size_t kZerosAhead = 512 << 10;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kReplayWindow = 4 << 20;
 // A drive can take seconds over each, so the rest of such a volume is left to the other copies.
 constexpr int kMostBadBlocks = 64;
+constexpr size_t kSummaryLineSize = sizeof(uint64_t) + kRecordHeaderSize;
+constexpr size_t kSummaryTailSize = 2 * sizeof(uint64_t);
+constexpr size_t kUsualSummarySize = 256 << 10;
+// A volume of tiny files gets no summary, which the compactor would take for waste.
+constexpr uint64_t kVolumeBytesForASummaryByte = 100;
 constexpr size_t kSampleSize = 1 << 20;
 // A read that takes longer than this was not served from memory.
 constexpr Duration kSlowRead = 20ms;
@@ -26,6 +34,11 @@ constexpr Duration kQueueMovesWithin = 300ms;
 constexpr uint64_t kOwnerBits = (1 << 24) - 1;
 
 size_t rest_of_sector(uint64_t offset) { return (kSectorSize - offset % kSectorSize) % kSectorSize; }
+
+size_t summary_size(size_t records) {
+  const size_t used = records * kSummaryLineSize + kSummaryTailSize;
+  return used + rest_of_sector(used);
+}
 
 // The quick lane has one short write at a time, for which a save is waiting as it does for the log.
 DiskPriority priority_of(Lane lane) {
@@ -60,6 +73,7 @@ struct Volumes::Batch {
   explicit Batch(Loop& loop) : done(loop) {}
 
   std::vector<Record> records;
+  size_t bytes = 0;
   std::optional<Result<void>> result;
   Signal done;
 };
@@ -123,14 +137,25 @@ Result<std::shared_ptr<DiskFile>> Volumes::file_of(VolumeId volume) {
   return open_.try_emplace(volume, std::move(file)).first->second;
 }
 
-Result<void> Volumes::append(std::vector<Record> records, Lane lane) {
-  const auto backlog = [lane](const std::unique_ptr<Writer>& writer) {
-    if (writer->lane != lane) return SIZE_MAX;
+Volumes::Writer& Volumes::writer_for(const BlobId& blob, Lane lane) {
+  std::vector<Writer*> of_lane;
+  for (const auto& writer : writers_) {
+    if (writer->lane == lane) of_lane.push_back(writer.get());
+  }
+  if (keeps_blobs_together_ && lane == Lane::bulk) return *of_lane[blob.front() % of_lane.size()];
+  return *std::ranges::min(of_lane, {}, [&](const Writer* writer) -> size_t {
+    const size_t waiting = writer->next ? writer->next->bytes : 0;
+    if (lane == Lane::background) return waiting / kBackgroundBatch;
+    if (keeps_blobs_together_) return waiting / kStreamBatch;
     return (writer->busy_since == kNever ? 0 : 1) + (writer->next ? writer->next->records.size() : 0);
-  };
-  Writer& writer = **std::ranges::min_element(writers_, {}, backlog);
+  });
+}
+
+Result<void> Volumes::append(std::vector<Record> records, Lane lane) {
+  Writer& writer = writer_for(records.at(0).blob, lane);
   if (!writer.next) writer.next = std::make_shared<Batch>(loop_);
   const std::shared_ptr<Batch> batch = writer.next;
+  for (const Record& record : records) batch->bytes += record.chunk.bytes.size();
   std::ranges::move(records, std::back_inserter(batch->records));
   writer.work.notify_one();
   batch->done.wait_for([&] { return batch->result.has_value(); });
@@ -145,6 +170,7 @@ void Volumes::run(Writer& writer) {
     batch->result = write(writer, batch->records);
     // After a failed write or sync nothing is known about the volume's end.
     if (!*batch->result) writer.volume = 0;
+    if (writer.volume != 0 && sizes_[writer.volume] >= volume_limit_) std::ignore = write_summary(writer);
     writer.busy_since = kNever;
     writer.writing = 0;
     batch->done.notify_all();
@@ -153,7 +179,8 @@ void Volumes::run(Writer& writer) {
 }
 
 Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
-  if (writer.volume == 0 || sizes_[writer.volume] >= volume_limit_) {
+  if (writer.volume == 0) {
+    writer.summary.clear();
     do {
       writer.volume = ids_.make(loop_.random_below(UINT64_MAX));
     } while (sizes_.contains(writer.volume) || gaps_.contains(writer.volume));
@@ -164,10 +191,13 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
   const uint64_t start = sizes_[volume];
   uint64_t end = start;
   std::vector<Bytes> pieces;
+  if (keeps_blobs_together_) std::ranges::stable_sort(records, {}, &Record::blob);
   for (Record& record : records) {
     record.location = {volume, end + kRecordHeaderSize, static_cast<uint32_t>(record.chunk.bytes.size())};
     end = record.location.offset + record.location.size;
     pieces.emplace_back(header_of(record));
+    if (is_summary_short(writer))
+      writer.summary += big_endian(record.location.offset - kRecordHeaderSize).append(pieces.back().view());
     pieces.push_back(record.chunk.bytes);
   }
   pieces.push_back(padding_.slice(0, rest_of_sector(end)));
@@ -182,6 +212,58 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
   return indexer_(volume, end, records);
 }
 
+bool Volumes::is_summary_short(const Writer& writer) const {
+  return writer.summary.size() + kSectorSize < volume_limit_ / kVolumeBytesForASummaryByte;
+}
+
+// It is a write of its own, so that it lists only records that have been synced.
+Result<void> Volumes::write_summary(Writer& writer) {
+  const VolumeId volume = std::exchange(writer.volume, 0);
+  if (!is_summary_short(writer)) return {};
+  const std::shared_ptr<DiskFile> file = WICK_TRY(file_of(volume));
+  std::string summary = std::exchange(writer.summary, {});
+  const uint64_t records = summary.size() / kSummaryLineSize;
+  summary.resize(summary_size(records) - kSummaryTailSize);
+  append_big_endian(summary, records);
+  // Any zeros that were written ahead stay before it.
+  const uint64_t start = file->size() + rest_of_sector(file->size());
+  append_big_endian(summary, checksum(summary, volume, start));
+  const uint64_t end = start + summary.size();
+  WICK_TRY(file->write(start, std::array{Bytes(std::move(summary))}, true, priority_of(writer.lane)));
+  stored_ += end - std::exchange(sizes_[volume], end);
+  return indexer_(volume, end, {});
+}
+
+std::optional<std::vector<Record>> Volumes::read_summary(VolumeId volume) {
+  const std::shared_ptr<DiskFile> file = file_of(volume).value_or(nullptr);
+  const auto last_bytes = [&](uint64_t count) {
+    const uint64_t from = file->size() - std::min(count, file->size());
+    return file->read(from, file->size() - from, DiskPriority::read).value_or(Bytes());
+  };
+  Bytes summary = file ? last_bytes(kUsualSummarySize) : Bytes();
+  if (summary.size() < kSummaryTailSize) return std::nullopt;
+  const auto count = get_big_endian<uint64_t>(summary.data() + summary.size() - kSummaryTailSize);
+  if (count == 0 || count > file->size() / kVolumeBytesForASummaryByte / kSummaryLineSize)
+    return std::nullopt;
+  const size_t size = summary_size(count);
+  summary = size <= summary.size() ? summary.slice(summary.size() - size) : last_bytes(size);
+  const size_t checked = size - sizeof(uint64_t);
+  if (summary.size() != size || get_big_endian<uint64_t>(summary.data() + checked) !=
+                                    checksum(summary.view().substr(0, checked), volume, file->size() - size))
+    return std::nullopt;
+  std::vector<Record> records;
+  loop_.offload([&] {
+    for (std::string_view lines = summary.view(); records.size() < count;
+         lines.remove_prefix(kSummaryLineSize)) {
+      auto record =
+          parse_header(lines.substr(sizeof(uint64_t)), volume, get_big_endian<uint64_t>(lines.data()));
+      if (!record) return;
+      records.push_back(std::move(*record));
+    }
+  });
+  return records.size() == count ? std::optional(std::move(records)) : std::nullopt;
+}
+
 Duration Volumes::stalled_for() const {
   return loop_.now() - std::min(loop_.now(), writers_.front()->busy_since);
 }
@@ -189,6 +271,7 @@ Duration Volumes::stalled_for() const {
 Result<Bytes> Volumes::read(const Location& location, DiskPriority priority) {
   const Instant started = loop_.now();
   ++reads_;
+  ++reads_total_;
   const Finally ended([&] { --reads_; });
   Bytes bytes = WICK_TRY(WICK_TRY(file_of(location.volume))->read(location.offset, location.size, priority));
   if (loop_.now() > started + kSlowRead) slow_read_ended_ = loop_.now();
@@ -221,9 +304,8 @@ Result<void> Volumes::remove(VolumeId volume) {
   return disk_.remove(volume_name(volume));
 }
 
-uint64_t Volumes::checksum(std::string_view header, VolumeId volume, uint64_t offset) const {
-  return short_hash(std::string(header.substr(0, kCheckedSize)) + big_endian(volume) + big_endian(offset),
-                    key_);
+uint64_t Volumes::checksum(std::string_view bytes, VolumeId volume, uint64_t offset) const {
+  return short_hash(std::string(bytes) + big_endian(volume) + big_endian(offset), key_);
 }
 
 std::string Volumes::header_of(const Record& record) const {
@@ -239,7 +321,8 @@ std::string Volumes::header_of(const Record& record) const {
 
 std::optional<Record> Volumes::parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const {
   if (bytes.size() < kRecordHeaderSize || !bytes.starts_with(kMagic) ||
-      get_big_endian<uint64_t>(bytes.data() + kCheckedSize) != checksum(bytes, volume, offset)) {
+      get_big_endian<uint64_t>(bytes.data() + kCheckedSize) !=
+          checksum(bytes.substr(0, kCheckedSize), volume, offset)) {
     return std::nullopt;
   }
   Record record;

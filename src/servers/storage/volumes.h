@@ -10,6 +10,12 @@
 // checksum is keyed and also covers the volume and the offset, so no file's bytes can pass for a header.
 // Readers pass over anything else, such as a torn record or zeros. Each write is filled up with zeros to the
 // end of its sector, since a power cut may spoil all of a sector that is written again.
+//
+// A full volume ends with a *summary*, from which an index is rebuilt without reading the chunks:
+//
+//   for each record, its offset (8) and its header | zeros | the number of records (8) | checksum (8)
+//
+// The checksum covers the rest of the summary, and is made like a header's.
 #pragma once
 
 #include <functional>
@@ -81,6 +87,9 @@ class Volumes {
 
   Volumes(Loop& loop, Disk& disk, const ClusterKeys& keys, ServerId self, Indexer indexer);
 
+  // From now on a blob's chunks are kept close together, which saves a hard disk seeks and costs flash time.
+  void keep_blobs_together() { keeps_blobs_together_ = true; }
+
   // Finds the volumes on the disk.
   Result<void> load(uint64_t volume_limit);
   const std::map<VolumeId, uint64_t>& sizes() const { return sizes_; }
@@ -99,6 +108,8 @@ class Volumes {
   // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
   // gives stays before any gap, so that the next replay tries that again.
   Result<void> replay(VolumeId volume, uint64_t offset, const Indexer& indexer);
+  // All the records, unverified and without their bytes. Nothing if it has no summary, or a damaged one.
+  std::optional<std::vector<Record>> read_summary(VolumeId volume);
   // Where each volume first failed to be opened or replayed, since `load`. Wanted chunks may lie there.
   const std::map<VolumeId, uint64_t>& gaps() const { return gaps_; }
   bool can_read_a_gap();
@@ -123,16 +134,20 @@ class Volumes {
     Lane lane;
     VolumeId volume = 0;  // 0 until it has a volume.
     VolumeId writing = 0;
+    std::string summary;  // Of its volume. It stops growing once it is too long to be written.
     Instant busy_since = kNever;
     std::shared_ptr<Batch> next;
     Signal work;
   };
 
+  Writer& writer_for(const BlobId& blob, Lane lane);
   void run(Writer& writer);
   Result<void> write(Writer& writer, std::vector<Record>& records);
+  bool is_summary_short(const Writer& writer) const;
+  Result<void> write_summary(Writer& writer);
   Result<std::shared_ptr<DiskFile>> file_of(VolumeId volume);
   Bytes salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks);
-  uint64_t checksum(std::string_view header, VolumeId volume, uint64_t offset) const;
+  uint64_t checksum(std::string_view bytes, VolumeId volume, uint64_t offset) const;
   std::string header_of(const Record& record) const;
   std::optional<Record> parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const;
 
@@ -141,9 +156,11 @@ class Volumes {
   Secret key_;
   VolumeIds ids_;
   Indexer indexer_;
+  bool keeps_blobs_together_ = false;
   uint64_t volume_limit_ = 0;
   uint64_t stored_ = 0;
   size_t reads_ = 0;
+  int64_t& reads_total_ = loop_.counter("file_volume_reads_total");
   Instant slow_read_ended_ = Instant::min();
   Bytes zeros_;
   Bytes padding_{std::string(kSectorSize, '\0')};

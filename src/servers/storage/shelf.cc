@@ -1,0 +1,109 @@
+#include "servers/storage/shelf.h"
+
+namespace wick::files {
+namespace {
+
+constexpr size_t kQuickLaneBytes = 64 << 10;
+// A hard disk passes over this much in less time than a seek takes.
+constexpr uint64_t kLongestGapRead = 1 << 20;
+constexpr uint64_t kLongestRead = 6 << 20;
+
+uint64_t end_of(const Indexed& line) { return line.location.offset + line.location.size; }
+
+// In the order in which they are on the disk.
+Result<std::vector<Indexed>> lines_of_run(ChunkIndex& index, const BlobId& blob,
+                                          std::span<const Hash> hashes) {
+  const std::optional<Seal> seal = WICK_TRY(index.seal_of(blob));
+  std::vector<Indexed> lines;
+  if (hashes.empty()) lines = WICK_TRY(index.first_chunks(blob, kChunksInARun));
+  if (seal && (hashes.empty() || std::ranges::count(hashes, seal->blob.root) > 0))
+    lines.push_back({blob, seal->blob.root, seal->root});
+  for (const Hash& hash : hashes) {
+    if (seal && hash == seal->blob.root) continue;
+    if (const auto location = WICK_TRY(index.location_of(blob, hash)))
+      lines.push_back({blob, hash, *location});
+  }
+  std::ranges::sort(lines, {}, &Indexed::location);
+  return lines;
+}
+
+// How many of the first lines are best read together.
+size_t count_neighbours(std::span<const Indexed> lines) {
+  const auto apart = std::ranges::adjacent_find(lines, [&](const Indexed& one, const Indexed& next) {
+    return next.location.volume != one.location.volume ||
+           next.location.offset > end_of(one) + kLongestGapRead ||
+           end_of(next) > lines.front().location.offset + kLongestRead;
+  });
+  return apart == lines.end() ? lines.size() : apart - lines.begin() + 1;
+}
+
+}  // namespace
+
+Shelf::Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, std::string index_name,
+             const ClusterKeys& keys, ServerId self)
+    : loop(loop),
+      disk(std::move(disk)),
+      store(loop, this->disk ? *this->disk : own_folder, own_folder, std::move(index_name), keys, self),
+      shared_chunks(loop, store) {}
+
+bool Shelf::takes(uint64_t bytes, Need need) const {
+  return store.is_open() && !retiring && !is_suspect() && store.room(need) > bytes;
+}
+
+Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
+  const ChunkStore::Access access = WICK_TRY(store.access());
+  std::optional<Location> tried;
+  while (true) {
+    const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
+    const std::optional<Location> location =
+        seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
+    if (!location || location == tried) return lacking();
+    const Extent stored = part.within({0, location->size});
+    Result<Bytes> bytes = access.volumes().read(
+        {location->volume, location->offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
+    if (bytes || bytes.error().code == Code::unavailable) return bytes;
+    // Compaction may have just moved it.
+    tried = location;
+  }
+}
+
+Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
+  Result<Bytes> bytes = read(blob, hash, priority);
+  if (bytes && hash_of(loop, *bytes) != hash) bytes = lacking();
+  if (!bytes && bytes.error().code == Code::corrupt) shared_chunks.note_damage(blob, hash);
+  return bytes;
+}
+
+Result<std::vector<Chunk>> Shelf::read_run(const BlobId& blob, std::span<const Hash> hashes,
+                                           DiskPriority priority) {
+  const ChunkStore::Access access = WICK_TRY(store.access());
+  const std::vector<Indexed> lines = WICK_TRY(lines_of_run(access.index(), blob, hashes));
+  std::vector<Chunk> chunks;
+  for (std::span<const Indexed> left = lines; !left.empty();) {
+    const std::span<const Indexed> near = left.first(count_neighbours(left));
+    left = left.subspan(near.size());
+    Location stretch = near.front().location;
+    stretch.size = static_cast<uint32_t>(end_of(near.back()) - stretch.offset);
+    const Result<Bytes> all = access.volumes().read(stretch, priority);
+    for (const Indexed& line : near) {
+      // A bad sector costs only its own chunk.
+      const Result<Bytes> bytes = all ? all->slice(line.location.offset - stretch.offset, line.location.size)
+                                      : read(blob, line.hash, priority);
+      if (bytes) chunks.push_back({line.hash, *bytes});
+      if (!bytes && bytes.error().code != Code::corrupt) return fail(bytes.error());
+    }
+  }
+  if (chunks.empty()) return lacking();
+  return chunks;
+}
+
+Result<void> Shelf::append(std::vector<Record> records, Lane lane, Need need) {
+  const ChunkStore::Access access = WICK_TRY(store.access());
+  uint64_t bytes = 0;
+  for (const Record& record : records) bytes += kRecordHeaderSize + record.chunk.bytes.size();
+  const std::shared_ptr<void> room = WICK_TRY(store.take_room(bytes, need));
+  return access.volumes().append(std::move(records),
+                                 lane == Lane::quick && bytes > kQuickLaneBytes ? Lane::bulk : lane);
+}
+
+}  // namespace wick::files

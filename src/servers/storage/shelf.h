@@ -1,0 +1,54 @@
+// What a server keeps on one disk: volumes, with an index and a reserve of their own. No shelf refers to
+// another, so one that goes takes only its own copies with it.
+#pragma once
+
+#include "client/files/extent.h"
+#include "servers/storage/runs.h"
+#include "servers/storage/shared_chunks.h"
+#include "servers/storage/watched_disk.h"
+
+namespace wick::files {
+
+inline std::unexpected<Error> lacking() {
+  return fail(Code::corrupt, "no server that can be reached has a good copy of the file");
+}
+
+struct Shelf {
+  // With no `disk`, the volumes are in the server's own folder, beside the index.
+  Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, std::string index_name,
+        const ClusterKeys& keys, ServerId self);
+
+  bool is_suspect() const { return disk && disk->is_suspect(); }
+  // Whether it is a good place for so many more bytes.
+  bool takes(uint64_t bytes, Need need) const;
+
+  // Both are `corrupt` if the index has no such chunk. Only the second checks the bytes.
+  Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority,
+                     Extent part = Extent::of_chunk(0));
+  Result<Bytes> read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority);
+  // Those of the chunks that can be read, unverified, with as few seeks as may be. No hashes stand for the
+  // whole of a small blob. `corrupt` if there is none.
+  Result<std::vector<Chunk>> read_run(const BlobId& blob, std::span<const Hash> hashes,
+                                      DiskPriority priority);
+  Result<void> append(std::vector<Record> records, Lane lane, Need need);
+
+  Loop& loop;
+  std::shared_ptr<WatchedDisk> disk;
+  ChunkStore store;
+  SharedChunks shared_chunks;
+  bool retiring = false;
+  uint64_t erased_bytes = 0;  // Since the compactor last looked.
+  Semaphore compaction{loop, 1};
+
+  // How far the repairer has got in looking for damage.
+  std::optional<uint64_t> tidied_opening;
+  Instant hurry_until = kNever;
+  Semaphore scrub_memory{loop, 8 * kChunksInARun};
+  Instant scrubbed_until{};
+  Instant uncached_at = loop.now();
+  uint64_t served_request = 0;
+};
+
+using ShelfPointer = std::shared_ptr<Shelf>;
+
+}  // namespace wick::files
