@@ -38,6 +38,8 @@ The slowest 5% were all `toolchain`, apart from a `query` that fetched its rows 
 | The first miss in each folder of a search path crossed FUSE, to fill the index | Giving Linux a folder's names fills the index too | About 10 requests for a compile |
 
 The holders' 12 MiB cost them bytes: each job of a crowd that arrives slowly now takes that much from the servers. The ration keeps it to a fifth of a 10 Gbit/s link.
+At first it covered files of any size, and the servers sent 4.5 copies of 64 MiB to 16 readers (`bench/files/pool.py`). Files of 8 MiB and more are now left out,
+which gives 1.0 to 1.8 copies. As files of 4 MiB, the same bytes still take 5 to 6, where they took about 2.
 
 ## At the peak
 

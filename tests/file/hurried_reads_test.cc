@@ -20,11 +20,21 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HurriedReads, testing::ValuesIn(seeds(1)));
 TEST_P(HurriedReads, AskNoPeerUntilTheyGrowLong) {
   SimCluster cluster(GetParam(), {.workstations = 2});
   cluster.run([&] {
-    const Saved little = save(cluster.client(), 1, 4 << 20);
-    const Saved large = save(cluster.client(), 2, 20 << 20);
-    for (const char* reader : {"w0", "w1"}) read_in_a_hurry(cluster, reader, little);
-    EXPECT_EQ(cluster.world().total("file_referrals_total"), 0);
-    for (const char* reader : {"w0", "w1"}) read_in_a_hurry(cluster, reader, large);
+    cluster.on("w1", [](Client& client) { client.session.file_cache().fetcher.pool()->hurry(); });
+    for (int count = 1; count <= 4; ++count) {
+      const Saved saved = save(cluster.client(), count, 4 << 20);
+      for (const char* reader : {"w0", "w1"})
+        cluster.on(reader, [&](Client& client) { EXPECT_TRUE(reads_as(client, saved.file, saved.data)); });
+      EXPECT_EQ(cluster.world().total("file_referrals_total") > 0, count == 4);
+    }
+  });
+}
+
+TEST_P(HurriedReads, OfALargeFileComeFromPeers) {
+  SimCluster cluster(GetParam(), {.workstations = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 8 << 20);
+    for (const char* reader : {"w0", "w1"}) read_in_a_hurry(cluster, reader, saved);
     EXPECT_GT(cluster.world().total("file_peer_bytes_sent_total"), 4 << 20);
   });
 }
@@ -32,7 +42,7 @@ TEST_P(HurriedReads, AskNoPeerUntilTheyGrowLong) {
 TEST_P(HurriedReads, OfACrowdAreMostlyReferred) {
   SimCluster cluster(GetParam(), {.workstations = 32});
   cluster.run([&] {
-    const Saved saved = save(cluster.client(), 1, 8 << 20);
+    const Saved saved = save(cluster.client(), 1, 31 * kChunk);
     Threads readers(cluster.loop());
     for (const std::string& name : cluster.names(Role::workstation))
       readers.spawn([&, name] { read_in_a_hurry(cluster, name, saved); });

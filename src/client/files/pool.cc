@@ -38,8 +38,11 @@ class Pool::Search {
   Result<Source> run() {
     // The slot is taken first, so that no peer is referred to a chunk that is still waiting for one here.
     const Semaphore::Held slot = is_stream() && pool_.in_crowd() ? pool_.slots_.acquire() : Semaphore::Held();
-    offer_.set_is_hurried(pool_.hurried_bytes_ > 0);
-    pool_.hurried_bytes_ -= std::min(pool_.hurried_bytes_, Extent::of_leaves(0, read_.leaves).size());
+    // A reader of a larger file takes long enough for a peer to pay.
+    if (pool_.hurried_bytes_ > 0 && read_.file.size < kLeastStreamedSize) {
+      offer_.set_is_hurried(true);
+      pool_.hurried_bytes_ -= std::min(pool_.hurried_bytes_, Extent::of_leaves(0, read_.leaves).size());
+    }
     if (read_.leaves != kAllLeaves && !offer_.is_hurried()) start_guess();
     if (has_guessed_ && guess_is_enough()) return Source::peer;
     pool_.complete_offer(spot_, offer_);
