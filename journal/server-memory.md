@@ -98,3 +98,15 @@ Afterwards, in 24 minutes and 121 faults, kept replies were 14, 9, 23, 13, 21 an
 
 A busy processor went from 72 to 85 and 93 MiB in the first run, and from 67 to 73 and 80 in the second.
 [The hour on separate machines](outside-check.md#the-hour-on-separate-machines) found the probable cause.
+
+## Simulated days
+
+An hour cannot tell a filling cache from a leak, so `build/bench_days` runs three servers and two processors for days, with a job from a new session every
+2 s. It prints the heap of all of them, with their disks. The file caches took eight hours to fill, at 36 MiB an hour.
+
+| Hours | 1 | 4 | 9 to 18 | 19 to 28 | 29 to 38 | 39 to 48 |
+| --- | --- | --- | --- | --- | --- | --- |
+| MiB, mean | 190 | 300 | 410.7 | 410.5 | 412.3 | 413.0 |
+
+From the ninth hour on, single hours ranged from 406 to 419 MiB. The means moved by 44 bytes for each job, which that spread cannot tell from none.
+The simulator has no RocksDB, jemalloc, sandboxes or mounts, so this says nothing of those.
