@@ -49,6 +49,38 @@ each end did three.
 
 The simulator still charges each handshake in full.
 
+## On a real machine
+
+Three runs each, in turns, on a quiet 32-core VM with 1,012 nodes. All the changes above were in, and each run put one cluster through every row.
+
+| | Before | After |
+| --- | --- | --- |
+| `restart`: the last slow call ends, s | 8.8, 7.1, 7.1 | 4.4, 3.8, 5.05 |
+| Its calls' p99, s | 6.4, 5.2, 5.6 | 2.3, 2.1, 2.0 |
+| `faults`: the longest call, ms | 518, 1,459, 507 | 470, 683, 743 |
+| 700 processors are started together: all have joined; a job of 700 frames of `true` has ended, s | 3.9 to 4.3; 5.2 to 5.8 | 3.8 to 4.0; 5.3 to 5.9 |
+| 10,000 `script` jobs a minute for 5 s, with no long tasks: p99, ms | 100, 77, 77 | 70, 75, 71 |
+| With 300,000 calls a second too: thousands served | 172, 258, 189 | 266, 260, 269 |
+| The jobs' p99 then, ms | 271, 488, 625 | 341, 308, 464 |
+
+The restart's target of 3 s is missed. The processes take 0.8 s to start and every group has a leader by 1.2 s. For the next two seconds, 20 to 27 of the 32 cores
+are busy, of which the callers have only 2 to 6. We take the rest for the waiting jobs and the processors' new channels, but did not profile it.
+A failover gained nothing that three runs can show.
+
+At five times the jobs, a `script` job cost the servers 37 core-ms, its processor's node 20, and 390 packets, with all upkeep and spinning counted in. The
+busiest server's loop was half full. Each further call cost the servers 14 µs, its caller 25, and 1.8 packets. With both, that loop was three quarters
+full and the machine had 25 to 28 cores busy, so the machine was the limit.
+
+## 5,000 nodes
+
+In the simulator, with 4,000 long tasks, there was no false election, and no turn of the queue's leader took over 35 ms of real time. So the elections
+on separate machines remain unexplained, unless their hosts' stalls caused them. But a new leader of the queue repeated all 4,000 orders at once, each with a
+locate query and a handshake. It now knows the addresses, and sends one each millisecond, newest first. And every session asked its next question of the map
+just as the successor had its backlog; they now rest first.
+
+With 500 nodes on servers ten times too slow, those two together took the longest job from 260 ms to 7 and halved the resends, and the longest call stayed at 332 ms.
+With all 5,000 it was still 1.6 s. The two successors were saturated for a second, in which the cluster made 11,000 handshakes.
+
 ## What went wrong
 
 - Slower probes first made the fast case worse. A leader that restarted and was elected again was never named to its clients, since its address

@@ -126,3 +126,16 @@ calls to ask where files had gone, one for each late chunk. A file's chunks now 
 
 **The question.** At five times the peak each server received 50,000 to 82,000 packets a second, with its loops a third idle. Was that all that
 the machines' network can carry? Only such machines can say, and three are enough: two send plain UDP at fixed rates, and one echoes it.
+
+The echoing machine had 8 cores and the senders 4, with an MTU of 1,500. Each rate ran once, for 2 s.
+
+| Offered to the one, each second | Echoed, of 200 bytes | Each sender's p50, ms | Echoed, of 1,252 bytes | Each sender's p50, ms |
+| --- | --- | --- | --- | --- |
+| 50,000 | All | 2.4; 2.5 | All | 2.7; 1.4 |
+| 90,000 | All | 2.4; 2.1 | All | 2.0; 1.3 |
+| 140,000 | All | 2.9; 3.2 | 137,000 | 6.8; 2.4 |
+| 240,000 | 198,000 | 613; 5.0 | 138,000 | 473; 16 |
+
+So the guess was wrong for the servers: on these hosts a server's tunnel carries nearly twice what it did then, with no queue. One sender's own tunnel
+gave way between 70,000 and 120,000, so a machine that holds many clients may have been the limit. Those hosts were also busier, and two peers are
+not twenty-seven. Wick was not run again there. [On one machine](outages.md#on-a-real-machine) it serves nearly nine tenths of that rate of calls.

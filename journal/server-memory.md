@@ -108,5 +108,5 @@ An hour cannot tell a filling cache from a leak, so `build/bench_days` runs thre
 | --- | --- | --- | --- | --- | --- | --- |
 | MiB, mean | 190 | 300 | 410.7 | 410.5 | 412.3 | 413.0 |
 
-From the ninth hour on, single hours ranged from 406 to 419 MiB. The means moved by 44 bytes for each job, which that spread cannot tell from none.
+From the ninth hour on, single hours ranged from 406 to 419 MiB. The means moved by 44 bytes for each job, which is within that spread, but a leak so slow is not ruled out.
 The simulator has no RocksDB, jemalloc, sandboxes or mounts, so this says nothing of those.

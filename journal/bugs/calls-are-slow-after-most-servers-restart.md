@@ -26,7 +26,8 @@ real servers and 80 other nodes the time was 2.5 s, whether the servers had been
 **First fix.** A client that was told of a leader dropped its unanswered hello, or its silent channel, and made a new one. It now asks again
 on the same one. The last failure came at 11, 10.5 and over 11 s before, and comes at 9.5, 7 and 9 s with that.
 
-**Second fix.** Most of the work was [repeated packets, and not key exchanges](../outages.md). The last slow call now ends after 5 s in that column.
+**Second fix.** Most of the work was [repeated packets, and not key exchanges](../outages.md). The last slow call now ends after 5 s in that column,
+and after 3.8 to 5.05 s in the benchmark, so the promise has no margin yet.
 
 **Wrong guess.** Giving key exchanges a smaller share of each turn brought the elections half a second sooner, but the last failure no sooner.
 

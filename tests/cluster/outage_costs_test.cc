@@ -47,6 +47,7 @@ class OutageCosts : public testing::TestWithParam<uint64_t> {
 TEST_P(OutageCosts, ABacklogStaysAtItsClientUntilThereIsALeader) {
   when_settled([&](Threads& calls) {
     for (const std::string& server : most_) cluster_.kill(server);
+    cluster_.loop().sleep_for(1s);
     reach_all(calls, 100);
     cluster_.loop().sleep_for(2s);
     EXPECT_LT(rise_of("kernel_packets_sent_total", 2s), 150);

@@ -41,6 +41,27 @@ TEST(QueueFailoverInALargePool, TheFewFreeProcessorsAreFoundWithoutWaitingForThe
   });
 }
 
+TEST(QueueFailoverInALargePool, TheSuccessorDoesNotCallEveryBusyProcessorAtOnce) {
+  Studio::test({.servers = 5, .processors = 200, .slots = 4}, [](Studio& studio) {
+    studio.submit(lasting(1h), {.frames = "1-800"});
+    studio.sleep(3s);
+    ASSERT_EQ(studio.running(), 800);
+    const auto orders = [&] {
+      int64_t sum = 0;
+      for (const std::string& name : studio.cluster.names(Role::processor))
+        sum += studio.cluster.machine(name).loop().counter("kernel_requests_total");
+      return sum;
+    };
+    const int64_t before = orders();
+    studio.cluster.kill(studio.cluster.leader(kRunGroup));
+    studio.sleep(500ms);
+    EXPECT_LT(orders() - before, 400);
+    studio.sleep(2s);
+    EXPECT_GE(orders() - before, 800);
+    EXPECT_EQ(studio.running(), 800);
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, QueueFailover, testing::ValuesIn(seeds(8)));
 
 }  // namespace

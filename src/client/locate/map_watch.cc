@@ -11,6 +11,9 @@ namespace {
 // A session starts watching only after this long, by when most commands have ended.
 constexpr Duration kWatchAfter = 300ms;
 constexpr std::chrono::milliseconds kWatchWait = 1min;
+// Every session hears of a failover at once, and their next questions would reach the new leader with its
+// backlog.
+constexpr Duration kRestAfterFailover = 150ms;
 constexpr Duration kFirstPause = 200ms;
 constexpr Duration kLongestPause = 10s;
 constexpr Duration kDoubtInterval = 500ms;
@@ -176,21 +179,25 @@ bool MapWatch::ask(Post& post) {
   const auto news = proto::FinderStub(kernel_).get_map({port_of(*server)}, query, via);
   if (!news) return false;
   locator_.learn(*news);
-  follow_leaders(post, *news);
+  if (follow_leaders(post, *news) && news->servers().empty())
+    loop_.sleep_for(kRestAfterFailover + Duration(loop_.random_below(kRestAfterFailover.count())));
   return true;
 }
 
 // Only what has changed for this server counts, so one that is behind cannot undo the other's news.
-void MapWatch::follow_leaders(Post& post, const proto::ClusterMap& news) {
+bool MapWatch::follow_leaders(Post& post, const proto::ClusterMap& news) {
+  bool replaced = false;
   const auto map = locator_.known();
   for (GroupId group = 0; group < std::min<int>(news.group_leaders_size(), kMostGroups); ++group) {
     const ServerId id = news.group_leaders(group);
-    if (id == 0 || std::exchange(post.leaders[group], id) == id) continue;
+    if (id == 0 || post.leaders[group] == id) continue;
+    replaced |= std::exchange(post.leaders[group], id) != 0;
     const proto::ServerRecord* leader = find_server(*map, id);
     const Result<Port> port =
         locator_.group_port(group, loop_.now());  // The map is known, so this does not block.
     if (leader != nullptr && port) kernel_.hint(*port, Address::unpack(leader->address()));
   }
+  return replaced;
 }
 
 }  // namespace wick

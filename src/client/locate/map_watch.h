@@ -69,7 +69,8 @@ class MapWatch {
   bool has_changed(const Post& post) const;
   bool follow(Post& post);
   bool ask(Post& post);
-  void follow_leaders(Post& post, const proto::ClusterMap& news);
+  // True if any has replaced another.
+  bool follow_leaders(Post& post, const proto::ClusterMap& news);
   void settle_doubts();
 
   Kernel& kernel_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "client/jobs/frame_tokens.h"
 #include "client/leases/passes.h"
 #include "client/names/fences.h"
@@ -18,6 +20,9 @@ namespace {
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kPauseAfterFailure = 100ms;
 constexpr int kMostPlacedAtOnce = 128;
+// A new leader repeats the orders of the attempts that it inherits, at this pace.
+constexpr size_t kOrdersRepeatedAtOnce = 32;
+constexpr Duration kRepeatedOrderGap = 1ms;
 // An order above this size may take longer than `kAnswerTime` on a busy link. It is sent once, in its turn.
 constexpr size_t kLargeOrder = 32 << 10;
 constexpr size_t kOrderBytesInFlight = 4 << 20;
@@ -82,6 +87,11 @@ Result<void> Attempts::load() {
     inherited.lease_ends = loop_.now() + kAttemptLease;  // An earlier leader may have granted one.
   }));
   threads_.spawn([this] { fence_ended(); });
+  for (const auto& [id, processor] : pool_.all()) {
+    if (!processor.epochs.empty())
+      context_.kernel().hint(processor.port, Address::unpack(processor.record.address()));
+  }
+  std::vector<std::shared_ptr<Placement>> unconfirmed;
   for (const auto& [epoch, attempt] : attempts_) {
     const Processor& processor = processor_of(*attempt);
     if (attempt->ending().cause() == Ending::LOST) {
@@ -91,9 +101,18 @@ Result<void> Attempts::load() {
     } else if (attempt->stopping()) {
       send_stop(attempt);
     } else {
-      threads_.spawn([this, attempt] { launch(*attempt); });
+      unconfirmed.push_back(attempt);
     }
   }
+  // Nearly all have long been running, and each order needs a handshake. The newest are the likeliest to need
+  // one.
+  threads_.spawn([this, unconfirmed = std::move(unconfirmed)] {
+    for (size_t sent = 0; const std::shared_ptr<Placement>& attempt : unconfirmed | std::views::reverse) {
+      if (++sent > kOrdersRepeatedAtOnce) loop_.sleep_for(kRepeatedOrderGap);
+      if (!attempt->has_ended() && !attempt->stopping())
+        threads_.spawn([this, attempt] { launch(*attempt); });
+    }
+  });
   return {};
 }
 
