@@ -4,7 +4,7 @@ import os
 
 from mounts import MountTest, shell
 
-# Each step keeps its file open, so the servers hear of none. The new time must be the present.
+# Each step keeps its file open, so none is saved. The new time must be the present.
 STEPS = """
     changes() { before=$(stat -c %.9Y .); eval "$1"; after=$(stat -c %.9Y .)
                 [[ $after > $before && $after > 1700000000 ]] || { echo "$1: $before, $after" >&2; false; }; }
@@ -23,6 +23,14 @@ class FolderTimes(MountTest):
 
     def test_the_names_of_open_files_change_it(self):
         shell(STEPS, self.a)
+
+    def test_another_machine_sees_the_time_that_an_unsaved_file_has_left(self):
+        shell("mkdir folder", self.a)
+        for leaving in ("rm folder/new", "mv folder/new ."):
+            shell(f"touch -d @5 folder; exec 3> folder/new; {leaving}", self.a)
+            ours, theirs = ((root / "folder").stat().st_mtime for root in (self.a, self.b))
+            self.assertGreater(ours, 5)
+            self.assertEqual(ours, theirs)
 
     def test_so_they_do_in_a_job(self):
         self.job(STEPS)

@@ -146,6 +146,14 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
   return {};
 }
 
+// For a directory that a new file has left unsaved. No other machine would see the time that this one shows.
+// A job's mount ends with the job. The name has gone even if this fails.
+void send_directory_time(Tree& tree, const Place& left) {
+  if (tree.processes.for_job()) return;
+  std::ignore = tree.committer.change(Target{directory_of(left)}, NameChange::SetAttributes{},
+                                      {.modified = tree.committer.wall_time()});
+}
+
 // Whether the draft's saved version, if any, has no business at the new name: it is only the empty file that
 // `mktemp` made, or has been overwritten and would replace a good one.
 bool moves_without_entry(const Inode& draft, bool replaces) {
@@ -189,6 +197,8 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
     return removed;
   }
   writing.let_go_of_name();
+  if (source.draft_never_saved() && !directory_of(from).same_object(directory_of(to)))
+    send_directory_time(tree, from);
   writing.reservation = std::move(reservation);
   writing.hides_entry = replace;
   // It is a whole new file, as one that `O_EXCL` has made. It may wait long, while others replace the name.
@@ -280,6 +290,7 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, 
   }
   WICK_TRY(remove_entry(tree, place, there, removal));
   there.unlink(place, links);
+  if (there.draft_never_saved()) send_directory_time(tree, place);
   return {};
 }
 
