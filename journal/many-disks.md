@@ -29,10 +29,15 @@ lowest, so they moved at the same time, and 18 MB became 70. They now take turns
 An unmounted disk leaves an empty folder on the root file system, which looks just like a new disk. Device numbers change at boot, and a test's disks are all on
 one device. So only the operator's command writes a label. The exception is a wholly empty data folder, within which nothing can be a mount point.
 
+The label alone was not enough. An older copy of a disk has the same one, and when it was mounted between two looks, the server went on writing to the disk that had left. The folder's inode is now compared too.
+
 ## A disk that hangs
 
 Cancelling a thread waits for its system call, and that would stop the whole loop. So calls to a further disk run in threads that are never cancelled, and callers
-leave them behind. A disk is given up after 30 s without an answer. A wrong verdict costs copying and nothing else, since the disk is not erased and is taken back.
+leave them behind. A disk is given up after 10 s without an answer. It was 30 at first, and a save timed out when two of its three servers each had a hung disk. A wrong verdict costs copying and nothing else, since the disk is not erased and is taken back.
+
+A real disk that failed one call in ten passed its tests, and could seldom be opened. The audit waits for a disk that is opening, so nothing was repaired meanwhile. Such a disk now counts as failed, and rests
+four times as long after each failure.
 
 Receipts and unfinished uploads assumed that a server's disk changes only when it restarts. In place of a second mechanism for each, losing a disk now counts as a restart.
 

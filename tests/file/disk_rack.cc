@@ -7,9 +7,11 @@ namespace {
 
 class MountPoint final : public Disk {
  public:
-  explicit MountPoint(std::function<Disk&()> mounted) : mounted_(std::move(mounted)) {}
+  MountPoint(std::function<Disk&()> mounted, bool refuses_volumes)
+      : mounted_(std::move(mounted)), refuses_volumes_(refuses_volumes) {}
 
   Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) override {
+    if (refuses_volumes_ && name.starts_with("volumes/")) return fail(Code::io, "Permission denied");
     return mounted_().open_file(name);
   }
   Result<std::unique_ptr<Store>> open_store(std::string_view name) override {
@@ -28,6 +30,7 @@ class MountPoint final : public Disk {
 
  private:
   std::function<Disk&()> mounted_;
+  bool refuses_volumes_;
 };
 
 }  // namespace
@@ -40,7 +43,8 @@ DiskRack::DiskRack(SimCluster& cluster, std::string server, size_t count)
     return list_;
   };
   cluster.disks(server_).open = [this](const std::string& path) -> Result<std::shared_ptr<Disk>> {
-    return std::make_shared<MountPoint>([this, path]() -> Disk& { return disk(mounted_.at(path)); });
+    return std::make_shared<MountPoint>([this, path]() -> Disk& { return disk(mounted_.at(path)); },
+                                        path == refusing_);
   };
 }
 

@@ -18,6 +18,8 @@ class DiskRack {
   sim::MemoryDisk& disk(size_t number) { return cluster_.machine(server_).further_disk(number); }
   // An open file stays on the disk that it was opened on, as in Linux.
   void mount(size_t bay, size_t disk) { mounted_[path_of(bay)] = disk; }
+  // From now on no volume in this bay can be opened, although its disk passes its tests.
+  void refuse_volumes(size_t bay) { refusing_ = path_of(bay); }
 
   // As `wick disk add` does, with whatever is mounted there.
   Result<void> add(size_t bay);
@@ -40,6 +42,7 @@ class DiskRack {
   SimCluster& cluster_;
   std::string server_;
   size_t count_;
+  std::string refusing_;
   bool labelled_ = false;
   DiskList list_{{}};
   std::map<std::string, size_t> mounted_;

@@ -64,6 +64,44 @@ TEST(ManyDisks, OneThatHangsAtTheStartHoldsUpNoOther) {
   });
 }
 
+TEST(ManyDisks, OneThatPassesItsTestsAndCannotBeOpenedIsTriedLessAndLess) {
+  with_racks([](Racked& all, DiskRack& rack) {
+    all.fill();
+    rack.refuse_volumes(1);
+    all.cluster.restart("s0");
+    all.expect_whole();
+    all.cluster.loop().sleep_for(2min);
+    EXPECT_EQ(rack.state("disk1")->trouble(), "Permission denied");
+    EXPECT_LE(all.count("file_disks_lost_total"), 5);
+  });
+}
+
+TEST(ManyDisks, SavesOutlastAHungOneOnEveryServer) {
+  with_racks([](Racked& all, DiskRack&) {
+    all.fill(3);
+    for (DiskRack& rack : all.racks) {
+      for (const size_t disk : {0, 1}) rack.disk(disk).stall(1min);
+    }
+    const Instant started = all.cluster.loop().now();
+    all.save_more(9, 10 * kChunk);
+    EXPECT_LT(all.cluster.loop().now() - started, 30s);
+    // An earlier file may have all three copies on those disks, so this may wait for them to wake.
+    all.expect_whole();
+  });
+}
+
+TEST(ManyDisks, AFileThatFitsOnNoneIsRefusedAtOnce) {
+  with_racks([](Racked& all, DiskRack&) {
+    for (DiskRack& rack : all.racks) {
+      for (size_t disk = 0; disk < kDisks; ++disk) rack.disk(disk).set_capacity(16 << 20);
+    }
+    all.cluster.loop().sleep_for(3s);
+    const Instant started = all.cluster.loop().now();
+    EXPECT_CODE(Files(all.cluster.client()).create(Bytes(random_bytes(1, 20 << 20))), Code::no_space);
+    EXPECT_LT(all.cluster.loop().now() - started, 5s);
+  });
+}
+
 TEST(ManyDisks, NewFilesAvoidASlowOneAndPreferAnEmptyOne) {
   with_racks([](Racked& all, DiskRack& rack) {
     rack.disk(1).set_delay(15ms);

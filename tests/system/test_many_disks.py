@@ -62,6 +62,20 @@ class ManyDisks(ClusterTest):
         cluster.run("node", "start", "s0")
         self.check_holds_all(first, second)
 
+    def test_an_older_copy_that_takes_a_disks_place_gets_what_it_lacks(self):
+        cluster = self.begin("--disks", 1)
+        bay, disk, older = cluster.data("s0") / "disk0", cluster.scratch / "disk", cluster.scratch / "older"
+        older.mkdir()
+        shutil.copy(bay / "DISK", older)
+        cluster.run("node", "stop", "s0")
+        bay.rename(disk)
+        bay.symlink_to(disk)
+        cluster.run("node", "start", "s0")
+        self.await_whole()
+        (cluster.scratch / "link").symlink_to(older)
+        (cluster.scratch / "link").rename(bay)
+        self.check_holds_all(older)
+
     def test_a_server_moves_from_its_own_folder_to_a_disk_that_no_copy_of_it_may_use(self):
         cluster = self.begin()
         disk = cluster.scratch / "disk"

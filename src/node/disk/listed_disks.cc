@@ -57,24 +57,20 @@ Result<void> require_not_copied(const Folder& folder, const std::string& server,
 
 Result<std::shared_ptr<Disk>> open_for_server(Loop& loop, const Folder& folder, const std::string& server,
                                               const std::string& path) {
-  struct Locked {
-    Descriptor lock;
-    std::unique_ptr<Disk> disk;
-  };
   const Path place = folder.data(server) / path;
-  const auto locked = std::make_shared<Locked>();
+  Descriptor lock;
   WICK_TRY(offloaded(loop, [&]() -> Result<void> {
     WICK_TRY(require_not_copied(folder, server, path));
-    locked->lock = Descriptor(::open(place.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    return locked->lock ? Result<void>() : system_error("cannot open " + place.string());
+    lock = Descriptor(::open(place.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    return lock ? Result<void>() : system_error("cannot open " + place.string());
   }));
-  for (int tries = 1; ::flock(locked->lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
+  for (int tries = 1; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK; ++tries) {
     if (tries == kTriesAtALock)
       return fail(Code::denied, "another server is using it, or it is listed twice");
     loop.sleep_for(kLockPause);
   }
-  locked->disk = WICK_TRY(open_linux_disk(loop, place));
-  return std::shared_ptr<Disk>(locked, locked->disk.get());
+  // An older copy of the disk has the same label, so only this tells it apart.
+  return std::shared_ptr(WICK_TRY(open_linux_disk(loop, place, std::move(lock))));
 }
 
 }  // namespace

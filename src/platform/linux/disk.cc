@@ -30,7 +30,8 @@ std::unexpected<Error> failure(const char* verb, const fs::path& path, int numbe
 
 class LinuxDisk final : public Disk {
  public:
-  LinuxDisk(Loop& loop, fs::path root) : loop_(loop), root_(std::move(root)), stores_(loop) {}
+  LinuxDisk(Loop& loop, fs::path root, Descriptor pin)
+      : loop_(loop), root_(std::move(root)), pin_(std::move(pin)), stores_(loop) {}
 
   Result<std::unique_ptr<DiskFile>> open_file(std::string_view name) override {
     return offloaded(loop_, [&]() -> Result<std::unique_ptr<DiskFile>> {
@@ -61,6 +62,7 @@ class LinuxDisk final : public Disk {
 
   Result<std::vector<std::string>> list(std::string_view folder) override {
     return offloaded(loop_, [&]() -> Result<std::vector<std::string>> {
+      WICK_TRY(require_in_place());
       std::vector<std::string> names;
       std::error_code error;
       for (fs::directory_iterator at(root_ / folder, error); at != fs::directory_iterator();
@@ -106,6 +108,15 @@ class LinuxDisk final : public Disk {
   }
 
  private:
+  Result<void> require_in_place() const {
+    if (!pin_) return {};
+    struct stat pinned{};
+    struct stat present{};
+    if (fstat(pin_.get(), &pinned) != 0 || stat(root_.c_str(), &present) != 0) return failure("find", root_);
+    if (pinned.st_dev == present.st_dev && pinned.st_ino == present.st_ino) return {};
+    return fail(Code::not_found, "it is no longer mounted at " + root_.string());
+  }
+
   std::shared_ptr<DiskQueue> queue_of(dev_t device) {
     const std::scoped_lock lock(queues_mutex_);
     std::shared_ptr<DiskQueue>& queue = queues_[device];
@@ -145,6 +156,7 @@ class LinuxDisk final : public Disk {
 
   Loop& loop_;
   fs::path root_;
+  Descriptor pin_;
   RocksStores stores_;
   std::atomic<uint64_t> next_name_ = 0;
   std::once_flag bin_emptied_;
@@ -154,13 +166,13 @@ class LinuxDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_linux_disk(Loop& loop, const fs::path& folder) {
+Result<std::unique_ptr<Disk>> open_linux_disk(Loop& loop, const fs::path& folder, Descriptor pin) {
   return offloaded(loop, [&]() -> Result<std::unique_ptr<Disk>> {
     std::error_code error;
     const fs::path root = fs::absolute(folder, error);
     if (error) return failure("find", folder, error.value());
     WICK_TRY(make_folders(root, S_IRWXU));
-    return std::make_unique<LinuxDisk>(loop, root);
+    return std::make_unique<LinuxDisk>(loop, root, std::move(pin));
   });
 }
 

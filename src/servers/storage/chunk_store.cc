@@ -103,9 +103,10 @@ void ChunkStore::tend() {
 }
 
 Result<void> ChunkStore::open() {
+  const Result<DiskSpace> room = space();
+  loaded_ = room ? volumes_.load(volume_limit_of(room->total)) : fail(room.error());
   // Only the index can be rebuilt, so a volume's error must not be mistaken for damage to the index.
-  if (const Result<void> loaded = volumes_.load(volume_limit_of(WICK_TRY(space()).total)); !loaded)
-    return fail(Code::io, loaded.error().message);
+  if (!loaded_) return fail(Code::io, loaded_.error().message);
   return outlast_failure(loop_, index_disk_, always, [this] { return open_index(); });
 }
 

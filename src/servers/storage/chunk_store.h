@@ -59,6 +59,8 @@ class ChunkStore {
   // Call it after adding lines that would be costly to find again after a crash.
   void flush_index_soon();
   bool is_open() const { return open_; }
+  // Whether the last try at opening it could find the volumes.
+  const Result<void>& loaded() const { return loaded_; }
   bool stalled() const;
   bool has_queue() const { return volumes_.has_queue(); }
   // Whether the index may lack wanted chunks that lie in a gap. Until it is known not to, nothing may be
@@ -104,6 +106,7 @@ class ChunkStore {
   std::unique_ptr<ChunkIndex> index_;
   bool open_ = false;
   bool closed_ = false;
+  Result<void> loaded_;
   uint64_t openings_ = 0;
   uint64_t whole_at_ = 0;
   size_t users_ = 0;

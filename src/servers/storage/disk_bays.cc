@@ -11,8 +11,9 @@ using proto::DiskState;
 
 constexpr Duration kLookEvery = 1s;
 constexpr int kMostWaitsForAFirstLook = 30;
-// Each loss makes the server compare all its holdings, so a disk that keeps failing is tried less and less.
-constexpr Duration kLongestRest = 1min;
+// Each loss makes the server begin its repair again, so a disk that keeps failing is tried less and less.
+constexpr Duration kLongestRest = 1h;
+constexpr int kRestFactor = 4;
 constexpr std::string_view kIndexFolder = "indexes-1";
 
 std::string index_file(DiskId id) { return to_hex(big_endian(id)); }
@@ -104,15 +105,18 @@ Result<void> DiskBays::remove_unused_indexes() {
 }
 
 void DiskBays::attend(Bay& bay) {
-  for (Duration rest = kLookEvery; bay.listed;) {
+  while (bay.listed) {
     const Instant started = loop_.now();
     const Result<void> used = use_disk(bay);
-    const bool was_in_use = std::exchange(bay.id, std::nullopt).has_value();
+    const std::optional<DiskId> id = std::exchange(bay.id, std::nullopt);
     if (used) continue;
     note_trouble(bay, used.error());
-    if (was_in_use)
-      rest = loop_.now() > started + kLongestRest ? kLookEvery : std::min(2 * rest, kLongestRest);
-    loop_.sleep_for(was_in_use ? rest : kLookEvery);
+    if (id && state_for(used.error()) == DiskState::FAILED) {
+      const bool again = std::exchange(bay.failed, id) == id && loop_.now() < started + kLongestRest;
+      bay.rest = again ? std::min(kRestFactor * bay.rest, kLongestRest) : kLookEvery;
+      bay.failed_at = loop_.now();
+    }
+    loop_.sleep_for(kLookEvery);
   }
 }
 
@@ -133,6 +137,9 @@ Result<void> DiskBays::use_disk(Bay& bay) {
   std::shared_ptr<Disk> plain = WICK_TRY(source_.open(bay.path));
   const Bytes label = WICK_TRY(read_label(*plain));
   const DiskId id = WICK_TRY(identify_disk(*plain, label, context_.keys, context_.self));
+  if (id == bay.failed && loop_.now() < bay.failed_at + bay.rest)
+    return state_for(*bay.trouble) == DiskState::FAILED ? fail(*bay.trouble)
+                                                        : fail(Code::io, "it keeps failing");
   if (const Result<void> tested = plain->self_test(); !tested && tested.error().code != Code::no_space)
     return tested;
   WICK_TRY(claim(id));
@@ -160,7 +167,9 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
   while (bay.listed && health) {
     loop_.sleep_for(kLookEvery);
     if (!disk) continue;
+    // The audit waits for a disk that is opening, so one that cannot be opened must go.
     health = disk->examine();
+    if (health && !shelf->store.loaded()) health = fail(Code::io, shelf->store.loaded().error().message);
     if (health && measuring.size() == 0) measuring.spawn([&] { std::ignore = shelf->store.space(); });
   }
 

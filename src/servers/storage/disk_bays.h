@@ -31,6 +31,9 @@ class DiskBays {
     std::optional<DiskId> id = std::nullopt;  // For as long as that index is in use.
     ShelfPointer shelf = nullptr;
     std::optional<Error> trouble = std::nullopt;  // Why it has no shelf.
+    std::optional<DiskId> failed = std::nullopt;  // The disk that last failed here, which must rest.
+    Instant failed_at{};
+    Duration rest{};
   };
 
   void keep_following(std::shared_ptr<void> first_list);

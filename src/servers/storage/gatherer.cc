@@ -45,8 +45,12 @@ Result<ShelfPointer> Gatherer::choose_home(const Parts& parts, uint64_t more, Ne
     }
   }
   if (ShelfPointer shelf = shelves_.choose(more, need)) return shelf;
-  if (best.shelf->retiring)
-    return fail(Code::no_space, "none of a server's other disks has room for the file");
+  // Third copies give way only once all the disks together are nearly full.
+  const bool may_fit_later = !shelves_.is_settled() ||
+                             std::ranges::any_of(shelves_.all(), &Shelf::is_suspect) ||
+                             is_nearly_full(WICK_TRY(shelves_.space()));
+  if (best.shelf->retiring || (need != Need::upkeep && !may_fit_later))
+    return fail(Code::no_space, "no single disk of a server has room for the file");
   return best.shelf;
 }
 

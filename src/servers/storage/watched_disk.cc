@@ -5,9 +5,9 @@ namespace {
 
 constexpr Duration kTestEvery = 10s;
 constexpr Duration kLongWait = 1s;
-// A drive that meets a bad sector may stop for several seconds. Looks are counted, not timed, so that time in
-// which the process was paused does not count.
-constexpr int kLooksAtAHungDisk = 30;
+// A drive that meets a bad sector may stop for 7 s, and a save that waits for it has 30. Looks are counted,
+// not timed, so that time in which the process was paused does not count.
+constexpr int kLooksAtAHungDisk = 10;
 constexpr int kFailuresOfADeadDisk = 3;
 constexpr Duration kUsualTestTime = 200ms;
 // More would take up the threads that serve the other disks.
