@@ -151,6 +151,9 @@ class Names {
 
   // A target with no names gives an entry for the capability itself, with version 0.
   Result<Entry> lookup(const Target& target);
+  // The same for a caller that will read the file. `bytes` gets all of it if that costs no further call, as
+  // with a job's small output just after the job. Otherwise it is left empty.
+  Result<Entry> lookup_to_read(const Target& target, Bytes& bytes);
   // The next entries in byte order after the name `after`; none at the end.
   Result<std::vector<Entry>> list_page(const Capability& directory, std::string_view after);
   // All of them, a page at a time. An error from `visit` ends the listing.

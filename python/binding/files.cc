@@ -59,7 +59,9 @@ Result<Pieces> read_target(const Client& client, const std::string& text, uint64
   const Target target = WICK_TRY(names.target(text));
   Capability capability = target.start;
   if (!target.names.empty()) {
-    const Entry entry = WICK_TRY(names.lookup(target));
+    Bytes whole;
+    const Entry entry = WICK_TRY(names.lookup_to_read(target, whole));
+    if (!whole.empty()) return Pieces{whole.slice(offset, size)};
     if (entry.kind == EntryKind::file) return read_file(client, entry.file(), offset, size);
     if (entry.kind == EntryKind::symlink)
       return fail(Code::invalid, quoted_name(entry.name) + " is a symbolic link");

@@ -19,7 +19,7 @@ class Habits(MountTest):
         self.addCleanup(os.close, os.open(self.a / "open", os.O_WRONLY | os.O_CREAT | os.O_EXCL))
 
     def guesses(self):
-        nodes = self.cluster.json("status", "--counters").values()
+        nodes = self.cluster.figures().values()
         return sum(node.get("mount_names_guessed_total", 0) for node in nodes)
 
     def job_that_expects_to_write_out(self, steps):

@@ -109,6 +109,8 @@ class LeasedNames final : public NameCache, public LeasedCache {
                               const std::function<Result<void>()>& send);
   Result<void> keep_news(const Leases::Ticket& ticket, const std::string& news, const Fetch& fetch);
   void forget_own_changes(const Capability& directory, const Fetch& fetch);
+  // For a reply whose grant has been accepted.
+  void keep_outputs(GroupId group, proto::FetchReply& reply);
   void release_unused();
   void prefetch_neighbours(const Client& client, std::span<const Capability> parents, uint64_t budget);
   void drop_from_watchers(const Port& port, const std::vector<Name>& names, const NameWatcher* except);
@@ -128,7 +130,9 @@ class LeasedNames final : public NameCache, public LeasedCache {
   std::map<uint64_t, Watcher> watchers_;
   uint64_t last_watcher_ = 0;
   std::vector<uint32_t> asked_lately_;  // Hashes of names.
+  std::set<uint32_t> warming_;          // Those that are being fetched in the background.
   Threads releaser_;
+  Threads warmers_{session_.loop()};
 };
 
 Result<std::vector<proto::FetchedDirectory>> directories_in(const proto::FetchReply& reply);

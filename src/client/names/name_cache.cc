@@ -17,6 +17,7 @@ constexpr size_t kPageEntries = 1024;
 // Pages grow with each miss, so that a few lookups fetch little and many lookups need few calls.
 constexpr uint32_t kPageGrowthForEachMiss = 8;
 constexpr size_t kNamesRemembered = 4096;
+constexpr size_t kMostWarmedAtOnce = 64;
 // Another job's fetch may be waiting for a claim that this job keeps until its own lookup has ended.
 constexpr Duration kPatienceWithOthersFetch = 250ms;
 // A mirror makes the directory's next change wait for this node. One that only writes a file there would gain
@@ -176,9 +177,9 @@ Result<std::optional<Answer>> LeasedNames::lookup_if_popular(const Client& clien
                                                              const Capability& directory,
                                                              std::string_view name, bool last) {
   if (!leases_.worth_taking()) return std::nullopt;
-  if (auto hit = WICK_TRY(recover<Answer>(client, directory, read_name(name)))) {
-    return std::optional<Answer>(std::in_place, std::move(hit->value));
-  }
+  auto hit = last ? WICK_TRY(recover<Answer>(client, directory, read_name(name)))
+                  : peek<Answer>(directory, read_name(name), session_.loop().now());
+  if (hit) return std::optional<Answer>(std::in_place, std::move(hit->value));
   asked_lately_.resize(kNamesRemembered);
   const size_t hash = std::hash<std::string_view>()(name) ^ directory.object * 0x9e3779b97f4a7c15;
   const auto tag = static_cast<uint32_t>(hash >> 32);
@@ -186,7 +187,17 @@ Result<std::optional<Answer>> LeasedNames::lookup_if_popular(const Client& clien
   proto::FetchRequest request;
   request.set_name(std::string(name));
   request.set_unless_hot(last);
-  return std::optional<Answer>(std::in_place, WICK_TRY(fetch(client, directory, std::move(request))).entry);
+  if (last)
+    return std::optional<Answer>(std::in_place, WICK_TRY(fetch(client, directory, std::move(request))).entry);
+  // One call walks the rest of the path, where fetching its names in turn would take a round trip for each.
+  if (warming_.size() < kMostWarmedAtOnce && warming_.insert(tag).second) {
+    warmers_.spawn([this, client, directory, request = std::move(request), tag] {
+      const Finally done([&] { warming_.erase(tag); });
+      if (const auto known = recover<Answer>(client, directory, read_name(request.name())); known && !*known)
+        std::ignore = fetch(client, directory, request);
+    });
+  }
+  return std::nullopt;
 }
 
 const Mirror* LeasedNames::mirror_of(const Capability& directory) {
@@ -257,7 +268,9 @@ Result<LeasedNames::Fetched> LeasedNames::fetch(const Client& client, const Capa
         fetched.page.value.push_back(WICK_TRY(name_calls::entry_from(proto::NameEntry(entry))));
     }
   }
-  if (!WICK_TRY(keep_all(ticket, reply.grant(), directories, *record)) || !request.lists()) return fetched;
+  if (!WICK_TRY(keep_all(ticket, reply.grant(), directories, *record))) return fetched;
+  keep_outputs(group, reply);
+  if (!request.lists()) return fetched;
   if (asked.has_changes()) {
     const Mirror* mirror = fetched.lacks_page ? mirror_of(directory) : nullptr;
     if (mirror == nullptr || mirror->index() < asked.changes().index()) return fetched;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/files/file_cache.h"
+#include "client/leases/permits.h"
 #include "client/names/leased_names.h"
 
 namespace wick {
@@ -44,6 +46,18 @@ void fetch_all(const Client& client, const SmallFiles& small) {
 }
 
 }  // namespace
+
+// The bytes are kept under their own hash, so wrong ones would never be found.
+void LeasedNames::keep_outputs(GroupId group, proto::FetchReply& reply) {
+  for (proto::FetchReply::Output& output : *reply.mutable_outputs()) {
+    const Result<Capability> file = Capability::from_wire(output.capability());
+    const Bytes bytes(std::move(*output.mutable_bytes()));
+    if (!file || group_of(file->object) != group || bytes.empty() || bytes.size() > files::kMaxCarriedSize)
+      continue;
+    session_.file_cache().chunks.put({file->object, bytes.size(), files::sha256(bytes.view()), {}}, bytes);
+    if (leases_.still_current(group, reply.grant(), file->object)) session_.permits().remember(*file);
+  }
+}
 
 void LeasedNames::note_read(const Client& client, const Capability& directory, const Capability& parent) {
   CachedDirectory* cached = directories_.find(directory);

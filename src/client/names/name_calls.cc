@@ -1,6 +1,7 @@
 #include "client/names/name_calls.h"
 
 #include "client/claims/claimant.h"
+#include "client/files/content.h"
 #include "client/leases/output_gate.h"
 #include "client/names/fences.h"
 #include "client/names/trails.h"
@@ -13,6 +14,13 @@ namespace {
 Result<void> require_directory(const Entry& entry) {
   if (entry.kind == EntryKind::directory) return {};
   return fail(Code::not_directory, quoted_name(entry.name) + " is not a directory");
+}
+
+bool are_bytes_of(std::string_view bytes, const Entry& entry) {
+  if (entry.kind != EntryKind::file || bytes.size() != entry.size || bytes.size() > files::kMaxCarriedSize)
+    return false;
+  const Result<files::Content> content = files::Content::parse(entry.content);
+  return content && content->root == files::sha256(bytes);
 }
 
 }  // namespace
@@ -47,13 +55,15 @@ Result<std::vector<Entry>> entries_from(google::protobuf::RepeatedPtrField<proto
   return entries;
 }
 
-Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names) {
+Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names,
+                          Bytes* bytes) {
   Loop& loop = client.session.loop();
   Trails& trails = client.session.trails();
   const Via via{.deadline = client.deadline()};
   const auto walk_from = [&](const Trails::Crossing& from) {
     proto::LookupRequest request;
     request.set_claimant(claimant_of(client));
+    request.set_wants_bytes(bytes != nullptr);
     request.mutable_names()->Assign(names.begin() + static_cast<ptrdiff_t>(from.depth), names.end());
     return proto::DirectoryStub(client.session.kernel()).lookup(from.directory, request, via);
   };
@@ -84,7 +94,11 @@ Result<Entry> fetch_entry(const Client& client, const Capability& start, std::sp
     const bool crosses = entry.kind == EntryKind::directory && entry.capability.port != at.directory.port;
     at = {at.depth + reply.walked(), entry.capability, entry.version};
     if (crosses) trails.remember(start, names, at);
-    if (at.depth == names.size()) return entry;
+    if (at.depth == names.size()) {
+      if (bytes != nullptr && are_bytes_of(reply.bytes(), entry))
+        *bytes = Bytes(std::move(*reply.mutable_bytes()));
+      return entry;
+    }
     WICK_TRY(require_directory(entry));
   }
 }
@@ -104,12 +118,13 @@ Result<proto::DirectoryInfo> describe(const Client& client, const Capability& di
       .describe(directory, {}, {.deadline = client.deadline()});
 }
 
-Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names) {
+Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names,
+                      Bytes* bytes) {
   for (Capability directory = start;; names = names.subspan(1)) {
     const bool last = names.size() == 1;
     auto answer =
         WICK_TRY(client.session.name_cache().lookup_if_popular(client, directory, names.front(), last));
-    if (!answer) return fetch_entry(client, directory, names);
+    if (!answer) return fetch_entry(client, directory, names, bytes);
     if (!*answer) return fail(Code::not_found, "there is no " + quoted_name(names.front()));
     if (last) return std::move(**answer);
     WICK_TRY(require_directory(**answer));

@@ -34,7 +34,8 @@ Result<proto::Changed> send_renewing_uploads(const Client& client, const Capabil
                                              proto::ChangeRequest& request, const Via& via);
 
 // Follows one or more names, with one call for each group on the way. These three never use a cache.
-Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names);
+Result<Entry> fetch_entry(const Client& client, const Capability& start, std::span<const std::string> names,
+                          Bytes* bytes = nullptr);
 struct Page {
   std::vector<Entry> entries;  // Empty only if there are no more.
   bool more = false;
@@ -43,7 +44,8 @@ Result<Page> fetch_page(const Client& client, const Capability& directory, std::
 Result<proto::DirectoryInfo> describe(const Client& client, const Capability& directory);
 
 // Follows one or more names.
-Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names);
+Result<Entry> resolve(const Client& client, const Capability& start, std::span<const std::string> names,
+                      Bytes* bytes = nullptr);
 // The directory that the names lead to; with none, the start.
 Result<Capability> resolve_directory(const Client& client, const Capability& start,
                                      std::span<const std::string> names);

@@ -67,6 +67,12 @@ Result<Entry> Names::lookup(const Target& target) {
   return name_calls::resolve(client_, target.start, target.names);
 }
 
+Result<Entry> Names::lookup_to_read(const Target& target, Bytes& bytes) {
+  bytes = {};
+  return target.names.empty() ? lookup(target)
+                              : name_calls::resolve(client_, target.start, target.names, &bytes);
+}
+
 Result<std::vector<Entry>> Names::list_page(const Capability& directory, std::string_view after) {
   return WICK_TRY(name_calls::fetch_page(client_, directory, after)).entries;
 }

@@ -153,6 +153,8 @@ Result<proto::FetchReply> CacheService::fetch(Call& call, const proto::FetchRequ
         LeasedRead read(names_, view);
         const LeasedRead::Opened directory = WICK_TRY(read.open(call.capability));
         WICK_TRY(add_asked(read, directory, request));
+        if (!request.unless_hot())
+          WICK_TRY(read.add_fresh_outputs(directory, request.name(), request.claimant()));
         proto::FetchReply reply = read.finish(
             request.unless_hot() && read.is_hot(directory) ? proto::LeaseRequest() : request.lease());
         add_passed_claims(names_, view, call.object(), request, reply);

@@ -124,6 +124,8 @@ Result<proto::LookupReply> DirectoryService::walk(View& view, const Capability& 
       export_entry(names_.keys(), directory, current.rights, name, *entry, *reply.mutable_entry());
       if (!marks_on(view, current.object, directory, name).marks().empty())
         reply.mutable_entry()->set_outdated(true);
+      if (request.wants_bytes())
+        reply.set_bytes(std::string(fresh_bytes(names_, view, current.object, reply.entry())));
       return reply;
     }
     current.object = entry->object();
@@ -284,6 +286,8 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
 
 Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeRequest& request) {
   proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::change));
+  if (request.origin().has_fence())
+    names_.fresh_outputs().note(call.object(), request, call.message.bulk, request.origin().claimant());
   if (changed.entries_size() == 1 && request.edits(0).has_save()) {
     if (const auto file = Capability::from_wire(changed.entries(0).capability()))
       names_.catalogue().announce(*file, changed.entries(0).content());
@@ -307,6 +311,7 @@ Result<proto::Changed> DirectoryService::batch(Call& call, const proto::BatchReq
     plan.releases.assign(request.releases().begin(), request.releases().end());
     return coordinator_.carry_out(std::move(plan), call, request.origin());
   }));
+  names_.fresh_outputs().note(request, call.message.bulk);
   for (const proto::NameEntry& entry : changed.entries()) {
     if (changed.entries_size() > kMostAnnounced || entry.kind() != static_cast<uint32_t>(EntryKind::file))
       continue;

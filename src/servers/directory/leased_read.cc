@@ -13,6 +13,8 @@ constexpr size_t kPageBytes = 1 << 20;
 // What a lookup costs, in entries.
 constexpr size_t kCostOfALookup = 4;
 constexpr size_t kKeptEntriesForTheCostOfOne = 16;
+// The asker may want only the attributes.
+constexpr size_t kMostFreshBytes = 64 << 10;
 constexpr int kMostHidden = 1024;
 
 proto::FetchedDirectory head_of(const LeasedRead::Opened& directory) {
@@ -129,6 +131,29 @@ Result<void> LeasedRead::add_part(const Opened& directory, std::span<const std::
     covered_.push_back({capability.object});
   }
   reply_.add_directories(head.SerializeAsString() + listing.entries);
+  return {};
+}
+
+Result<void> LeasedRead::add_fresh_outputs(const Opened& directory, const std::string& name,
+                                           uint64_t claimant) {
+  const FreshOutputs::Set* set = names_.fresh_outputs().find(directory.capability.object, name);
+  if (set == nullptr || (claimant != 0 && set->claimant == claimant)) return {};
+  std::vector<std::string_view> names;
+  for (const FreshOutputs::Output& output : set->outputs) {
+    if (is_settled(directory, output.name)) names.push_back(output.name);
+  }
+  const proto::FetchedDirectory head = WICK_TRY(answer(directory, names));
+  reply_.add_directories(head.SerializeAsString());
+  size_t room = kMostFreshBytes;
+  for (const proto::NameEntry& entry : head.found()) {
+    const std::string_view bytes = fresh_bytes(names_, view_, directory.capability.object, entry);
+    if (bytes.empty() || bytes.size() > room) continue;
+    room -= bytes.size();
+    proto::FetchReply::Output& output = *reply_.add_outputs();
+    output.set_capability(entry.capability());
+    output.set_bytes(std::string(bytes));
+    objects_.push_back(WICK_TRY(Capability::from_wire(entry.capability())).object);
+  }
   return {};
 }
 

@@ -48,6 +48,8 @@ class LeasedRead {
                         const std::string& page_after = {}, size_t page_limit = 0);
   // Says that the capability, for a file of this group, is valid.
   Result<void> add_verdict(const Capability& file);
+  // If another claimant's job has just saved the name, adds what it saved there.
+  Result<void> add_fresh_outputs(const Opened& directory, const std::string& name, uint64_t claimant);
   // Adds the answers for these names, and what a mirror of a busy directory needs. False if it has added
   // nothing, since that would not pay.
   Result<bool> add_for_mirror(const Opened& directory, std::span<const std::string_view> names,

@@ -12,6 +12,7 @@
 #include "servers/directory/claims/claim_watch.h"
 #include "servers/directory/claims/recalls.h"
 #include "servers/directory/courtesies.h"
+#include "servers/directory/fresh_outputs.h"
 #include "servers/directory/listings.h"
 #include "servers/directory/peers.wick.h"
 #include "servers/directory/records.pb.h"
@@ -42,6 +43,7 @@ class NameGroup {
   ClaimTable& claims() { return claims_; }
   Recalls& recalls() { return recalls_; }
   Courtesies& courtesies() { return courtesies_; }
+  FreshOutputs& fresh_outputs() { return fresh_outputs_; }
   Searches& searches() { return searches_; }
   // For the machine: the hard links that the present command has moved or ended, in order.
   std::vector<stored::Link>& link_changes() { return link_changes_; }
@@ -158,6 +160,7 @@ class NameGroup {
   Searches searches_;
   std::vector<stored::Link> link_changes_;
   Courtesies courtesies_{loop()};
+  FreshOutputs fresh_outputs_{loop()};
   std::array<Instant, kMostGroups> silent_until_{};
   Recalls recalls_{*this};
 };

@@ -41,9 +41,11 @@ Result<void> save_fresh_inputs(const Client& user, const PlannedJob& job) {
 Result<void> check_outputs(const Client& user, const PlannedJob& job) {
   return parallel_for(
       user.session.loop(), job.outputs.size(), kOutputsAtOnce, [&](size_t index) -> Result<void> {
+        Bytes bytes;
         const File file =
-            WICK_TRY(Names(user).lookup(WICK_TRY(in_show(user, job, job.outputs[index])))).file();
-        const Bytes bytes = WICK_TRY(Files(user).read(file, 0, file.size));
+            WICK_TRY(Names(user).lookup_to_read(WICK_TRY(in_show(user, job, job.outputs[index])), bytes))
+                .file();
+        if (bytes.empty()) bytes = WICK_TRY(Files(user).read(file, 0, file.size));
         if (hash_of(bytes.view()) == job.output_hashes[index]) return {};
         return fail(Code::corrupt,
                     fmt::format("{} differs from the output of a local run", job.outputs[index]));
