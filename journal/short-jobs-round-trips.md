@@ -36,6 +36,9 @@ Round trips at the processor, read from traces of single jobs before and after:
 | It answers the job's lookup of the name | 1 for each file that the command does not name |
 | The batch goes at the last change, not at the first file's `close` | 3 for `make`, which looks at each object that it has made |
 | No busy directory is claimed within three changes of the end | 2 for `lld`, when the claim was refused |
+| A guess also covers the name's removal | 4 for `gzip`, and for `as`, which removes its old output |
+| A guess for a `mkdir` brings spare numbers | 2, and 1 for the lookup that follows |
+| A name like the last job's temporary one is claimed beside Linux's lookup of it | 1 for each |
 | A claim on a new file's name serves as the directory's occupancy | A commit, for which a batch sometimes waited |
 
 ## Passing files
@@ -46,10 +49,19 @@ claim. Such a file now stays in its batch, which saves and removes it in one com
 - Putting it straight into the history was weighed. But another machine can save over a reserved name, and the removal must take that version away too.
 - The first build lost versions, which its simulated test showed. All of a command's names shared one version, and the history is kept by version.
 
+## Reading the outputs
+
+A mount took a round trip for each output's name, and one for its bytes. The leader now keeps a job's carried files for 2 s, and the first lookup of
+any brings them all, under its lease. That is 1 in place of 4 for `gcc -MD`. A client with no lease saves 1 for each file.
+
+A client that read 80 outputs became worth a lease midway, and then fetched each name of the path in turn. It now does that in the background: 6.4 round trips, from 10.8.
+
 ## What remains
 
-- A temporary file with a random name costs 1 for its lookup and 2 for its reservation.
-- `mkdir` in a shared folder costs 2.
+- A temporary file with a random name costs 2.
+- A `mkdir` whose directory goes to another group costs 6.
+- An output of over 32 KiB, or one of more than four, costs 1 more to upload and 1 more to read.
+- While a guess stands, the job's own looks at that directory's time or listing cost 1 each: 3 for `make`.
 
 ## What was weighed, and not built
 
@@ -58,5 +70,5 @@ claim. Such a file now stays in its batch, which saves and removes it in one com
 - **Claiming all names of one shape,** such as `stXXXXXX`. Every node that has cached an absence in that folder would have to drop the whole folder.
 - **Keeping the whole map on the workstation.** Maps merge by version, so one from before a restored backup would never be replaced. Only ports and addresses are presumed.
 - **Committing the result beside the last batch,** to save 1. The waiter could then be told of a success that a new leader calls a loss, unless the name group kept a receipt for each job.
-- **Bringing outputs back with the answer.** A lookup that begins after the answer must still ask, or hold a lease, and cached bytes need a verdict. And the
+- **Bringing outputs back with the answer.** A lookup that begins after the answer must still ask, or hold a lease. And the
   reader is usually the mount, which is another process than the one that has the answer.

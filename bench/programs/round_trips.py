@@ -45,6 +45,8 @@ PROGRAMS = {
     "ar": Program(SOURCE + "; gcc -c %.c", "ar rcsD %.a %.o", "%.a"),
     "strip": Program(SOURCE + "; gcc -g -c %.c", "strip -g %.o", "%.o"),
     "zstd": Program(LINES, "zstd -q %.txt", "%.txt.zst"),
+    "gzip": Program(LINES, "gzip -n %.txt", "%.txt.gz"),
+    "rebuild": Program(SOURCE + "; gcc -g -c %.c", "gcc -c %.c", "%.o"),
     "zip": Program(LINES + "; touch -d 2020-01-01 %.txt", "zip -qX %.zip %.txt", "%.zip"),
     "sort": Program(LINES, "sort -o %.sorted %.txt", "%.sorted"),
     "split": Program(LINES, "split -n 4 %.txt %-", "%-aa %-ab %-ac %-ad"),

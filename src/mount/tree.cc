@@ -29,7 +29,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                        .drop_from_linux =
                            [this](const Capability& directory) {
                              kernel_cache.drop(directory.port, directory.object, {});
-                           }}),
+                           },
+                       .changes_under_names = [this] { return behind.queue().changes_under_names(); }}),
       claimed_names(client,
                     [this](const ClaimedName& name) {
                       drafts.collect_closes();
@@ -37,6 +38,8 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
                       name.reservations.hand_to_servers(client, name.directory, name.claim->id());
                       occupied.catch_up();
                       drafts.uncover_closes(name.directory, name.name);
+                      if (name.entry && name.entry->home)
+                        kernel_cache.drop(name.directory.port, name.directory.object, name.name);
                     }),
       committer(client, claimed, claimed_names,
                 options.caches == nullptr ? std::make_shared<ServersClock>() : options.caches->clock),

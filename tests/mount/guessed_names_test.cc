@@ -4,6 +4,7 @@
 #include "directory/name_space.h"
 #include "mount/behind/claimed_names.h"
 #include "protocol/claim.wick.h"
+#include "protocol/directory.wick.h"
 
 namespace wick::test {
 namespace {
@@ -139,6 +140,56 @@ TEST(GuessedNames, SuchAFileIsRefusedIfAnotherHadItsNameWhileTheClaimWasRevoked)
     job.claimed.give_back(job.top, "out");
     EXPECT_CODE(NameSpace(job.client).write({job.top, {"out"}}, "x", {.reservation = own.get()}),
                 Code::exists);
+  });
+}
+
+// Makes `out` and then `out/below` with these two spare numbers, the second as one of this claim's.
+Result<proto::Changed> make_two_levels(Guesser& job, const mount::ClaimedName& name, uint64_t second_from) {
+  proto::BatchRequest request;
+  request.mutable_origin()->set_claimant(claimant_of(job.client));
+  for (const int level : {0, 1}) {
+    proto::BatchRequest::Made& made = *request.add_made();
+    made.set_object(must(Capability::from_wire(name.spares[level])).object);
+    made.set_spare_of(level == 0 ? name.claim->id() : second_from);
+    *made.mutable_claim() = name.claim->terms();
+    made.mutable_claim()->set_id(level + 1);
+    proto::BatchRequest::Part& part = *request.add_parts();
+    part.set_directory(level == 0 ? job.top.wire() : name.spares[0]);
+    proto::BatchRequest::Home& home = *part.add_homes();
+    home.set_name(level == 0 ? "out" : "below");
+    home.set_object(made.object());
+  }
+  return proto::DirectoryStub(job.client.session.kernel()).batch(job.top, request, {job.client.deadline()});
+}
+
+TEST(GuessedNames, AGuessHandsItsSpareNumbersToTheDirectoryThatIsMadeUnderIt) {
+  with_guesser([](Guesser& job, NameSpace& names) {
+    const auto guess = [&] {
+      job.claimed.guess_directory(job.top, "out", 4);
+      EXPECT_TRUE(job.claimed.take(job.top, "out", 0));
+      return job.claimed.find(job.top, "out");
+    };
+    EXPECT_TRUE(guess()->spares.empty());
+    job.top = names.make("/top/deep/enough");
+    const mount::ClaimedNameRef name = guess();
+    ASSERT_EQ(name->spares.size(), 4);
+    EXPECT_CODE(make_two_levels(job, *name, name->claim->id()), Code::fenced);
+    EXPECT_OK(make_two_levels(job, *name, 1));
+    EXPECT_EQ(names.get("/top/deep/enough/out/below").capability.wire(), name->spares[1]);
+  });
+}
+
+TEST(GuessedNames, ANewDirectoryIsShownUntilItIsCommittedOrTheJobChangesItsName) {
+  with_guesser([](Guesser& job, NameSpace& /*names*/) {
+    ASSERT_TRUE(job.claimed.take(job.top, "out", 0));
+    job.claimed.find(job.top, "out")->has_directory = true;
+    job.commit = [&] {
+      EXPECT_TRUE(job.claimed.find_made(job.top, "out"));
+      job.claimed.note_change(job.top, "out");
+      EXPECT_FALSE(job.claimed.find_made(job.top, "out"));
+      must(Names(job.client).mkdir({job.top, {"out"}}));
+    };
+    job.elsewhere([](NameSpace other) { EXPECT_OK(other.lookup(other.at("/top/out"))); });
   });
 }
 

@@ -25,6 +25,7 @@ TEST(PathPatterns, FollowTheCommandsPaths) {
   EXPECT_EQ(predict(first, "shot/out/a.d", next), "shot/obj/long.d");
   EXPECT_EQ(predict(first, "shot/src/a.c.log", next), "shot/lib/long.c.log");
   EXPECT_EQ(predict(first, "shot/a.s", next), "shot/long.s");
+  EXPECT_EQ(predict(first, "shot/out", next), "shot/obj");
   EXPECT_EQ(predict(first, "report", next), "report");
   EXPECT_EQ(predict(first, "shot/out/a.o", in_shot({"cc"})), std::nullopt);
 }

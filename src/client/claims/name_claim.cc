@@ -15,7 +15,8 @@ Result<void> claim_name(const Client& client, Claim& claim, const Capability& di
 
 Result<void> claim_name(const Client& client, Claim& claim, const Capability& directory,
                         const std::string& name, std::optional<uint64_t> if_version,
-                        const proto::ClaimTerms& terms) {
+                        const proto::ClaimTerms& terms,
+                        google::protobuf::RepeatedPtrField<std::string>* spares) {
   proto::ChangeRequest request;
   proto::NameEdit& edit = *request.add_edits();
   edit.set_name(name);
@@ -29,8 +30,9 @@ Result<void> claim_name(const Client& client, Claim& claim, const Capability& di
   const Result<void> taken = name_calls::send_past_gate(
       client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
         *request.mutable_origin() = origin;
-        WICK_TRY(
+        proto::Changed changed = WICK_TRY(
             proto::DirectoryStub(client.session.kernel()).change(directory, request, {client.deadline()}));
+        if (spares != nullptr) *spares = std::move(*changed.mutable_spares());
         return {};
       });
   // Its end may have come first, and its release may have overtaken the call.

@@ -9,11 +9,7 @@ namespace wick::mount {
 namespace {
 
 using Fate = Batch::Save::Fate;
-
-Fate fate_of(const Batch::Change& change) {
-  const auto* save = std::get_if<Batch::Save>(&change.what);
-  return save == nullptr ? Fate::stays : save->fate;
-}
+using ChangeFor = std::function<NameChange(Inode&)>;
 
 proto::BatchRequest::Part& add_part(const Client& client, const Batch::Part& part, BatchCall& call) {
   proto::BatchRequest::Part& wire = *call.request.add_parts();
@@ -22,11 +18,13 @@ proto::BatchRequest::Part& add_part(const Client& client, const Batch::Part& par
   return wire;
 }
 
-void add_edit(const Client& client, const BatchCall::Place& place, NameChange edit,
+void add_edit(const Client& client, const BatchCall::Place& place, const ChangeFor& change_for,
               proto::BatchRequest::Part& wire, BatchCall& call) {
   const Batch::Part& part = *place.first;
   const auto& [name, change] = *place.second;
-  const Fate fate = fate_of(change);
+  const auto* save = std::get_if<Batch::Save>(&change.what);
+  const Fate fate = save == nullptr ? Fate::stays : save->fate;
+  NameChange edit = save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what);
   if (change.own_version != 0) edit.options.changed = change.changed;
   // Under a claim the condition has been checked already, perhaps against a version of the job's own. And a
   // removal takes whatever has the name.
@@ -42,17 +40,11 @@ void add_edit(const Client& client, const BatchCall::Place& place, NameChange ed
   if (fate == Fate::removed || fate == Fate::renamed) written.mutable_save()->set_then_unlink(true);
   if (Upload* upload = std::get_if<Upload>(&edit.action))
     call.uploads.emplace_back(&written, std::move(*upload));
-  if (!std::holds_alternative<Removal>(edit.action)) call.places.push_back(place);
+  const bool leaves_entry = !std::holds_alternative<Removal>(edit.action);
+  if (!part.claimed && leaves_entry && fate == Fate::stays)
+    call.kept_entries[call.cached.size()] = call.places.size();
   if (!part.claimed) call.cached.push_back({part.directory->entry.capability, name});
-}
-
-// One part on the wire may change a name only once.
-void add_passing(const Client& client, Batch::Part& part, const std::function<NameChange(Inode&)>& change_for,
-                 BatchCall& call) {
-  for (Batch::Named& named : part.passing) {
-    Inode& inode = *std::get<Batch::Save>(named.second.what).inode;
-    add_edit(client, {&part, &named}, change_for(inode), add_part(client, part, call), call);
-  }
+  if (leaves_entry) call.places.push_back(place);
 }
 
 }  // namespace
@@ -99,7 +91,9 @@ BatchCall write_batch(const Client& client, Batch& batch,
   for (const uint64_t object : order) {
     Batch::Part& part = batch.parts.at(object);
     const Capability& capability = part.directory->entry.capability;
-    add_passing(client, part, change_for, call);
+    // One part on the wire may change a name only once.
+    for (Batch::Named& named : part.passing)
+      add_edit(client, {&part, &named}, change_for, add_part(client, part, call), call);
     proto::BatchRequest::Part& wire = add_part(client, part, call);
     if (part.claimed && !removed.contains(object)) wire.set_modified(part.modified);
     if (part.made) {
@@ -132,10 +126,9 @@ BatchCall write_batch(const Client& client, Batch& batch,
         home.set_mode(mkdir->mode);
         home.set_changed(change.changed);
         homes.emplace_back(&part, &named);
+        if (!part.claimed) call.cached.push_back({capability, name});
       } else if (!std::holds_alternative<Batch::RenamedAway>(change.what)) {
-        const auto* save = std::get_if<Batch::Save>(&change.what);
-        add_edit(client, {&part, &named},
-                 save != nullptr ? change_for(*save->inode) : std::get<NameChange>(change.what), wire, call);
+        add_edit(client, {&part, &named}, change_for, wire, call);
       }
     }
     for (const auto* later : {&renames, &homes}) std::ranges::copy(*later, std::back_inserter(call.places));
@@ -160,12 +153,8 @@ Result<std::vector<Entry>> BatchCall::send(const Client& client,
     if (!changed) return fail(changed.error());
     entries = WICK_TRY(name_calls::entries_of(*changed));
     if (entries.size() != places.size()) return fail(Code::outcome_unknown, "the reply is malformed");
-    auto touched = cached.begin();
-    for (size_t index = 0; index < places.size(); ++index) {
-      if (places[index].first->claimed) continue;
-      if (fate_of(places[index].second->second) == Fate::stays && may_cache(*touched))
-        touched->afterwards = entries[index];
-      ++touched;
+    for (const auto& [name, place] : kept_entries) {
+      if (may_cache(cached[name])) cached[name].afterwards = entries[place];
     }
     return {};
   };

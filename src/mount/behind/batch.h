@@ -46,9 +46,10 @@ struct Batch {
 
   struct Part {
     InodeRef directory;
-    ClaimedRef claimed;  // Null if the directory is not claimed, in which case the part has only saves.
+    ClaimedRef claimed;  // Null if the directory is not claimed.
     std::map<std::string, Change> changes = {};
-    // The saves that have lost their names again, in order. They are committed for the history's sake.
+    // In order: saves that have lost their names again, which the history must have, and removals of claimed
+    // names.
     std::list<Named> passing = {};
     int64_t modified = 0;
     std::vector<ClaimedRef> removed = {};  // Its subdirectories that go.
@@ -74,6 +75,9 @@ struct Batch {
   Instant due = kNever;
   // It has the job's declared outputs, which must be committed all together or not at all.
   bool has_outputs = false;
+  // It has a removal or a `mkdir` at a claimed name. All its changes then rest on claims, and are never sent
+  // one by one.
+  bool is_indivisible = false;
   // The reservations of names that the job has given up. Another machine may use such a name as a lock, so it
   // must stay reserved until what was done under it is committed.
   std::vector<std::pair<std::string, std::unique_ptr<Reservation>>> reservations;
@@ -91,7 +95,8 @@ struct BatchCall {
   proto::BatchRequest request;
   std::string bulk;
   std::vector<Place> places;
-  std::vector<TouchedName> cached;  // The names in directories that are not claimed.
+  std::vector<TouchedName> cached;        // The names in directories that are not claimed.
+  std::map<size_t, size_t> kept_entries;  // For those that stay, by index: the index of the place.
   std::vector<std::pair<proto::NameEdit*, Upload>> uploads;
 };
 

@@ -32,8 +32,60 @@ void Behind::expect_close(const InodeRef& inode) {
   if (enabled_) claimer_.expect_close(inode);
 }
 
+bool Behind::prepare_lookup(const Place& place) {
+  if (!enabled_) return false;
+  if (habits_.expects_temporary()) habits_.note_lookup(directory_of(place), place.path());
+  if (queue_.claim_on_removed(place)) return !tree_.inodes.unpublished(*place.parent, place.name);
+  queue_.wait_for_removal(*place.parent, place.name);
+  return false;
+}
+
+// The change must not be committed if an earlier save fails. That might be the copy for which a file goes.
+ClaimedNameRef Behind::guess_for(const Place& place, Habits::Write::Kind kind) {
+  tree_.claimed_names.await_guess(directory_of(place), place.name);
+  tree_.drafts.wait_for_releases_in_hand();
+  const Subject there = drafts_.subject_at(place);
+  if (!tree_.outputs.empty() || !there.plain || there.queued) return nullptr;
+  claimer_.note_write(place, kind);
+  const ClaimedNameRef guess = tree_.claimed_names.find_guess(directory_of(place), place.name);
+  const bool serves = guess && !tree_.claimed.includes(guess->directory.object) && queue_.has_room() &&
+                      queue_.has_only_claimed_changes();
+  return serves ? guess : nullptr;
+}
+
+Entry Behind::entry_for(const Place& place, const ClaimedDirectory& made, uint32_t mode) {
+  return {.name = place.name,
+          .capability = made.capability,
+          .version = ++last_version_,
+          .kind = EntryKind::directory,
+          .mode = mode,
+          .modified = made.modified,
+          .home = true,
+          .changed = made.modified};
+}
+
+InodeRef Behind::make_guessed_directory(const Place& place, uint32_t mode) {
+  if (!enabled_) return nullptr;
+  const ClaimedNameRef name = guess_for(place, Habits::Write::DIRECTORY);
+  const ClaimedRef made =
+      name && !name->entry && !name->spares.empty() ? tree_.claimed.make_behind(name) : nullptr;
+  if (!made) return nullptr;
+  tree_.claimed_names.take(directory_of(place), place.name, std::nullopt);
+  const Entry& entry = name->entry.emplace(entry_for(place, *made, mode));
+  name->has_directory = true;
+  InodeRef inode = tree_.inodes.add(place.parent, entry);
+  queue_.part_for(place.parent, nullptr);
+  Batch::Part& part = queue_.part_for(inode, made);
+  part.made = true;
+  part.spare_of = name->claim->id();
+  queue_.add_under_name(place, name, {Batch::MakeDirectory{made, mode}, entry.version, entry.changed});
+  tree_.inodes.note_own_change(*place.parent, entry.changed);
+  return inode;
+}
+
 InodeRef Behind::make_directory(const Place& place, uint32_t mode) {
   const Finally count([this] { count_change(); });
+  if (InodeRef made = make_guessed_directory(place, mode)) return made;
   const ClaimedRef parent = claimed_for_change(*place.parent);
   const Subject there = parent ? drafts_.subject_at(place) : Subject{false};
   if (!there.plain || there.queued || parent->find(place.name) != nullptr ||
@@ -43,14 +95,7 @@ InodeRef Behind::make_directory(const Place& place, uint32_t mode) {
   if (!made) return nullptr;
   if (queue_.open_change(place) != nullptr) queue_.seal();
   parent->modified = made->modified;
-  const Entry& entry = parent->entries[place.name] = {.name = place.name,
-                                                      .capability = made->capability,
-                                                      .version = ++last_version_,
-                                                      .kind = EntryKind::directory,
-                                                      .mode = mode,
-                                                      .modified = made->modified,
-                                                      .home = true,
-                                                      .changed = made->modified};
+  const Entry& entry = parent->entries[place.name] = entry_for(place, *made, mode);
   InodeRef inode = tree_.inodes.add(place.parent, entry);
   // The parent's part comes first, so that nothing ends the batch between the two.
   queue_.part_for(place.parent, parent);
@@ -108,6 +153,15 @@ bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
       });
 }
 
+bool Behind::remove_guessed(const Place& place) {
+  const ClaimedNameRef guess = guess_for(place, Habits::Write::REPLACES);
+  if (!guess || !guess->entry || guess->entry->links > 1) return false;
+  tree_.claimed_names.take(directory_of(place), place.name, std::nullopt);
+  queue_.add_under_name(place, guess, {NameChange{place.name, Removal::not_directory}});
+  tree_.inodes.note_own_change(*place.parent, tree_.committer.wall_time());
+  return true;
+}
+
 bool Behind::remove(const Place& place, Removal removal) {
   const Finally count([this] { count_change(); });
   if (!enabled_) return false;
@@ -120,6 +174,7 @@ bool Behind::remove(const Place& place, Removal removal) {
       return true;
     queue_.flush();  // Only what has been committed can go into the history.
   }
+  if (removal == Removal::not_directory && remove_guessed(place)) return true;
   const ClaimedRef parent = claimed_for_change(*place.parent, Change::other);
   const Subject there = parent ? drafts_.subject_at(place) : Subject{false};
   const Entry* entry = there.plain && !there.queued ? parent->find(place.name) : nullptr;

@@ -31,6 +31,9 @@ class Behind {
   bool covers_close(const Inode& inode) { return claimer_.covers_close(inode); }
   Result<std::unique_ptr<Reservation>> reserve(const Place& place);
 
+  // True if the job has removed the name, and nobody else can have made it since. Blocks.
+  bool prepare_lookup(const Place& place);
+
   InodeRef make_directory(const Place& place, uint32_t mode);
   InodeRef make_symlink(const Place& place, const std::string& points_to);
   InodeRef link(Inode& inode, const Place& place);
@@ -45,6 +48,10 @@ class Behind {
  private:
   using Change = Claimer::Change;
   ClaimedRef claimed_for_change(const Inode& directory, Change change = Change::makes_name);
+  ClaimedNameRef guess_for(const Place& place, Habits::Write::Kind kind);
+  Entry entry_for(const Place& place, const ClaimedDirectory& made, uint32_t mode);
+  InodeRef make_guessed_directory(const Place& place, uint32_t mode);
+  bool remove_guessed(const Place& place);
   bool may_remove_directory(const Entry& entry, const Place& place);
   bool move_entry(const Place& from, const Place& to, bool may_replace);
   bool amend_entry(Inode& inode, const NameOptions& options);

@@ -19,7 +19,13 @@ constexpr Duration kRefusalLasts = 2s;
 // node's.
 constexpr Duration kKeptIdle = 2s;
 constexpr size_t kMostClaimed = 4096;
-constexpr uint32_t kFirstSpares = 32;
+
+// The claim that keeps others out of it.
+Claim& guarantor_of(const ClaimedDirectory& directory) {
+  const ClaimedRef above = directory.made_under.lock();
+  const ClaimedDirectory& top = above ? *above : directory;
+  return *(top.made_at ? top.made_at->claim : top.claim);
+}
 
 }  // namespace
 
@@ -48,8 +54,7 @@ std::vector<ClaimedRef> ClaimedDirectories::all() const {
 }
 
 Instant ClaimedDirectories::fresh_until(const ClaimedDirectory& directory) const {
-  const ClaimedRef guarantor = directory.made_under.lock();
-  Claim& claim = *(guarantor ? *guarantor : directory).claim;
+  Claim& claim = guarantor_of(directory);
   if (!directory.trusted || directory.state == State::returning || directory.state == State::ended) return {};
   return std::min(claim.safe_until(), loop_.now() + usable_part(kCacheLease));
 }
@@ -68,8 +73,7 @@ Result<ClaimedRef> ClaimedDirectories::find_confirmed(const Capability& director
     give_back(found);
     return nullptr;
   }
-  const ClaimedRef guarantor = found->made_under.lock();
-  WICK_TRY(client_.session.claims().confirm_held((guarantor ? guarantor : found)->claim->id(), deadline));
+  WICK_TRY(client_.session.claims().confirm_held(guarantor_of(*found).id(), deadline));
   return find(directory);
 }
 
@@ -93,7 +97,8 @@ ClaimedRef ClaimedDirectories::prepare() {
   const auto recalled = [this, &state = directory->state, weak](const proto::RecallRequest&) {
     // The grant may be waiting for the very machine that wants the directory.
     if (state == State::asked) state = State::ended;
-    changed_.wait_for([&] { return state != State::unmade || !weak.lock()->made_under.expired(); });
+    changed_.wait_for(
+        [&] { return state != State::unmade || !weak.lock()->made_under.expired() || weak.lock()->made_at; });
     give_back_soon(weak.lock());
     changed_.wait_for([&] { return state == State::ended; });
     return Claim::answer(proto::RecallReply::RELEASED);
@@ -131,7 +136,9 @@ void ClaimedDirectories::add(const ClaimedRef& directory,
 
 void ClaimedDirectories::claim(const WantedClaim& wanted) {
   const Capability& capability = wanted.directory;
-  if (!may_claim(capability)) return;
+  // The grant's entries would not show such a change.
+  const uint64_t changes_under_names = hooks_.changes_under_names();
+  if (!may_claim(capability) || changes_under_names == 0) return;
   const ClaimedRef directory = prepare();
   directory->capability = capability;
   directory->state = State::asked;
@@ -146,7 +153,8 @@ void ClaimedDirectories::claim(const WantedClaim& wanted) {
   auto reply = proto::DirectoryStub(client_.session.kernel())
                    .claim_directory(capability, request, {client_.deadline()});
   auto entries = reply ? name_calls::entries_from(*reply->mutable_entries()) : fail(reply.error());
-  if (!entries || !reply->listed() || directory->state != State::asked) {
+  if (!entries || !reply->listed() || directory->state != State::asked ||
+      hooks_.changes_under_names() != changes_under_names) {
     if (wanted.basis == WantedClaim::Basis::need) note_refusal(capability.object);
     return;
   }
@@ -197,8 +205,21 @@ ClaimedRef ClaimedDirectories::make_behind(const ClaimedDirectory& parent) {
   return directory;
 }
 
+ClaimedRef ClaimedDirectories::make_behind(const ClaimedNameRef& name) {
+  const Result<Capability> first = Capability::from_wire(name->spares[0]);
+  if (!first || claimed_.size() >= kMostClaimed) return nullptr;
+  const ClaimedRef directory = prepare();
+  directory->capability = *first;
+  directory->made_at = name;
+  directory->modified = loop_.wall_time();
+  add(directory, name->spares);
+  directory->spares->capabilities.pop_front();
+  return directory;
+}
+
 void ClaimedDirectories::made(const ClaimedRef& directory, Instant asked) {
   directory->made_under.reset();
+  directory->made_at = nullptr;
   if (directory->state == State::unmade) directory->state = State::held;
   directory->claim->granted(asked, kClaimSilence);
 }

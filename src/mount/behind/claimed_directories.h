@@ -10,6 +10,7 @@
 
 #include "client/claims/claim.h"
 #include "client/names/name_cache.h"
+#include "mount/behind/claimed_names.h"
 #include "mount/behind/own_reservations.h"
 #include "wick/names.h"
 
@@ -17,6 +18,8 @@ namespace wick::mount {
 
 // An entry that has not been committed yet has a version from here up.
 inline constexpr uint64_t kFirstOwnVersion = uint64_t{1} << 63;
+
+inline constexpr uint32_t kFirstSpares = 32;
 
 struct ClaimedDirectory;
 using ClaimedRef = std::shared_ptr<ClaimedDirectory>;
@@ -50,6 +53,7 @@ struct ClaimedDirectory {
   int64_t modified = 0;
   std::shared_ptr<Spares> spares;
   std::weak_ptr<ClaimedDirectory> made_under;  // While it is unmade, the directory whose claim covers it.
+  ClaimedNameRef made_at;                      // Or else the name whose claim does.
   OwnReservations reservations;
   uint64_t last_batch = 0;  // The last batch that changes it.
   Instant last_changed;
@@ -75,6 +79,9 @@ class ClaimedDirectories {
     std::function<void(const Capability&)> uncover_closes;
     // Blocks until Linux has none of the directory's names.
     std::function<void(const Capability&)> drop_from_linux;
+    // Changes with each removal or `mkdir` that is left behind in a directory that is not claimed, and is 0
+    // while one is.
+    std::function<uint64_t()> changes_under_names;
   };
 
   ClaimedDirectories(const Client& client, Hooks hooks);
@@ -98,6 +105,8 @@ class ClaimedDirectories {
   Result<Entry> make_at_servers(const Target& target, uint32_t mode);
   // Makes one with a spare number; null if there is none. The caller has it committed, and then calls `made`.
   ClaimedRef make_behind(const ClaimedDirectory& parent);
+  // The same under a claim on its name, which must have spare numbers.
+  ClaimedRef make_behind(const ClaimedNameRef& name);
   void made(const ClaimedRef& directory, Instant asked);
 
   // These three tell of a change that went to the servers, if its directory is claimed. No entry is a

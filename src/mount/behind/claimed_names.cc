@@ -74,15 +74,34 @@ ClaimedNameRef ClaimedNames::begin(const Capability& directory, const std::strin
   return claimed;
 }
 
-void ClaimedNames::guess(const Capability& directory, const std::string& name, std::optional<Entry> entry) {
+bool ClaimedNames::guess(const Capability& directory, const std::string& name, std::optional<Entry> entry) {
   // The job's own change may still be on its way, and no claim of its own would hold that up.
   const bool may_have_changed =
       changed_names_.size() >= kMostChangesNoted || changed_names_.contains({directory.object, name});
-  if (may_have_changed || find(directory, name) || claimed_.size() >= kMostClaimed) return;
+  if (may_have_changed || find(directory, name) || claimed_.size() >= kMostClaimed) return false;
   ++loop_.counter("mount_names_guessed_total");
   const ClaimedNameRef claimed = begin(directory, name, entry ? entry->version : 0);
   claimed->is_unused_guess = true;
   claimed->entry = std::move(entry);
+  return true;
+}
+
+void ClaimedNames::guess_directory(const Capability& directory, const std::string& name, uint32_t spares) {
+  if (guess(directory, name, std::nullopt)) find(directory, name)->spares_wanted = spares;
+}
+
+void ClaimedNames::await_guess(const Capability& directory, const std::string& name) {
+  if (const ClaimedNameRef found = find(directory, name); found && found->is_unused_guess)
+    changed_.wait_for([&] { return found->state != State::asked; });
+}
+
+ClaimedNameRef ClaimedNames::find_made(const Capability& directory, const std::string& name) {
+  ClaimedNameRef found = find(directory, name);
+  if (!found || !found->has_directory) return nullptr;
+  // Through a different capability its entry would show different rights.
+  if (found->directory == directory && found->claim->safe_until() > loop_.now()) return found;
+  recall(*found);
+  return nullptr;
 }
 
 ClaimedNameRef ClaimedNames::find_guess(const Capability& directory, const std::string& name) const {
@@ -106,10 +125,8 @@ std::unique_ptr<Reservation> ClaimedNames::reserve(const Capability& directory, 
 
 void ClaimedNames::note_change(const Capability& directory, const std::string& name) {
   if (changed_names_.size() < kMostChangesNoted) changed_names_.emplace(directory.object, name);
-  if (const ClaimedNameRef found = find(directory, name); found && found->is_unused_guess) {
-    found->state = State::returning;
-    changed_.notify_all();
-  }
+  const ClaimedNameRef found = find(directory, name);
+  if (found && (std::exchange(found->has_directory, false) || found->is_unused_guess)) begin_return(*found);
 }
 
 // One thread sees a claim through its whole life.
@@ -137,15 +154,21 @@ Result<void> ClaimedNames::ask_for(ClaimedName& name, std::optional<uint64_t> if
   name.claim = std::make_unique<Claim>(client_, Claim::Handlers{recalled});
   proto::ClaimTerms terms;
   terms.set_is_guess(name.is_unused_guess);
+  terms.set_spares(name.spares_wanted);
   // The claim ends the node's lease on the name. The job has done nothing there yet, so its own mount must
   // drop the name too.
   Client client = client_;
   if (name.is_unused_guess) client.watcher = nullptr;
-  return claim_name(client, *name.claim, name.directory, name.name, if_version, terms);
+  return claim_name(client, *name.claim, name.directory, name.name, if_version, terms, &name.spares);
+}
+
+void ClaimedNames::begin_return(ClaimedName& name) {
+  if (name.state != State::ended) name.state = State::returning;
+  changed_.notify_all();
 }
 
 void ClaimedNames::recall(ClaimedName& name) {
-  if (name.state != State::ended) give_back_soon(name.directory, name.name);
+  begin_return(name);
   changed_.wait_for([&] { return name.state == State::ended; });
 }
 
@@ -155,10 +178,7 @@ void ClaimedNames::give_back(const Capability& directory, const std::string& nam
 
 void ClaimedNames::give_back_soon(const Capability& directory, const std::string& name) {
   note_change(directory, name);
-  const ClaimedNameRef claimed = find(directory, name);
-  if (!claimed) return;
-  claimed->state = State::returning;
-  changed_.notify_all();
+  if (const ClaimedNameRef claimed = find(directory, name)) begin_return(*claimed);
 }
 
 void ClaimedNames::end(const ClaimedNameRef& name) {

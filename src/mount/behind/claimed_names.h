@@ -27,7 +27,10 @@ struct ClaimedName {
   uint64_t last_batch = 0;  // The last batch that rests on it.
   Instant last_used = {};
   bool is_unused_guess = false;  // It was asked for ahead of the job, which has not come to the name yet.
-  std::optional<Entry> entry = std::nullopt;  // If so, this is what the name stands for.
+  bool has_directory = false;    // The job has made one under it, and has not changed the name since.
+  std::optional<Entry> entry = std::nullopt;  // In those two cases, what the name stands for.
+  uint32_t spares_wanted = 0;
+  google::protobuf::RepeatedPtrField<std::string> spares = {};
   OwnReservations reservations = {};
   std::unique_ptr<Claim> claim = nullptr;
 };
@@ -47,8 +50,15 @@ class ClaimedNames {
   // Blocks until the name is claimed. False if another machine is using it, or if it is not at that version.
   bool take(const Capability& directory, const std::string& name, std::optional<uint64_t> if_version);
 
-  // Starts to claim a name that will probably be written, if it still stands for this. Never blocks.
-  void guess(const Capability& directory, const std::string& name, std::optional<Entry> entry);
+  // Starts to claim a name that will probably be written, if it still stands for this. False if it is
+  // not tried. Never blocks.
+  bool guess(const Capability& directory, const std::string& name, std::optional<Entry> entry);
+  // The same for a name at which a directory will probably be made.
+  void guess_directory(const Capability& directory, const std::string& name, uint32_t spares);
+  // Blocks while a guess at the name is being asked for.
+  void await_guess(const Capability& directory, const std::string& name);
+  // Null unless the job has made a directory under the name's claim. Blocks if that may have been revoked.
+  ClaimedNameRef find_made(const Capability& directory, const std::string& name);
   // Null unless the name has an unused guess, whose entry may be shown. No cache may hold a claimed name.
   ClaimedNameRef find_guess(const Capability& directory, const std::string& name) const;
   // Uses such a guess for an exclusive create. Null if there is none, or the name exists. Blocks.
@@ -69,6 +79,7 @@ class ClaimedNames {
                        std::optional<uint64_t> if_version);
   Result<void> ask_for(ClaimedName& name, std::optional<uint64_t> if_version);
   void keep(const ClaimedNameRef& name, std::optional<uint64_t> if_version);
+  void begin_return(ClaimedName& name);
   void recall(ClaimedName& name);
 
   Client client_;

@@ -76,7 +76,10 @@ Result<std::unique_ptr<Reservation>> Claimer::reserve(const Place& place) {
   if (tree_.outputs.empty()) {
     note_write(place, Habits::Write::EXCLUSIVE);
     if (auto own = tree_.claimed_names.reserve(directory_of(place), place.name)) return own;
+    if (const ClaimedNameRef name = queue_.claim_on_removed(place))
+      return name->reservations.reserve(place.name);
   }
+  queue_.wait_for_removal(*place.parent, place.name);
   if (const ClaimedRef claimed = directory_for(*place.parent, Change::reserves_name))
     return tree_.claimed.reserve(claimed, place.name);
   const uint64_t directory = place.parent->entry.capability.object;

@@ -22,10 +22,11 @@ constexpr size_t kMostChanges = 4 * kFullBatch;
 std::vector<InodeRef> drafts_of(const Batch::Part& part) {
   std::vector<InodeRef> drafts;
   drafts.reserve(part.passing.size() + part.changes.size());
-  for (const auto& [name, change] : part.passing) drafts.push_back(std::get<Batch::Save>(change.what).inode);
-  for (const Batch::Change& change : part.changes | std::views::values) {
-    if (const auto* save = std::get_if<Batch::Save>(&change.what)) drafts.push_back(save->inode);
-  }
+  const auto add = [&](const Batch::Named& each) {
+    if (const auto* save = std::get_if<Batch::Save>(&each.second.what)) drafts.push_back(save->inode);
+  };
+  std::ranges::for_each(part.passing, add);
+  std::ranges::for_each(part.changes, add);
   return drafts;
 }
 
@@ -65,6 +66,21 @@ void CommitQueue::add(const Place& place, const ClaimedRef& claimed, Batch::Chan
   part_for(place.parent, claimed).changes.insert_or_assign(place.name, std::move(change));
   tree_.claimed_names.note_change(directory_of(place), place.name);
   send_within(delay);
+  ++place.parent->directory->changes;
+  ++tree_.loop.counter("mount_changes_behind_total");
+}
+
+void CommitQueue::add_under_name(const Place& place, const ClaimedNameRef& name, Batch::Change change) {
+  Batch::Part& part = part_for(place.parent, nullptr);
+  if (std::holds_alternative<Batch::MakeDirectory>(change.what)) {
+    part.changes.emplace(place.name, std::move(change));
+  } else {
+    part.passing.emplace_back(place.name, std::move(change));
+  }
+  rest_on(name);
+  open_->is_indivisible = true;
+  last_under_name_ = open_->number;
+  send_within(kClaimedDelay);
   ++place.parent->directory->changes;
   ++tree_.loop.counter("mount_changes_behind_total");
 }
@@ -159,6 +175,16 @@ void CommitQueue::wait_for_sent(const Inode& directory, const std::string& name)
   if (!part->second.claimed && (name.empty() || part->second.changes.contains(name))) flush_through(sent_);
 }
 
+ClaimedNameRef CommitQueue::claim_on_removed(const Place& place) {
+  const Capability& directory = directory_of(place);
+  if (!open_ || tree_.claimed.includes(directory.object)) return nullptr;
+  const ClaimedNameRef name = tree_.claimed_names.find_open(directory, place.name);
+  return name && name->last_batch == open_->number && open_change(place) == nullptr &&
+                 open_->has_passed(directory.object, place.name)
+             ? name
+             : nullptr;
+}
+
 void CommitQueue::wait_for_removal(const Inode& directory, const std::string& name) {
   const uint64_t object = directory.entry.capability.object;
   const auto removes = [&](const std::unique_ptr<Batch>& batch) {
@@ -205,6 +231,8 @@ std::vector<ClaimedNameRef> CommitQueue::names_ending_with(const Batch& batch) c
   };
   std::vector<ClaimedNameRef> ending;
   std::ranges::copy_if(batch.names, std::back_inserter(ending), [&](const ClaimedNameRef& name) {
+    // Linux may have a new directory's name for as long as the claim is good.
+    if (name->has_directory && !ending_) return false;
     return name->state != ClaimedName::State::ended && name->last_batch == batch.number && !is_open(*name);
   });
   return ending;
@@ -217,7 +245,7 @@ Result<void> CommitQueue::commit(Batch& batch) {
   if (batch.parts.empty()) return {};
   Result<void> committed = commit_together(batch);
   const auto is_claimed = [](const auto& each) { return each.second.claimed != nullptr; };
-  if (committed || batch.has_outputs || may_pass(committed.error()) ||
+  if (committed || batch.has_outputs || batch.is_indivisible || may_pass(committed.error()) ||
       committed.error().code == Code::fenced || std::ranges::all_of(batch.parts, is_claimed)) {
     return committed;
   }
@@ -320,15 +348,19 @@ void CommitQueue::take_entry(const BatchCall::Place& place, Entry entry) {
     return tree_.drafts.end_queued(*save->inode, {});
   }
   // A later change to the name has a version of its own.
-  const auto kept = part.claimed->entries.find(name);
-  if (kept == part.claimed->entries.end() || kept->second.version != change.own_version) return;
-  for (const InodeRef& directory :
-       tree_.inodes.directories(part.claimed->capability.port, part.claimed->object())) {
+  const Capability& capability = part.directory->entry.capability;
+  Entry* kept = nullptr;
+  if (part.claimed && part.claimed->entries.contains(name)) kept = &part.claimed->entries.at(name);
+  if (const ClaimedNameRef own = tree_.claimed_names.find(capability, name);
+      !part.claimed && own && own->entry)
+    kept = &*own->entry;
+  if (kept == nullptr || kept->version != change.own_version) return;
+  for (const InodeRef& directory : tree_.inodes.directories(capability.port, capability.object)) {
     for (const InodeRef& inode : tree_.inodes.at_name(*directory, name)) {
       if (inode->entry.version == change.own_version) inode->entry.version = entry.version;
     }
   }
-  kept->second = std::move(entry);
+  *kept = std::move(entry);
 }
 
 void CommitQueue::give_up(Batch& batch, const Error& cause) {
@@ -337,9 +369,10 @@ void CommitQueue::give_up(Batch& batch, const Error& cause) {
   tree_.drafts.failures().lose_change(cause);
   for (const Batch::Part& part : batch.parts | std::views::values) {
     // Only the batch knows where a passing file was.
-    for (const auto& [name, change] : part.passing)
-      std::get<Batch::Save>(change.what)
-          .inode->writing->spoil(DraftState::failed, told, {part.directory, name});
+    for (const auto& [name, change] : part.passing) {
+      if (const auto* save = std::get_if<Batch::Save>(&change.what))
+        save->inode->writing->spoil(DraftState::failed, told, {part.directory, name});
+    }
     for (const InodeRef& inode : drafts_of(part)) tree_.drafts.end_queued(*inode, fail(cause));
   }
 }

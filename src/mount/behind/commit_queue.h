@@ -55,6 +55,10 @@ class CommitQueue {
   // If so, a change in the queue can fail only if all that follow it fail too.
   bool has_only_claimed_changes() const;
   bool touches(uint64_t directory) const;
+  // Adds a removal or a `mkdir` at a claimed name, in a directory that is not claimed.
+  void add_under_name(const Place& place, const ClaimedNameRef& name, Batch::Change change);
+  // Rises with those, but is 0 while any has yet to be committed.
+  uint64_t changes_under_names() const { return done_ < last_under_name_ ? 0 : 1 + last_under_name_; }
 
   // These block until the batches have been committed, or have failed.
   void flush();
@@ -62,6 +66,8 @@ class CommitQueue {
   // Blocks while a batch is on its way that saves this name, or with no name any, in a directory that is not
   // claimed. Another machine's version may follow it, so its draft no longer answers for the name.
   void wait_for_sent(const Inode& directory, const std::string& name);
+  // The claim on a name that the open batch leaves absent, if it rests on one.
+  ClaimedNameRef claim_on_removed(const Place& place);
   // Blocks until a passing file at this name, or with no name any, has been committed, in a directory that is
   // not claimed. Until then the servers may show an entry that its removal takes away.
   void wait_for_removal(const Inode& directory, const std::string& name);
@@ -84,6 +90,7 @@ class CommitQueue {
   uint64_t last_number_ = 0;
   uint64_t sent_ = 0;
   uint64_t done_ = 0;
+  uint64_t last_under_name_ = 0;
   bool ending_ = false;
   std::optional<Error> failure_;
   Signal changed_;

@@ -8,7 +8,10 @@ namespace {
 using Write = Habits::Write;
 
 // A job that writes more does better to claim the directory.
-constexpr int kMostWrites = 8;
+constexpr int kMostWrites = 32;
+// How a temporary name resembles the last one: they differ only in a few characters at the end.
+constexpr size_t kMostRandom = 8;
+constexpr size_t kLeastFixed = 2;
 // The last job may have been cold, and so far slower than this one.
 constexpr Duration kFurthestAhead = 1s;
 constexpr Duration kTimeStep = 100ms;
@@ -43,8 +46,12 @@ void Habits::begin(const CommandLine& command, ProfileStore& store,
     if (const Duration left(last_.rests_until() - loop_.wall_time()); left > 0s && left <= kLongRest) return;
     for (const Write& write : last_.writes()) {
       // A folder that the command does not name goes with the directory in which it ran.
-      if (write.is_likely() && (!write.pattern().has_folder() || last_.directory() == directory_))
+      if (write.pattern().has_folder() && last_.directory() != directory_) continue;
+      if (write.kind() == Write::TEMPORARY) {
+        if (auto path = patterns_->path_of(write.pattern())) temporaries_.push_back("/" + *path);
+      } else if (write.is_likely()) {
         threads_.spawn([this, &write] { claim_ahead(write); });
+      }
     }
   });
 }
@@ -61,6 +68,7 @@ void Habits::claim_ahead(const Write& write) {
   if (find_like(own_, write) != nullptr) return;
   const Result<Capability> directory = find_directory(folder_of(*path));
   if (!directory || !directory->allows(kRead | kWrite) || directories_.includes(directory->object)) return;
+  if (write.kind() == Write::DIRECTORY) return names_.guess_directory(*directory, name, kFirstSpares);
   NameCache& cache = client_.session.name_cache();
   std::optional<Entry> entry;
   if (const CachedDirectory* cached = cache.cached(*directory);
@@ -105,7 +113,21 @@ void Habits::note_gone(std::string_view path) {
   const auto found = std::ranges::find_if(writes, [&](const Write& each) {
     return each.kind() == Write::EXCLUSIVE && patterns_->path_of(each.pattern()) == path.substr(1);
   });
-  if (found != writes.end()) writes.erase(found);
+  if (found != writes.end()) found->set_kind(Write::TEMPORARY);
+}
+
+void Habits::note_lookup(const Capability& directory, std::string_view path) {
+  const std::string name(path.substr(path.rfind('/') + 1));
+  if (name.size() <= kLeastFixed) return;
+  const std::string_view fixed =
+      path.substr(0, path.size() - std::min(kMostRandom, name.size() - kLeastFixed));
+  const auto like = std::ranges::find_if(temporaries_, [&](const std::string& each) {
+    return each.size() == path.size() && each.starts_with(fixed) && each != path;
+  });
+  if (like == temporaries_.end() || !directory.allows(kRead | kWrite) ||
+      directories_.includes(directory.object) || is_declared_(name))
+    return;
+  if (names_.guess(directory, name, std::nullopt)) temporaries_.erase(like);
 }
 
 void Habits::note_slow_look(uint64_t directory) {

@@ -26,6 +26,10 @@ class Habits {
   void note_write(std::string_view path, Write::Kind kind);
   // For a name that it has removed or renamed.
   void note_gone(std::string_view path);
+  // Linux looks a name up before it creates it, so the claim on a random one can be asked for beside that
+  // lookup.
+  bool expects_temporary() const { return !temporaries_.empty(); }
+  void note_lookup(const Capability& directory, std::string_view path);
   // For a look at a directory's time that has had to ask the servers, which its own guesses may have caused.
   void note_slow_look(uint64_t directory);
   // True if the last job made no more than this one now has.
@@ -55,6 +59,7 @@ class Habits {
   Instant began_;
   proto::Habits last_;
   proto::Habits own_;
+  std::vector<std::string> temporaries_;  // Paths like those that the job has yet to make.
   uint32_t changes_ = 0;
   uint32_t slow_looks_ = 0;
   bool has_hindered_itself_ = false;

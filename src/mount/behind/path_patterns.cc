@@ -23,14 +23,18 @@ PathPatterns::Pattern PathPatterns::pattern_of(std::string_view path) const {
   const std::string_view name = name_of(path);
   Pattern pattern;
   std::pair<size_t, bool> best = {0, true};
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    const std::string_view given = name_of(paths_[index]);
-    const std::string_view start = name.starts_with(given) ? given : given.substr(0, given.rfind('.'));
-    const std::pair fit = {start.size(), folder_of(paths_[index]) == folder_of(path)};
-    if (!name.starts_with(start) || fit <= best) continue;
-    best = fit;
-    pattern.set_path(index);
-    pattern.set_dropped(std::string(given.substr(start.size())));
+  for (const bool of_parent : {false, true}) {
+    for (size_t index = 0; index < paths_.size(); ++index) {
+      const std::string_view whole = of_parent ? folder_of(paths_[index]) : paths_[index];
+      const std::string_view given = name_of(whole);
+      const std::string_view start = name.starts_with(given) ? given : given.substr(0, given.rfind('.'));
+      const std::pair fit = {start.size(), folder_of(whole) == folder_of(path)};
+      if (!name.starts_with(start) || fit <= best || (of_parent && whole != path)) continue;
+      best = fit;
+      pattern.set_path(index);
+      pattern.set_of_parent(of_parent);
+      pattern.set_dropped(std::string(given.substr(start.size())));
+    }
   }
   if (!pattern.has_path() || !best.second) pattern.set_folder(std::string(folder_of(path)));
   pattern.set_middle(std::string(name.substr(best.first)));
@@ -56,7 +60,8 @@ std::optional<std::string> PathPatterns::path_of(const Pattern& pattern) const {
   if ((pattern.has_path() && pattern.path() >= paths_.size()) || pattern.frame_digits() > kMaxNameSize ||
       (pattern.frame_digits() > 0 && frame_.empty()))
     return std::nullopt;
-  const std::string_view given = pattern.has_path() ? paths_[pattern.path()] : std::string_view();
+  std::string_view given = pattern.has_path() ? paths_[pattern.path()] : std::string_view();
+  if (pattern.of_parent()) given = folder_of(given);
   std::string name(name_of(given));
   if (!name.ends_with(pattern.dropped())) return std::nullopt;
   name.replace(name.size() - pattern.dropped().size(), pattern.dropped().size(), pattern.middle());

@@ -83,6 +83,7 @@ void QueuedDrafts::add_save(const Place& place, const ClaimedRef& claimed, Inode
   inode.writing->closed_as = ++closes_;
   const ClaimedNameRef name = tree_.claimed_names.find(directory_of(place), place.name);
   const bool has_name = !claimed && name && name->state == ClaimedName::State::held;
+  if (!claimed && !has_name && queue_.open() != nullptr && queue_.open()->is_indivisible) queue_.seal();
   if (has_name) {
     queue_.part_for(place.parent, claimed);
     queue_.rest_on(name);
@@ -177,9 +178,9 @@ void QueuedDrafts::take_out(const Place& place, Inode& draft) {
   const auto newest_first = part.passing | std::views::reverse;
   if (const auto before = std::ranges::find(newest_first, place.name, &Batch::Named::first);
       before != newest_first.end()) {
-    // That file has replaced whatever the servers have at the name.
-    Batch::Save::Fate& fate = std::get<Batch::Save>(before->second.what).fate;
-    if (fate == Batch::Save::Fate::replaced) fate = Batch::Save::Fate::renamed;
+    // That change has taken away whatever the servers have at the name.
+    auto* save = std::get_if<Batch::Save>(&before->second.what);
+    if (save != nullptr && save->fate == Batch::Save::Fate::replaced) save->fate = Batch::Save::Fate::renamed;
     if (part.claimed) part.claimed->entries.erase(place.name);
     part.changes.erase(place.name);
   } else if (save_at(place).replaces) {
@@ -219,6 +220,10 @@ bool QueuedDrafts::remove(const Place& place, bool is_hidden) {
   let_pass(place, Batch::Save::Fate::removed);
   ++place.parent->directory->changes;
   if (!part.claimed) {
+    // A later change that cannot be left behind would have to wait for this batch.
+    if (queue_.open()->parts.size() == 1 && part.changes.empty()) queue_.send_within(kLastChangeDelay);
+    // One that the servers have ends with the save.
+    if (auto& own = subject.queued->writing->reservation; own && own->token() == 0) own = nullptr;
     tree_.inodes.note_own_change(*place.parent, tree_.committer.wall_time());
     return true;
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "client/claims/reservation.h"
+#include "protocol/safety_times.h"
 
 namespace wick::mount {
 namespace {
@@ -130,6 +131,11 @@ Result<Leased<std::optional<Entry>>> Committer::lookup(const Client& reader, con
       const Entry* entry = own->find(name);
       return Leased{entry == nullptr ? std::nullopt : std::optional(*entry), claimed_.fresh_until(*own)};
     }
+    if (const ClaimedNameRef made = claimed_names_.find_made(directory, std::string(name))) {
+      const Instant until =
+          std::min(made->claim->safe_until(), client_.session.loop().now() + usable_part(kCacheLease));
+      return Leased{made->entry, made->state == ClaimedName::State::held ? until : Instant()};
+    }
     if (const ClaimedNameRef guess = claimed_names_.find_guess(directory, std::string(name)))
       return Leased{guess->entry, Instant()};
     const auto lookup = lookups_.insert(lookups_.end(), {directory.object, name});
@@ -177,7 +183,8 @@ std::optional<Leased<int64_t>> Committer::known_directory_time(const Capability&
 }
 
 Result<std::optional<Entry>> Committer::current(const Target& target) {
-  if (claimed_.find(target.start)) return WICK_TRY(lookup(client_, target.start, target.names.front())).value;
+  if (claimed_.find(target.start) || claimed_names_.find_made(target.start, target.names.front()))
+    return WICK_TRY(lookup(client_, target.start, target.names.front())).value;
   Result<Entry> entry = Names(client_).lookup(target);
   if (!entry && entry.error().code == Code::not_found) return std::nullopt;
   return WICK_TRY(std::move(entry));

@@ -196,7 +196,7 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 }  // namespace
 
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
-  tree.behind.queue().wait_for_removal(*parent, name);
+  if (tree.behind.prepare_lookup({parent, name})) return Found{};
   WICK_TRY(merge_shared_logs(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name);
       draft && !tree.drafts.sequels().note_lookup(*draft)) {

@@ -255,6 +255,14 @@ Result<void> rename_entry(Tree& tree, const Place& from, const LockedInodes& sou
   return {};
 }
 
+bool has_only_new_draft(const Tree& tree, const Place& place) {
+  const std::vector<InodeRef> inodes = tree.inodes.at_name(*place.parent, place.name);
+  const Writing* writing =
+      inodes.size() == 1 && inodes[0]->entry.version == 0 ? inodes[0]->writing.get() : nullptr;
+  return writing != nullptr && writing->is(DraftState::changed) && !writing->close_covered &&
+         !writing->hides_entry;
+}
+
 void unlink_inodes(Tree& tree, const Place& place) {
   for (const InodeRef& inode : tree.inodes.at_name(*place.parent, place.name)) Inodes::unlink(*inode);
 }
@@ -451,8 +459,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       return request.answer();
     }
     if (WICK_TRY(rename_as_sequel(tree, from, to, flags == 0, links))) return request.answer();
-    // A close that relies on the old name's claim must not be left without one while it moves.
-    tree.claimed_names.give_back(from.parent->entry.capability, from.name);
+    // A close that relies on the old name's claim must not be left without one while it moves. Only a call
+    // to the servers would end that claim meanwhile, and a file that they have never had needs none.
+    if (!has_only_new_draft(tree, from)) tree.claimed_names.give_back(directory_of(from), from.name);
+    const Finally left([&] { tree.claimed_names.give_back_soon(directory_of(from), from.name); });
     tree.drafts.wait_for_releases();
     LockedInodes source(tree, from);
     const LockedInodes replaced(tree, to);

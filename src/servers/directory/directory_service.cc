@@ -286,6 +286,12 @@ Result<Reply> DirectoryService::plan_and_commit(Call& call, const Request& reque
 
 Result<proto::Changed> DirectoryService::change(Call& call, const proto::ChangeRequest& request) {
   proto::Changed changed = WICK_TRY(plan_and_commit<proto::Changed>(call, request, &Planner::change));
+  if (const stored::Claim* guess =
+          request.edits().empty() ? nullptr : names_.claims().find(request.edits(0).claim().id());
+      guess != nullptr && guess->is_guess() && guess->object() == call.object()) {
+    add_spares(names_.keys(), object_number(names_.id(), ObjectKind::directory, guess->first_spare()),
+               guess->spares(), call.capability.rights, *changed.mutable_spares());
+  }
   if (request.origin().has_fence())
     names_.fresh_outputs().note(call.object(), request, call.message.bulk, request.origin().claimant());
   if (changed.entries_size() == 1 && request.edits(0).has_save()) {

@@ -73,6 +73,12 @@ Result<void> link_foreign(const Capability& capability, const NameEdit& edit, st
   return {};
 }
 
+Result<bool> spreads_children(NameGroup& names, uint64_t directory) {
+  return names.group().query([&](View& view) -> Result<bool> {
+    return Placement::spreads_children_of(find_directory(view, directory).value_or(stored::Directory()));
+  });
+}
+
 }  // namespace
 
 Result<Plan> Planner::change(const proto::ChangeRequest& request) {
@@ -161,7 +167,11 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
       return take_claim(edit, stored::Claim::RESERVATION);
     case NameEdit::kClaimName:
       add_step(edit).mutable_take();
-      return take_claim(edit, stored::Claim::NAME);
+      WICK_TRY(take_claim(edit, stored::Claim::NAME));
+      // A directory with a spare number stays in its parent's group.
+      if (edit.claim().spares() > 0 && WICK_TRY(spreads_children(names_, call_.object())))
+        plan_.steps.back().mutable_claim()->clear_spares();
+      return {};
     case NameEdit::kOccupy:
       add_step(edit).mutable_take();
       plan_.steps.back().set_name(std::string(kOccupancyName));

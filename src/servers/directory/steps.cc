@@ -389,7 +389,7 @@ Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
   stored::Claim claim = step.claim();
   claim.set_object(directory);
   claim.set_name(step.name());
-  if (claim.spares() > 0) claim.set_first_spare(take_sequences(claim.spares()));
+  if (claim.spares() > 0 && claim.first_spare() == 0) claim.set_first_spare(take_sequences(claim.spares()));
   renew_intent(names_.claims(), claim);
   return names_.claims().put(transaction_, std::move(claim));
 }
@@ -503,7 +503,17 @@ Result<void> Steps::create(const Step& step) {
   stored::Directory directory = step.create();
   if (directory.modified() == 0) directory.set_modified(transaction_.wall_time());
   transaction_.put(key::directory(created_), directory.SerializeAsString());
-  return step.has_claim() ? take_claim(step, created_) : Result<void>();
+  if (!step.has_claim()) return {};
+  const stored::Claim* source = names_.claims().find(step.spare_of());
+  if (source == nullptr || !source->is_guess()) return take_claim(step, created_);
+  // A claim on a name soon ends, so it hands its other numbers on.
+  stored::Claim emptied = *source;
+  Step inheriting = step;
+  inheriting.mutable_claim()->set_first_spare(emptied.first_spare());
+  inheriting.mutable_claim()->set_spares(emptied.spares());
+  emptied.clear_spares();
+  WICK_TRY(names_.claims().put(transaction_, std::move(emptied)));
+  return take_claim(inheriting, created_);
 }
 
 Result<void> Steps::revoke_file(const Step& step) {

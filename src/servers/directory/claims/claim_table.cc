@@ -46,7 +46,8 @@ Result<stored::Claim> new_claim(const Call& call, const proto::ClaimTerms& terms
   claim.set_lapses(terms.lapses());
   claim.set_number(terms.number());
   claim.set_lapsed(claim.staged());
-  if (kind == stored::Claim::DIRECTORY) claim.set_spares(std::min(terms.spares(), kMostSpares));
+  if (kind == stored::Claim::DIRECTORY || claim.is_guess())
+    claim.set_spares(std::min(terms.spares(), kMostSpares));
   return claim;
 }
 
