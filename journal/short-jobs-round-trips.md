@@ -61,7 +61,8 @@ A client that read 80 outputs became worth a lease midway, and then fetched each
 - A temporary file with a random name costs 2.
 - A `mkdir` whose directory goes to another group costs 6.
 - An output of over 32 KiB, or one of more than four, costs 1 more to upload and 1 more to read.
-- While a guess stands, the job's own looks at that directory's time or listing cost 1 each: 3 for `make`.
+- While a guess stands, the job's own listing of that directory costs 1. So does each look at its time, unless the node had that
+  beforehand and nobody has changed the directory since. That is up to 3 for `make`.
 
 ## What was weighed, and not built
 

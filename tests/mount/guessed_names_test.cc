@@ -77,6 +77,23 @@ TEST(GuessedNames, AReaderOfTheTimeSeesTheCloseAndNoLaterTime) {
   });
 }
 
+TEST(GuessedNames, OnlyTheGuesserKeepsTheTimeAndOnlyUntilTheNextChange) {
+  with_guesser([](Guesser& job, NameSpace& names) {
+    NameCache& cache = job.client.session.name_cache();
+    const int64_t before = must(cache.directory_time(job.client, job.top)).value;
+    job.guess_at_out();
+    const Instant asked = job.cluster.loop().now();
+    EXPECT_EQ(must(cache.directory_time(job.client, job.top)).value, before);
+    EXPECT_EQ(job.cluster.loop().now(), asked);
+    EXPECT_FALSE(cache.known_directory_time(job.top));
+    job.elsewhere([](NameSpace other) { must(other.put("/top/new", "theirs")); });
+    job.look("new");
+    EXPECT_FALSE(cache.known_directory_time(job.top));
+    const int64_t after = must(cache.directory_time(job.client, job.top)).value;
+    EXPECT_EQ(after, must(names.directory_time(job.top)));
+  });
+}
+
 TEST(GuessedNames, AnothersSaveIsHiddenNeitherByTheGuessNorByLinux) {
   with_guesser([](Guesser& job, NameSpace& /*names*/) {
     job.guess_at_out();

@@ -26,7 +26,7 @@ Result<void> claim_name(const Client& client, Claim& claim, const Capability& di
   edit.mutable_claim()->MergeFrom(terms);
   claim.asked_of(group_of(directory.object));
   const Instant asked = client.session.loop().now();
-  TouchedName touched{directory, name};
+  TouchedName touched{.directory = directory, .name = name, .is_guess = terms.is_guess()};
   const Result<void> taken = name_calls::send_past_gate(
       client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
         *request.mutable_origin() = origin;

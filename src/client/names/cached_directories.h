@@ -58,6 +58,11 @@ class CachedDirectory {
   const Capability capability;
   // The directory's time. It is kept only while the lease covers every change to the directory.
   std::optional<int64_t> modified;
+  // A claimant, and the time as it was before that one's guesses hid it from everybody else.
+  std::optional<std::pair<uint64_t, int64_t>> modified_for;
+  std::optional<int64_t> time_for(uint64_t claimant) const {
+    return modified_for && modified_for->first == claimant ? modified_for->second : modified;
+  }
   uint32_t misses = 0;           // How many calls would have been saved by caching the whole directory.
   uint32_t misses_in_a_row = 0;  // With no long pause between them.
   Instant last_miss = Instant::min();

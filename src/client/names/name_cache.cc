@@ -110,6 +110,11 @@ Result<Leased<Answer>> LeasedNames::lookup(const Client& client, const Capabilit
 Result<Leased<int64_t>> LeasedNames::directory_time(const Client& client, const Capability& directory) {
   if (!directory.allows(kRead))
     return Leased<int64_t>{WICK_TRY(name_calls::describe(client, directory)).modified()};
+  const auto read_own = [&](const CachedDirectory& cached) {
+    return cached.modified ? std::nullopt : cached.time_for(claimant_of(client));
+  };
+  if (const auto own = peek<int64_t>(directory, read_own, session_.loop().now()))
+    return Leased<int64_t>{own->value};
   if (const auto hit = WICK_TRY(recover<int64_t>(client, directory, read_time))) return *hit;
   proto::FetchRequest request = request_for(directory, {});
   // The time is leased along with any page.

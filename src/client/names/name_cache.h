@@ -61,6 +61,7 @@ struct TouchedName {
   // A sender that can pass on `Changed.afterwards` gives its first name an empty string here, and fills it
   // in.
   std::optional<std::string> news = std::nullopt;
+  bool is_guess = false;  // The change only takes a claim that leaves the directory's time alone.
 };
 
 // Answers for a directory that the caller has claimed, which no cache may hold, and gives nothing for any

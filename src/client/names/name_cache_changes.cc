@@ -1,4 +1,5 @@
 // Keeps the name cache, and the copies above it, true as names change.
+#include "client/claims/claimant.h"
 #include "client/leases/permits.h"
 #include "client/locate/locator.h"
 #include "client/names/leased_names.h"
@@ -138,7 +139,10 @@ Result<void> LeasedNames::while_changing(const Client& client, std::span<Touched
     const bool covered =
         cached != nullptr && (cached->spans(each.name) || cached->find(each.name) != nullptr);
     const OwnChange record{.covered = covered, .disturbed = own_changes_.contains(name)};
+    const uint64_t claimant = claimant_of(client);
+    const auto time = each.is_guess && cached != nullptr ? cached->time_for(claimant) : std::nullopt;
     leases_.forget(name.first, name.second);
+    if (time) directories_.find(each.directory)->modified_for = {claimant, *time};
     records.emplace_back(&each, own_changes_.emplace(name, record));
   }
 

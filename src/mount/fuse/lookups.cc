@@ -4,6 +4,8 @@
 
 #include <cerrno>
 
+#include "client/claims/claimant.h"
+#include "client/names/cached_directories.h"
 #include "mount/fuse/hard_links.h"
 #include "mount/fuse/permissions.h"
 #include "protocol/outage.h"
@@ -61,7 +63,8 @@ Result<Instant> refresh_time(Tree& tree, Inode& inode) {
   if (tree.drafts.may_change(inode)) tree.drafts.collect_closes();
   const uint64_t object = inode.entry.capability.object;
   if (!tree.claimed.includes(object) && tree.behind.queue().touches(object)) tree.behind.queue().flush();
-  if (!tree.committer.known_directory_time(inode.entry.capability))
+  const CachedDirectory* cached = tree.client.session.name_cache().cached(inode.entry.capability);
+  if (cached == nullptr || !cached->time_for(claimant_of(tree.client)))
     tree.behind.habits().note_slow_look(object);
   const uint64_t changes = inode.directory->changes;
   auto time = tree.read(
