@@ -28,6 +28,8 @@ A file's claim was asked for at its `open`, so its `close` waited for a commit. 
 | A claim that sets no time, and that readers of the time recall | Chosen. While it stands nobody caches that time, so a kind of job whose guess was in the way stops guessing for a while |
 | Claiming at half the time at which the last job needed the name, or 250 ms before it | After a cold run, the guess came after the `close`. It is now 1 s before |
 
+A node that had a whole directory still cached its time from a lookup of another name there, as it also did beside a pending version. Every reply now says if the time is hidden.
+
 Round trips at the processor, read from traces of single jobs before and after:
 
 | Change | Saves |

@@ -52,7 +52,7 @@ Result<void> LeasedNames::keep_in_mirror(const Capability& directory, proto::Fet
     if (index < changes.since() || index > changes.index()) return;
     if (changes.since() == 0) cached.mirror = std::make_shared<Mirror>(directory);
     cached.mirror->catch_up(fetched, std::move(changed), std::move(page), sent);
-    if (changes.covered() && !changes.time_hidden()) cached.modified = fetched.modified();
+    if (changes.covered() && !fetched.time_hidden()) cached.modified = fetched.modified();
   });
   fetched.clear_page();
   fetched.clear_entries();
@@ -69,8 +69,9 @@ Result<void> LeasedNames::keep(const Capability& directory, proto::FetchedDirect
                       std::exchange(entries, {}));
       cached.mirror = nullptr;
     }
-    if ((fetched.has_page() && !page.open()) || cached.whole() || !cached.through().empty())
-      cached.modified = fetched.modified();
+    const bool is_covered =
+        (fetched.has_page() && !page.open()) || cached.whole() || !cached.through().empty();
+    if (is_covered && !fetched.time_hidden()) cached.modified = fetched.modified();
     std::ranges::move(entries, std::back_inserter(found));
     for (Entry& entry : found) {
       const std::string name = entry.name;

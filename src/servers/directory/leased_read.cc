@@ -96,6 +96,10 @@ Result<proto::FetchedDirectory> LeasedRead::answer(const Opened& directory,
                                                    std::span<const std::string_view> names) {
   const auto& [capability, record] = directory;
   proto::FetchedDirectory head = head_of(directory);
+  head.set_time_hidden(std::ranges::any_of(
+      names_.claims().in_directory(capability.object, {}), [](const stored::Claim* claim) {
+        return hides_names(*claim) && !sets_time_when_granted(*claim) && !is_guard(*claim);
+      }));
   for (const std::string_view name : names) {
     WICK_TRY(check_name(name));
     cost_ += kCostOfALookup;
@@ -165,8 +169,6 @@ proto::FetchedDirectory::Changes LeasedRead::hidden_in(const Opened& directory,
   for (const stored::Claim* claim : names_.claims().in_directory(directory.capability.object, {})) {
     if (!forbids_caching(*claim)) continue;
     changes.add_hidden(claim->name());
-    if (hides_names(*claim) && !sets_time_when_granted(*claim) && !is_guard(*claim))
-      changes.set_time_hidden(true);
     if (!hides_names(*claim) || claim->claimant() == wanted.claimant) changes.set_recalled_all(false);
     if (changes.hidden_size() > kMostHidden) break;
   }
