@@ -58,6 +58,19 @@ any brings them all, under its lease. That is 1 in place of 4 for `gcc -MD`. A c
 
 A client that read 80 outputs became worth a lease midway, and then fetched each name of the path in turn. It now does that in the background: 6.4 round trips, from 10.8.
 
+## In all
+
+One run of each version, side by side on an overloaded machine, so the counts include time spent waiting for a core. The later version also has the work on
+a job's start. The mean of `round_trips.py all --rounds 3` fell from 17.6 to 12.4, where `true` takes 7.
+
+These are the studio's overheads at p50, divided by a round trip of 20 ms, with no loss and 12 processors. A longer round trip misleads, since an idle channel
+then starts slowly. `python` is left out, since its local time varied by more than its overhead.
+
+| | gcc | clang | toolchain | wrapper | make | link | unpack | render | filter | script | query | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 9.7 | 11.6 | 15.4 | 10.6 | 36.3 | 20.9 | 24.2 | 12.3 | 12.3 | 11.4 | 12.7 | 12.7 |
+| After | 7.7 | 8.0 | 9.6 | 6.5 | 11.9 | 16.0 | 17.2 | 11.7 | 12.2 | 8.5 | 9.4 | 9.7 |
+
 ## What remains
 
 - A temporary file with a random name costs 2.

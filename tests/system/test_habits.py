@@ -68,7 +68,8 @@ class Habits(MountTest):
                 shell("rm -r out next", self.a)
 
     def test_runs_that_follow_habits_leave_what_a_local_disk_would(self):
-        script = """mkdir -p $0.d/in; echo 1 > $0.d/in/f; gzip -n $0.txt; test -e $0.txt || echo gone > $0.d/note
+        script = """mkdir -p $0.d/in; echo 1 > $0.d/in/f; gzip -n $0.txt
+test -e $0.txt || echo gone > $0.d/note
 rm $0.old; (set -C; echo new > $0.old); t=$(mktemp stXXXXXX); echo 2 > $t; cat $t > $0.copy; rm $t
 mkdir $0.e $0.f; ls $0.* > $0.d/list; mv $0.e $0.g; rmdir $0.f; ls -d $0.*"""
         with tempfile.TemporaryDirectory() as local:
@@ -78,6 +79,7 @@ mkdir $0.e $0.f; ls $0.* > $0.d/list; mv $0.e $0.g; rmdir $0.f; ls -d $0.*"""
             for stem in ("shot1", "shot2", "shot3", "shot4"):
                 for folder in (local, shared):
                     shell(f"echo {stem} | tee {stem}.txt {stem}.old", folder)
-                said = self.cluster.text("run", "--cwd", f"{self.name}/deep/shared", "--", "sh", "-ec", script, stem)
-                self.assertEqual(said.split(), subprocess.check_output(["sh", "-ec", script, stem], cwd=local, text=True).split())
+                command = ["sh", "-ec", script, stem]
+                said = self.cluster.text("run", "--cwd", f"{self.name}/deep/shared", "--", *command)
+                self.assertEqual(said.split(), subprocess.check_output(command, cwd=local, text=True).split())
                 shell(f"diff -r -x .open {local} deep/shared", self.b)
