@@ -55,13 +55,21 @@ bool stops(Rig& rig, ServerId server) {
   return rig.await([&] { return replicas != nullptr && !replicas->refusal().empty(); });
 }
 
+constexpr int kAddedInGrowth = 3;
+
 void grow(Rig& rig, Rig::Client& client, size_t servers) {
   while (rig.nodes().size() < servers) rig.add_server();
   ASSERT_TRUE(rig.await_settled()) << rig.describe();
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < kAddedInGrowth; ++round) {
     Tallies given_up{};
     try_to_add(client, given_up);
   }
+}
+
+// Whether some group has answered, and each that has still had all that `grow` added.
+bool follow_all_of_growth(const Tallies& first) {
+  return first != Tallies{} &&
+         std::ranges::all_of(first, [](uint64_t tally) { return tally == 0 || tally > kAddedInGrowth; });
 }
 
 TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
@@ -93,6 +101,7 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         });
         while (!rig.recover(up_to(founders), 3s)) continue;
         try_to_add(client, acknowledged);
+        const bool nothing_given_up = follow_all_of_growth(acknowledged);
         faults.join();
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
         try_to_add(client, acknowledged);
@@ -100,6 +109,8 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         expect_kept(rig, client, acknowledged, founders);
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
         for (const auto& node : rig.nodes()) {
+          // The founders may have caught up from the later servers before they were recovered.
+          if (node.id > founders && nothing_given_up) continue;
           EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders);
         }
       }
