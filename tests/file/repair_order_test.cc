@@ -91,22 +91,37 @@ TEST(RepairOrder, AFileTakesAboutOneReadAndAShareOfASync) {
   }
 }
 
+struct Replayed {
+  int64_t summaries = 0;
+  int64_t records = 0;
+};
+
+Replayed rebuild_an_index(Racked& all) {
+  const int64_t restored = all.count("file_bytes_restored_total");
+  const int64_t summaries = all.count("file_summaries_replayed_total");
+  const int64_t records = all.count("file_records_replayed_total");
+  all.cluster.kill("s0");
+  all.cluster.machine("s0").wipe_disk();
+  all.cluster.start("s0");
+  all.expect_whole();
+  EXPECT_EQ(all.count("file_bytes_restored_total"), restored);
+  return {all.count("file_summaries_replayed_total") - summaries,
+          all.count("file_records_replayed_total") - records};
+}
+
 // The disks are small, so that their volumes fill.
-void lose_an_index(const std::function<void(Racked&)>& beforehand) {
+void lose_an_index(const std::function<void(Racked&)>& beforehand,
+                   const std::function<void(Racked&, Replayed)>& afterwards = nullptr) {
   for (const uint64_t seed : seeds(2)) {
     Racked all(seed, 3, 1);
     for (DiskRack& rack : all.racks) rack.disk(0).set_capacity(128 << 20);
     all.cluster.run([&] {
       all.fill(90);
       beforehand(all);
-      const int64_t restored = all.count("file_bytes_restored_total");
-      all.cluster.kill("s0");
-      all.cluster.machine("s0").wipe_disk();
-      all.cluster.start("s0");
-      all.expect_whole();
-      EXPECT_GT(all.count("file_summaries_replayed_total"), 0) << seed;
-      EXPECT_LT(all.count("file_records_replayed_total"), 120) << seed;
-      EXPECT_EQ(all.count("file_bytes_restored_total"), restored) << seed;
+      const Replayed replayed = rebuild_an_index(all);
+      EXPECT_GT(replayed.summaries, 0) << seed;
+      EXPECT_LT(replayed.records, 120) << seed;
+      if (afterwards) afterwards(all, replayed);
     });
   }
 }
@@ -125,7 +140,7 @@ TEST(Summaries, DoNotBringBackAChunkThatWasMended) {
 }
 
 TEST(Summaries, AreNotBelievedWhenDamaged) {
-  lose_an_index([](Racked& all) {
+  const auto damage_and_rebuild = [](Racked& all, Replayed expected) {
     const auto volumes = all.racks[0].contents(0);
     all.cluster.on("s0", [&](Client&) {
       // These are in the checksum, the number of records and a record's line.
@@ -134,11 +149,17 @@ TEST(Summaries, AreNotBelievedWhenDamaged) {
         if (bytes.size() < (2 << 20) || from_end.empty()) continue;
         const size_t at = bytes.size() - from_end.back();
         from_end.pop_back();
+        --expected.summaries;
+        expected.records += static_cast<uint8_t>(bytes[bytes.size() - 9]);
         const Bytes flipped(std::string(1, static_cast<char>(bytes[at] ^ 1)));
         must(must(all.racks[0].disk(0).open_file(name))->write(at, {&flipped, 1}, true));
       }
     });
-  });
+    const Replayed replayed = rebuild_an_index(all);
+    EXPECT_EQ(replayed.summaries, expected.summaries);
+    EXPECT_EQ(replayed.records, expected.records);
+  };
+  lose_an_index([](Racked&) {}, damage_and_rebuild);
 }
 
 }  // namespace
