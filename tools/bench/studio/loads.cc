@@ -68,8 +68,8 @@ Result<void> look_up(const Client& client, const Stage& stage, TreeName name) {
 
 }  // namespace
 
-Result<JobSample> run_job(const Client& client, const Stage& stage, const PlannedJob& job,
-                          Instant scheduled) {
+Result<JobSample> run_job(const Client& client, const Stage& stage, const PlannedJob& job, Instant scheduled,
+                          bool foreground) {
   Loop& loop = client.session.loop();
   const Client user = {client.session, stage.users[job.user].login, client.timeout};
   WICK_TRY(save_fresh_inputs(user, job));
@@ -80,7 +80,7 @@ Result<JobSample> run_job(const Client& client, const Stage& stage, const Planne
   // As `wick run` does it.
   const Capability capability = WICK_TRY(
       jobs.submit({.arguments = job.arguments, .environment = job.environment, .cwd = "/" + job.show},
-                  {.foreground = true}));
+                  {.foreground = foreground}));
   Result<JobResult> ended = jobs.wait(capability, user.deadline());
   // A job that was left running might write into the stage while that is being cleared.
   if (!ended) std::ignore = jobs.kill(capability);

@@ -26,7 +26,9 @@ inline constexpr size_t kOutputsAtOnce = 32;
 inline constexpr size_t kEarlierJobsAtOnce = 16;
 
 // Launches it from the workstation of `client`, as its own user. Its time on the pool is all in `queue`.
-Result<JobSample> run_job(const Client& client, const Stage& stage, const PlannedJob& job, Instant scheduled);
+// Only a foreground job can land in an extra slot, beside the long tasks.
+Result<JobSample> run_job(const Client& client, const Stage& stage, const PlannedJob& job, Instant scheduled,
+                          bool foreground = true);
 // Moves the processor's part of that time to the other steps. It costs a call, so it comes after the run.
 Result<void> split_steps(const Client& client, JobSample& sample);
 

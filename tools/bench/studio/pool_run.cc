@@ -29,7 +29,8 @@ Result<Visits> run_earlier_jobs(const Client& client, const Workload& workload, 
   WICK_TRY(
       parallel_for(loop, workload.earlier_jobs.size(), kEarlierJobsAtOnce, [&](size_t index) -> Result<void> {
         if (interrupted) return fail(Code::io, "interrupted");
-        const JobSample sample = WICK_TRY(run_job(client, stage, workload.earlier_jobs[index], loop.now()));
+        const JobSample sample =
+            WICK_TRY(run_job(client, stage, workload.earlier_jobs[index], loop.now(), /*foreground=*/false));
         visits.emplace(sample.node, sample.job->kind);
         long_tasks.count_job(sample.node);
         return {};
