@@ -58,6 +58,8 @@ std::optional<Places> Carrier::choose_places() {
     return member != context_.self && context_.replicas.has_heard(member);
   };
   if (std::ranges::none_of(context_.replicas.status(group_.id()).members, is_another)) return std::nullopt;
+  // They must not use up the room that the log keeps for removals. The survey learns of that too late.
+  if (!group_.require_room()) return std::nullopt;
   const auto map = context_.session.locator().known();
   std::vector<const proto::ServerRecord*> roomy;
   for (const proto::ServerRecord& server : map->servers()) {
