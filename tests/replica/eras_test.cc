@@ -72,6 +72,18 @@ bool follow_all_of_growth(const Tallies& first) {
          std::ranges::all_of(first, [](uint64_t tally) { return tally == 0 || tally > kAddedInGrowth; });
 }
 
+// A founder that has gone back can learn of a later member only from the later servers' log.
+bool founders_know_a_later_member(Rig& rig, ServerId founders) {
+  const auto is_later = [&](ServerId member) { return member > founders; };
+  for (ServerId server = 1; server <= founders; ++server) {
+    Replicas* replicas = rig.node(server).replicas;
+    for (GroupId group = 0; replicas != nullptr && group < kFoundedGroups; ++group) {
+      if (std::ranges::any_of(replicas->status(group).members, is_later)) return true;
+    }
+  }
+  return false;
+}
+
 TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
   for (const uint64_t seed : seeds(12)) {
     SCOPED_TRACE("WICK_SEED=" + std::to_string(seed));
@@ -99,9 +111,11 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
             rig.loop().sleep_for(1ms * random.below(random.chance(0.5) ? 20 : 900));
           }
         });
-        while (!rig.recover(up_to(founders), 3s)) continue;
+        bool caught_up = false;
+        const auto look = [&] { caught_up |= founders_know_a_later_member(rig, founders); };
+        while (!rig.recover(up_to(founders), 3s, look)) continue;
         try_to_add(client, acknowledged);
-        const bool nothing_given_up = follow_all_of_growth(acknowledged);
+        const bool nothing_given_up = caught_up && follow_all_of_growth(acknowledged);
         faults.join();
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
         try_to_add(client, acknowledged);
@@ -110,8 +124,7 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
         for (const auto& node : rig.nodes()) {
           // The founders may have caught up from the later servers before they were recovered.
-          if (node.id > founders && nothing_given_up) continue;
-          EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders);
+          EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders || nothing_given_up);
         }
       }
     });

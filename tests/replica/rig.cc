@@ -186,7 +186,8 @@ void Rig::lose_power(ServerId server) {
   node(server).running = false;
 }
 
-Result<replica::RecoveryPlan> Rig::recover(const std::vector<ServerId>& servers, Duration patience) {
+Result<replica::RecoveryPlan> Rig::recover(const std::vector<ServerId>& servers, Duration patience,
+                                           const std::function<void()>& once_planned) {
   std::vector<std::string> names;
   for (const ServerId server : servers) {
     start(server);
@@ -195,6 +196,7 @@ Result<replica::RecoveryPlan> Rig::recover(const std::vector<ServerId>& servers,
   const auto kernel = must(Kernel::open(loop(), {}));
   replica::RecoveryPlanner planner(*kernel, keys_, records(roster_));
   replica::RecoveryPlan plan = WICK_TRY(planner.plan(names, loop().now() + 10s));
+  if (once_planned) once_planned();
   WICK_TRY(planner.carry_out(plan, loop().now() + patience));
   return plan;
 }

@@ -61,7 +61,8 @@ class Rig : private Resolver {
   void kill(ServerId server);
   void lose_power(ServerId server);
   // As `wick recover` does. It starts these servers.
-  Result<replica::RecoveryPlan> recover(const std::vector<ServerId>& servers, Duration patience = 30s);
+  Result<replica::RecoveryPlan> recover(const std::vector<ServerId>& servers, Duration patience = 30s,
+                                        const std::function<void()>& once_planned = nullptr);
 
   // 0 if no server holds the lease.
   ServerId leader(GroupId group) const;
