@@ -27,6 +27,8 @@ from rivals import WICK, enter_private_network, run, stop_for_good  # noqa: E402
 
 SERVERS, PROCESSORS, WORKSTATIONS = 12, 700, 300
 JOBS, CALLS = 2000, 60_000
+UNTUNED = "sox,rsvg,pngquant,cwebp,assimp,exiftool,glslang,dot"
+FRAMES_A_SECOND = 2  # Of 120 MB each. The nodes, the short jobs and their control need the other cores.
 Figures = dict[str, Any]
 Fault = Callable[[Figures], AbstractContextManager[None]]
 
@@ -105,6 +107,26 @@ def studio(trial: Trial, *options: str, jobs: int = 1, calls: int = 1) -> None:
     command = bench(trial, jobs * JOBS * trial.share, calls * CALLS * trial.share, *options, *trial.options)
     if status := subprocess.run(command).returncode:
         sys.exit(status)
+
+
+def untuned(trial: Trial, beside: Callable[[], object] = lambda: None) -> None:
+    figures = summary(trial, beside, f"--kinds={UNTUNED}")
+    for name, row in {**figures["kinds"], **{key: figures[key] for key in ("cold", "warm", "first")}}.items():
+        if row["overhead"]["count"]:
+            print(f"  {name} ms: local {row['local_time']['p50']:.0f}, overhead",
+                  *(f"{key} {row['overhead'][key]:.0f}" for key in ("p50", "p99")), flush=True)
+
+
+def with_frames(trial: Trial) -> None:
+    command = [sys.executable, str(Path(__file__).resolve().parents[1] / "frames/beside.py"),
+               str(FRAMES_A_SECOND), f"--frames={FRAMES_A_SECOND * trial.seconds}", "--at-once=8"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as frames:
+        if not frames.stdout or not frames.stdout.readline():
+            sys.exit(1)
+        untuned(trial, lambda: print(file=frames.stdin, flush=True))
+        print(frames.stdout.read(), end="")
+    if frames.returncode:
+        sys.exit(1)
 
 
 @contextlib.contextmanager
@@ -277,6 +299,8 @@ def with_names(trial: Trial) -> None:
 
 SCENARIOS: dict[str, Callable[[Trial], object]] = {
     "peak": studio,
+    "untuned": untuned,
+    "untuned-with-frames": with_frames,
     "lossless": lambda trial: studio(trial, "--loss=0", "--round-trip=0s"),
     "five-times-jobs": lambda trial: studio(trial, "--control=20", jobs=5),
     "five-times-calls": lambda trial: studio(trial, calls=5),

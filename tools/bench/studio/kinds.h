@@ -32,10 +32,12 @@ struct Kind {
 
 std::span<const Kind> build_kinds();
 std::span<const Kind> shot_kinds();
+// They run only when they are asked for.
+std::span<const Kind> untuned_kinds();
 // It joins the mix only when there is an archive.
 const Kind& archive_kind();
 
-inline std::vector<const Kind*> all_kinds() {
+inline std::vector<const Kind*> usual_kinds() {
   std::vector<const Kind*> all;
   for (const auto kinds : {build_kinds(), shot_kinds()}) {
     for (const Kind& kind : kinds) all.push_back(&kind);
@@ -52,6 +54,9 @@ bundle() {
   ldd "$1" | awk '/=> \// && !/\/lib(c|m|mvec)\.so/ { print $3 }' | xargs -r cp -L -t "$3"
 }
 )sh";
+
+// A PPM image of noise, which nothing can compress.
+std::string make_image(size_t width, size_t height, size_t sample_bytes, Random& random);
 
 inline void add_fresh(PlannedJob& job, const std::string& path, std::string bytes) {
   job.recipe.files.push_back({path, std::move(bytes)});

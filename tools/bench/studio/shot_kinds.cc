@@ -15,13 +15,6 @@ constexpr size_t kModules = 40;
 constexpr size_t kAssets = 40'000;
 constexpr size_t kGathered = 10;
 
-// Noise, which nothing can compress.
-std::string make_image(size_t width, size_t height, size_t sample_bytes, Random& random) {
-  std::vector<uint8_t> samples(width * height * 3 * sample_bytes);
-  random.fill(samples);
-  return fmt::format("P6\n{} {}\n{}\n{}", width, height, (1U << 8 * sample_bytes) - 1, view_of(samples));
-}
-
 // 1.5 MB each.
 Recipe make_plates(Random& random) {
   Recipe recipe;
@@ -217,6 +210,12 @@ constexpr Kind kKinds[] = {
 };
 
 }  // namespace
+
+std::string make_image(size_t width, size_t height, size_t sample_bytes, Random& random) {
+  std::vector<uint8_t> samples(width * height * 3 * sample_bytes);
+  random.fill(samples);
+  return fmt::format("P6\n{} {}\n{}\n{}", width, height, (1U << 8 * sample_bytes) - 1, view_of(samples));
+}
 
 std::span<const Kind> shot_kinds() { return kKinds; }
 const Kind& archive_kind() { return kGather; }

@@ -27,6 +27,12 @@ using namespace bench;
 constexpr double kMaxJobs = 200'000;
 constexpr double kMaxCalls = 200'000'000;
 
+std::vector<const Kind*> all_kinds() {
+  std::vector<const Kind*> all = usual_kinds();
+  for (const Kind& kind : untuned_kinds()) all.push_back(&kind);
+  return all;
+}
+
 std::string kind_names() {
   std::string names;
   for (const Kind* kind : all_kinds()) names += fmt::format("{}{}", names.empty() ? "" : ",", kind->name);
@@ -68,7 +74,7 @@ std::vector<const Kind*> choose_kinds(const Command& command, const std::vector<
       if (std::ranges::count(chosen, *kind) == 0) chosen.push_back(*kind);
     }
   }
-  return chosen.empty() ? all : chosen;
+  return chosen.empty() ? usual_kinds() : chosen;
 }
 
 // A machine with no workstation launches from whatever it is.
@@ -168,7 +174,7 @@ Result<void> bench_studio_command(Command& command) {
   command.option("--jobs-per-minute", options.jobs_per_minute, "from all the workstations together (2000)");
   command.option("--calls-per-second", options.calls_per_second,
                  "uncached, from all the nodes together (60000)");
-  command.option("--kinds", kinds, "some of " + kind_names() + " (all)");
+  command.option("--kinds", kinds, "some of " + kind_names() + " (the first twelve)");
   command.option("--loss", options.loss_percent,
                  "percent of packets lost, in a cluster made by `wick up` (2)");
   command.option("--round-trip", options.round_trip, "added to the network's, in such a cluster (1ms)");
