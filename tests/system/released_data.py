@@ -1,14 +1,16 @@
 """Writes released/COMMIT-ENDING.tar.xz: a small cluster's folder with some of everything that servers store.
 
 Run it once for each release, with that release's build: `WICK_BUILD=... python3 released_data.py COMMIT`.
-It makes two clusters. One is stopped cleanly, and the other is killed with work in progress and with changes
-that are only in its logs. The folders' secrets belong to no other cluster.
+It makes three clusters. One is stopped cleanly, and one is killed with work in progress and with changes
+that are only in its logs. In the third, one server's store has what the others must replay from their logs.
+The folders' secrets belong to no other cluster.
 """
 
 import contextlib
 import hashlib
 import json
 import os
+import shutil
 import sys
 import tarfile
 from pathlib import Path
@@ -83,7 +85,7 @@ def fill_through_mounts(cluster: Cluster, w: wick.Connection) -> None:
              echo linked > a/one && ln a/one a/two && ln a/one b/three
              echo first >> log && echo second >> log && echo old > output""", mount.path)
     mount.close()
-    failed = cluster.run("run", "--cwd", "/mounted", "--output", "output", "--", "sh", "-c",
+    failed = cluster.run("run", "--clean-env", "--cwd", "/mounted", "--output", "output", "--", "sh", "-c",
                          "echo new > output; touch stamp; exit 3", status=3)
     assert w.read("/mounted/output") == b"old\n", failed
 
@@ -106,9 +108,20 @@ def without_traces(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return None if member.isfile() and Path(member.name).name in ("log", "reserve") else member
 
 
-def write_archive(commit: str, ending: str) -> None:
+def lasting_cluster() -> Cluster:
     cluster = Cluster().up(processors=1, slots=1)
     cluster.configure(retention="20000d", job_memory="20000d")
+    return cluster
+
+
+def pack(cluster: Cluster, name: str) -> None:
+    with tarfile.open(RELEASED / f"{name}.tar.xz", "w:xz", preset=9) as archive:
+        archive.add(cluster.dir, "cluster", filter=without_traces)
+    cluster.close()
+
+
+def write_archive(commit: str, ending: str) -> None:
+    cluster = lasting_cluster()
     w = wick.connect(cluster.dir)
     made = {"/tables": fill(cluster, w, "/tables")}
     fill_through_mounts(cluster, w)
@@ -132,10 +145,22 @@ def write_archive(commit: str, ending: str) -> None:
     with contextlib.suppress(OSError):
         os.close(reserved)
     mount.close()
+    pack(cluster, f"{commit}-{ending}")
 
-    with tarfile.open(RELEASED / f"{commit}-{ending}.tar.xz", "w:xz", preset=9) as archive:
-        archive.add(cluster.dir, "cluster", filter=without_traces)
-    cluster.close()
+
+def write_uneven_archive(commit: str) -> None:
+    cluster = lasting_cluster()
+    w = wick.connect(cluster.dir)
+    fill(cluster, w, "/log")
+    fill_through_mounts(cluster, w)
+    for path in ("/log/0", "/log/0/replaced"):
+        cluster.run("cap", "revoke", path)
+    cluster.run("fault", "kill", "s0")
+    shutil.rmtree(cluster.data("s0"))
+    cluster.run("node", "start", "s0")
+    cluster.run("status", "--wait", "--timeout", 120)
+    cluster.run("down")
+    pack(cluster, f"{commit}-uneven")
 
 
 if __name__ == "__main__":
@@ -144,3 +169,4 @@ if __name__ == "__main__":
     os.environ["PATH"] = "/usr/bin:/bin"
     for how in ("stopped", "killed"):
         write_archive(sys.argv[1], how)
+    write_uneven_archive(sys.argv[1])

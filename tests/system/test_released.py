@@ -127,6 +127,24 @@ class Released(ClusterTest):
         cluster.run("rm", "/mounted/a/two")
         self.assertEqual(cluster.text(*job, "echo more >> one; cat one").split(), ["linked", "more"])
 
+    def test_servers_that_replay_the_old_log_agree_with_one_that_had_applied_it(self) -> None:
+        cluster = self.unpack("632b966-uneven")
+        cluster.run("up")
+        cluster.run("status", "--wait", "--timeout", 120)
+        # A record counts in the digests once it is written again, and members compare those in each new term.
+        w = wick.connect(cluster.dir)
+        for number, (path, (kind, *_)) in enumerate(describe_tree(w).items()):
+            if kind == "file":
+                w.link(f"/again-{number}", w.lookup(path).capability)
+            elif kind == "directory" and "/sealed" not in path and "/shared" not in path:
+                w.symlink(f"{path}/again", "nowhere")
+        cluster.run("user", "renew", "log")
+        cluster.run("down")
+        cluster.run("up")
+        cluster.run("status", "--wait", "--timeout", 120)
+        logs = "".join(log.read_text() for log in cluster.dir.glob("nodes/*/log"))
+        self.assertNotIn("differs from", logs)
+
     def test_7bee117_after_a_clean_stop(self) -> None:
         self.check_opens_whole("7bee117-stopped")
 

@@ -215,8 +215,8 @@ class HostedFiles : public FileServer, private Catalogue {
 
   Result<CopiesLeft> check_copies(uint64_t file) override { return files::check_copies(context_, file); }
 
-  void revoke(Transaction& transaction, uint64_t file, uint64_t skipped) override {
-    std::ignore = files::FileTable::raise_generation(transaction, file, skipped);
+  void revoke(Transaction& transaction, uint64_t file, uint64_t skipped, bool by_name) override {
+    std::ignore = files::FileTable::raise_generation(transaction, file, skipped, by_name);
   }
 
   Result<File> claim(const Capability& file, Instant deadline) override {

@@ -287,9 +287,11 @@ void FileTable::drop_reference(Transaction& transaction, uint64_t file, Referenc
   write_record(transaction, file, *record);
 }
 
-Result<uint64_t> FileTable::raise_generation(Transaction& transaction, uint64_t file, uint64_t skipped) {
+Result<uint64_t> FileTable::raise_generation(Transaction& transaction, uint64_t file, uint64_t skipped,
+                                             bool by_name) {
   proto::FileRecord record = WICK_TRY(read_record(transaction, file));
   record.set_generation(next_generation(record.generation(), skipped));
+  record.set_revoked_by_name(by_name);
   write_record(transaction, file, record);
   transaction.invalidate({file});
   return record.generation();
@@ -299,7 +301,8 @@ Result<std::string> FileTable::revoke(Transaction& transaction,
                                       const proto::FileAtGeneration& command) const {
   transaction.observe({command.file()});
   WICK_TRY(record_at(transaction, command));
-  const uint64_t generation = WICK_TRY(raise_generation(transaction, command.file(), command.skipped()));
+  const uint64_t generation =
+      WICK_TRY(raise_generation(transaction, command.file(), command.skipped(), false));
   proto::Granted granted;
   granted.set_capability(keys_.make(command.file(), generation, command.rights()).wire());
   return granted.SerializeAsString();

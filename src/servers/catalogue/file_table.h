@@ -52,7 +52,8 @@ class FileTable : public StateMachine {
                       std::optional<Reference> reference) const;
   Result<File> add_reference(Transaction& transaction, const Capability& file, Reference reference) const;
   static void drop_reference(Transaction& transaction, uint64_t file, Reference reference);
-  static Result<uint64_t> raise_generation(Transaction& transaction, uint64_t file, uint64_t skipped);
+  static Result<uint64_t> raise_generation(Transaction& transaction, uint64_t file, uint64_t skipped,
+                                           bool by_name);
 
  private:
   Result<std::string> revoke(Transaction& transaction, const proto::FileAtGeneration& command) const;

@@ -49,7 +49,7 @@ class Catalogue {
   // By transaction, for a file of any group.
   virtual Result<CopiesLeft> check_copies(uint64_t file) = 0;
   // Raises the generation, and invalidates what is cached about the file.
-  virtual void revoke(Transaction& transaction, uint64_t file, uint64_t skipped) = 0;
+  virtual void revoke(Transaction& transaction, uint64_t file, uint64_t skipped, bool by_name) = 0;
 
   // These make a link to another group's file. The leader notes its log index, and then calls `claim`, which
   // verifies the capability. The command that makes the name records that it owes the file a reference, or

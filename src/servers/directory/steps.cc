@@ -242,6 +242,7 @@ Result<void> Steps::perform(const Step& step, Subject& subject) {
       break;
     case Step::kRevoke:
       directory.set_generation(next_generation(directory.generation(), step.skipped()));
+      directory.set_revoked_by_name(step.by_name());
       break;
     case Step::kDestroy:
       erase_page_of_marks(transaction_, step.object(), directory);
@@ -521,7 +522,7 @@ Result<void> Steps::revoke_file(const Step& step) {
   if (WICK_TRY(names_.catalogue().generation(transaction_, step.object())) != step.generation()) {
     return fail(Code::bad_capability, "the file's capability has been revoked");
   }
-  names_.catalogue().revoke(transaction_, step.object(), step.skipped());
+  names_.catalogue().revoke(transaction_, step.object(), step.skipped(), step.by_name());
   return {};
 }
 
