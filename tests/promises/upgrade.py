@@ -18,6 +18,7 @@ import load_heirs
 import load_ledger
 from crew import Crew
 from doors import Command
+from judge_writers import locks
 from record import Event, Recorder, load, only
 from system import enter_namespaces, shell, wait_until
 
@@ -74,6 +75,17 @@ def read_back(log: Recorder, events: list[Event]) -> None:
         load_ledger.read_page(log, command, page, page, load_ledger.PAGE, last=True)
 
 
+def only_services_run() -> bool:
+    jobs = json.loads(shell("wick", "jobs", "--json", "--unfinished"))["jobs"]
+    return all(job["service"] or job["state"] != "running" for job in jobs)
+
+
+def differences(cluster: Path) -> list[tuple[str, str]]:
+    """A group goes on without a member whose state differs, so no client would notice."""
+    return [("digests", line) for log in cluster.glob("nodes/*/log") for line in log.read_text().splitlines()
+            if "differs from that of" in line][:judge.MOST_SHOWN]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
@@ -89,13 +101,17 @@ def main() -> int:
 
     shell("wick", "up")
     shell("wick", "status", "--wait")
-    crew = Crew(folder / "new", ["w0", "w1", "w2"])
-    read_back(crew.log, before)
+    shell("wick", "fsck", "--renumber")
+    readers = Crew(folder / "opened", [])
+    read_back(readers.log, before)
     shell("wick", "resume", queued)
     shell("wick", "wait", queued)
     assert shell("wick", "logs", queued).split() == ["1", "2", "3"]
     assert inventory(dict(os.environ)) == found
+    wait_until(only_services_run, "the end of the old clients' jobs")
+    readers.inspect_cluster()
     shell("wick", "rm", "-r", "/tree")
+    crew = Crew(folder / "new", ["w0", "w1", "w2"])
     crew.prepare_cluster()
     crew.start(1)
     time.sleep(LOAD_SECONDS)
@@ -104,11 +120,16 @@ def main() -> int:
     wait_until(lambda: json.loads(shell("wick", "status", "--json"))["files_short_of_third_copy"] == 0,
                "repair")
 
+    opened, after = load(folder / "opened"), load(folder / "new")
+    print(*judge.summary(before + opened + after), sep="\n")
+    # Each crew makes the tree and the locked files afresh, so each is judged by what it left of them.
+    of_one_crew: list[judge.Rule] = [judge.moves, locks]
+    of_both = [rule for rule in judge.RULES if rule not in (*of_one_crew, judge.survival)]
     # The old clients were killed, so only their calls count, and not how they ended.
-    events = before + (after := load(folder / "new"))
-    print(*judge.summary(events), sep="\n")
-    rules = [rule for rule in judge.RULES if rule not in (judge.survival, judge.moves)]
-    return judge.verdict(judge.breaches(events, rules) + judge.breaches(after, [judge.survival]))
+    return judge.verdict(judge.breaches(before + opened + after, of_both)
+                         + judge.breaches(before + opened, of_one_crew) + judge.breaches(after, of_one_crew)
+                         + judge.breaches(opened + after, [judge.survival])
+                         + differences(folder / "cluster"))
 
 
 if __name__ == "__main__":
