@@ -13,9 +13,11 @@ namespace {
 using replica::RecoveryPlan;
 using Tallies = std::array<uint64_t, kFoundedGroups>;
 
-void try_to_add(Rig::Client& client, Tallies& acknowledged) {
+void try_to_add(Rig::Client& client, Tallies& acknowledged, uint64_t mark = 0) {
+  Addition addition;
+  addition.set_id(mark);
   for (GroupId group = 0; group < kFoundedGroups; ++group) {
-    const Result<uint64_t> tally = client.add(group, {}, 300ms);
+    const Result<uint64_t> tally = client.add(group, addition, 300ms);
     if (!tally) continue;
     EXPECT_GT(*tally, std::exchange(acknowledged[group], *tally)) << group_name(group);
   }
@@ -55,21 +57,27 @@ bool stops(Rig& rig, ServerId server) {
   return rig.await([&] { return replicas != nullptr && !replicas->refusal().empty(); });
 }
 
-constexpr int kAddedInGrowth = 3;
+constexpr uint64_t kAddedInGrowth = 3;
 
 void grow(Rig& rig, Rig::Client& client, size_t servers) {
   while (rig.nodes().size() < servers) rig.add_server();
   ASSERT_TRUE(rig.await_settled()) << rig.describe();
-  for (int round = 0; round < kAddedInGrowth; ++round) {
+  for (uint64_t mark = 1; mark <= kAddedInGrowth; ++mark) {
     Tallies given_up{};
-    try_to_add(client, given_up);
+    try_to_add(client, given_up, mark);
+    EXPECT_EQ(std::ranges::count(given_up, 0), 0);
   }
 }
 
-// Whether some group has answered, and each that has still had all that `grow` added.
-bool follow_all_of_growth(const Tallies& first) {
-  return first != Tallies{} &&
-         std::ranges::all_of(first, [](uint64_t tally) { return tally == 0 || tally > kAddedInGrowth; });
+// Only `grow` marks its additions, so no later ones can stand in for them.
+bool every_group_has_all_of_growth(Rig::Client& client) {
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
+    const Count history = must(client.list(group));
+    for (uint64_t mark = 1; mark <= kAddedInGrowth; ++mark) {
+      if (std::ranges::count(history.ids(), mark) == 0) return false;
+    }
+  }
+  return true;
 }
 
 // A founder that has gone back can learn of a later member only from the later servers' log.
@@ -97,6 +105,7 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
       stop_all(rig);
       rig.put_roster_back(roster);
 
+      int splits = 0;
       // The second time, what the first recovery began is given up too.
       for (uint64_t times = 1 + random.below(2); times > 0; --times) {
         stop_all(rig);
@@ -113,19 +122,29 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         });
         bool caught_up = false;
         const auto look = [&] { caught_up |= founders_know_a_later_member(rig, founders); };
-        while (!rig.recover(up_to(founders), 3s, look)) continue;
-        try_to_add(client, acknowledged);
-        const bool nothing_given_up = caught_up && follow_all_of_growth(acknowledged);
+        Result<RecoveryPlan> recovered = fail(Code::unavailable);
+        while (!recovered && recovered.error().code != Code::version_conflict)
+          recovered = rig.recover(up_to(founders), 3s, look);
+        if (recovered) try_to_add(client, acknowledged);
         faults.join();
-        ASSERT_TRUE(rig.await_settled()) << rig.describe();
+        if (!recovered || !rig.await_settled()) {
+          // Some founders have caught up from the later servers, while others went on by themselves. The
+          // command or the status says so, and the operator restores the copies again.
+          ASSERT_TRUE(!recovered || rig.describe().contains("a choice between two histories"))
+              << rig.describe();
+          ASSERT_TRUE(founders_know_a_later_member(rig, founders)) << rig.describe();
+          ASSERT_LT(++splits, 2);
+          ++times;
+          continue;
+        }
         try_to_add(client, acknowledged);
         for (const auto& node : rig.nodes()) rig.start(node.id);
         expect_kept(rig, client, acknowledged, founders);
         ASSERT_TRUE(rig.await_settled()) << rig.describe();
-        for (const auto& node : rig.nodes()) {
-          // The founders may have caught up from the later servers before they were recovered.
-          EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders || nothing_given_up);
-        }
+        // The founders may have caught up from the later servers before they were recovered.
+        const bool nothing_given_up = caught_up && every_group_has_all_of_growth(client);
+        for (const auto& node : rig.nodes())
+          EXPECT_EQ(node.replicas->refusal().empty(), node.id <= founders || nothing_given_up) << node.id;
       }
     });
   }
