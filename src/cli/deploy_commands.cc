@@ -37,13 +37,17 @@ void check_name_word(const Command& command, const std::string& name) {
   }
 }
 
-Result<void> start_and_report(Command& command, const Arrival& arrival, const std::string& name) {
+Result<void> start_and_report(Command& command, const Arrival& arrival, const std::string& name,
+                              bool in_fleet = false) {
   const auto nodes = WICK_TRY(find_nodes(command.folder(), {&name, 1}));
   std::string waiting_for;
   if (!arrival.no_start) {
     const Instant deadline = command.loop().now() + command.timeout();
     waiting_for = WICK_TRY(start_nodes(command.loop(), command.folder(), nodes, Goal::nodes_ready, deadline));
   }
+  // Another machine of the fleet may have taken the name since it was found to be free.
+  if (in_fleet && !waiting_for.empty())
+    return fail(Code::unavailable, "not in the pool; still waiting for " + waiting_for);
   const std::string_view role = role_name(nodes.front().role);
   const std::string address = nodes.front().address.text();
   if (command.json()) {
@@ -220,7 +224,7 @@ Result<void> join_command(Command& command) {
 
   return command.on_loop([&]() -> Result<void> {
     WICK_TRY(join(command, ticket, cluster, arrival));
-    return start_and_report(command, arrival, ticket.name);
+    return start_and_report(command, arrival, ticket.name, ticket.fleet.has_value());
   });
 }
 

@@ -31,6 +31,17 @@ class Fleets(MachinesTest):
         self.assertIn("expelled", self.new_cluster().error("join", ticket, "--address", self.next_address()))
         self.assertIn("no fleet", self.first.error("node", "expel", "--fleet", "blades"))
 
+    def test_of_two_machines_that_found_a_name_free_only_one_succeeds(self):
+        ticket = self.first.scratch / "fleet.ticket"
+        self.first.run("ticket", "processor", "--fleet", "twins", ticket)
+        first, second = self.new_cluster(), self.new_cluster()
+        for twin in (first, second):
+            twin.run("join", ticket, "--name", "twin", "--address", self.next_address(), "--no-start")
+        first.run("join", ticket, "--name", "twin")
+        self.assertIn("not in the pool", second.error("join", ticket, "--name", "twin", "--timeout", 6))
+        self.first.run("node", "expel", "--fleet", "twins")
+        eventually(lambda: not self.first.json("pool")["processors"])
+
     def test_networks_from_python(self):
         ticket = self.first.scratch / "fleet.ticket"
         for words in (("processor", "--fleet", "--network", "0.0.0.0/0"), ("server", "--fleet"),
