@@ -105,7 +105,8 @@ Result<void> retire_server_disk(LinuxLoop& loop, const Folder& folder, const std
     WICK_TRY(await_storage(loop, folder, node, deadline, [&](const proto::NodeStorage& storage) {
       const DiskState* disk = find_disk(storage, listed);
       if (is_wanted_again() || (disk != nullptr && disk->state() == DiskState::EMPTIED)) return true;
-      return (disk == nullptr || !disk->trouble().empty()) && storage.files_short_of_copies() == 0;
+      return (disk == nullptr || !disk->trouble().empty()) && !storage.is_checking() &&
+             storage.files_short_of_copies() == 0;
     }));
     WICK_TRY(change_list(folder, server, [&](DiskList& list) -> Result<void> {
       if (is_wanted(list)) return fail(Code::exists, listed + " has been added again, and stays");

@@ -137,6 +137,10 @@ Survey::Group survey_group(GroupId id, std::span<const Witness> witnesses,
   return group;
 }
 
+bool is_checking(const Survey& survey) {
+  return std::ranges::any_of(survey.nodes, &Survey::Node::is_checking);
+}
+
 void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witness> witnesses,
                        Duration patience) {
   std::vector<ListedNode> servers;
@@ -153,6 +157,7 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
     node.disk = {storages[index]->disk_total(), storages[index]->disk_free()};
     node.disks.assign(storages[index]->disks().begin(), storages[index]->disks().end());
     if (storages[index]->has_files_to_move()) node.files_to_move = storages[index]->files_to_move();
+    node.is_checking = storages[index]->is_checking();
     short_files += storages[index]->files_short_of_copies();
     with_two += storages[index]->files_with_two_copies();
     counted.insert(storages[index]->groups_counted().begin(), storages[index]->groups_counted().end());
@@ -162,7 +167,7 @@ void ask_about_storage(Survey& survey, Observer& observer, std::span<const Witne
   bool complete = std::ranges::includes(answered, relied_on);
   for (size_t group = kFirstNameGroup; group < survey.groups.size(); ++group)
     complete &= counted.contains(group);
-  if (!complete) return;
+  if (!complete || (short_files == 0 && is_checking(survey))) return;
   survey.files_short_of_copies = short_files;
   survey.files_short_of_third_copy = short_files + with_two;
 }
@@ -204,7 +209,7 @@ bool is_between_leaders(const Survey& survey) {
   };
   const auto led = [](const Survey::Group& group) { return group.leader.has_value(); };
   return std::ranges::all_of(survey.nodes, answered) &&
-         !(survey.files_short_of_copies && std::ranges::all_of(survey.groups, led));
+         !((survey.files_short_of_copies || is_checking(survey)) && std::ranges::all_of(survey.groups, led));
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ struct Survey {
     std::vector<std::string> leads;
     DiskSpace disk;  // Of all that take files, together.
     std::vector<proto::DiskState> disks = {};
+    bool is_checking = false;  // It has yet to check its copies.
   };
   struct Group {
     std::string name;
@@ -40,6 +41,7 @@ struct Survey {
   std::vector<Group> groups;
   std::optional<uint32_t> protocol;  // The version that the cluster uses.
   // Unknown while a name group has no leader, or a server whose copies are counted on has not answered.
+  // While a server is checking its copies, they are unknown unless some file is already known to be short.
   std::optional<uint64_t> files_short_of_copies;
   std::optional<uint64_t> files_short_of_third_copy;  // It includes those.
 };

@@ -41,6 +41,7 @@ Json json_of(const Survey& survey) {
     Json disks = Json::array();
     for (const proto::DiskState& disk : node.disks) disks.push_back(json_of(disk));
     nodes.back().update({{"retiring", node.retiring},
+                         {"checking", node.is_checking},
                          {"disk_total", node.disk.total},
                          {"disk_free", node.disk.free},
                          {"disks", disks}});
@@ -59,6 +60,7 @@ Json json_of(const Survey& survey) {
 std::string line_of(const Survey::Node& node) {
   std::vector<std::string> notes;
   if (node.retiring) notes.emplace_back("retiring");
+  if (node.is_checking) notes.emplace_back("checking its copies");
   if (!node.waiting_for.empty()) notes.push_back(printable(node.waiting_for));
   if (!node.leads.empty()) notes.push_back(fmt::format("leads {}", fmt::join(node.leads, " ")));
   if (node.disk.total > 0) notes.push_back(size_text(node.disk.free) + " free");

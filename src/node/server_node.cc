@@ -174,6 +174,7 @@ Result<proto::NodeStorage> ServerNode::storage(Call& /*call*/, const proto::Noth
   }
   const ShortFiles found = files_->files_short_of_copies();
   storage.set_files_short_of_copies(found.count);
+  storage.set_is_checking(found.is_checking);
   storage.set_files_with_two_copies(found.with_two);
   storage.mutable_groups_counted()->Add(found.groups.begin(), found.groups.end());
   storage.mutable_relied_on()->Add(found.relied_on.begin(), found.relied_on.end());

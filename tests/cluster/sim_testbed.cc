@@ -152,8 +152,11 @@ class SimTestbed final : public Testbed {
     uint64_t total = 0;
     for (const std::string& name : nodes(Role::server)) {
       Result<uint64_t> count = fail(Code::unavailable, name + " is down");
-      cluster_.on(name,
-                  [&](Client&) { count = cluster_.server(name)->files().files_short_of_copies().count; });
+      cluster_.on(name, [&](Client&) {
+        const ShortFiles found = cluster_.server(name)->files().files_short_of_copies();
+        count = found.is_checking ? fail(Code::busy, name + " is checking its copies")
+                                  : Result<uint64_t>(found.count);
+      });
       total += WICK_TRY(count);
     }
     return total;

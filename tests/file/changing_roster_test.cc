@@ -76,7 +76,7 @@ class Operator {
     bool whole = false;
     cluster_.on(name, [&](Client& /*client*/) {
       ServerNode& server = *cluster_.server(name);
-      whole = server.waiting_for().empty() && server.files().files_short_of_copies().count == 0U;
+      whole = server.waiting_for().empty() && short_or_unchecked(server.files()).count == 0U;
     });
     return whole;
   }

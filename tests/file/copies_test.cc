@@ -23,8 +23,21 @@ std::map<std::string, std::string> volumes_of(SimCluster& cluster, const std::st
 
 ShortFiles count_at(SimCluster& cluster, const std::string& server) {
   ShortFiles found;
-  cluster.on(server, [&](Client&) { found = cluster.server(server)->files().files_short_of_copies(); });
+  cluster.on(server, [&](Client&) { found = short_or_unchecked(cluster.server(server)->files()); });
   return found;
+}
+
+TEST(Copies, AServerThatHasYetToCheckSaysSoAndInventsNoShortFile) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    for (const std::string& name : cluster.names(Role::server)) cluster.kill(name);
+    cluster.start("s0");
+    ASSERT_TRUE(becomes(cluster, [&] { return cluster.server("s0") != nullptr; }));
+    ShortFiles found;
+    cluster.on("s0", [&](Client&) { found = cluster.server("s0")->files().files_short_of_copies(); });
+    EXPECT_TRUE(found.is_checking);
+    EXPECT_EQ(found.count, 0);
+  });
 }
 
 TEST(Copies, NoWriteTouchesASectorThatHoldsAnEarlierFile) {

@@ -92,10 +92,16 @@ void expect_two_good_copies(SimCluster& cluster, const std::vector<Saved>& files
   for (const Saved& saved : files) EXPECT_TRUE(has_two_good_copies(cluster, saved));
 }
 
+ShortFiles short_or_unchecked(FileServer& server) {
+  ShortFiles found = server.files_short_of_copies();
+  if (found.is_checking) found.count = std::max<uint64_t>(found.count, 1);
+  return found;
+}
+
 uint64_t short_of_copies(SimCluster& cluster) {
   uint64_t count = 0;
   for (const std::string& name : cluster.names(Role::server)) {
-    cluster.on(name, [&](Client&) { count += cluster.server(name)->files().files_short_of_copies().count; });
+    cluster.on(name, [&](Client&) { count += short_or_unchecked(cluster.server(name)->files()).count; });
   }
   return count;
 }
@@ -104,7 +110,7 @@ uint64_t short_of_third_copy(SimCluster& cluster) {
   uint64_t count = 0;
   for (const std::string& name : cluster.names(Role::server)) {
     cluster.on(name, [&](Client&) {
-      const ShortFiles found = cluster.server(name)->files().files_short_of_copies();
+      const ShortFiles found = short_or_unchecked(cluster.server(name)->files());
       count += found.count + found.with_two;
     });
   }

@@ -44,7 +44,9 @@ std::vector<std::string> holders_of(SimCluster& cluster, const File& file);
 testing::AssertionResult has_two_good_copies(SimCluster& cluster, const Saved& saved);
 void expect_two_good_copies(SimCluster& cluster, const std::vector<Saved>& files);
 
-// Summed over the servers that run.
+// The count is at least 1 until the server has checked its copies.
+ShortFiles short_or_unchecked(FileServer& server);
+// The same, summed over the servers that run.
 uint64_t short_of_copies(SimCluster& cluster);
 uint64_t short_of_third_copy(SimCluster& cluster);
 // Looks once a second.

@@ -160,7 +160,7 @@ class RealTestbed final : public Testbed {
 
   Result<uint64_t> files_short_of_copies() override {
     const std::optional<uint64_t> count = WICK_TRY(survey_cluster(loop_, folder_)).files_short_of_copies;
-    if (!count) return fail(Code::unavailable, "a group has no leader");
+    if (!count) return fail(Code::unavailable, "a group has no leader, or a server is checking its copies");
     return *count;
   }
 

@@ -90,7 +90,7 @@ class HostedFiles : public FileServer, private Catalogue {
   ShortFiles files_short_of_copies() override {
     const Instant deadline = loop_.now() + kFirstCheckWait;
     while (!checked() && loop_.now() < deadline) loop_.sleep_for(10ms);
-    ShortFiles found{.count = std::max<uint64_t>(lacking(), checked() ? 0 : 1)};
+    ShortFiles found{.count = lacking(), .is_checking = !checked()};
     for (const auto& catalogue : groups_) {
       const auto totals = catalogue->group.query(
           [](View& view) -> Result<proto::HolderTotals> { return files::holder_totals(view); });

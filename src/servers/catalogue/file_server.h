@@ -18,6 +18,7 @@ struct ShortFiles {
   uint64_t with_two = 0;         // Other files, which lack only a third copy.
   std::vector<GroupId> groups;   // Those whose files it has counted.
   std::set<ServerId> relied_on;  // The holders whose copies it has taken to be sound. Only they can tell.
+  bool is_checking = false;      // It has yet to check its holdings since its start, so there may be more.
 };
 
 class FileServer : public Hosted {
@@ -25,8 +26,7 @@ class FileServer : public Hosted {
   virtual Catalogue& catalogue() = 0;
   // Files with under two copies on present, staying servers, in the groups that this one leads, and files
   // whose copy here is missing or damaged, and uploads here whose writers have yet to replace a lost copy.
-  // Summed over the servers, it covers the cluster. It is at least 1 from the server's start until it has
-  // checked its holdings.
+  // Summed over the servers, it covers the cluster.
   virtual ShortFiles files_short_of_copies() = 0;
   virtual Result<std::vector<proto::DiskState>> disks() = 0;
   // In the whole cluster. For a server that this one knows to be retiring, a count of 0 is final.
