@@ -275,6 +275,29 @@ class BetweenWorkstations(MountTest):
         self.assertEqual(holder.answer(), "EIO")
         self.assertEqual((self.b / "f").read_bytes()[:9], b"new")
 
+    def test_a_close_that_succeeds_stands_although_its_lock_was_lost_before_the_reply(self):
+        names = [f"d{number}/f" for number in range(8)]
+        for name in names:
+            (self.b / name).parent.mkdir()
+            (self.b / name).write_text("old")
+        (self.b / "lock").write_text("x")
+        _, directory = self.new_mount("w0")
+        holder = Holder(self, directory)
+        for line in ("lock = open('lock', 'r+'); fcntl.flock(lock, fcntl.LOCK_EX)",
+                     f"files = [os.open(name, os.O_WRONLY | os.O_TRUNC) for name in {names}]",
+                     "for file in files: os.write(file, b'new')",
+                     "import concurrent.futures as futures; pool = futures.ThreadPoolExecutor(8)"):
+            self.assertEqual(holder(line), "ok")
+        self.addCleanup(self.cluster.run, "fault", "heal")
+        self.cluster.run("fault", "partition", "s0,s1,s2,w1", "--one-way")
+        self.assertEqual(holder("closes = [pool.submit(os.close, file) for file in files]"), "ok")
+        with open(self.b / "lock", "r+") as successor:
+            fcntl.flock(successor, fcntl.LOCK_EX)
+        self.cluster.run("fault", "heal")
+        for number, name in enumerate(names):
+            outcome = holder(f"closes[{number}].result()"), (self.b / name).read_text()
+            self.assertIn(outcome, [("ok", "new"), ("EIO", "new"), ("EIO", "old")])
+
     def test_a_file_whose_close_has_returned_is_named_however_long_the_servers_are_away(self):
         mount, directory = self.new_mount("w0", "--timeout", "1s")
         with open(directory / "lock", "w") as lock:

@@ -387,11 +387,11 @@ void Drafts::fail_all(const Error& cause, const Choice& chosen) {
   failures_.note(cause);
   for (const InodeRef& inode : open_ | std::views::values) {
     Writing& writing = *inode->writing;
-    // A closed file's edits would otherwise be copied onto what the lock's next holder has written.
-    const bool is_at_risk =
-        writing.is(DraftState::changed) || (writing.is(DraftState::pending) && writing.edits);
-    if (is_at_risk && chosen(*inode)) writing.lost_lock = cause;
-    if (writing.is(DraftState::pending) && chosen(*inode)) writing.lost_while_pending = cause;
+    if (writing.is(DraftState::changed) && chosen(*inode)) writing.lost_lock = cause;
+    if (!writing.is(DraftState::pending) || !chosen(*inode)) continue;
+    // Its close has succeeded, and stands. But its edits must not be copied onto the next holder's.
+    writing.lost_while_pending = cause;
+    writing.edits.reset();
   }
 }
 
@@ -487,6 +487,8 @@ Result<void> Drafts::save_closed(Inode& inode) {
   Result<void> saved = publisher_.save_as_pending(
       inode, [this, file] { recalled(file); }, [file] { return is_closed_by_writers(file.lock()); },
       behind_ != nullptr);
+  // The lock may have been lost while the reply was on its way, and the release could tell nobody.
+  if (saved && writing.lost_lock) return finish(inode);
   writing.close_covered = saved.has_value();
   // The save may have taken long. The version is named with the time that the file has then.
   if (saved && writing.is(DraftState::pending)) publisher_.stamp(inode, publisher_.wall_time());
