@@ -16,3 +16,6 @@ the total is null unless every group was counted and every such holder answered.
 **Cost.** The count is null for a second after a holder dies.
 
 **Test.** `Copies` in `tests/file`, and `tests/system/test_lost_copies.py`.
+
+**Later.** A server that had yet to check its copies reported one short file, to keep the total from 0. With further disks that lasted for seconds, and
+raised alarms. It now says that it is checking, and the total is null unless a short file is known.
