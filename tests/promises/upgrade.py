@@ -16,6 +16,7 @@ from pathlib import Path
 import judge
 import load_heirs
 import load_ledger
+import load_locks
 from crew import Crew
 from doors import Command
 from judge_writers import locks
@@ -109,6 +110,8 @@ def main() -> int:
     assert shell("wick", "logs", queued).split() == ["1", "2", "3"]
     assert inventory(dict(os.environ)) == found
     wait_until(only_services_run, "the end of the old clients' jobs")
+    if not (made := folder / "old/locks-at-first").exists():
+        load_locks.prepare(made)  # 0.1.0 had no locks.
     readers.inspect_cluster()
     shell("wick", "rm", "-r", "/tree")
     crew = Crew(folder / "new", ["w0", "w1", "w2"])
