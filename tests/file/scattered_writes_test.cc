@@ -35,6 +35,26 @@ TEST(ScatteredWrites, StoreEachChunkOnceWhileTheyFitInMemory) {
   EXPECT_LT(space_after(32 << 20, 400).first, 2.2);
 }
 
+TEST(ScatteredWrites, ThatFillAFileSendEachChunkOnceAndBeforeTheClose) {
+  constexpr size_t kBucket = 48 << 10;
+  constexpr size_t kBuckets = 128;
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Fresh writer(cluster);
+    const std::string data = random_bytes(1, kBuckets * kBucket);
+    const auto draft = writer.files().draft();
+    for (size_t count = 0; count < kBuckets; ++count) {
+      const size_t offset = count * 37 % kBuckets * kBucket;
+      must(draft->write(offset, data.substr(offset, kBucket)));
+      cluster.loop().sleep_for(20ms);
+    }
+    EXPECT_GT(cluster.world().total("file_bytes_received_total"), data.size() * 3 / 2);
+    const File file = must(writer.files().commit(must(draft->upload())));
+    EXPECT_LT(cluster.world().total("file_bytes_received_total"), data.size() * 5 / 2);
+    EXPECT_TRUE(has_two_good_copies(cluster, {file, data}));
+  });
+}
+
 TEST(ScatteredWrites, LeaveOnlyTheFilesCopiesOnceItIsClosed) {
   EXPECT_LT(space_after(16 << 20, 3000).second, 4);
 }

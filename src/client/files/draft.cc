@@ -54,14 +54,10 @@ class ChunkedDraft : public Draft {
       const uint64_t index = offset / kChunkSize;
       const size_t start = offset % kChunkSize;
       const std::string_view part = data.substr(0, kChunkSize - start);
-      if (!patch(index, start, part))
-        WICK_TRY(writable(index, part.size() == kChunkSize))->write(start, part);
+      if (!patch(index, start, part)) WICK_TRY(write_piece(index, start, part));
       offset += part.size();
       size_ = std::max(size_, offset);
       data.remove_prefix(part.size());
-      // A writer that has reached the end of a chunk is unlikely to come back to it, and may be computing, so
-      // sending it now shortens the close.
-      if (offset % kChunkSize == 0) spill(index);
     }
     return {};
   }
@@ -248,14 +244,25 @@ class ChunkedDraft : public Draft {
     return true;
   }
 
+  Result<void> write_piece(uint64_t index, size_t start, std::string_view part) {
+    Piece& piece = *WICK_TRY(writable(index, part.size() == kChunkSize));
+    const bool was_full = piece.seems_full();
+    piece.write(start, part);
+    // A writer that has filled a chunk, or rewritten it up to its end, is unlikely to come back to it. It may
+    // be computing, so sending the chunk now shortens the close.
+    if (piece.seems_full() && (!was_full || start + part.size() == kChunkSize)) spill(index);
+    return {};
+  }
+
   // The result is good until the caller next blocks.
   Result<Piece*> writable(uint64_t index, bool overwritten) {
     WICK_TRY(wait_for_memory());
     uploaded_.reset();
     const auto found = pieces_.find(index);
     if (found != pieces_.end() && found->second->filling()) return found->second.get();
-    const Bytes old = overwritten ? Bytes() : WICK_TRY(load(index));
-    auto piece = std::make_shared<Piece>(cache_.draft_memory, old.view(), index > 0 ? kChunkSize : 0);
+    const Bytes old = overwritten ? Bytes() : WICK_TRY(load_unpatched(index));
+    auto piece = std::make_shared<Piece>(cache_.draft_memory, patches_.apply(index, old).view(),
+                                         old.size() + patches_.bytes_in(index), index > 0 ? kChunkSize : 0);
     unsent_.insert(index);
     patches_.erase(index, index + 1);
     return (pieces_[index] = std::move(piece)).get();

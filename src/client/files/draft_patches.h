@@ -17,6 +17,9 @@ class Patches {
   explicit Patches(DraftMemory& memory) : memory_(memory), charge_(memory) {}
 
   bool has(uint64_t index) const { return chunks_.contains(index); }
+  size_t bytes_in(uint64_t index) const {
+    return has(index) ? chunks_.at(index).cost - kOverhead * chunks_.at(index).writes.size() : 0;
+  }
 
   // False if there is no room, or if so much of the chunk has been written that it may as well be a piece.
   bool add(uint64_t index, size_t start, std::string_view part) {

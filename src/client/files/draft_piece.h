@@ -12,14 +12,18 @@ namespace wick::files {
 
 class Piece {
  public:
-  Piece(DraftMemory& memory, std::string_view bytes, size_t room) : charge_(memory) {
+  // Only `written` of the bytes are real. The others are holes.
+  Piece(DraftMemory& memory, std::string_view bytes, size_t written, size_t room) : charge_(memory) {
     buffer_->reserve(room);
     write(0, bytes);
+    written_ = written;
   }
 
   bool filling() const { return buffer_ != nullptr; }
   bool in_memory() const { return !staging_; }
   size_t size() const { return size_; }
+  // This is a guess, since a byte that is written twice counts twice.
+  bool seems_full() const { return size_ == kChunkSize && written_ >= kChunkSize; }
   // Valid only while the piece is in memory. The bytes of one that is being filled are good until the caller
   // next blocks.
   Bytes bytes() const { return filling() ? Bytes(buffer_, *buffer_) : frozen_; }
@@ -38,6 +42,7 @@ class Piece {
     if (buffer_->size() < start) buffer_->resize(start);
     buffer_->replace(start, part.size(), part);
     size_ = buffer_->size();
+    written_ += part.size();
     charge_.set(buffer_->capacity());
   }
 
@@ -74,6 +79,7 @@ class Piece {
   Bytes frozen_;
   DraftMemory::Charge charge_;
   size_t size_ = 0;
+  size_t written_ = 0;
   Hash hash_{};
   std::shared_ptr<Staging> staging_;
 };
