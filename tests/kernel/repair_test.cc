@@ -136,6 +136,20 @@ TEST(Parity, AddsLittleToRangesThatAreReadOneByOne) {
   rig.run();
 }
 
+TEST(ShortTransfers, AreAcknowledgedOnce) {
+  Rig rig;
+  rig.world->network() = {.delay = kRoundTrip / 2};
+  const auto send_tile = [](Loop&, Listener&, const Request&) {
+    return Message{.bulk = pattern(68 << 10, 1)};
+  };
+  rig.add_client({address_of(rig.add_server({.handler = send_tile}))}, [&](Client& client) {
+    for (int call = 0; call < 100; ++call, client.kernel->loop().sleep_for(5ms))
+      ASSERT_TRUE(client.call(std::to_string(call)));
+    EXPECT_LT(client.kernel->loop().counter("kernel_packets_sent_total"), 250);
+  });
+  rig.run();
+}
+
 TEST(Assembly, IsWholeExactlyWhenOverlappingChunksCoverIt) {
   constexpr uint32_t kSize = 60;
   const Bytes message = pattern(kSize, 1);

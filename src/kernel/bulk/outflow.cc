@@ -193,6 +193,8 @@ bool Outflow::add_packet(ChunkBurst& burst, uint32_t capacity, size_t most) {
   }
   if (in_flight_.size() == first) return false;
   const bool last = burst.packets() + (fresh_ == 0 ? 2 : 1) >= most || !has_more();
+  // Each acknowledgement wakes both ends, so a short transfer asks only at its end.
+  const bool asks = last && (fresh_ == 0 || !rate_.is_short(in_chunks(load_ + fresh_)));
 
   std::array<char, kMaxDatagram> lead;
   const uint64_t number = channel_.write_header(lead.data(), burst_began_);
@@ -202,7 +204,7 @@ bool Outflow::add_packet(ChunkBurst& burst, uint32_t capacity, size_t most) {
     const Transfer& transfer = *find(flight.chunk.ticket);
     is_parity = flight.chunk.offset >= transfer.size();
     const bool ends_message = flight.chunk.end() == transfer.size() + transfer.parity.size();
-    const std::string_view bulk = write_chunk(out, transfer, flight.chunk, last || ends_message);
+    const std::string_view bulk = write_chunk(out, transfer, flight.chunk, asks || ends_message);
     burst.add({lead.data(), out.position()}, bulk, is_parity ? transfer.parity : transfer.bulk);
     out = Writer(lead.data());
   }
@@ -243,10 +245,10 @@ void Outflow::pump() {
   const size_t window = rate_.window() * kChunkSize;
   // A small window gets small packets, since a few large ones would be too coarse a measure of the path.
   const size_t capacity = std::clamp(window / 8, kChunkSize, path_.datagram() - kChunkOverhead);
-  // The last packet may go twice.
-  const size_t most = capacity * std::clamp<size_t>(rate_.burst() * kChunkSize / capacity, 1,
-                                                    kMaxBurstBytes / (capacity + kChunkOverhead) - 1);
   const size_t unsent = lost_.size() * capacity + fresh_;
+  // The last packet may go twice.
+  const size_t most = capacity * std::clamp<size_t>(rate_.burst(in_chunks(unsent)) * kChunkSize / capacity, 1,
+                                                    kMaxBurstBytes / (capacity + kChunkOverhead) - 1);
   // Waits for some room in the window, because filling each small gap as it opens would break the stream into
   // ever shorter bursts.
   const size_t least = std::min({std::max(window / 8, capacity), most, unsent});

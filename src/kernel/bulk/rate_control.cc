@@ -28,6 +28,7 @@ constexpr double kOpeningWindow = 912;
 constexpr Duration kOpeningSpacing = 1050ns;
 // The first burst is short, so that the first acknowledgement comes soon even over a slow link.
 constexpr size_t kFirstBurst = 8;
+constexpr size_t kShortTransfer = 128;
 // A round trip this long means a deep queue or a distant network. Neither has room for an opening at full
 // speed.
 constexpr Duration kFloodedRoundTrip = 30ms;
@@ -51,9 +52,13 @@ Duration RateControl::spacing() const {
   return std::chrono::duration_cast<Duration>(round_trip_ / (window_ < 1 ? window_ : 2 * window_));
 }
 
-size_t RateControl::burst() const {
-  if (opening_ && opening_size_ == 0) return kFirstBurst;
+size_t RateControl::burst(double unsent) const {
+  if (opening_ && opening_size_ == 0 && !is_short(unsent)) return kFirstBurst;
   return std::max<int64_t>(1, kBurstTime / std::max(spacing(), 1ns));
+}
+
+bool RateControl::is_short(double chunks) const {
+  return acked_since_idle_ && chunks <= static_cast<double>(std::min(kShortTransfer, window()));
 }
 
 void RateControl::on_delivered(uint64_t packet, double chunks) {
@@ -127,6 +132,7 @@ void RateControl::drain_if_due(Instant now, uint32_t server_clock) {
 
 void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant now) {
   newest_acked_ = std::max(newest_acked_, newest_acked);
+  acked_since_idle_ = true;
   if (std::exchange(opening_, false))
     window_ = std::clamp(2 * opening_size_, kLeastAfterOpening, kOpeningWindow);
   if (newest_acked < round_ends_at_ || delivered_ == 0 || least_in_round_ == Duration::max()) return;
@@ -171,6 +177,7 @@ void RateControl::on_busy(Instant now) {
 }
 
 void RateControl::on_idle() {
+  acked_since_idle_ = false;
   opening_ = !std::exchange(flooded_, false);
   window_ = opening_ ? kOpeningWindow : std::clamp(window_, kCautiousWindow, kLeastAfterOpening);
   opening_size_ = 0;

@@ -28,7 +28,9 @@ class RateControl {
   size_t window() const { return draining_ ? 1 : std::max<size_t>(1, static_cast<size_t>(window_)); }
   // The pause to leave after each chunk, and how many may go together before taking it.
   Duration spacing() const;
-  size_t burst() const;
+  size_t burst(double unsent) const;
+  // Whether so much needs no acknowledgement before its end. After idleness, any amount may prove a flood.
+  bool is_short(double chunks) const;
 
   // `server_clock` is in microseconds.
   void on_round_trip(Duration sample, Instant now, uint32_t server_clock);
@@ -80,6 +82,7 @@ class RateControl {
   bool window_was_full_ = false;
   bool flooded_ = false;
   bool opening_ = false;
+  bool acked_since_idle_ = false;
   double opening_size_ = 0;
   uint64_t opening_ends_at_ = 0;
   uint64_t forgiven_below_ = 0;
