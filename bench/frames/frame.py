@@ -129,7 +129,7 @@ def main() -> None:
     times.append(time.monotonic())
     write_image(f"out/{number}", shot["output_bytes"], [simulation, *checksums])
     times.append(time.monotonic())
-    print(*(after - before for before, after in zip(times, times[1:])))
+    print(*times)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from run import MB, Outcome, job, make_shot, parse_options, render, report_times, useful_bytes
 
-from rivals import MooseFs, enter_private_network, set_loss
+from rivals import MooseFs, enter_private_network, set_loss, touch_memory
 
 
 def main() -> None:
@@ -33,11 +33,12 @@ def main() -> None:
 
         def one(number: int) -> Outcome:
             began, output = time.monotonic(), f"out/{number}"
-            said = job(pool[number % len(pool)], ["python3", "frame.py", str(number)], output).said
+            steps = job(pool[number % len(pool)], ["python3", "frame.py", str(number)], output).steps
             if zlib.crc32((desk / output).read_bytes()) != local[number].checksum:
                 sys.exit("an output from MooseFS differs from the local one")
-            return Outcome(time.monotonic() - began, local[number].checksum, said)
+            return Outcome(time.monotonic() - began, local[number].checksum, steps)
 
+        touch_memory(3 * options.at_once * options.tile_mb)
         set_loss(options.loss)
         began = time.monotonic()
         with ThreadPoolExecutor(options.at_once) as threads:

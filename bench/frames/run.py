@@ -28,7 +28,8 @@ from frame import READERS, reader_of
 from texture import Texture
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from rivals import WICK, enter_private_network, run, set_loss, stop_for_good, wait_until  # noqa: E402
+from rivals import (WICK, enter_private_network, run, set_loss, stop_for_good, touch_memory,  # noqa: E402
+                    wait_until)
 
 MB = 1_000_000
 SMALL = dict(frames=16, at_once=8, processors=4, servers=3, cache="64M", texture_mb=200, tile_mb=30,
@@ -42,7 +43,7 @@ ON_POOL = [str(WICK.resolve()), "run", "--"]
 class Outcome:
     seconds: float
     checksum: int
-    said: str
+    steps: list[float]  # The seconds of each, if it is a frame.
 
 
 def make_shot(folder: Path, options: argparse.Namespace) -> dict[str, Any]:
@@ -72,7 +73,8 @@ def job(folder: Path, command: list[str], output: str) -> Outcome:
     said = subprocess.run(["env", "-C", folder, *command], env=environment, check=True, text=True,
                           stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, timeout=300).stdout
     checksum = zlib.crc32((folder / output).read_bytes())
-    return Outcome(time.monotonic() - began, checksum, said)
+    times = [began, *map(float, said.split()), time.monotonic()]
+    return Outcome(times[-1] - began, checksum, [after - before for before, after in zip(times, times[1:])])
 
 
 def render(folder: Path, launcher: list[str], options: argparse.Namespace) -> list[Outcome]:
@@ -186,9 +188,8 @@ def report_times(shot: dict[str, Any], local: list[Outcome], pool: list[Outcome]
             "  the first frames": overheads[:at_once], "  later frames": overheads[at_once:]}
     for number, overhead in enumerate(overheads):
         rows.setdefault(f"  by {reader_of(shot, number)}", []).append(overhead)
-    for place, step in enumerate(("the simulation", "the tiles", "the output")):
-        rows[f"  for {step}"] = [float(there.said.split()[place]) - float(here.said.split()[place])
-                                 for here, there in zip(local, pool)]
+    for place, step in enumerate(("the start", "the simulation", "the tiles", "the output", "the end")):
+        rows[f"  for {step}"] = [there.steps[place] - here.steps[place] for here, there in zip(local, pool)]
     rows.update({name: [each.seconds for each in outcomes] for name, outcomes in short.items()})
     print(f"{'Milliseconds':28}{'count':>6}{'p50':>9}{'p99':>9}{'most':>9}")
     for name, seconds in rows.items():
@@ -222,6 +223,7 @@ def measure(scratch: Path, options: argparse.Namespace) -> None:
         local = render(folder, [], options)
         right = compile_one(folder, [], 0).checksum
         compile_one(mounted, ON_POOL, 0)
+        touch_memory(3 * options.at_once * options.tile_mb)
         spoil_network(options)
         killer = threading.Timer(options.kill_after, lambda: (meter.read(), run(WICK, "fault", "kill", "s1")))
         before, began = meter.read(), time.monotonic()
