@@ -39,3 +39,17 @@ no more than one node. A chunk with its header takes the allocator's 320 KiB. Ch
 1,200 hits more than half of the time, where LRU never did.
 
 **Not built.** A disk behind the memory. Nor does a node drop its copy of what Linux has cached: peers could not be served from there.
+
+## Hurried reads
+
+A holder [sends a job's first 12 MiB itself](peak-traces.md), which cost a copy of those for each reader. That saves about 10 ms, so it now ends after the job's first second, and when three nodes have asked
+for the chunk within 250 ms. Prefetched files of 64 KiB now come from peers unless the job is in that hurry. `bench/files/pool.py --processors 16`, once each, on a saturated machine:
+
+| Copies of 64 MiB that the servers send | Before | After |
+| --- | --- | --- |
+| Files of 4 MiB, in order; shuffled | 9.3; 5.3 | 1.9; 3.9 |
+| The same, read at once by jobs that are launched one after another | 5.2 | 5.2 |
+| Files of 64 KiB | 8.3 | 1.8 |
+
+The first row's readers wait for each other, so the first second is what they gain by. The second row is the price that remains. A limit of three copies of a chunk for all time would
+end it, but the studio's cold jobs arrive in just that way, and would each lose 8 to 19 ms.

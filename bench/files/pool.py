@@ -42,12 +42,14 @@ class Case:
     share: int = 1  # Each reader takes one piece in so many.
     order: str = "plain"  # Or "same" or "own", which are shuffled.
     gap: float = 0  # Seconds between the readers' starts.
+    at_launch: bool = False  # Each reads as soon as it runs, as a short job does.
 
 
 CASES = {
     "together": Case(),
     "apart": Case(gap=0.2),
     "files": Case(file_kib=4096),
+    "files-at-launch": Case(file_kib=4096, at_launch=True),
     "shuffled-files": Case(file_kib=4096, order="own"),
     "small-files": Case(file_kib=64, gap=0.05),
     "same-tiles": Case(tile_kib=64, order="same"),
@@ -71,7 +73,7 @@ def measure(scratch: Path, options: argparse.Namespace, name: str) -> None:
             Path(local, str(file)).write_bytes(data)
         run(WICK, "put", "-r", local, f"/{name}")
     before = counted("file_bytes_served_total")
-    start = time.time() + 1 + options.processors / 15
+    start = 0 if case.at_launch else time.time() + 1 + options.processors / 15
     processors = [f"p{number}" for number in range(options.processors)]
     readers = []
     for number, processor in enumerate(processors):

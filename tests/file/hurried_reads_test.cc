@@ -39,6 +39,48 @@ TEST_P(HurriedReads, OfALargeFileComeFromPeers) {
   });
 }
 
+TEST_P(HurriedReads, EndOnceTheJobIsNoLongerShort) {
+  SimCluster cluster(GetParam(), {.workstations = 2});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 4 * kChunk);
+    read_in_a_hurry(cluster, "w0", saved);
+    cluster.on("w1", [&](Client& client) {
+      client.session.file_cache().fetcher.pool()->hurry();
+      client.session.loop().sleep_for(2s);
+      EXPECT_TRUE(reads_as(client, saved.file, saved.data));
+    });
+    EXPECT_GT(cluster.world().total("file_peer_bytes_sent_total"), 2 * kChunk);
+  });
+}
+
+TEST_P(HurriedReads, OfACrowdCostFewCopiesEvenIfTheHoldersAreIdle) {
+  SimCluster cluster(GetParam(), {.workstations = 16});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 4 * kChunk);
+    Threads readers(cluster.loop());
+    for (const std::string& name : cluster.names(Role::workstation))
+      readers.spawn([&, name] { read_in_a_hurry(cluster, name, saved); });
+    readers.join();
+    EXPECT_LT(cluster.world().total("file_bytes_served_total"), 6 * saved.data.size());
+  });
+}
+
+TEST_P(HurriedReads, AloneTakePrefetchedSmallFilesFromTheHolders) {
+  SimCluster cluster(GetParam(), {.workstations = 3});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, 100 << 10);
+    for (const std::string reader : {"w0", "w1", "w2"}) {
+      cluster.on(reader, [&](Client& client) {
+        if (reader == "w1") client.session.file_cache().fetcher.pool()->hurry();
+        Files(client).prefetch({&saved.file, 1});
+        client.session.loop().sleep_for(500ms);
+        EXPECT_TRUE(reads_as(client, saved.file, saved.data));
+      });
+      EXPECT_EQ(cluster.world().total("file_peer_bytes_sent_total") > 0, reader == "w2");
+    }
+  });
+}
+
 TEST_P(HurriedReads, OfACrowdAreMostlyReferred) {
   SimCluster cluster(GetParam(), {.workstations = 32});
   cluster.run([&] {

@@ -51,6 +51,32 @@ TEST_P(TilesFromPeers, NeedNoHolderWhichStillHearsWhoHasThem) {
   });
 }
 
+// Like the frames of a shot, they read the same tiles in the same order, and some of their own.
+TEST_P(TilesFromPeers, DoNotAllComeFromTheFirstReader) {
+  constexpr size_t kReaders = 16;
+  SimCluster cluster(GetParam(), {.workstations = kReaders});
+  cluster.run([&] {
+    const Saved saved = save(cluster.client(), 1, (kTiles + 1) * kChunk);
+    std::vector<int64_t> given(kReaders);
+    must(parallel_for(cluster.loop(), kReaders, kReaders, [&](size_t reader) -> Result<void> {
+      cluster.on("w" + std::to_string(reader), [&](Client& client) {
+        Loop& loop = client.session.loop();
+        loop.sleep_for(reader * 100ms);
+        for (size_t tile = 0; tile < kTiles; ++tile, loop.sleep_for(10ms)) {
+          EXPECT_OK(Files(client).read(saved.file, offset_of(tile), kTile));
+          if (tile % 5 == 0)
+            must(Files(client).read(
+                saved.file, offset_of((tile + 50) % kTiles) + (1 + reader) * 3 * files::kLeafSize, kTile));
+        }
+        loop.sleep_for(5s);
+        given[reader] = loop.counter("file_peer_bytes_sent_total");
+      });
+      return {};
+    }));
+    EXPECT_LT(std::ranges::max(given), cluster.world().total("file_peer_bytes_sent_total") / 4);
+  });
+}
+
 TEST_P(TilesFromPeers, AreRefusedIfThePeerLiesWithHashesToMatch) {
   cluster_.run([&] {
     prepare();

@@ -39,7 +39,7 @@ class Pool::Search {
     // The slot is taken first, so that no peer is referred to a chunk that is still waiting for one here.
     const Semaphore::Held slot = is_stream() && pool_.in_crowd() ? pool_.slots_.acquire() : Semaphore::Held();
     // A reader of a larger file takes long enough for a peer to pay.
-    if (pool_.hurried_bytes_ > 0 && read_.file.size < kLeastStreamedSize) {
+    if (pool_.is_hurried() && read_.file.size < kLeastStreamedSize) {
       offer_.set_is_hurried(true);
       pool_.hurried_bytes_ -= std::min(pool_.hurried_bytes_, Extent::of_leaves(0, read_.leaves).size());
     }
@@ -49,8 +49,8 @@ class Pool::Search {
     const proto::PeerAdvice advice = WICK_TRY(read_.from_holders(offer_));
     pool_.maps_.update(spot_, advice.map());
     if (advice.peers().empty()) return Source::holder;
-    // The holders have nothing to spare, and a map will save the next tiles their referrals.
-    if (read_.leaves != kAllLeaves) pool_.hurried_bytes_ = 0;
+    // The holders have nothing to spare, or a map will save the next tiles their referrals.
+    if (offer_.is_hurried() || read_.leaves != kAllLeaves) pool_.hurried_bytes_ = 0;
     WICK_TRY(race_peers(advice));
     return source_;
   }

@@ -41,8 +41,13 @@ class Pool {
 
   Result<Source> fetch(const Read& read);
   // A first read from a peer waits for a referral, a channel and two verdicts, which is as long as a short
-  // job's bytes take. So the next few megabytes are asked of the holders themselves.
-  void hurry() { hurried_bytes_ = 12 << 20; }
+  // job's bytes take. So the next few megabytes are asked of the holders themselves. A job that has run for a
+  // second would not notice the difference.
+  void hurry() {
+    hurried_bytes_ = 12 << 20;
+    hurried_until_ = loop_.now() + 1s;
+  }
+  bool is_hurried() const { return hurried_bytes_ > 0 && loop_.now() < hurried_until_; }
 
   // Whether this node has lately been sent to peers that were waiting for the same large file.
   bool in_crowd() const { return loop_.now() < crowded_until_; }
@@ -64,6 +69,7 @@ class Pool {
   PeerMaps maps_;
   Semaphore slots_;
   uint64_t hurried_bytes_ = 0;
+  Instant hurried_until_{};
   Instant crowded_until_{};
   RecentPeak peer_time_;
   // Files and chunks, of which each holder is told with the next reads that it gets.

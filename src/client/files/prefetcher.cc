@@ -55,10 +55,12 @@ void Prefetcher::start_some() {
     const auto holder = fetcher_.first_holder(guess.file, loop_.now() + guess.timeout);
     if (!chunks_.end_plan(guess.key())) continue;
     on_the_way_ += guess.charge();
-    // Behind so much, a file loses nothing by a referral to peers, which a batch does not get.
-    const bool is_far_back =
-        on_the_way_ > 2 * kBatchBytes && guess.size() >= kLeastSharedSize && fetcher_.pool() != nullptr;
-    if (guess.file.size > kChunkSize || is_far_back || !holder) {
+    // A batch gets no referral to peers. That is worth a copy only to a short job, which will soon be
+    // waiting.
+    const Pool* pool = fetcher_.pool();
+    const bool is_shared = pool != nullptr && guess.size() >= kLeastSharedSize &&
+                           (!pool->is_hurried() || on_the_way_ > 2 * kBatchBytes);
+    if (guess.file.size > kChunkSize || is_shared || !holder) {
       // An error can be ignored: whoever needs the chunk fetches it again, and gets the error then.
       start(guess.charge(), [this, guess] {
         std::ignore = fetcher_.bring(guess.file, guess.position.index, kAllLeaves, guess.timeout);

@@ -14,8 +14,14 @@ constexpr size_t kMostKeepers = 48;  // Of one chunk.
 constexpr size_t kMostNodes = 1 << 14;
 constexpr int64_t kMostEntries = 1 << 21;
 constexpr int kMostMapped = 256;
+// Maps are drawn again each time that a part's copies double, up to this many. Otherwise all readers would
+// turn to the first, and go no faster than that one node can send.
+constexpr size_t kCopiesWorthMapping = 8;
 // A node that asked longer ago than this is taken to have the bytes by now.
 constexpr Duration kArrivalTime = 500ms;
+// So many readers of a chunk in this time are the start of a crowd, whose hurry would cost a copy for each.
+constexpr int kCrowd = 3;
+constexpr Duration kCrowdTime = 250ms;
 // A node that one reader has found silent may only have been slow. Each further report counts for longer.
 constexpr Duration kFirstAbsence = 20ms;
 constexpr Duration kLongestAbsence = 30s;
@@ -78,14 +84,15 @@ void Tracker::take_reports(uint64_t file, const NodeRef& asker, const proto::Pee
 
 // The nearest that have room come first. Distance is the same for every chunk, so a node deals with few
 // others.
-std::vector<Tracker::Keeper*> Tracker::keepers_for(Chunk& chunk, Leaves leaves, const Node& asker) const {
+std::vector<Tracker::Keeper*> Tracker::keepers_for(Chunk& chunk, Leaves leaves, const Node& asker,
+                                                   uint32_t Keeper::* load) const {
   std::vector<Keeper*> found;
   for (const Instant now = loop_.now(); Keeper & keeper : chunk.keepers) {
     if ((leaves & ~keeper.leaves) == 0 && keeper.node->port != asker.port && keeper.node->absent_until <= now)
       found.push_back(&keeper);
   }
   std::ranges::sort(found, {}, [&](const Keeper* keeper) {
-    return std::pair(keeper->children / kChildren,
+    return std::pair(keeper->*load / kChildren,
                      std::hash<Port>()(keeper->node->port) ^ std::hash<Port>()(asker.port));
   });
   return found;
@@ -96,7 +103,7 @@ void Tracker::refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::Pe
   const bool asks_again = std::ranges::any_of(chunk.keepers, [&](const Keeper& keeper) {
     return keeper.node == asker && (keeper.leaves & leaves) != 0;
   });
-  for (Keeper* keeper : keepers_for(chunk, leaves, *asker)) {
+  for (Keeper* keeper : keepers_for(chunk, leaves, *asker, &Keeper::children)) {
     const bool may_be_waiting = loop_.now() < keeper->asked + kArrivalTime;
     if (asks_again && may_be_waiting) continue;
     if (advice.peers().empty()) ++keeper->children;
@@ -106,13 +113,24 @@ void Tracker::refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::Pe
   }
 }
 
-void Tracker::add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked) {
+bool Tracker::has_crowd(const Chunk& chunk, Leaves leaves) const {
+  return std::ranges::count_if(chunk.keepers, [&, now = loop_.now()](const Keeper& keeper) {
+           return (keeper.leaves & leaves) != 0 && now < keeper.asked + kCrowdTime;
+         }) >= kCrowd;
+}
+
+void Tracker::add_keeper(Region& region, Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked) {
   std::vector<Keeper>& keepers = chunk.keepers;
   entries_ -= std::ssize(keepers);
   std::erase_if(keepers, [](const Keeper& keeper) { return keeper.node->absent_until == kNever; });
   auto own = std::ranges::find(keepers, node, &Keeper::node);
   if (own == keepers.end()) own = keepers.insert(own, {node});
+  const bool is_news = (leaves & ~own->leaves) != 0;
   own->leaves |= leaves;
+  const size_t copies =
+      std::ranges::count_if(keepers, [&](const Keeper& keeper) { return (leaves & ~keeper.leaves) == 0; });
+  if (is_news && copies <= kCopiesWorthMapping && std::has_single_bit(copies))
+    region.version = chunk.version = ++version_;
   own->asked = std::max(own->asked, asked);
   if (keepers.size() > kMostKeepers) keepers.erase(std::ranges::max_element(keepers, {}, &Keeper::children));
   entries_ += std::ssize(keepers);
@@ -125,7 +143,7 @@ void Tracker::draw_map(Region& region, uint64_t since, const Node& asker, proto:
   std::unordered_map<const Node*, int> listed;
   for (auto& [index, chunk] : region.chunks) {
     if (chunk.version <= since) continue;
-    for (Leaves shown = 0; const Keeper* keeper : keepers_for(chunk, 0, asker)) {
+    for (Leaves shown = 0; Keeper * keeper : keepers_for(chunk, 0, asker, &Keeper::in_maps)) {
       if ((keeper->leaves & ~shown) == 0) continue;
       if (map.parts_size() == kMostMapped) return;
       const auto [peer, is_new] = listed.emplace(keeper->node.get(), map.peers_size());
@@ -136,6 +154,7 @@ void Tracker::draw_map(Region& region, uint64_t since, const Node& asker, proto:
       part.set_peer(peer->second);
       if (shown == 0) part.set_leaf_digest(chunk.leaf_digest);
       shown |= keeper->leaves;
+      ++keeper->in_maps;
     }
   }
 }
@@ -147,16 +166,17 @@ proto::PeerAdvice Tracker::advise(uint64_t file, Leaves leaves, const Port& port
   Region& region = use_region(file, offer.chunk());
   const uint64_t first = offer.chunk() - offer.chunk() % kChunksInRegion;
   for (const auto& gained : offer.gained() | std::views::take(kMostGainsTold))
-    add_keeper(chunk_in(region, first + gained.chunk() % kChunksInRegion), gained.leaves(), asker, {});
+    add_keeper(region, chunk_in(region, first + gained.chunk() % kChunksInRegion), gained.leaves(), asker,
+               {});
   Chunk& chunk = chunk_in(region, offer.chunk());
   const bool has_new_digest = !leaf_digest.empty() && leaf_digest != chunk.leaf_digest;
   if (has_new_digest) chunk.leaf_digest = leaf_digest;
   proto::PeerAdvice advice;
-  const bool obliges =
-      offer.is_hurried() && for_hurried_.spend(std::popcount(leaves) * kLeafSize, loop_.now());
+  const bool obliges = offer.is_hurried() && !has_crowd(chunk, leaves) &&
+                       for_hurried_.spend(std::popcount(leaves) * kLeafSize, loop_.now());
   if (!offer.insists() && !obliges) refer(chunk, leaves, asker, advice);
   if (advice.peers().empty() || has_new_digest) region.version = chunk.version = ++version_;
-  add_keeper(chunk, leaves, asker, loop_.now());
+  add_keeper(region, chunk, leaves, asker, loop_.now());
   if (offer.has_map_version()) draw_map(region, offer.map_version(), *asker, *advice.mutable_map());
   return advice;
 }

@@ -39,10 +39,11 @@ class Tracker {
     Leaves leaves = 0;
     Instant asked = {};
     uint32_t children = 0;
+    uint32_t in_maps = 0;
   };
   struct Chunk {
     std::vector<Keeper> keepers;  // Earliest first.
-    uint64_t version = 0;         // Of the last asking that no keeper could answer.
+    uint64_t version = 0;         // Of the last change that maps should show.
     std::string leaf_digest;
   };
   using RegionKey = std::pair<uint64_t, uint64_t>;
@@ -56,9 +57,11 @@ class Tracker {
   Region& use_region(uint64_t file, uint64_t chunk);
   void forget_keeper(uint64_t file, uint64_t chunk, const NodeRef& node);
   void take_reports(uint64_t file, const NodeRef& asker, const proto::PeerOffer& offer);
-  std::vector<Keeper*> keepers_for(Chunk& chunk, Leaves leaves, const Node& asker) const;
+  std::vector<Keeper*> keepers_for(Chunk& chunk, Leaves leaves, const Node& asker,
+                                   uint32_t Keeper::* load) const;
   void refer(Chunk& chunk, Leaves leaves, const NodeRef& asker, proto::PeerAdvice& advice);
-  void add_keeper(Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked);
+  bool has_crowd(const Chunk& chunk, Leaves leaves) const;
+  void add_keeper(Region& region, Chunk& chunk, Leaves leaves, const NodeRef& node, Instant asked);
   Chunk& chunk_in(Region& region, uint64_t chunk);
   void draw_map(Region& region, uint64_t since, const Node& asker, proto::PeerMap& map);
 

@@ -1,0 +1,34 @@
+# The first wave of frames
+
+## The problem
+
+The p99 of `bench/frames/run.py` was two to three times its p50. The slow frames were the first 48, which all ended within a tenth of each other. Replaying the reads shows why they
+are slower at all: a processor's first two frames need 140 MB of tiles, and its next four only 82 more.
+
+## One peer served the crowd
+
+A [map](tiles-from-peers.md) changed only when a holder sent a part itself. So it named a tile's first reader for good, and that node was also the one that set the pace. In the simulator,
+16 nodes read the same 100 tiles in the same order, each ten tiles behind the last:
+
+| Option | The busiest node's share of all that peers sent |
+| --- | --- |
+| As it was | 51 to 52% |
+| A chunk is mapped again when a part's copies reach 2, 4 and 8 | 35 to 42% |
+| **That, and each node is named in three maps before any is named again** (chosen) | 16 to 17% |
+| That, and a reader reports its gains after 4 tiles in place of 16 | The same |
+| A peer names the node to which it last gave the part | Not built. It could point readers at a stranger |
+
+## Outputs were stored twice
+
+A draft sent a chunk whenever a write reached its end. Buckets end in any order, so the servers received 2.97 GB for 0.86 GB of outputs. A chunk now leaves once it is full,
+and they receive two copies exactly.
+
+## A tile's acknowledgements
+
+A tile left as a first burst of 8 packets and then one or two more, and each asked for an acknowledgement. A short transfer now has no short first burst, and asks once.
+
+## Wrong guesses
+
+- **Windows that shrink on a busy machine.** Under 1% of messages met a window smaller than a tile.
+- **Wasted guesses.** With room in the cache, frames fetch within 3% of the pages that they need.
+- **Huge pages** for the cache, with `MALLOC_CONF=thp:always`. A stream cost its processor 4.0 and 5.2 core-seconds a GB, against 3.6 and 3.0, on a busy virtual machine.
