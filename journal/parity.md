@@ -40,3 +40,5 @@ A client that has rebuilt a reply now cancels the call, so that the server does 
 
 The first version let the timer send a row of parity again, cut to the safe size. The pieces passed for rows, and a reply was rebuilt wrongly. The seeded test of
 at-most-once found it. The timer now sends only chunks.
+
+Making the three rows in three passes of 16 bytes took 0.28 core-seconds a GB, which was 3% of a processor's time among frames. One pass of 32 bytes takes 0.07.

@@ -1,5 +1,5 @@
 // Row r is the sum of the cells by Horner's rule with the factor 2^r, in GF(256). So making it needs only
-// doubling, which any CPU does for 16 bytes at once.
+// doubling, which any CPU does for many bytes at once.
 #include "kernel/bulk/parity.h"
 
 #include <cstring>
@@ -10,8 +10,13 @@ namespace {
 using Block = uint8_t __attribute__((vector_size(16)));
 using SignedBlock = int8_t __attribute__((vector_size(16)));
 
+constexpr uint8_t kPolynomial = 0x1d;
+// Rows are padded to a multiple of this.
+constexpr size_t kWidestVector = 32;
+
+uint8_t twice(uint8_t byte) { return (byte + byte) ^ (static_cast<int8_t>(byte) < 0 ? kPolynomial : 0); }
+
 Block twice(Block block) {
-  constexpr uint8_t kPolynomial = 0x1d;
   return (block + block) ^ (reinterpret_cast<Block>(reinterpret_cast<SignedBlock>(block) < 0) & kPolynomial);
 }
 
@@ -51,6 +56,31 @@ void combine(std::span<char> sum, std::string_view more, const auto& rule) {
   for (; at < sum.size(); at += sizeof rest, rest = Block{}) step(at, rest);
 }
 
+// Most of the work is here, so it is one pass, in a form that the compiler can widen.
+[[gnu::always_inline]] inline void add_vectors(const char* __restrict cell, size_t vectors,
+                                               char* __restrict first, char* __restrict second,
+                                               char* __restrict third) {
+  for (size_t at = 0; at < vectors * kWidestVector; ++at) {
+    first[at] = static_cast<char>(first[at] ^ cell[at]);
+    second[at] = static_cast<char>(twice(second[at]) ^ cell[at]);
+    third[at] = static_cast<char>(twice(twice(third[at])) ^ cell[at]);
+  }
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2")]] void add_vectors_with_avx2(auto... arguments) { add_vectors(arguments...); }
+#endif
+
+// The bytes are whole vectors.
+void add_to_rows(Parity::Rows& rows, size_t at, std::string_view bytes) {
+  const size_t vectors = bytes.size() / kWidestVector;
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2"))
+    return add_vectors_with_avx2(bytes.data(), vectors, &rows[0][at], &rows[1][at], &rows[2][at]);
+#endif
+  add_vectors(bytes.data(), vectors, &rows[0][at], &rows[1][at], &rows[2][at]);
+}
+
 // The lost cells, each times its factor, add up to `sum`.
 struct Equation {
   Block factors{};
@@ -68,16 +98,17 @@ struct Equation {
 
 }  // namespace
 
-Parity::Parity(const Grid& grid)
-    : stride_(grid.stride),
-      rows_(grid.rows(), std::string((stride_ + sizeof(Block) - 1) / sizeof(Block) * sizeof(Block), '\0')) {}
+Parity::Parity(const Grid& grid) : stride_(grid.stride) {
+  rows_.fill(std::string((stride_ + kWidestVector - 1) / kWidestVector * kWidestVector, '\0'));
+}
 
 void Parity::add(std::string_view cell) {
-  combine(rows_[0], cell, [](Block had, Block added) { return had ^ added; });
-  if (rows_.size() > 1) combine(rows_[1], cell, [](Block had, Block added) { return twice(had) ^ added; });
-  if (rows_.size() > 2)
-    combine(rows_[2], cell, [](Block had, Block added) { return twice(twice(had)) ^ added; });
-  for (uint8_t& factor : lost_) factor = twice(Block{factor})[0];
+  size_t at = cell.size() / kWidestVector * kWidestVector;
+  add_to_rows(rows_, 0, cell.substr(0, at));
+  std::array<char, kWidestVector> rest{};
+  cell.copy(rest.data(), rest.size(), at);
+  for (; at < stride_; at += rest.size(), rest = {}) add_to_rows(rows_, at, {rest.data(), rest.size()});
+  for (uint8_t& factor : lost_) factor = twice(factor);
   if (cell.empty()) lost_.push_back(1);
 }
 

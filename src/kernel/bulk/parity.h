@@ -58,7 +58,7 @@ class Parity {
 
  private:
   size_t stride_;
-  std::vector<std::string> rows_;
+  Rows rows_;
   std::vector<uint8_t> lost_;  // For each lost cell, its factor in row 1.
 };
 
