@@ -36,6 +36,7 @@ struct Command {
   std::optional<Capability> root = std::nullopt;  // Seen at /wick instead of the login's.
   uint32_t cores = 0;                             // Reserved and enforced, unless 0.
   uint64_t memory = 0;
+  uint32_t gpus = 0;  // Cards that each task has to itself. A spawned process can have none.
   Duration time_limit = {};
   Duration grace = 10s;  // From the SIGTERM of a time limit or a kill until the SIGKILL.
   bool network = false;

@@ -228,6 +228,8 @@ void bind_reports(py::module_& module) {
       .def_property_readonly("running", &Processor::running)
       .def_property_readonly("extras", &Processor::extras)
       .def_property_readonly("cores", &Processor::cores)
+      .def_property_readonly("gpus", &Processor::gpus)
+      .def_property_readonly("gpus_reserved", &Processor::gpus_reserved)
       .def_property_readonly("memory", &Processor::memory);
 }
 

@@ -76,6 +76,8 @@ class Processor:
     running: int
     extras: int
     cores: int
+    gpus: int
+    gpus_reserved: int
     memory: int
 
 class Limit:
@@ -169,7 +171,7 @@ class Connection:
                after_frames: _Jobs = None, priority: int = 0, name: str = "", paused: bool = False,
                tags: str | Sequence[str] = (), uses: str | Sequence[str] | Mapping[str, int] = (),
                service: bool = False, max_running: int | None = None, max_failures: int | None = None,
-               show: str | None = None,
+               show: str | None = None, gpus: int = 0,
                root: _Target | None = None, cores: int = 0, memory: int | str = 0,
                time_limit: float | str | None = None, network: bool = False, input: _Data = b"",
                outputs: Sequence[_Text] = (), clean_env: bool = False,

@@ -37,6 +37,7 @@ Json job_json(const proto::JobStatus& job) {
   json["show"] = job.show();
   json["cores"] = job.cores();
   json["memory"] = job.memory();
+  json["gpus"] = job.gpus();
   json["rushed"] = job.rushed();
   json["service"] = job.service();
   if (const Result<Capability> capability = Capability::from_wire(job.capability()))
@@ -227,20 +228,20 @@ Result<void> trace_command(Command& command) {
 Result<void> pool_command(Command& command) {
   command.parse();
   return command.with_client([&](Client& client) -> Result<void> {
-    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:<6} {:>9} {:>7}  {}\n";
-    std::string text = fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "CGROUP", "SUCCEEDED",
-                                   "FAILED", "TAGS");
+    constexpr std::string_view kRow = "{:<10} {:<9} {:>9} {:>9} {:>22} {:>5} {:<6} {:>9} {:>7}  {}\n";
+    std::string text = fmt::format(kRow, "NAME", "STATE", "SLOTS", "CORES", "MEMORY", "GPUS", "CGROUP",
+                                   "SUCCEEDED", "FAILED", "TAGS");
     Json processors = Json::array();
     const proto::PoolStatus pool = WICK_TRY(Jobs(client).pool());
     for (const proto::ProcessorStatus& each : pool.processors()) {
       const std::string state = state_name(each.state());
       const std::string extras = each.extras() == 0 ? "" : fmt::format("+{}", each.extras());
-      text += fmt::format(kRow, printable(each.name()), state,
-                          fmt::format("{}/{}{}", each.running(), each.slots(), extras),
-                          fmt::format("{}/{}", each.cores_reserved(), each.cores()),
-                          size_text(each.memory_reserved()) + "/" + size_text(each.memory()),
-                          each.has_cgroup() ? "yes" : "no", each.succeeded(), each.failed(),
-                          printable(fmt::to_string(fmt::join(each.tags(), ","))));
+      text += fmt::format(
+          kRow, printable(each.name()), state, fmt::format("{}/{}{}", each.running(), each.slots(), extras),
+          fmt::format("{}/{}", each.cores_reserved(), each.cores()),
+          size_text(each.memory_reserved()) + "/" + size_text(each.memory()),
+          fmt::format("{}/{}", each.gpus_reserved(), each.gpus()), each.has_cgroup() ? "yes" : "no",
+          each.succeeded(), each.failed(), printable(fmt::to_string(fmt::join(each.tags(), ","))));
       processors.push_back({{"name", each.name()},
                             {"state", state},
                             {"address", Address::unpack(each.address()).text()},
@@ -251,6 +252,8 @@ Result<void> pool_command(Command& command) {
                             {"cores_reserved", each.cores_reserved()},
                             {"memory", each.memory()},
                             {"memory_reserved", each.memory_reserved()},
+                            {"gpus", each.gpus()},
+                            {"gpus_reserved", each.gpus_reserved()},
                             {"cgroup", each.has_cgroup()},
                             {"succeeded", each.succeeded()},
                             {"failed", each.failed()},

@@ -59,7 +59,7 @@ class Mount {
   // For a job that is about to start: starts fetching what it will probably read, and returns the
   // shared index to show it, or nothing. Blocks briefly.
   virtual std::string prepare_for(mount::CommandLine command) = 0;
-  // For a job, before it starts. An isolated job has no network and no segment: see `Drafts::isolate`.
+  // For a job, before it starts. An isolated job has no network, segment or GPU: see `Drafts::isolate`.
   virtual void declare(std::span<const std::string> outputs, const MountedFolders& mounts, bool isolated) = 0;
   // For a job's output: blocks until the closes and changes before it are committed. False if any has failed.
   virtual bool lets_output_pass() = 0;

@@ -43,7 +43,8 @@ process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, c
                              [mount] { mount->disconnect(); },
                              [mount](const proto::Plan& plan) {
                                mount->declare(std::vector(plan.outputs().begin(), plan.outputs().end()),
-                                              plan.mounts(), !plan.network() && plan.segments().empty());
+                                              plan.mounts(),
+                                              !plan.network() && plan.segments().empty() && plan.gpus() == 0);
                                return mount->prepare_for(command_line_of(plan));
                              },
                              [mount] { return mount->was_written(); }};

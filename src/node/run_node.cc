@@ -148,7 +148,7 @@ Result<void> run_node(const Folder& folder, const std::string& name) {
   const auto cgroup = config.role == Role::processor ? process::delegated_cgroup() : std::nullopt;
   const AddressWatch address_watch(cgroup.has_value());
   if (config.role == Role::processor)
-    launcher = WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, cgroup}));
+    launcher = WICK_TRY(process::Launcher::start({name, folder.path, config.jobs_see, cgroup, true}));
   raise_descriptor_limit();
   start_log(folder, name);
   if (!is_made_by_up(folder)) {

@@ -38,6 +38,7 @@ Json processor_view(const proto::ProcessorStatus& processor) {
           {"load", {processor.running(), processor.slots()}},
           {"cores", {processor.cores_reserved(), processor.cores()}},
           {"memory", {processor.memory_reserved(), processor.memory()}},
+          {"gpus", {processor.gpus_reserved(), processor.gpus()}},
           {"succeeded", processor.succeeded()},
           {"failed", processor.failed()}};
 }

@@ -189,6 +189,7 @@ class FakeSandboxes final : public Sandboxes {
   }
 
   uint32_t cores() const override { return 8; }
+  uint32_t gpus() const override { return 2; }
   uint64_t memory() const override { return uint64_t{16} << 30; }
 
  private:

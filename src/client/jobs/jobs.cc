@@ -65,6 +65,7 @@ Result<proto::Descriptor> Command::describe(const Login& login) const {
   process.set_file_pass(login.file_pass.wire());
   process.set_cores(cores);
   process.set_memory(memory);
+  process.set_gpus(gpus);
   process.set_time_limit_ms(
       static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(time_limit).count()));
   process.set_grace_ms(static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(grace).count()));

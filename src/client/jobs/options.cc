@@ -128,6 +128,8 @@ constexpr JobOption kOptions[] = {
     {"--show", "show", queued_job, one, "SHOW",
      "whose share it uses (default: the SHOW of a folder under /shows/SHOW)",
      [](JobRequest& job, Text text) { return set(job.options.show, text); }},
+    {"--gpus", "gpus", queued_job, one, "N", "graphics cards that each task has to itself",
+     [](JobRequest& job, Text text) { return read_number(text, job.process.gpus); }},
     {"--tag", "tags", queued_job, many, "TAG", "run only on processors that have this tag", read_tags},
     {"--uses", "uses", queued_job, many, "LIMIT[=N]",
      "each running task holds 1 or N units of this counted limit", read_use},

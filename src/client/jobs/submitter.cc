@@ -16,7 +16,7 @@
 namespace wick {
 namespace {
 
-// These name folders, sockets, terminals and sessions that exist only on the submitter's machine.
+// These name folders, sockets, terminals, cards and sessions that exist only on the submitter's machine.
 // clang-format off
 constexpr std::string_view kLocalNames[] = {
     "HOME", "TMPDIR", "TMP", "TEMP", "TEMPDIR", "PWD", "OLDPWD", "_", "SHLVL", "HOST", "HOSTNAME", "MAIL",
@@ -24,7 +24,8 @@ constexpr std::string_view kLocalNames[] = {
     "PULSE_SERVER", "GPG_AGENT_INFO", "GPG_TTY", "KRB5CCNAME", "TMUX", "TMUX_PANE", "STY", "MAKE_TERMOUT",
     "MAKE_TERMERR", "NOTIFY_SOCKET", "JOURNAL_STREAM", "INVOCATION_ID", "LISTEN_FDS", "LISTEN_PID",
     "XDG_RUNTIME_DIR", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_DATA_HOME", "XDG_STATE_HOME", "XDG_SEAT",
-    "XDG_VTNR", "XDG_CURRENT_DESKTOP"};
+    "XDG_VTNR", "XDG_CURRENT_DESKTOP", "CUDA_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES",
+    "DRI_PRIME"};
 // clang-format on
 constexpr std::string_view kLocalPrefixes[] = {"WICK_", "SSH_", "DBUS_", "XDG_SESSION_", "GNOME_KEYRING_"};
 constexpr std::string_view kMakeFlags[] = {"MAKEFLAGS", "MFLAGS", "CARGO_MAKEFLAGS"};

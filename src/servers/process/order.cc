@@ -63,6 +63,7 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.plan.set_network(order.network);
   order.plan.set_cores(descriptor.cores());
   order.plan.set_memory(descriptor.memory());
+  order.plan.set_gpus(descriptor.gpus());
   return order;
 }
 

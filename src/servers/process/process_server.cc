@@ -64,6 +64,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     boot.set_slots(options.slots);
     boot.set_cores(sandboxes.cores());
     boot.set_memory(sandboxes.memory());
+    boot.set_gpus(sandboxes.gpus());
     boot.set_has_cgroup(sandboxes.has_cgroup());
     return boot;
   }
@@ -145,6 +146,8 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     if (request.process().network() && !pool_.network_allowed()) {
       return fail(Code::denied, "this site does not let processes use the network");
     }
+    if (request.process().gpus() != 0)
+      return fail(Code::invalid, "only the queue gives out GPUs; submit a job");
     if (!request.process().outputs().empty())
       return as_granted(pool_.spawns().spawn(request.run_pass(), request.process()));
     return as_granted(objects_.spawn(request.run_pass(), request.process()));

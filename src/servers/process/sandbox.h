@@ -91,6 +91,7 @@ class Sandboxes {
 
   virtual uint32_t cores() const = 0;
   virtual uint64_t memory() const = 0;
+  virtual uint32_t gpus() const = 0;
   virtual bool has_cgroup() const { return false; }
 };
 

@@ -161,8 +161,7 @@ void Attempts::note_lasting_services(Processor& processor) {
       continue;
     attempt.lasts = true;
     ++processor.lasting_services;
-    processor.reserved_for_good.cores += attempt.need.cores;
-    processor.reserved_for_good.memory += attempt.need.memory;
+    processor.reserved_for_good = processor.reserved_for_good + attempt.need;
     limits_.note_service_lasts(attempt.job->record.uses());
   }
   if (processor.lasting_services > before) dispatch_later_.start(loop_.now());
@@ -178,8 +177,7 @@ void Attempts::leave(Placement& attempt) {
   if (attempt.lasts) {
     Processor& processor = processor_of(attempt);
     --processor.lasting_services;
-    processor.reserved_for_good.cores -= attempt.need.cores;
-    processor.reserved_for_good.memory -= attempt.need.memory;
+    processor.reserved_for_good = processor.reserved_for_good - attempt.need;
     limits_.note_service_ended(job.record.uses());
   }
   if (attempt.ending().cause() == Ending::LOST) {

@@ -25,7 +25,7 @@ Backlog::Place Backlog::place_of(const Job& job) const {
   for (const std::string& tag : record.tags()) labels += tag + ' ';
   for (const proto::LimitUse& use : record.uses())
     labels += use.name() + '=' + std::to_string(use.units()) + ' ';
-  Needs needs(record.cores(), record.memory(), record.service(), std::move(labels));
+  Needs needs(record.cores(), record.memory(), record.gpus(), record.service(), std::move(labels));
   // A service that is waiting out a pause stands behind all that are not.
   const int64_t pause_ends = std::max(job.not_before, Instant()).time_since_epoch() / 1ns;
   if (record.service()) return {"", kUrgent, std::move(needs), {INT64_MIN + pause_ends, job.id()}};

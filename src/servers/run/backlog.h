@@ -51,7 +51,7 @@ class Backlog {
  private:
   using Rank = std::pair<int64_t, uint64_t>;
   using Turn = std::tuple<int64_t, uint64_t, uint64_t>;
-  using Needs = std::tuple<uint32_t, uint64_t, bool, std::string>;
+  using Needs = std::tuple<uint32_t, uint64_t, uint32_t, bool, std::string>;
   using Lane = std::map<Rank, Job*>;
 
   struct Account {

@@ -12,7 +12,7 @@ constexpr int kJobsOfEachUser = 8;
 
 bool qualifies(const stored::Job& job) {
   return job.foreground() && job.frames().empty() && job.cores() == 0 && job.memory() == 0 &&
-         job.uses().empty();
+         job.gpus() == 0 && job.uses().empty();
 }
 
 }  // namespace

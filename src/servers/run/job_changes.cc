@@ -28,7 +28,7 @@ Result<stored::Order> order_to_run_again(Farm& farm, const Job& job, const proto
   if (change.has_cores() || change.has_memory()) {
     order.set_cores(change.has_cores() ? change.cores() : job.record.cores());
     order.set_memory(change.has_memory() ? change.memory() : job.record.memory());
-    WICK_TRY(check_fit(farm.pool, {order.cores(), order.memory()}));
+    WICK_TRY(check_fit(farm.pool, {order.cores(), order.memory(), job.record.gpus()}));
   }
   return order;
 }

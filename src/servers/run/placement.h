@@ -10,8 +10,7 @@ namespace wick::run {
 
 inline Need need_of(const Job& job, bool in_extra_slot = false) {
   if (in_extra_slot) return {.kind = Need::Kind::extra};
-  return {job.record.cores(), job.record.memory(),
-          job.record.service() ? Need::Kind::service : Need::Kind::task};
+  return Need::of(job.record);
 }
 
 struct Placement {

@@ -25,12 +25,12 @@ proto::ProcessorStatus::State Processor::state() const {
 }
 
 bool Processor::can_run(const stored::Job& job) const {
-  return is_large_enough({job.cores(), job.memory()}) && std::ranges::includes(record.tags(), job.tags());
+  return is_large_enough(Need::of(job)) && std::ranges::includes(record.tags(), job.tags());
 }
 
 bool Processor::can_run_when_empty(const stored::Job& job) const {
   return can_run(job) && (!job.service() || lasting_services < kMaxServices) &&
-         is_large_enough({reserved_for_good.cores + job.cores(), reserved_for_good.memory + job.memory()});
+         is_large_enough(reserved_for_good + Need::of(job));
 }
 
 bool Processor::has_room(Need need) const {
@@ -38,8 +38,7 @@ bool Processor::has_room(Need need) const {
                          : need.kind == Need::Kind::extra ? extras < kExtraSlots
                                                           : slots_in_use() < boot().slots();
   return state() == proto::ProcessorStatus::UP && has_place && epochs.size() < kMaxSlots &&
-         is_large_enough(need) &&
-         is_large_enough({reserved.cores + need.cores, reserved.memory + need.memory});
+         is_large_enough(need) && is_large_enough(reserved + need);
 }
 
 Capability Processor::capability(uint64_t object, Rights rights, uint64_t generation) const {
@@ -192,8 +191,7 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
     ++processor.extras;
     processor.last_extra = ++uses_;
   }
-  processor.reserved.cores += need.cores;
-  processor.reserved.memory += need.memory;
+  processor.reserved = processor.reserved + need;
   processor.last_used = ++uses_;
   update(processor);
   return chosen;
@@ -204,8 +202,7 @@ void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need)
   if (--processor.tasks_by_job.at(job) == 0) processor.tasks_by_job.erase(job);
   if (need.kind == Need::Kind::service) --processor.services;
   if (need.kind == Need::Kind::extra) --processor.extras;
-  processor.reserved.cores -= need.cores;
-  processor.reserved.memory -= need.memory;
+  processor.reserved = processor.reserved - need;
   update(processor);
 }
 

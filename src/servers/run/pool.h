@@ -23,7 +23,20 @@ struct Need {
 
   uint32_t cores = 0;
   uint64_t memory = 0;
+  uint32_t gpus = 0;
   Kind kind = Kind::task;
+
+  static Need of(const stored::Job& job) {
+    return {job.cores(), job.memory(), job.gpus(), job.service() ? Kind::service : Kind::task};
+  }
+  bool reserves_anything() const { return cores != 0 || memory != 0 || gpus != 0; }
+  // Both keep this one's kind.
+  Need operator+(Need more) const {
+    return {cores + more.cores, memory + more.memory, gpus + more.gpus, kind};
+  }
+  Need operator-(Need less) const {
+    return {cores - less.cores, memory - less.memory, gpus - less.gpus, kind};
+  }
 };
 
 struct Processor {
@@ -62,7 +75,10 @@ struct Processor {
   const proto::Boot& boot() const { return record.boot(); }
   proto::ProcessorStatus::State state() const;
   bool is_large_enough(Need need) const {
-    return need.cores <= boot().cores() && need.memory <= boot().memory();
+    return need.cores <= boot().cores() && need.memory <= boot().memory() && need.gpus <= boot().gpus();
+  }
+  bool has_free_gpus(const stored::Job& job) const {
+    return uint64_t{reserved.gpus} + job.gpus() <= boot().gpus();
   }
   // Whether it has the job's tags and is large enough, busy or not.
   bool can_run(const stored::Job& job) const;

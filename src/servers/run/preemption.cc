@@ -1,5 +1,6 @@
 #include "servers/run/preemption.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace wick::run {
@@ -26,17 +27,21 @@ struct Room {
   int64_t slots = 0;
   int64_t cores = 0;
   __int128_t memory = 0;
+  int64_t gpus = 0;
 
   void add(Need need, int64_t times) {
     slots += need.kind == Need::Kind::task ? times : 0;
     cores += times * need.cores;
     memory += __int128_t{times} * need.memory;
+    gpus += times * need.gpus;
   }
   // Takes room for as many as fit, up to `most`, and says how many.
   uint64_t fill(Need need, uint64_t most) {
     uint64_t taken = 0;
     for (; taken < most; ++taken) {
-      if ((need.kind == Need::Kind::task && slots < 1) || cores < need.cores || memory < need.memory) break;
+      if ((need.kind == Need::Kind::task && slots < 1) || cores < need.cores || memory < need.memory ||
+          gpus < need.gpus)
+        break;
       add(need, -1);
     }
     return taken;
@@ -45,7 +50,7 @@ struct Room {
 
 class Chooser {
  public:
-  Chooser(const Job& rushed, const Attempts::Placements& running, uint64_t held)
+  Chooser(const Job& rushed, const Attempts::Placements& running, Holds held)
       : rushed_(rushed),
         running_(running),
         held_(held),
@@ -97,12 +102,14 @@ class Chooser {
     const Need need = need_of(rushed_);
     std::map<uint64_t, Room> rooms;
     for (const auto& [id, each] : pool.all()) {
-      if (id == held_ || each.state() != proto::ProcessorStatus::UP || !each.can_run(rushed_.record))
+      if (!held_.admit(rushed_.record, each) || each.state() != proto::ProcessorStatus::UP ||
+          !each.can_run(rushed_.record))
         continue;
       if (need.kind == Need::Kind::service && each.services >= kMaxServices) continue;
       rooms[id] = {int64_t{each.boot().slots()} - each.slots_in_use(),
                    int64_t{each.boot().cores()} - each.reserved.cores,
-                   __int128_t{each.boot().memory()} - each.reserved.memory};
+                   __int128_t{each.boot().memory()} - each.reserved.memory,
+                   int64_t{each.boot().gpus()} - each.reserved.gpus};
     }
     for (const auto& attempt : running_ | std::views::values) {
       if (is_going(*attempt) && rooms.contains(attempt->processor()))
@@ -123,15 +130,26 @@ class Chooser {
       const uint64_t fitting = room->second.fill(need, wanted_ - found);
       if (fitting == 0) continue;
       found += fitting;
+      std::vector<uint64_t> spared = need.gpus == 0 ? std::vector<uint64_t>() : spare(theirs, room->second);
       if (commit) victims_.insert(theirs.begin(), theirs.end());
-      theirs.clear();
+      theirs = std::move(spared);
     }
     return found;
   }
 
+  // The search for a GPU passes younger tasks that hold nothing which is needed. This takes out the
+  // candidates that still fit in the room that is left.
+  std::vector<uint64_t> spare(std::vector<uint64_t>& candidates, Room left) const {
+    std::vector<uint64_t> spared;
+    std::ranges::sort(candidates);
+    for (const uint64_t epoch : std::exchange(candidates, {}))
+      (left.fill(running_.at(epoch)->need, 1) == 1 ? spared : candidates).push_back(epoch);
+    return spared;
+  }
+
   const Job& rushed_;
   const Attempts::Placements& running_;
-  uint64_t held_;
+  Holds held_;
   uint64_t wanted_;
   std::set<uint64_t> victims_;
 };
@@ -142,12 +160,13 @@ std::vector<uint64_t> choose_victims(const Job& rushed, const Attempts::Placemen
                                      const Limits& limits, const KeptBack& ahead) {
   const auto is_awaited = [&](const proto::LimitUse& use) { return ahead.limits.contains(use.name()); };
   if (std::ranges::any_of(rushed.record.uses(), is_awaited)) return {};
-  return Chooser(rushed, running, ahead.processor).choose(pool, limits);
+  return Chooser(rushed, running, ahead.processors).choose(pool, limits);
 }
 
-void KeptBack::add(const Job& waiting, const Pool& pool, const Limits& counted) {
+void KeptBack::add(const Job& waiting, Pool& pool, const Limits& counted) {
   const proto::LimitUse* lacking = counted.lacking(waiting.record.uses());
-  if (lacking == nullptr && processor == 0) processor = waiting.held_processor;
+  if (lacking == nullptr && waiting.held_processor != 0)
+    processors.add(waiting.record, pool.at(waiting.held_processor));
   if (lacking != nullptr && could_ever_start(waiting, pool, counted)) limits.insert(lacking->name());
 }
 

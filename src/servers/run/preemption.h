@@ -11,9 +11,9 @@ namespace wick::run {
 // What the scheduler keeps for the jobs that wait ahead of a rushed one, which therefore cannot use it.
 struct KeptBack {
   std::set<std::string_view> limits;
-  uint64_t processor = 0;
+  Holds processors;
 
-  void add(const Job& waiting, const Pool& pool, const Limits& counted);
+  void add(const Job& waiting, Pool& pool, const Limits& counted);
 };
 
 // Their epochs. Attempts that are already stopping count as room, so asking again chooses no more.

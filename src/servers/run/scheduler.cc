@@ -51,7 +51,7 @@ Processor* Scheduler::place_service(const Job& job) {
 
 // A processor that fails at once is always free, so left alone it would use up every task's retries. A retry
 // therefore waits for a better one: for a while, or for as long as the job is seen to run well there.
-Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
+Processor* Scheduler::place_again(Job& job, uint32_t task, Holds held) {
   const auto untried = [&](const Processor& each) {
     return std::ranges::count(job.failed_on.at(task), each.id(), &Job::Failure::processor) == 0;
   };
@@ -61,13 +61,14 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
   };
   if (job.failed_on.at(task).back().cause == proto::Ending::NOT_STARTED && !job.record.preempts() &&
       pool_.any_up(sound)) {
-    return place(job, [&](const Processor& each) { return each.id() != held && sound(each); });
+    return place(job, [&](const Processor& each) { return held.admit(job.record, each) && sound(each); });
   }
   const auto clean = [&](const Processor& each) { return untried(each) && each.failures_in_a_row == 0; };
   const auto runs_job = [&](const Processor& each) { return each.tasks_by_job.contains(job.id()); };
   const std::array<std::pair<Pool::Filter, Duration>, 2> preferences = {{{clean, 10s}, {untried, 1min}}};
   for (const auto& [suits, patience] : preferences) {
-    Processor* found = place(job, [&](const Processor& each) { return each.id() != held && suits(each); });
+    Processor* found =
+        place(job, [&](const Processor& each) { return held.admit(job.record, each) && suits(each); });
     if (found != nullptr) return found;
     const bool worth_waiting = pool_.any_up([&](const Processor& each) {
       const bool patient = job.retry_waiting_since > loop_.now() - patience;
@@ -79,10 +80,10 @@ Processor* Scheduler::place_again(Job& job, uint32_t task, uint64_t held) {
     job.retry_waiting_since = std::min(job.retry_waiting_since, loop_.now());
     return nullptr;
   }
-  return place(job, [&](const Processor& each) { return each.id() != held; });
+  return place(job, [&](const Processor& each) { return held.admit(job.record, each); });
 }
 
-std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
+std::optional<Scheduler::Choice> Scheduler::choose(Job& job, Holds held) {
   const std::optional<uint32_t> again = job.tasks.first_after_failure();
   if (!again) job.retry_waiting_since = kNever;
   if (Processor* processor = again ? place_again(job, *again, held) : nullptr)
@@ -90,7 +91,7 @@ std::optional<Scheduler::Choice> Scheduler::choose(Job& job, uint64_t held) {
   const std::optional<uint32_t> fresh = job.tasks.first_fresh();
   if (!fresh) return std::nullopt;
   const auto suits = [&](const Processor& each) {
-    return each.id() != held && (!again || each.failures_in_a_row < kDoubtfulAfter);
+    return held.admit(job.record, each) && (!again || each.failures_in_a_row < kDoubtfulAfter);
   };
   Processor* processor = job.record.service() ? place_service(job) : place(job, suits);
   if (processor == nullptr) return std::nullopt;
@@ -112,16 +113,18 @@ std::optional<Scheduler::Choice> Scheduler::choose_extra(Job& job) {
   return Choice{&job, 0, processor, true};
 }
 
-// Small tasks would keep a large one waiting for ever, so one processor is left to empty for it. Returns 0 if
-// none would then have room.
+// Chooses the processor that is left to empty for the job. Returns 0 if none would then have room.
 uint64_t Scheduler::hold_for(Job& job) {
   const auto able = [&](const Processor& processor) {
     return processor.state() == proto::ProcessorStatus::UP && processor.can_run_when_empty(job.record);
   };
   if (job.held_processor != 0 && able(pool_.at(job.held_processor))) return job.held_processor;
+  const auto load = [&](const Processor& each) {
+    return std::pair(!each.has_free_gpus(job.record), each.epochs.size());
+  };
   const Processor* emptiest = nullptr;
   for (const auto& [id, processor] : pool_.all()) {
-    if (able(processor) && (emptiest == nullptr || processor.epochs.size() < emptiest->epochs.size())) {
+    if (able(processor) && (emptiest == nullptr || load(processor) < load(*emptiest))) {
       emptiest = &processor;
     }
   }
@@ -143,7 +146,7 @@ bool Scheduler::lacks_units(const Job& job, std::set<std::string_view>& awaited)
 
 std::optional<Scheduler::Choice> Scheduler::next() {
   std::optional<Choice> choice;
-  uint64_t held = 0;
+  Holds held;
   std::set<std::string_view> awaited;
   const auto take = [&](Job& job) {
     if (job.record.service() && loop_.now() < job.not_before) return Backlog::Answer::lane_waits;
@@ -156,8 +159,9 @@ std::optional<Scheduler::Choice> Scheduler::next() {
       for (const proto::LimitUse& use : job.record.uses()) awaited.insert(use.name());
     }
     if (lacks) return Backlog::Answer::lane_waits;
-    if (held == 0 && (job.record.cores() != 0 || job.record.memory() != 0)) held = hold_for(job);
-    if (held != 0) last_held_ = held;
+    if (held.has_place_for(job.record) && hold_for(job) != 0)
+      held.add(job.record, pool_.at(job.held_processor));
+    if (held.whole != 0) last_held_ = held.whole;
     return job.tasks.first_after_failure() ? Backlog::Answer::job_waits : Backlog::Answer::lane_waits;
   };
   pool_.any_open() ? backlog_.offer(take) : backlog_.offer_urgent(take);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "servers/run/backlog.h"
+#include "servers/run/holds.h"
 #include "servers/run/limits.h"
 #include "servers/run/placement.h"
 #include "servers/run/warmth.h"
@@ -29,11 +30,11 @@ class Scheduler {
   std::optional<Choice> next();
 
  private:
-  std::optional<Choice> choose(Job& job, uint64_t held);
+  std::optional<Choice> choose(Job& job, Holds held);
   std::optional<Choice> choose_extra(Job& job);
   Processor* place(const Job& job, const Pool::Filter& suits);
   Processor* place_service(const Job& job);
-  Processor* place_again(Job& job, uint32_t task, uint64_t held);
+  Processor* place_again(Job& job, uint32_t task, Holds held);
   bool lacks_units(const Job& job, std::set<std::string_view>& awaited) const;
   uint64_t hold_for(Job& job);
 

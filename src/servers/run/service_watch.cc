@@ -44,8 +44,7 @@ void ServiceWatch::tick(Processor& processor, Promised& promised) {
     const auto promise_room = [&](const Processor& other) {
       if (&other == &processor || !other.can_run(attempt->job->record)) return false;
       auto& [room, count] = promised[other.id()];
-      const Need more{room.cores + attempt->need.cores, room.memory + attempt->need.memory,
-                      Need::Kind::service};
+      const Need more = attempt->need + room;
       if (!other.has_room(more) || other.services + count >= kMaxServices) return false;
       room = more;
       ++count;

@@ -130,6 +130,13 @@ Result<void> check_label(std::string_view label) {
 Result<void> check_fit(Pool& pool, Need need) {
   const auto able = [&](const auto& each) { return each.second.is_large_enough(need); };
   if (!pool.all().empty() && std::ranges::none_of(pool.all(), able)) {
+    if (need.gpus != 0) {
+      return fail(
+          Code::invalid,
+          fmt::format(
+              "no processor has {} GPU{}{}; see `wick pool`", need.gpus, need.gpus == 1 ? "" : "s",
+              need.cores == 0 && need.memory == 0 ? "" : " with that many cores and that much memory"));
+    }
     return fail(Code::invalid, "no processor has that many cores and that much memory; see `wick pool`");
   }
   return {};
@@ -176,6 +183,7 @@ Result<std::shared_ptr<Job>> submit(Farm& farm, const Call& call, const proto::S
   record.set_show(submission.show());
   record.set_cores(process.cores());
   record.set_memory(process.memory());
+  record.set_gpus(process.gpus());
   record.set_foreground(submission.foreground() && !submission.service());
   record.set_service(submission.service());
   WICK_TRY(add_tags_and_uses(submission, farm.limits, record));

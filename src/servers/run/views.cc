@@ -31,8 +31,8 @@ std::string why_unplaced(Farm& farm, const Job& job) {
     return "no processor that is taking work has " + tags;
   const std::string with_tags = record.tags().empty() ? "" : " on a processor with " + tags;
   if (!farm.pool.any_up([&](const Processor& each) { return each.can_run(record); }))
-    return fmt::format("no processor that is taking work has enough cores and memory{}",
-                       record.tags().empty() ? "" : " and " + tags);
+    return fmt::format("no processor that is taking work has enough {}cores and memory{}",
+                       record.gpus() == 0 ? "" : "GPUs, ", record.tags().empty() ? "" : " and " + tags);
   if (const proto::LimitUse* use = farm.limits.lacking(record.uses())) {
     const Limits::Limit& limit = farm.limits.at(use->name());
     return fmt::format(
@@ -46,10 +46,19 @@ std::string why_unplaced(Farm& farm, const Job& job) {
     return farm.pool.any_up(
         [&](const Processor& each) { return each.can_run(record) && each.has_room(need); });
   };
+  const auto has_gpus = [&](const Processor& each) {
+    return each.can_run(record) && each.has_free_gpus(record);
+  };
+  if (record.gpus() != 0 && !farm.pool.any_up(has_gpus))
+    return (record.gpus() == 1 ? "waiting for a free GPU"
+                               : fmt::format("waiting for {} free GPUs", record.gpus())) +
+           with_tags;
   if (!any_with_room({.kind = need_of(job).kind})) return "waiting for a free slot" + with_tags;
   if (!job.failed_on.empty()) return "waiting to retry on another processor";
   if (!record.uses().empty() && any_with_room(need_of(job)))
     return fmt::format("waiting for the limit {}, behind a job that needs more of it", record.uses(0).name());
+  if (record.gpus() != 0 && any_with_room(need_of(job)))
+    return "waiting behind a job that needs more GPUs, cores or memory";
   return "waiting for cores or memory" + with_tags;
 }
 
@@ -169,6 +178,7 @@ proto::JobStatus job_status(Farm& farm, const Job& job) {
   status.set_service(record.service());
   status.set_cores(record.cores());
   status.set_memory(record.memory());
+  status.set_gpus(record.gpus());
   status.set_tasks(job.tasks.size());
   for (int state = 0; state < proto::Progress_ARRAYSIZE; ++state) {
     status.add_counts(job.tasks.count(static_cast<Progress>(state)));
@@ -294,6 +304,8 @@ proto::PoolStatus pool_status(Farm& farm) {
     status.set_memory(processor.boot().memory());
     status.set_has_cgroup(processor.boot().has_cgroup());
     status.set_memory_reserved(processor.reserved.memory);
+    status.set_gpus(processor.boot().gpus());
+    status.set_gpus_reserved(processor.reserved.gpus);
     status.set_succeeded(processor.succeeded);
     status.set_failed(processor.failed);
   }

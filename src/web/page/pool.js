@@ -34,6 +34,7 @@ const describeProcessor = (node) => describe(node, {
   'Slots busy': share(node.load),
   'Cores reserved': share(node.cores),
   'Memory reserved': share(node.memory, size),
+  ...(node.gpus?.[1] ? { 'GPUs reserved': share(node.gpus) } : {}),
   Succeeded: count(node.succeeded),
   Failed: count(node.failed),
 });

@@ -9,6 +9,7 @@
 #include "preload/image.h"
 #include "preload/index_layout.h"
 #include "preload/input_records.h"
+#include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/secrets.h"
 #include "servers/process/sandbox/tree_binder.h"
@@ -88,8 +89,8 @@ Result<void> take_over_segments(const JobRoot& previous, const Descriptor& own_n
 }
 
 // Runs in a process with a mount namespace of its own, and sends the parts of a `JobRoot` to `socket`.
-Result<void> build_here(const LauncherOptions& options, const MachineView& view, const JobRoot* previous,
-                        int socket) {
+Result<void> build_here(const LauncherOptions& options, const MachineView& view, const GpuFiles& gpu_files,
+                        const JobRoot* previous, int socket) {
   const Secrets secrets = Secrets::find(options.hidden);
   const Descriptor fuse =
       previous != nullptr ? Descriptor() : WICK_TRY(must_open(AT_FDCWD, "/dev/fuse", O_RDWR));
@@ -104,6 +105,8 @@ Result<void> build_here(const LauncherOptions& options, const MachineView& view,
   const bool changes_identity =
       geteuid() == 0 && chown((kStage + "/wick").c_str(), kJobAccount.uid, kJobAccount.gid) == 0;
 
+  const GpuMounts gpus = WICK_TRY(copy_gpu_mounts(previous != nullptr ? GpuFiles() : gpu_files));
+
   // Linux mounts a new /proc only where one is already visible.
   WICK_TRY(bind("/proc", kStage + "/proc"));
   WICK_TRY(change_root(kStage));
@@ -114,6 +117,7 @@ Result<void> build_here(const LauncherOptions& options, const MachineView& view,
   const Descriptor own_namespace = WICK_TRY(must_open(AT_FDCWD, "/proc/self/ns/mnt", O_RDONLY));
   WICK_TRY(previous != nullptr ? take_over_segments(*previous, own_namespace)
                                : mount_memory("/segments", "mode=700"));
+  WICK_TRY(store_gpu_mounts(gpus));
   if (fuse)
     WICK_TRY(mount_sealed_trees(fuse.get(), changes_identity ? kJobAccount : Identity(geteuid(), getegid())));
   const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_PATH));
@@ -125,11 +129,11 @@ Result<void> build_here(const LauncherOptions& options, const MachineView& view,
 }  // namespace
 
 Result<JobRoot> JobRoot::build(const LauncherOptions& options, const MachineView& view,
-                               const JobRoot* previous) {
+                               const GpuFiles& gpu_files, const JobRoot* previous) {
   DescriptorPair sockets = WICK_TRY(make_note_sockets());
   const pid_t builder = fork_into(CLONE_NEWNS);
   if (builder == 0) {
-    const Result<void> built = build_here(options, view, previous, sockets[1].get());
+    const Result<void> built = build_here(options, view, gpu_files, previous, sockets[1].get());
     if (!built) std::ignore = send_note(sockets[1].get(), Note::failure(built.error().message));
     _exit(0);
   }

@@ -16,8 +16,9 @@ inline constexpr Identity kJobIdentity{1000, 1000};
 
 struct JobRoot {
   // For the launcher. The folder of segments passes on from the root that this one replaces, if any.
+  // The GPUs' files are kept in it, where no job sees them.
   static Result<JobRoot> build(const LauncherOptions& options, const MachineView& view,
-                               const JobRoot* previous);
+                               const GpuFiles& gpu_files, const JobRoot* previous);
 
   // Gives the calling process a copy.
   Result<void> enter() const;

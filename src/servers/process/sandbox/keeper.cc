@@ -24,6 +24,7 @@
 #include "servers/process/sandbox/command.h"
 #include "servers/process/sandbox/folder_lister.h"
 #include "servers/process/sandbox/given_pipes.h"
+#include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/host_identity.h"
 #include "servers/process/sandbox/input_tracer.h"
 #include "servers/process/sandbox/memory_meter.h"
@@ -259,6 +260,7 @@ class Keeper {
   Result<void> start(const std::vector<Descriptor>& cgroup) {
     const proto::Plan plan = read_plan(plan_.get());
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
+    if (plan.gpus() != 0) WICK_TRY(show_gpus(plan, all_segments_.get()));
     if (const std::string& index = plan.index_file(); !index.empty()) {
       const std::string name = index.substr(0, index.find(preload::kBeforeJobPage));
       WICK_TRY(

@@ -120,11 +120,12 @@ bool has_request() {
   return poll(&node, 1, 0) > 0;
 }
 
-Result<void> serve_node(const LauncherOptions& options, bool own_users, bool must_disown) {
+Result<void> serve_node(const LauncherOptions& options, const GpuFiles& gpu_files, bool own_users,
+                        bool must_disown) {
   if (own_users) WICK_TRY(ask_for_identity());
   if (Result<void> disowned = disown_program(); !disowned && must_disown) return disowned;
   signal(SIGCHLD, SIG_IGN);
-  Template shared = WICK_TRY(Template::build(options));
+  Template shared = WICK_TRY(Template::build(options, gpu_files));
   WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready},
                      {shared.root.segments.get(), shared.root.sealed_trees.get(), shared.root.proc.get()}));
   shared.root.sealed_trees = {};  // So the node's death ends that connection.
@@ -168,6 +169,7 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
     if (taken) cgroups = std::move(*taken);
     if (!taken) spdlog::warn("jobs get no cgroups: {}", taken.error().message);
   }
+  GpuTable gpus = options.takes_gpus ? GpuTable::claim(find_gpus(options.shown)) : GpuTable();
   DescriptorPair sockets = WICK_TRY(make_note_sockets());
   const bool must_disown = jobs_own_program();
   pid_t pid = fork_into(kLauncherNamespaces);
@@ -175,7 +177,7 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
   if (own_users) pid = fork_into(kLauncherNamespaces | CLONE_NEWUSER);
   if (pid == 0) {
     forget_the_node(sockets[1].get());
-    const Result<void> served = serve_node(options, own_users, must_disown);
+    const Result<void> served = serve_node(options, gpus.all_files(), own_users, must_disown);
     if (!served) std::ignore = send_note(kNodeSocket, Note::failure(served.error().message));
     _exit(0);
   }
@@ -190,6 +192,8 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
   auto launcher = std::make_unique<Launcher>(pid, std::move(sockets[0]));
   if (cgroups) WICK_TRY(cgroups->move_node_out());
   launcher->cgroups_ = std::move(cgroups);
+  gpus.set_launcher(pid);
+  launcher->gpus_ = std::move(gpus);
   if (own_users) WICK_TRY(grant_identity(launcher->socket_.get()));
   std::vector<Descriptor> given =
       WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors;

@@ -14,6 +14,7 @@
 
 #include "platform/linux/descriptor.h"
 #include "servers/process/sandbox/cgroups.h"
+#include "servers/process/sandbox/gpu_table.h"
 
 namespace wick::process {
 
@@ -25,6 +26,7 @@ struct LauncherOptions {
   std::vector<std::string> shown = {};
   // From `delegated_cgroup`.
   std::optional<std::filesystem::path> cgroup = std::nullopt;
+  bool takes_gpus = false;
 };
 
 class Launcher {
@@ -44,6 +46,7 @@ class Launcher {
   int proc() const { return proc_.get(); }
   // Null if the node has none to manage.
   Cgroups* cgroups() { return cgroups_ ? &*cgroups_ : nullptr; }
+  GpuTable& gpus() { return gpus_; }
 
  private:
   pid_t pid_;
@@ -52,6 +55,7 @@ class Launcher {
   Descriptor sealed_trees_;
   Descriptor proc_;
   std::optional<Cgroups> cgroups_;
+  GpuTable gpus_;
 };
 
 // Builds one sandbox and throws it away. The error says what the machine lacks. Call it as early as `start`.

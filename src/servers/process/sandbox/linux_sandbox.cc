@@ -24,6 +24,8 @@ using proto::Ending;
 // A killed process cannot die while it waits for an answer from its mount. After this long it gets an error.
 constexpr Duration kPatienceAfterKill = 200ms;
 constexpr Duration kLongestBuild = 30s;
+constexpr Duration kPatienceWithGpus = 30s;
+constexpr Duration kGpuPause = 10ms;
 constexpr size_t kMostEarlyNotes = 64;
 
 // Passes on what arrives in a pipe, once the files that were closed before it was written are published.
@@ -114,6 +116,7 @@ class LinuxSandbox final : public Sandbox {
     if (emptied_) context_.spares.retire(std::move(socket_), std::move(descriptors_[kNetwork]));
     socket_ = {};
     context_.cores.give_back(cores_);
+    context_.gpus.give_back_when_empty(gpus_);
     if (cgroup_.entrance) context_.cgroups->remove(cgroup_.name);
   }
 
@@ -293,8 +296,22 @@ class LinuxSandbox final : public Sandbox {
     return {};
   }
 
+  // The queue has reserved them, but what it has given up may not have gone yet.
+  Result<void> take_gpus(proto::Plan& plan) {
+    for (const Instant deadline = loop_.now() + kPatienceWithGpus; !killed_; loop_.sleep_for(kGpuPause)) {
+      gpus_ = WICK_TRY(context_.gpus.take(plan.gpus(), descriptors_[kProc].get()));
+      if (!gpus_.empty()) break;
+      ++loop_.counter("sandbox_gpu_waits_total");
+      if (loop_.now() > deadline)
+        return fail(Code::unavailable, "its GPUs are held by processes that were killed and have not ended");
+    }
+    for (const std::string& file : context_.gpus.files_of(gpus_)) plan.add_gpu_files(file);
+    return {};
+  }
+
   Result<void> set_up(proto::Plan plan, const Client& client) {
     WICK_TRY(mount_current_sandbox(plan, client));
+    if (plan.gpus() != 0) WICK_TRY(take_gpus(plan));
     if (killed_) return {};
     if (plan.cores() != 0) cores_ = context_.cores.take(plan.cores());
     if (context_.cgroups != nullptr && (plan.cores() != 0 || plan.memory() != 0)) {
@@ -378,6 +395,7 @@ class LinuxSandbox final : public Sandbox {
                                     Stragglers::kPatience.count()));
     }
     emptied_ = true;
+    context_.gpus.give_back(std::exchange(gpus_, {}));
     return ending;
   }
 
@@ -389,6 +407,7 @@ class LinuxSandbox final : public Sandbox {
   std::vector<Note> early_notes_;
   std::array<Descriptor, kReadyDescriptors> descriptors_;
   std::vector<uint32_t> cores_;
+  GpuTable::Numbers gpus_;
   Cgroups::Job cgroup_;
   JobMount mount_;
   Result<void> prepared_;

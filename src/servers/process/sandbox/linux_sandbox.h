@@ -15,6 +15,7 @@ struct SandboxContext {
   LauncherLine& launcher;
   SpareSandboxes spares;
   Cgroups* cgroups;
+  GpuTable& gpus;
 };
 
 // Never blocks.

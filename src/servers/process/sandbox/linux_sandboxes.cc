@@ -64,8 +64,9 @@ class LinuxSandboxes final : public Sandboxes {
   LinuxSandboxes(LinuxLoop& loop, Launcher& launcher, MountFactory mounts)
       : launcher_(launcher),
         line_(loop, launcher),
-        context_{loop,  std::move(mounts),           CoreTable(loop),
-                 line_, SpareSandboxes(loop, line_), launcher.cgroups()} {}
+        context_{loop,           std::move(mounts),           CoreTable(loop),
+                 line_,          SpareSandboxes(loop, line_), launcher.cgroups(),
+                 launcher.gpus()} {}
 
   Result<std::unique_ptr<Sandbox>> make_sandbox(bool network) override {
     return make_linux_sandbox(context_, network);
@@ -85,6 +86,7 @@ class LinuxSandboxes final : public Sandboxes {
   }
 
   uint32_t cores() const override { return context_.cores.size(); }
+  uint32_t gpus() const override { return context_.gpus.size(); }
   bool has_cgroup() const override { return context_.cgroups != nullptr; }
   uint64_t memory() const override {
     const uint64_t installed = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);

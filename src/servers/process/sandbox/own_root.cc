@@ -49,22 +49,32 @@ Result<void> seal(const std::string& path) {
               "make " + path + " read-only");
 }
 
-// The processor's own folders are read-only, so a new folder in one of them is made in a copy that covers it.
+// The first name on the way to `place` that is no folder.
+fs::path first_missing(fs::path place) {
+  for (std::error_code error; !fs::is_directory(place.parent_path(), error);) place = place.parent_path();
+  return place;
+}
+
+// The processor's own folders are read-only, so a new name in one of them is made in a copy that covers it.
+// The caller seals the copy.
+Result<void> cover_parent_of(const fs::path& missing) {
+  const std::string kStage = "/segments";  // No mount may be shown there, and the copy is moved away again.
+  WICK_TRY(stage_copy(kStage, missing.parent_path(), missing, bind));
+  return move(kStage, missing.parent_path());
+}
+
 Result<void> make_place(const fs::path& place) {
   std::error_code error;
   if (fs::is_directory(place, error)) return {};
-  fs::path missing = place;
-  while (!fs::is_directory(missing.parent_path(), error)) missing = missing.parent_path();
+  const fs::path missing = first_missing(place);
   const fs::path parent = missing.parent_path();
   if (access(parent.c_str(), W_OK) == 0) {
     unlink(missing.c_str());  // The processor may have a file of that name.
     return make_unsynced_folders(place);
   }
-  const std::string kStage = "/segments";  // No mount may be shown there, and the copy is moved away again.
-  WICK_TRY(stage_copy(kStage, parent, missing, bind));
-  WICK_TRY(make_unsynced_folders(rebased(place, parent, kStage)));
-  WICK_TRY(seal(kStage));
-  return move(kStage, parent);
+  WICK_TRY(cover_parent_of(missing));
+  WICK_TRY(make_unsynced_folders(place));
+  return seal(parent);
 }
 
 Descriptor open_folder(const std::string& path, uint64_t resolve) {
@@ -103,6 +113,23 @@ Result<void> cover_with_text(const std::string& path, std::string_view text) {
   WICK_TRY(write_file(AT_FDCWD, staged, text));
   WICK_TRY(bind(staged, path));
   return seal(path);
+}
+
+Result<void> bind_at_new_places(const std::map<std::string, std::string>& sources) {
+  std::vector<fs::path> covered;
+  for (const auto& [place, source] : sources) {
+    if (std::error_code error; !fs::exists(place, error)) {
+      if (const fs::path missing = first_missing(place); access(missing.parent_path().c_str(), W_OK) != 0) {
+        WICK_TRY(cover_parent_of(missing));
+        covered.push_back(missing.parent_path());
+      }
+      WICK_TRY(make_unsynced_folders(fs::path(place).parent_path()));
+      WICK_TRY(make_mount_point(place, fs::is_directory(source, error)));
+    }
+    WICK_TRY(bind(source, place));
+  }
+  for (const fs::path& folder : covered) WICK_TRY(seal(folder));
+  return {};
 }
 
 Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices) {

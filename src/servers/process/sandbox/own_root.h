@@ -4,6 +4,9 @@
 // the job was submitted. Each is a bind mount of /wick: `getcwd` and `realpath` would see through a symlink.
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "servers/process/plan.pb.h"
 #include "wick/error.h"
 
@@ -14,6 +17,9 @@ namespace wick::process {
 Result<void> enter_own_root();
 // Gives a file other contents, in this sandbox alone. Call it before /wick is mounted.
 Result<void> cover_with_text(const std::string& path, std::string_view text);
+
+// Makes a mount point for each path, and binds its source there.
+Result<void> bind_at_new_places(const std::map<std::string, std::string>& sources);
 
 // Mounts the plan's folders, and makes the root read-only. Call it after every other mount.
 Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices);

@@ -6,8 +6,8 @@
 
 namespace wick::process {
 
-Result<Template> Template::build(const LauncherOptions& options) {
-  Template made{.own = {geteuid(), getegid()}};
+Result<Template> Template::build(const LauncherOptions& options, const GpuFiles& gpu_files) {
+  Template made{.own = {geteuid(), getegid()}, .gpu_files = gpu_files};
   made.fuse_device = WICK_TRY(must_open(AT_FDCWD, "/dev/fuse", O_PATH));
   made.filter = WICK_TRY(SyscallFilter::for_every_job());
   made.pinning_filter = WICK_TRY(SyscallFilter::for_pinned_job());
@@ -22,7 +22,7 @@ Result<void> Template::refresh(const LauncherOptions& options) {
   if (view && view->is_current()) return {};
   view.reset();
   MachineView taken = WICK_TRY(MachineView::take(options.shown));
-  root = WICK_TRY(JobRoot::build(options, taken, edition == 0 ? nullptr : &root));
+  root = WICK_TRY(JobRoot::build(options, taken, gpu_files, edition == 0 ? nullptr : &root));
   view = std::move(taken);
   ++edition;
   return {};

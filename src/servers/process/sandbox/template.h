@@ -10,7 +10,7 @@
 namespace wick::process {
 
 struct Template {
-  static Result<Template> build(const LauncherOptions& options);
+  static Result<Template> build(const LauncherOptions& options, const GpuFiles& gpu_files);
   // Builds the root again if the machine has changed. After an error no sandbox may be made from it.
   Result<void> refresh(const LauncherOptions& options);
 
@@ -21,6 +21,7 @@ struct Template {
   JobRoot root;
   uint32_t edition = 0;  // Rises with each new root.
   Identity own;
+  GpuFiles gpu_files;
   Descriptor fuse_device;  // A handle only; jobs have no /dev/fuse.
   SyscallFilter filter;
   SyscallFilter pinning_filter;
