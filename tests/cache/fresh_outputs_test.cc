@@ -57,6 +57,34 @@ TEST(FreshOutputs, OneCallReadsThemAllUntilTheyAreRevoked) {
   });
 }
 
+TEST(FreshOutputs, ALookAtABusyDirectoryBringsThemOnlyToANodeThatIsReadingThere) {
+  for (const bool is_reading : {false, true}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      const Capability top = names.make("/top");
+      const Mounted mount(cluster.client());
+      NameCache& cache = mount.client.session.name_cache();
+      for (int round = 0; round < 16; ++round) {
+        run_job(cluster, top);
+        must(cache.directory_time(mount.client, top));
+        must(names.unlink({top, {"a"}}));
+      }
+      if (is_reading) cache.note_read(mount.client, top, top);
+      run_job(cluster, top);
+      must(cache.directory_time(mount.client, top));
+      const Instant looked = cluster.loop().now();
+      EXPECT_EQ(must(mount.read(top, "a")), "output a");
+      EXPECT_EQ(cluster.loop().now() == looked, is_reading);
+      cluster.on("w0", [&](Client& other) {
+        must(NameSpace(other).write({top, {"a"}}, "later"));
+        must(object::revoke(other.session.kernel(), NameSpace(other).get("/top/b").capability,
+                            other.deadline()));
+      });
+      EXPECT_EQ(must(mount.read(top, "a")), "later");
+      EXPECT_CODE(mount.read(top, "b"), Code::bad_capability);
+    });
+  }
+}
+
 TEST(FreshOutputs, NoneIsGivenForARevokedCapabilityOrALaterVersion) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Client& client = cluster.client();

@@ -16,6 +16,7 @@ Result<ClaimedMkdir> mkdir_with_claim(const Client& client, const Target& target
   *edit.mutable_claim() = terms;
   const Instant asked = loop.now();
   TouchedName touched{target.start, target.names.front()};
+  name_calls::ask_for_news(client, {&touched, 1});
   proto::Changed changed;
   WICK_TRY(
       name_calls::send_change(client, {&touched, 1}, [&](const proto::ChangeOrigin& origin) -> Result<void> {
@@ -25,6 +26,7 @@ Result<ClaimedMkdir> mkdir_with_claim(const Client& client, const Target& target
         std::vector<Entry> entries = WICK_TRY(name_calls::entries_of(changed));
         if (entries.empty()) return fail(Code::outcome_unknown, "the reply is malformed");
         touched.afterwards = std::move(entries.front());
+        name_calls::take_news(changed, {&touched, 1});
         return {};
       }));
   const Entry& made = **touched.afterwards;

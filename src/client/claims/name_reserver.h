@@ -19,6 +19,7 @@ class NameReserver {
 
   // The target is a directory and one name. The result may outlive this object. Blocks.
   Result<std::unique_ptr<Reservation>> reserve(const Target& target);
+  bool is_in_run() const;
   // During a run, the same commit reserves the new directory's names. Blocks.
   Result<Entry> make_directory(const Target& target, uint32_t mode);
 
@@ -38,7 +39,6 @@ class NameReserver {
   using FolderRef = std::shared_ptr<Folder>;
   using Key = std::pair<uint64_t, std::string>;  // A directory's object, and a name.
 
-  bool is_in_run() const;
   FolderRef new_folder(const Capability& directory);
   Result<FolderRef> folder_for(const Capability& directory);
   Result<bool> is_surely_free(Folder& folder, const std::string& name);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/leases/leases.h"
 #include "client/names/name_calls.h"
 #include "protocol/claim.wick.h"
 #include "protocol/safety_times.h"
@@ -27,7 +28,7 @@ Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto:
   const proto::NameEdit& sent = *request.add_edits() = std::move(edit);
   std::vector<TouchedName> touched = {{directory_, name_}};
   if (!sent.sequel().name().empty()) touched.push_back({directory_, sent.sequel().name()});
-  if (sent.has_publish()) name_calls::ask_for_news(client_, touched);
+  name_calls::ask_for_news(client_, touched);
   std::vector<Entry> entries;
   WICK_TRY(name_calls::send_change(client_, touched, [&](const proto::ChangeOrigin& origin) -> Result<void> {
     *request.mutable_origin() = origin;
@@ -43,8 +44,9 @@ Result<std::vector<Entry>> PendingVersion::send(const NameChange& change, proto:
     entries = WICK_TRY(name_calls::entries_of(changed));
     if (entries.size() < touched.size()) return fail(Code::outcome_unknown, "the reply is malformed");
     is_alone_ = changed.is_alone();
-    if (!sent.has_publish()) return {};
     name_calls::take_news(changed, touched);
+    if (!changed.has_no_rival()) quiet_spell_.reset();
+    if (!sent.has_publish()) return {};
     const bool stays = !sent.has_sequel() || sent.sequel().kind() == Sequel::Kind::HARD_LINK;
     touched[0].afterwards.emplace(stays ? std::optional(entries.back()) : std::nullopt);
     if (touched.size() > 1) touched[1].afterwards = entries[1];
@@ -81,9 +83,18 @@ Result<File> PendingVersion::save(const Upload& upload, const NameOptions& optio
   outlived_close_ = false;
   saved_.reset();
   saved_with_ = options;
+  quiet_spell_ = client_.session.name_cache().quiet_spell(directory_);
   may_go_first_ = options.rewrite && options.rewrite->goes_first;
   saved_ = WICK_TRY(send(change, std::move(edit), upload.bulk, true)).front();
   return saved_->file();
+}
+
+// Once the naming has been committed, nobody recalls the version any more. But the lease tells of any change.
+const Entry* PendingVersion::sure_entry() const {
+  const Instant now = client_.session.loop().now();
+  const bool is_sure = saved_ && now < safe_until_ && !quiet_spell_.expired() &&
+                       now < client_.session.leases().use(group_of(directory_.object));
+  return is_sure ? &*saved_ : nullptr;
 }
 
 Result<void> PendingVersion::amend(bool lapses) {

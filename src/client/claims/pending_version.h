@@ -56,6 +56,9 @@ class PendingVersion {
                                                  const std::optional<Sequel>& sequel);
   // Whether its name is new, and nobody else can have used that or been shown the version.
   bool is_undisturbed() const { return saved_ && is_alone_ && client_.session.loop().now() < safe_until_; }
+  // The entry that it was saved as, if a lookup that waited for its naming would be sure to find that. It may
+  // be called during `publish`. The result lasts until the caller blocks.
+  const Entry* sure_entry() const;
   // Names staged versions in one step, wherever their directories are. Gives the entries, without versions.
   static Result<std::vector<Entry>> publish_together(
       std::span<const std::unique_ptr<PendingVersion>> versions);
@@ -91,7 +94,8 @@ class PendingVersion {
   uint64_t number_ = 0;          // As in `ClaimTerms`.
   std::optional<Entry> saved_;
   NameOptions saved_with_;
-  Instant safe_until_ = {};  // The servers do not name the version before this time or a recall.
+  std::weak_ptr<void> quiet_spell_;  // The directory's, from before the last save, if that met no rival.
+  Instant safe_until_ = {};          // The servers do not name the version before this time or a recall.
   google::protobuf::RepeatedField<uint64_t> saved_under_;  // The locks that were in use.
   std::unique_ptr<Claim> claim_;  // From the first save until it is published or withdrawn.
   std::unique_ptr<Threads> watch_;

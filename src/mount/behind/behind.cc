@@ -5,6 +5,13 @@
 #include "mount/tree.h"
 
 namespace wick::mount {
+namespace {
+
+bool has_drafts(const InodeRef& directory) {
+  return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
+}
+
+}  // namespace
 
 Behind::Behind(Tree& tree)
     : tree_(tree),
@@ -15,8 +22,7 @@ Behind::Behind(Tree& tree)
 
 void Behind::count_change() {
   // Declared outputs can share the last batch.
-  if (habits_.count_change() && queue_.open() != nullptr && tree_.outputs.empty())
-    queue_.send_within(kLastChangeDelay);
+  if (habits_.count_change() && queue_.open() != nullptr && tree_.outputs.empty()) queue_.send_within(0s);
 }
 
 ClaimedRef Behind::claimed_for_change(const Inode& directory, Change change) {
@@ -147,10 +153,18 @@ bool Behind::may_remove_directory(const Entry& entry, const Place& place) {
     return false;
   }
   return std::ranges::none_of(
-      tree_.inodes.directories(entry.capability.port, child->object()), [&](const InodeRef& inode) {
-        return tree_.outputs.hides_any_in(*inode) ||
-               std::ranges::any_of(inode->directory->children | std::views::values, &Inode::unpublished);
-      });
+      tree_.inodes.directories(entry.capability.port, child->object()),
+      [&](const InodeRef& inode) { return tree_.outputs.hides_any_in(*inode) || has_drafts(inode); });
+}
+
+bool Behind::has_names_in(const Place& place) const {
+  const ClaimedRef parent = tree_.claimed.find_open(directory_of(place));
+  const Entry* entry = parent && tree_.outputs.empty() ? parent->find(place.name) : nullptr;
+  const ClaimedRef child =
+      entry != nullptr && entry->home ? tree_.claimed.find_open(entry->capability) : nullptr;
+  return child &&
+         (!child->entries.empty() ||
+          std::ranges::any_of(tree_.inodes.directories(entry->capability.port, child->object()), has_drafts));
 }
 
 bool Behind::remove_guessed(const Place& place) {

@@ -45,6 +45,9 @@ class Behind {
   // For the job's end. Blocks until all is committed, and lets the claims go.
   void finish();
 
+  // Whether the job's claims show a directory there that is not empty. Never blocks.
+  bool has_names_in(const Place& place) const;
+
  private:
   using Change = Claimer::Change;
   ClaimedRef claimed_for_change(const Inode& directory, Change change = Change::makes_name);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/claims/claimed_mkdir.h"
 #include "client/names/name_calls.h"
 #include "mount/tree.h"
 #include "protocol/safety_times.h"
@@ -12,6 +13,8 @@ namespace {
 // An isolated job that has saved its file by then takes no claim at all.
 constexpr Duration kUpkeepPeriod = 100ms;
 constexpr Duration kKeptIdle = 10s;
+// A new directory may be a lock, which another machine will want to remove if this one dies.
+constexpr Duration kKeptUnused = 1s;
 constexpr size_t kMostKeptIdle = 1024;
 constexpr size_t kCallsAtOnce = 32;
 
@@ -41,17 +44,42 @@ Result<std::shared_ptr<void>> OccupiedDirectories::enter(const Capability& direc
   if (!known) known = std::make_shared<Occupancy>(loop_, directory);
   const OccupancyRef occupancy = known;
   occupancy->directory = directory;
-  occupancy->last_used = loop_.now();
+  occupancy->kept_until = loop_.now() + kKeptIdle;
   occupancy->refused = false;
   ++occupancy->entering;
   std::shared_ptr<void> entered(nullptr, [occupancy](void*) { --occupancy->entering; });
-  if (upkeep_.size() == 0) upkeep_.spawn([this] { keep_up(); });
+  start_upkeep();
   if (tree_.behind.enabled()) {
     occupancy->put_off = true;
   } else {
     WICK_TRY(take(*occupancy));
   }
   return entered;
+}
+
+Result<Entry> OccupiedDirectories::make_directory(const Target& target, uint32_t mode) {
+  const auto occupancy = std::make_shared<Occupancy>(loop_, Capability());
+  occupancy->claim = new_claim(*occupancy);
+  occupancy->stands = true;
+  proto::ClaimTerms terms = occupancy->claim->terms();
+  terms.set_purpose(proto::ClaimTerms::OCCUPY);
+  Entry made = WICK_TRY(mkdir_with_claim(tree_.client, target, {}, mode, *occupancy->claim, terms)).entry;
+  occupancy->directory = made.capability;
+  occupancy->kept_until = loop_.now() + kKeptUnused;
+  occupied_.emplace(made.capability.object, occupancy);
+  start_upkeep();
+  return made;
+}
+
+std::unique_ptr<Claim> OccupiedDirectories::new_claim(Occupancy& occupancy) {
+  const auto lost = [&occupancy] { occupancy.stands = false; };
+  return std::make_unique<Claim>(
+      tree_.client,
+      Claim::Handlers{[this, &occupancy](const proto::RecallRequest&) { return recalled(occupancy); }, lost});
+}
+
+void OccupiedDirectories::start_upkeep() {
+  if (upkeep_.size() == 0) upkeep_.spawn([this] { keep_up(); });
 }
 
 Result<void> OccupiedDirectories::take(Occupancy& occupancy) {
@@ -61,10 +89,7 @@ Result<void> OccupiedDirectories::take(Occupancy& occupancy) {
   if (occupancy.stands && occupancy.claim->safe_until() > loop_.now()) return {};
   // An earlier claim that may still stand is released only once this one has taken its place.
   const std::unique_ptr<Claim> earlier = std::move(occupancy.claim);
-  const auto lost = [&occupancy] { occupancy.stands = false; };
-  occupancy.claim = std::make_unique<Claim>(
-      tree_.client,
-      Claim::Handlers{[this, &occupancy](const proto::RecallRequest&) { return recalled(occupancy); }, lost});
+  occupancy.claim = new_claim(occupancy);
   proto::ChangeRequest request;
   *request.mutable_origin() = name_calls::origin_of(tree_.client);
   proto::NameEdit& edit = *request.add_edits();
@@ -130,9 +155,9 @@ void OccupiedDirectories::keep_up() {
     std::vector<OccupancyRef> idle;
     for (const auto& [object, occupancy] : occupied_) {
       if (needed.contains(object) || occupancy->entering > 0) {
-        occupancy->last_used = loop_.now();
+        occupancy->kept_until = loop_.now() + kKeptIdle;
         if (!occupancy->stands && !occupancy->refused) wanted.push_back(occupancy);
-      } else if (crowded || !occupancy->stands || occupancy->last_used + kKeptIdle < loop_.now()) {
+      } else if (crowded || !occupancy->stands || occupancy->kept_until < loop_.now()) {
         idle.push_back(occupancy);
       }
     }

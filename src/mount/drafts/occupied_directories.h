@@ -10,6 +10,7 @@
 #include <set>
 
 #include "client/claims/claim.h"
+#include "wick/names.h"
 
 namespace wick::mount {
 
@@ -22,6 +23,8 @@ class OccupiedDirectories {
   // Call it before a draft that has never been saved comes into the directory, and keep the result until the
   // draft is there. Blocks, except in an isolated job.
   Result<std::shared_ptr<void>> enter(const Capability& directory);
+  // Occupies it in the same commit, since a file usually follows. Not for an isolated job. Blocks.
+  Result<Entry> make_directory(const Target& target, uint32_t mode);
   // For an isolated job that is about to let something be known. Blocks until it has asked for the claims
   // that it has put off.
   void catch_up();
@@ -35,7 +38,7 @@ class OccupiedDirectories {
     Capability directory;
     Semaphore turn;  // For asking.
     size_t entering = 0;
-    Instant last_used;
+    Instant kept_until;
     bool put_off = false;  // An isolated job has yet to ask for it.
     bool stands = false;   // It has been asked for, and neither given up nor lost since.
     bool refused = false;  // Asking again is of no use.
@@ -44,6 +47,8 @@ class OccupiedDirectories {
   using OccupancyRef = std::shared_ptr<Occupancy>;
 
   std::set<uint64_t> with_new_files(bool unless_claimed = false) const;
+  std::unique_ptr<Claim> new_claim(Occupancy& occupancy);
+  void start_upkeep();
   Result<void> take(Occupancy& occupancy);
   proto::RecallReply recalled(Occupancy& occupancy);
   void take_all(std::vector<OccupancyRef> wanted);

@@ -565,7 +565,7 @@ void Publisher::published(Inode& inode) {
   mark_saved(inode);
   // A job's next step often reads what the last one wrote, and would otherwise wait for the permission then.
   if (for_job_ && inode.is(EntryKind::file)) client_.session.permits().prefetch({&inode.entry.capability, 1});
-  if (const InodeRef parent = inode.parent) kernel_cache_.drop(*parent, std::string(inode.entry.name));
+  kernel_cache_.changed_through(inode);
 }
 
 Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) {

@@ -11,15 +11,29 @@ namespace {
 constexpr Duration kLongestWait = 5ms;
 constexpr Duration kExpectedFor = 1s;
 
+bool is_soundly_pending(const Inode& inode) {
+  const Writing& writing = *inode.writing;
+  return inode.parent && writing.is(DraftState::pending) && !writing.lost_lock &&
+         !writing.lost_while_pending && !writing.in_doubt && !writing.unheard && !writing.own_serial;
+}
+
 // Any other draft may yet have to be merged with another machine's version, renumbered or refused.
 bool needs_only_naming(const Inode& inode) {
   const Writing& writing = *inode.writing;
-  return inode.parent && writing.is(DraftState::pending) && writing.pending_version->is_undisturbed() &&
-         (writing.replaces() || writing.reservation) && !writing.lost_lock && !writing.lost_while_pending &&
-         !writing.in_doubt && !writing.unheard && inode.entry.version == 0 && !writing.own_serial;
+  return is_soundly_pending(inode) && writing.pending_version->is_undisturbed() &&
+         (writing.replaces() || writing.reservation) && inode.entry.version == 0;
 }
 
 }  // namespace
+
+bool will_be_named_as_it_is(const Inode& inode) {
+  const Writing* writing = inode.writing.get();
+  if (writing == nullptr || !writing->closing || !writing->close_covered || !is_soundly_pending(inode))
+    return false;
+  // A save keeps the mode and number that another machine has given the name.
+  const Entry* saved = writing->pending_version->sure_entry();
+  return saved != nullptr && saved->mode == inode.entry.mode && saved->serial == inode.entry.serial;
+}
 
 void Sequels::wait_for_one(const Inode& inode) {
   const bool may_be_lock = inode.writing->reservation && inode.entry.size == 0;

@@ -11,6 +11,9 @@
 
 namespace wick::mount {
 
+// Whether the draft has been released, and may answer a workstation's lookups until it has been named.
+bool will_be_named_as_it_is(const Inode& inode);
+
 class Sequels {
  public:
   // All the names of one file, for as long as both have these versions.

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <ranges>
 
+#include "mount/drafts/writing.h"
 #include "mount/freshness/reply_guard.h"
 #include "mount/fuse/detached.h"
 #include "platform/linux/clock.h"
@@ -56,7 +57,7 @@ void KernelCache::record(pid_t thread, const InodeRef& parent, const std::string
                          const InodeRef& inode) {
   if (!ReplyGuard::worth_caching(fresh_until, loop_.now())) return;
   late_replies_.add(thread, {parent, name}, inode, fresh_until);
-  note(parent, name, {fresh_until, inode && inode->directory, !inode});
+  note(parent, name, {fresh_until, inode && inode->directory, !inode, inode ? inode->id : 0});
 }
 
 void KernelCache::record_attributes(pid_t thread, const InodeRef& directory, Instant fresh_until) {
@@ -85,8 +86,10 @@ void KernelCache::note(const InodeRef& parent, const std::string& name, CachedNa
   if (!std::exchange(parent->directory->swept, true)) recorded_.push_back(parent);
   ++parent->directory->records;
   CachedName& cached = names[name];
+  const bool has_expired = cached.until <= loop_.now();
   cached = {std::max(cached.until, given.until), given.directory,
-            given.absent && (cached.absent || cached.until <= loop_.now())};
+            given.absent && (cached.absent || has_expired),
+            has_expired || cached.only_inode == given.only_inode ? given.only_inode : 0};
   if (!sweeper_.running()) sweeper_.start(loop_.now() + kSweepPeriod);
 }
 
@@ -157,6 +160,21 @@ void KernelCache::drop_from_all(const std::vector<InodeRef>& parents, std::strin
 void KernelCache::drop(const Inode& parent, std::string_view name) {
   late_replies_.changed(parent, name);
   drop_from_all(inodes_.directories(parent.entry.capability.port, parent.entry.capability.object), name);
+}
+
+void KernelCache::changed_through(const Inode& file) {
+  const Place place = {file.parent, file.entry.name};
+  if (!place.parent) return;
+  late_replies_.catch_up();
+  const bool may_be_outdated = holds(*place.parent, place.name) &&
+                               (file.superseded || file.is_renumbered() ||
+                                place.parent->directory->cached_names.at(place.name).only_inode != file.id);
+  const bool is_released = file.writing && file.writing->closing;
+  if (may_be_outdated && !is_released) return drop(*place.parent, place.name);
+  if (may_be_outdated) threads_.spawn([this, place] { drop(*place.parent, place.name); });
+  drop_attributes(*place.parent);
+  if (holds(*place.parent, place.name)) drop_attributes(file);
+  changed(place.parent, place.name);
 }
 
 void KernelCache::changed(const InodeRef& parent, const std::string& name) {

@@ -54,6 +54,10 @@ class KernelCache final : public NameWatcher {
   void drop(const Port& port, uint64_t object, std::string_view name) override;
   // Drops a name after a change by this mount that Linux does not know to affect it. Blocks.
   void drop(const Inode& parent, std::string_view name);
+  // As `drop`, for a change that was made through this file. Linux keeps the name if it has it for that very
+  // inode. Otherwise this blocks, unless the file has been released: no call awaits that, and the next one
+  // may hold the directory's lock while it waits for the release.
+  void changed_through(const Inode& file);
   // For a change that Linux asked for, and so has applied to `parent` but not to its other inodes. Blocks.
   void changed(const InodeRef& parent, const std::string& name);
 

@@ -44,6 +44,7 @@ struct CachedName {
   Instant until;
   bool directory = false;
   bool absent = false;
+  uint64_t only_inode = 0;  // Its id, unless Linux may also have been told something else.
 };
 
 struct Directory {

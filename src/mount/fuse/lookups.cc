@@ -43,6 +43,11 @@ bool is_written_by_another_path(Tree& tree, const Inode& parent, const std::stri
   });
 }
 
+// The changes of other jobs on a processor come with no notice, so a job's lookup waits for the naming.
+bool needs_no_naming(const Tree& tree, const Inode& draft) {
+  return !tree.processes.for_job() && will_be_named_as_it_is(draft);
+}
+
 // The number comes from the name, so each new inode there gets the same one. False if nothing was asked.
 bool tell_from_twin(Tree& tree, const Inode& parent, Inode& file) {
   Twins& twins = tree.replies.twins();
@@ -142,8 +147,9 @@ bool changes_nothing(Tree& tree, const Inode& inode, const NameOptions& options)
 
 Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
   if (tree.behind.set_attributes(inode, options)) return apply_attributes(inode, options);
-  if (WICK_TRY(name_with_attributes(tree, inode, options)) || changes_nothing(tree, inode, options))
-    return true;
+  if (WICK_TRY(name_with_attributes(tree, inode, options))) return true;
+  if (needs_no_naming(tree, inode)) WICK_TRY(tree.drafts.wait_until_named(inode));
+  if (changes_nothing(tree, inode, options)) return true;
   if (!inode.unpublished() || inode.writing->closing) tree.drafts.wait_for_releases();
   // Naming a file that has been closed would set the directory's time again.
   if (inode.directory && options.modified) WICK_TRY(tree.drafts.notice_namings_in(inode));
@@ -168,7 +174,7 @@ Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
       tree.kernel_cache.changed(parent, std::string(inode.entry.name));
     } else {
       inode.uncached_until = tree.loop.now() + kUncachedAfterChange;
-      tree.kernel_cache.drop(*parent, std::string(inode.entry.name));
+      tree.kernel_cache.changed_through(inode);
     }
     WICK_TRY(changed);
   } else if (inode.id == FUSE_ROOT_ID) {
@@ -202,7 +208,7 @@ Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) 
   if (tree.behind.prepare_lookup({parent, name})) return Found{};
   WICK_TRY(merge_shared_logs(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name);
-      draft && !tree.drafts.sequels().note_lookup(*draft)) {
+      draft && !tree.drafts.sequels().note_lookup(*draft) && !needs_no_naming(tree, *draft)) {
     WICK_TRY(tree.drafts.notice_naming(*draft));
     WICK_TRY(tree.drafts.wait_until_named(*draft));
     tree.behind.queue().wait_for_sent(*parent, name);

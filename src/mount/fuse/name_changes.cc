@@ -288,6 +288,7 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, 
     Inodes::unlink(*closed);
     return {};
   }
+  if (removal == Removal::only_directory && tree.behind.has_names_in(place)) return fail(Code::not_empty);
   tree.drafts.wait_for_releases();
   const LockedInodes there(tree, place);
   if (there.has_drafts_inside(tree)) return fail(Code::not_empty);
@@ -363,8 +364,10 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
       tree.outputs.show(place);
       if (old) return tree.inodes.add(place.parent, *old);
     }
-    if (!tree.processes.for_job())
+    if (tree.reserver.is_in_run())
       return tree.inodes.add(place.parent, WICK_TRY(tree.reserver.make_directory(place.target(), mode)));
+    if (!tree.processes.for_job())
+      return tree.inodes.add(place.parent, WICK_TRY(tree.occupied.make_directory(place.target(), mode)));
     const Entry made =
         WICK_TRY(tree.behind.enabled()
                      ? tree.committer.make_claimed_directory(place.target(), mode)

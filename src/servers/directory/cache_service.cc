@@ -43,7 +43,8 @@ LeasedRead::MirrorRequest mirror_of(const proto::FetchRequest& request) {
           .suffices = request.mirror_suffices(),
           .whole_limit = request.name().empty() ? 0 : request.whole_limit(),
           .lists_after = request.lists() ? std::optional(request.page_after()) : std::nullopt,
-          .claimant = request.claimant()};
+          .claimant = request.claimant(),
+          .wants_outputs = request.wants_outputs()};
 }
 
 Result<void> add_asked(LeasedRead& read, const LeasedRead::Opened& directory,

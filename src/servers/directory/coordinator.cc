@@ -38,6 +38,7 @@ std::shared_ptr<void> forewarn(LeaseTable& leases, const stored::Step& step,
                                const proto::ChangeOrigin& origin) {
   if (step.has_take() && step.name().empty())
     return leases.forewarn({.object = step.object(), .claimed_by = mark_of(step.claimant())});
+  if (step.has_retire()) return leases.forewarn({.object = step.object()});
   const bool invalidates =
       step.has_put() || step.has_remove() || (step.has_take() && hides_names(step.claim()));
   return invalidates ? leases.forewarn(step.object(), step.name(), origin.changer()) : nullptr;

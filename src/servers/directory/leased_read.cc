@@ -15,6 +15,7 @@ constexpr size_t kCostOfALookup = 4;
 constexpr size_t kKeptEntriesForTheCostOfOne = 16;
 // The asker may want only the attributes.
 constexpr size_t kMostFreshBytes = 64 << 10;
+constexpr size_t kMostFreshNames = 64;
 constexpr int kMostHidden = 1024;
 
 proto::FetchedDirectory head_of(const LeasedRead::Opened& directory) {
@@ -146,6 +147,20 @@ Result<void> LeasedRead::add_fresh_outputs(const Opened& directory, const std::s
   for (const FreshOutputs::Output& output : set->outputs) {
     if (is_settled(directory, output.name)) names.push_back(output.name);
   }
+  return add_with_bytes(directory, names);
+}
+
+Result<void> LeasedRead::add_outputs_among(const Opened& directory, const std::set<std::string>& changed) {
+  std::vector<std::string_view> names;
+  for (const std::string& name : changed) {
+    if (names.size() < kMostFreshNames && is_settled(directory, name) &&
+        names_.fresh_outputs().find(directory.capability.object, name) != nullptr)
+      names.push_back(name);
+  }
+  return names.empty() ? Result<void>() : add_with_bytes(directory, names);
+}
+
+Result<void> LeasedRead::add_with_bytes(const Opened& directory, std::span<const std::string_view> names) {
   const proto::FetchedDirectory head = WICK_TRY(answer(directory, names));
   reply_.add_directories(head.SerializeAsString());
   size_t room = kMostFreshBytes;
@@ -218,6 +233,7 @@ Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const
   ++names_.loop().counter(changed ? "directory_mirrors_caught_up_total" : "directory_mirrors_begun_total");
   *head.mutable_changes() = std::move(changes);
   reply_.add_directories(head.SerializeAsString() + entries);
+  if (changed && wanted.wants_outputs) WICK_TRY(add_outputs_among(directory, *changed));
   return true;
 }
 

@@ -1,6 +1,7 @@
 // One read on behalf of a cache: gathers directories for the reply, and records them under the cache's lease.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ class LeasedRead {
     // For a listing, which has recalled the claims of all but this claimant.
     std::optional<std::string> lists_after = std::nullopt;
     uint64_t claimant = 0;
+    bool wants_outputs = false;
   };
 
   LeasedRead(NameGroup& names, View& view) : names_(names), view_(view) {}
@@ -66,6 +68,8 @@ class LeasedRead {
  private:
   Result<const Listing*> page(const Opened& directory, const std::string& after, size_t limit);
   Result<proto::FetchedDirectory> answer(const Opened& directory, std::span<const std::string_view> names);
+  Result<void> add_with_bytes(const Opened& directory, std::span<const std::string_view> names);
+  Result<void> add_outputs_among(const Opened& directory, const std::set<std::string>& changed);
   proto::FetchedDirectory::Changes hidden_in(const Opened& directory, const MirrorRequest& wanted) const;
 
   NameGroup& names_;

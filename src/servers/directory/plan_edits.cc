@@ -79,6 +79,12 @@ Result<bool> spreads_children(NameGroup& names, uint64_t directory) {
   });
 }
 
+stored::Claim::Kind kind_on_new_directory(const proto::ClaimTerms& terms) {
+  if (terms.purpose() == proto::ClaimTerms::OCCUPY) return stored::Claim::OCCUPANCY;
+  const bool only_reserves = terms.purpose() == proto::ClaimTerms::RESERVE && !terms.hides();
+  return only_reserves ? stored::Claim::RESERVATION : stored::Claim::DIRECTORY;
+}
+
 }  // namespace
 
 Result<Plan> Planner::change(const proto::ChangeRequest& request) {
@@ -151,7 +157,7 @@ Result<void> Planner::edit(const NameEdit& edit, size_t& bulk_used) {
     case NameEdit::kSave: {
       Upload upload{edit.save().proof(), call_.message.bulk.slice(bulk_used, edit.save().bulk_size())};
       bulk_used += upload.bulk.size();
-      add_put(edit, EntryKind::file);
+      add_put(edit, EntryKind::file).set_tells_of_rivals(edit.has_claim());
       saves_.emplace_back(plan_.steps.size() - 1, std::move(upload));
       if (!edit.save().then_unlink()) return take_claim(edit, stored::Claim::PENDING_VERSION);
       NameEdit unlink;
@@ -248,8 +254,7 @@ Result<void> Planner::mkdir(const NameEdit& edit) {
   child.set_depth(parent.directory().depth() + 1);
   child.set_version(parent.directory().version());
   child.set_modified(edit.modified());
-  const bool only_reserves = edit.claim().purpose() == proto::ClaimTerms::RESERVE && !edit.claim().hides();
-  WICK_TRY(take_claim(edit, only_reserves ? stored::Claim::RESERVATION : stored::Claim::DIRECTORY));
+  WICK_TRY(take_claim(edit, kind_on_new_directory(edit.claim())));
   const size_t create = plan_.steps.size() - 1;
   Step::Put& put = add_put(edit, EntryKind::directory);
   put.mutable_entry()->set_home(true);

@@ -49,7 +49,7 @@ bool Steps::reserved_whole_by_another(const Subject& subject, uint64_t reserver)
 bool Steps::has_claim(const Step& step, uint64_t id, stored::Claim::Kind kind) const {
   const stored::Claim* claim = names_.claims().find(id);
   return claim != nullptr && claim->kind() == kind && claim->object() == step.object() &&
-         claim->name() == step.name();
+         claim->name() == name_of_claim(step, kind);
 }
 
 // A directory or a name that another has claimed may differ from what the step was planned for.

@@ -325,9 +325,10 @@ Result<void> Steps::put(const Step& step, Subject& subject, Ending if_unfinished
     names_.link_changes().emplace_back(placed_by(step, subject.entry->link())).set_doubted(true);
   if (step.has_claim()) {
     const auto is_own = [&](const stored::Claim* claim) { return claim->claimant() == step.claimant(); };
-    reply_.set_is_alone(
-        !subject.entry &&
-        std::ranges::all_of(names_.claims().in_directory(step.object(), step.name()), is_own));
+    const bool has_no_rival =
+        std::ranges::all_of(names_.claims().in_directory(step.object(), step.name()), is_own);
+    reply_.set_has_no_rival(has_no_rival && put.tells_of_rivals());
+    reply_.set_is_alone(has_no_rival && !subject.entry);
     return keep_pending(step, std::move(entry));
   }
   directory.set_version(
@@ -389,7 +390,7 @@ Result<void> Steps::put_superseded(Step step, Subject& subject) {
 Result<void> Steps::take_claim(const Step& step, uint64_t directory) {
   stored::Claim claim = step.claim();
   claim.set_object(directory);
-  claim.set_name(step.name());
+  claim.set_name(std::string(name_of_claim(step, claim.kind())));
   if (claim.spares() > 0 && claim.first_spare() == 0) claim.set_first_spare(take_sequences(claim.spares()));
   renew_intent(names_.claims(), claim);
   return names_.claims().put(transaction_, std::move(claim));
@@ -405,6 +406,7 @@ Result<void> Steps::keep_pending(const Step& step, stored::Entry entry) {
   later.clear_shown_rights();
   later.mutable_put()->clear_source();
   later.mutable_put()->clear_needs_claim();
+  later.mutable_put()->clear_tells_of_rivals();
   if (later.put().has_rewrite()) later.mutable_put()->mutable_rewrite()->clear_yields();
   *later.mutable_put()->mutable_entry() = std::move(entry);
   Step taking = step;

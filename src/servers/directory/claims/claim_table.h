@@ -104,6 +104,10 @@ inline constexpr std::string_view kOccupancyName = "/";
 
 inline bool is_occupancy(const stored::Claim& claim) { return claim.kind() == stored::Claim::OCCUPANCY; }
 inline bool occupies(const stored::Step& step) { return step.has_take() && is_occupancy(step.claim()); }
+// The name under which a claim of this kind is filed, if the step takes it.
+inline std::string_view name_of_claim(const stored::Step& step, stored::Claim::Kind kind) {
+  return kind == stored::Claim::OCCUPANCY ? kOccupancyName : step.name();
+}
 
 // Whether it keeps this claimant from claiming the whole directory.
 inline bool shares_directory(const stored::Claim& claim, uint64_t claimant) {
