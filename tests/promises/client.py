@@ -3,17 +3,22 @@
 The kinds `serve-*` are instances of a moving service, which log each execution before they answer.
 """
 
+import contextlib
 import os
 import sys
 import time
 from pathlib import Path
 
+import load_archive
+import load_desk
 import load_drafts
+import load_habits
 import load_heirs
 import load_ledger
 import load_locks
 import load_names
 import load_objects
+import load_reading
 import load_sharing
 import load_steering
 import load_users
@@ -41,6 +46,14 @@ def serve(folder: Path, log: Recorder, name: str, node: str) -> None:
         service.serve(handler)
     except wick.Error as error:
         log.note("replaced", code=error.code)
+
+
+def rests(folder: Path, who: str) -> bool:
+    """If the crew has been asked to rest, says that this client does."""
+    with contextlib.suppress(FileNotFoundError):
+        (folder / "rest" / who).touch()
+        return True
+    return False
 
 
 def main(folder: Path, kind: str, node: str, other_node: str) -> None:
@@ -93,6 +106,11 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
         "seats": lambda: load_steering.seats(log, Python(node)),
         "counter": lambda: load_steering.counter(log, Python(node)),
         "dependants": lambda: load_steering.dependants(log, Python(node)),
+        "archive": lambda: load_archive.archive(log, Python(node), neighbour(), other_node),
+        "tiles": lambda: load_reading.tiles(log, Python(node), neighbour()),
+        "toolchains": lambda: load_reading.toolchains(log, Python(node)),
+        "desk": lambda: load_desk.desk(log, node, Python(other_node), folder),
+        "habits": lambda: load_habits.habits(log, Python(node), Python(other_node)),
     }[kind]()
     next(steps)
     (folder / "ready" / log.who).touch()
@@ -100,7 +118,8 @@ def main(folder: Path, kind: str, node: str, other_node: str) -> None:
     wait_until((folder / "go").exists, "the other clients' start", 600)
     beats = 0
     while not (folder / "stop").exists():
-        beats = (beats or next(steps) * (8 if kind == "command" else 1)) - 1
+        if not rests(folder, log.who):
+            beats = (beats or next(steps) * (8 if kind == "command" else 1)) - 1
         time.sleep(BEAT)
     # This step begins after the last fault, so it must succeed.
     next(steps)

@@ -1,9 +1,12 @@
 """The processes that load a cluster from one machine, and the first and last things that a run does."""
 
+import contextlib
 import os
 import random
+import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import load_locks
@@ -16,6 +19,7 @@ KINDS = ["python", "python", "mount", "mount", "readers", "command", "pool", "fi
          "turns", "turns", "pool-turns", "pool-turns", "rows", "pool-rows", "deaths", "pool-deaths", "steps",
          "steps", "shuffles", "outputs", "leavers", "tenants", "custody", "seats", "counter", "dependants",
          "bursts", "shared-steps", "shared-shuffles"]
+LONG_KINDS = ["archive", "tiles", "toolchains", "desk", "desk", "habits"]  # The long check adds these.
 SERVICES = ["red", "blue"]
 TREE = ["0", "1", "2", "3"]
 FOLDERS = ["/a", "/b", "/c/deep/er", "/guarded", "/jobs", "/ledgers", "/shared",
@@ -50,6 +54,15 @@ class Crew:
         self.clients = [self.client(kind) for kind in kinds * crews]
         wait_until(lambda: len(os.listdir(self.folder / "ready")) == len(self.clients), "the clients' start")
         (self.folder / "go").touch()
+
+    @contextlib.contextmanager
+    def resting(self) -> Iterator[None]:
+        """In the block, every client is between two of its steps."""
+        (rest := self.folder / "rest").mkdir()
+        wait_until(lambda: len(os.listdir(rest)) >= sum(client.poll() is None for client in self.clients),
+                   "the clients' rest")
+        yield
+        shutil.rmtree(rest.rename(self.folder / "rested"))
 
     def stop(self) -> None:
         (self.folder / "stop").touch()

@@ -16,22 +16,28 @@ EXT4_IOC_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 class Disk:
-    def __init__(self, image: Path, folder: Path, gibibytes: int) -> None:
+    def __init__(self, image: Path, folder: Path, gibibytes: int, *options: str) -> None:
         self.image = image
         self.folder = folder
         folder.mkdir()
-        shell("mkfs.ext4", "-m", 0, "-b", 4096, image, f"{gibibytes}G")
+        shell("mkfs.ext4", "-m", 0, "-b", 4096, *options, image, f"{gibibytes}G")
         self.mount()
 
     def mount(self) -> None:
         shell("mount", "-o", "loop,discard", self.image, self.folder)
 
-    def cut_power(self) -> None:
-        """Its server must be dead already."""
+    def shut_down(self) -> None:
+        """Every call then gives EIO, until it is mounted again."""
         folder = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, NO_FLUSH)
         os.close(folder)
+
+    def unmount(self) -> None:
         wait_until(lambda: subprocess.run(["umount", "--quiet", self.folder]).returncode == 0, "an unmount")
+
+    def cut_power(self) -> None:
+        self.shut_down()
+        self.unmount()
         self.mount()
 
     def discard(self) -> None:

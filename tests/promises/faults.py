@@ -8,15 +8,21 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from typing import TypeVar
 
 import samples
 from delays import RESENT_TTL, resending
+from disks import Disk
 from ground import Ground
 from record import REACH_SECONDS, load
 from system import shell
 
+T = TypeVar("T")
 Fault = Callable[[Ground], AbstractContextManager[object]]
 FAULTS: dict[str, Fault] = {}
+# Those that only the long check applies, each with what it needs of the cluster.
+LONG_FAULTS: dict[str, Callable[[Ground], object]] = {}
 ROOM_SECONDS = 10  # For a server to notice that its disk has room again. RocksDB looks every 5 s.
 
 
@@ -25,7 +31,14 @@ def fault(steps: Callable[[Ground], Iterator[object]]) -> Fault:
     return FAULTS[steps.__name__]
 
 
-def some(names: list[str], most: int) -> list[str]:
+def long_fault(needs: Callable[[Ground], object] = lambda _: True) -> Callable[..., Fault]:
+    def add(steps: Callable[[Ground], Iterator[object]]) -> Fault:
+        LONG_FAULTS[steps.__name__] = needs
+        return fault(steps)
+    return add
+
+
+def some(names: list[T], most: int) -> list[T]:
     return random.sample(names, min(random.randint(1, max(1, most)), len(names)))
 
 
@@ -69,7 +82,12 @@ def crash_all_servers(ground: Ground) -> Iterator[object]:
 def cut_power(ground: Ground, names: list[str]) -> None:
     ground.kill(names)
     for name in ground.disks.keys() & names:
-        ground.disks[name].cut_power()
+        for disk in ground.disks_of(name):
+            disk.cut_power()
+
+
+def holding(ground: Ground, servers: list[str], mark: bytes) -> list[str]:
+    return [name for name in servers if any(disk.holds(mark) for disk in ground.disks_of(name))]
 
 
 @fault
@@ -86,7 +104,7 @@ def power_cut_to_all_servers(ground: Ground) -> Iterator[object]:
     if names == ground.servers:
         creates = [event for event in load(ground.folder, "files") if event.get("mark") and "file" in event]
         for saved in sorted(creates, key=lambda event: event["end"])[-2:]:
-            holders = [name for name in names if ground.disks[name].holds(bytes.fromhex(saved["mark"]))]
+            holders = holding(ground, names, bytes.fromhex(saved["mark"]))
             ground.log.note("copies", file=saved["file"], servers=holders)
     yield names
     ground.start(names)
@@ -231,12 +249,13 @@ def bad_sector(ground: Ground) -> Iterator[object]:
 
 @fault
 def full_disk(ground: Ground) -> Iterator[object]:
-    for name in (names := some(ground.servers, len(ground.servers))):
-        ground.disks[name].fill()
+    names = some(ground.servers, len(ground.servers))
+    for disk in (disks := [disk for name in names for disk in ground.disks_of(name)]):
+        disk.fill()
     ground.harmed.update(names, ["space"])
     yield names
-    for name in names:
-        ground.disks[name].make_room()
+    for disk in disks:
+        disk.make_room()
     time.sleep(ROOM_SECONDS)
 
 
@@ -261,10 +280,7 @@ def old_disk(ground: Ground) -> Iterator[object]:
     yield name
 
 
-@fault
-def damaged_disk(ground: Ground) -> Iterator[object]:
-    ground.kill([name := random.choice(ground.mortal(ground.servers))])
-    files = (disk := ground.disks[name]).files()
+def damage(disk: Disk, files: list[Path]) -> list[str]:
     chosen = some(files, len(files) // 2)
     for path in chosen:
         size, dice = path.stat().st_size, random.random()
@@ -278,8 +294,15 @@ def damaged_disk(ground: Ground) -> Iterator[object]:
                     file.seek(random.randrange(size))
                     file.write(random.randbytes(random.choice([1, 512])))
     disk.sync()
+    return [str(path.relative_to(disk.folder)) for path in chosen]
+
+
+@fault
+def damaged_disk(ground: Ground) -> Iterator[object]:
+    ground.kill([name := random.choice(ground.mortal(ground.servers))])
+    damaged = damage(ground.disks[name], ground.disks[name].files())
     ground.start([name])
-    yield name, [str(path.relative_to(disk.folder)) for path in chosen]
+    yield name, damaged
 
 
 @fault

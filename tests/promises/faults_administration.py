@@ -26,6 +26,7 @@ def join_server(ground: Ground) -> None:
     ground.kill([name], signal.SIGTERM)
     ground.give_disk(name)
     ground.start([name])
+    ground.fill_bays(name)
     ground.servers.append(name)
     wait_until(ground.whole, f"the joining of {name}")
     ground.harmed.clear()
@@ -43,7 +44,8 @@ def send_away(ground: Ground, *words: str) -> None:
 
 def scrap(ground: Ground, server: str) -> None:
     ground.servers.remove(server)
-    ground.disks.pop(server).discard()
+    for disk in [ground.disks.pop(server), *ground.bays.pop(server)]:
+        disk.discard()
     shutil.rmtree(ground.folder / f"old-{server}")
 
 

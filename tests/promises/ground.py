@@ -1,11 +1,14 @@
 """A cluster under test on this machine. It must be made inside namespaces of its own.
 
-Each server's data folder is a disk of its own, kept in memory, and every node has shim.c preloaded.
+Each server's data folder is a disk of its own, as are any further disks in its bays. All are kept in memory.
+Every node has shim.c preloaded.
 """
 
 import json
 import os
+import shutil
 import struct
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +27,8 @@ SHIM_ROW, SHIM_ROWS = struct.Struct("iii"), 1 << 22
 
 
 class Ground:
-    def __init__(self, folder: Path, servers: int, processors: int, workstations: int, crews: int) -> None:
+    def __init__(self, folder: Path, servers: int, processors: int, workstations: int, crews: int,
+                 further_disks: int = 0) -> None:
         self.folder = folder
         self.disk_gibibytes = DISK_GIBIBYTES * crews
         self.dir = Path(os.environ["WICK_DIR"])
@@ -36,6 +40,10 @@ class Ground:
         self.spared: list[str] = []
         self.harmed: set[str] = set()  # By the present fault: nodes, and words for what harms all of them.
         self.groups: list[list[str]] = []
+        self.further_disks = further_disks
+        self.bays: dict[str, list[Disk]] = {}
+        self.next_release = Path(shutil.which("wick") or "wick").parent / "next" / "wick"
+        self.upgraded: set[str] = set()  # The servers that run the next release.
         # Without batches, so that a fault meets each packet on its own.
         shell("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
         shell("cc", "-O2", "-shared", "-fPIC", "-o", folder / "shim.so", HERE / "shim.c")
@@ -52,6 +60,8 @@ class Ground:
             self.give_disk(server)
         self.nodes: dict[str, Any] = {}
         self.grow()
+        for server in self.servers:
+            self.fill_bays(server)
 
     def give_disk(self, server: str) -> None:
         data = self.dir / "nodes" / server / "data"
@@ -59,18 +69,43 @@ class Ground:
         self.disks[server] = Disk(self.folder / "disks" / server, data, self.disk_gibibytes)
         self.disks[server].replace(founded)
 
+    def add_disk(self, server: str) -> None:
+        name = f"bay-{uuid.uuid4().hex[:8]}"
+        disk = Disk(self.folder / "disks" / name, self.folder / name, self.disk_gibibytes, "-J", "size=4")
+        self.wick("disk", "add", server, disk.folder)
+        self.bays[server].append(disk)
+
+    def fill_bays(self, server: str) -> None:
+        """Every other server then keeps no files' bytes in its data folder."""
+        self.bays[server] = []
+        for _ in range(self.further_disks):
+            self.add_disk(server)
+        if self.further_disks and int(server[1:]) % 2:
+            self.wick("disk", "retire", server, ".")
+
+    def disks_of(self, server: str) -> list[Disk]:
+        return [self.disks[server], *self.bays[server]]
+
     def grow(self, servers: int = 0, processors: int = 0) -> list[str]:
         """Starts every node, and so many more. Gives the names that are new."""
         known = set(self.nodes)
         self.wick("up", "--servers", len(self.servers) + servers, "--workstations", len(self.workstations),
-                  "--processors", len(self.processors) + processors, "--slots", SLOTS)
+                  "--processors", len(self.processors) + processors, "--slots", SLOTS,
+                  upgraded=bool(servers and self.upgraded))
         self.status()
+        if servers and self.upgraded:
+            self.upgraded.update(self.nodes.keys() - known)
         return sorted(self.nodes.keys() - known)
 
-    def wick(self, *words: object) -> str:
-        return shell("wick", *words, env={**os.environ, "LD_PRELOAD": str(self.folder / "shim.so"),
-                                          "SHIM_TABLE": str(self.folder / "shim.table"),
-                                          "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    def environment(self) -> dict[str, str]:
+        return {**os.environ, "LD_PRELOAD": str(self.folder / "shim.so"),
+                "SHIM_TABLE": str(self.folder / "shim.table"), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+    def program(self, upgraded: bool) -> str:
+        return str(self.next_release) if upgraded else "wick"
+
+    def wick(self, *words: object, upgraded: bool = False) -> str:
+        return shell(self.program(upgraded), *words, env=self.environment())
 
     def status(self) -> Any:
         status = json.loads(self.wick("status", "--json"))
@@ -92,7 +127,9 @@ class Ground:
         wait_until(lambda: not any(process.exists() for process in processes), "an exit")
 
     def start(self, names: list[str], *options: str) -> None:
-        self.wick("node", "start", *names, *options)
+        for upgraded in (False, True):
+            if chosen := [name for name in names if (name in self.upgraded) == upgraded]:
+                self.wick("node", "start", *chosen, *options, upgraded=upgraded)
         self.status()
 
     def skew(self, name: str | None, clock_seconds: int = 0, disk_milliseconds: int = 0) -> int:

@@ -3,6 +3,7 @@
 Each rule takes all the events, and yields a line for each breach.
 """
 
+import errno
 import gc
 import itertools
 import sys
@@ -12,26 +13,32 @@ from pathlib import Path
 
 from clocks import merged
 from judge_administration import membership, steering, users
+from judge_duels import duels
 from judge_failures import FAILURES, excuses, peaks, unnoticed
 from judge_levels import levels, table
 from judge_names import names
-from judge_writers import drafts, locks, shuffles, steps
+from judge_operations import fleets, recovery, rekeying, upgrades
+from judge_storage import copies, disks, exercised, readers, starvation, third_copy_times
+from judge_writers import desks, drafts, locks, shuffles, steps
 from record import REACH_SECONDS, TIMEOUT, Event, only
 
 Rule = Callable[[list[Event]], Iterator[str]]
 MOST_SHOWN = 12  # Of each rule's breaches.
 LATE_SECONDS = 3  # For a busy machine to wake a caller whose time is up.
 LAST_CALLS = ["get", "read", "guard", "job_left", "call", "locker", "inserter", "stepper", "declarer", "dier",
-              "shuffler", "leaver", "tenant", "custody", "count", "dependants", "burster"]
-MANY_CALLS = ["mount", "pool", "spawn", "bursts"]  # Each of their steps has a timeout of its own.
+              "shuffler", "leaver", "tenant", "custody", "count", "dependants", "burster", "tiler",
+              "toolchain", "desk"]
+MANY_CALLS = ["mount", "pool", "spawn", "bursts", "habits"]  # Each of their steps has its own timeout.
 ANY_CALL = {"ok", *FAILURES}
 ALSO = {**dict.fromkeys(["get", "get_source", "remove", "remove_source"], {"not_found"}),
+        "duel": {"not_found", "exists", "stale", f"errno {errno.EPERM}"},
         "put": {"version_conflict", "exists"}, "stale_condition": {"version_conflict"},
         **dict.fromkeys(["forbidden", "shut_out"], {"denied", "bad_capability", "not_found"}),
         "claim": {"exists", "stale"}, "lines": {"not_found"}, "tidy": {"not_found", "not_empty"},
         "move_directory": {"not_found", "invalid"},
         "segment": {"not_found"}, "free": {"not_found"},
-        "fill_folder": {"not_found"}, "remove_folder": {"not_empty"}, "peak_call": {"not_sent"}}
+        "fill_folder": {"not_found"}, "remove_folder": {"not_empty"}, "peak_call": {"not_sent"},
+        **dict.fromkeys(["inscribe", "reread"], {"denied", "bad_capability", "not_found"})}
 
 
 def calls(events: list[Event]) -> Iterator[str]:
@@ -106,7 +113,8 @@ def reach_times(events: list[Event]) -> Iterator[tuple[float, str]]:
         for caller in callers[instance["service"]]:
             yield (answered.get((instance["who"], caller), float("inf")) - instance["end"],
                    f"{caller} to reach {instance['who']}")
-    gets = only(events, "get")
+    # One client only reads between several jobs.
+    gets = [get for get in only(events, "get") if not get["who"].startswith("habits")]
     for move in only(events, "servers_moved"):
         first = dict.fromkeys((get["who"] for get in gets), float("inf"))
         for get in gets:
@@ -180,6 +188,7 @@ def survival(events: list[Event]) -> Iterator[str]:
     """Nothing died unasked, and all works again in the end: else a cluster that refused all would pass."""
     yield from (f"the run could not go on: {event['said']}" for event in only(events, "stuck"))
     yield from (f"a node fell: {event}" for event in only(events, "fell"))
+    yield from (f"a server's state differed from another's: {event}" for event in only(events, "differed"))
     yield from (f"a client failed: {event}" for event in only(events, "exit") if event["status"] != 0)
     yield from (f"fsck failed: {event}" for event in only(events, "fsck") if event["status"] != 0)
     if len(counts := {event["said"] for event in only(events, "census")}) > 1:
@@ -191,7 +200,8 @@ def survival(events: list[Event]) -> Iterator[str]:
 
 RULES: list[Rule] = [calls, files, names, ledgers, segments, capabilities, moves, jobs, sharing, locks, steps,
                      shuffles, drafts, users, steering, membership, unnoticed, excuses, peaks, survival,
-                     levels]
+                     levels, copies, disks, readers, desks, duels, upgrades, fleets, rekeying, recovery,
+                     exercised]
 
 
 def listed(tally: Counter[str]) -> str:
@@ -210,6 +220,9 @@ def summary(events: list[Event]) -> Iterator[str]:
         yield f"{tally.total():9} {op}: {listed(tally)}"
     yield from (peak["said"] for peak in only(events, "peak"))
     yield from table(events)
+    yield from starvation(events)
+    if waits := sorted(third_copy_times(events)):
+        yield f"Half of {len(waits)} files were seen to have a third copy in {waits[len(waits) // 2]:.1f} s."
     if times := [seconds for seconds, _ in reach_times(events)]:
         yield f"The slowest of {len(times)} callers reached a moved service in {max(times):.2f} s."
 

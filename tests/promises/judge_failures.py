@@ -15,7 +15,10 @@ SMALL_SAVES = {"put", "put_source", "enter", "fill_folder", "claim"}
 NEED_NO_ROOM = {"read", "get", "get_source", "page", "lines", "remove", "remove_source", "destroy", "call"}
 ON_PROCESSORS = {"job", "child", "crowd", "segment", "free", "peak_job", "pool", "spawn", "spawn-ledger",
                  "pool-turns", "pool-rows", "pool-deaths", "stepper", "declarer", "leaver", "tenant",
-                 "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts"}
+                 "borrower", "shuffler", "steer", "drain", "count", "dependants", "bursts", "tiler",
+                 "toolchain", "habits"}
+PLANNED = {"restart", "clock_jump", "retire_server", "add_groups", "retire_disk", "upgrade_some_servers",
+           "upgrade_all_servers"}
 WHOLE_PROGRAMS = {"locker", "inserter", "growing_log"}  # A lock or a draft that is lost shows only later.
 
 
@@ -48,6 +51,8 @@ def hinders(fault: Event, call: Event, nodes: list[str]) -> bool:
     # A new file that is sent at once can go to any two servers.
     if call["op"] in NAMES_ONLY | SMALL_SAVES or call.get("sent_at_once"):
         return majority
+    if "holders_before" in call:
+        return majority or servers >= set(call["holders_before"]).intersection(fault["servers"])
     if "holders" in call:
         return majority or len(servers.intersection(call["holders"])) > 1
     return len(servers) > 1  # They may hold both copies of a file.
@@ -83,7 +88,7 @@ def unnoticed(events: list[Event]) -> Iterator[str]:
             yield f"a call found no space though no disk was full: {call}"
         if call["op"] in ("get", "put", "rename", "remove", "create", "read", "enter"):
             yield from (f"a call failed during {fault['fault']}: {call}" for fault in faults
-                        if fault["fault"] in ("restart", "clock_jump", "retire_server", "add_groups")
+                        if fault["fault"] in PLANNED
                         and fault["start"] < call["start"] and call["end"] < fault["end"])
 
 

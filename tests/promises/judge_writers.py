@@ -107,3 +107,12 @@ def drafts(events: list[Event]) -> Iterator[str]:
             yield f"what a killed writer had written was thrown away, {sorted(missing)}: {death}"
         elif death.get("named") is False and not could_not_save(death, only(events, "fault")):
             yield f"what a killed writer had logged was not named: {death}"
+
+
+def desks(events: list[Event]) -> Iterator[str]:
+    """Only the call that the mount's death or a fault has interrupted may be either done or not."""
+    looks = looks_by_job(events, "desk_left")
+    for desk in only(events, "desk"):
+        for look in looks[desk["job"]]:
+            if look["found"] not in desk["possible"]:
+                yield f"a dead mount left other than what its calls had returned for: {look} {desk}"

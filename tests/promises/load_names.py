@@ -4,6 +4,7 @@ import json
 import random
 import time
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from doors import MAPPED_START, Door, Job, Mount, Python
@@ -77,25 +78,30 @@ def names(log: Recorder, door: Door) -> Steps:
         yield 1
 
 
-def bursts(log: Recorder, door: Python) -> Steps:
+def burst(log: Recorder, steps: list[tuple[str, str]], submit: Callable[[str], AsJob]) -> None:
     """A job's steps are timed one by one, so each close must take effect before it returns."""
+    plan = {number: (*step, (b"\n" + random.randbytes(16)).hex()) for number, step in enumerate(steps)}
+    with log.call("burster") as job:
+        run = submit(json.dumps(list(plan.values())))
+        for line in run.lines():
+            for number, start, end, value in line["done"]:
+                way, name, _ = plan.pop(number)
+                start, end = (start, end) if on_one_machine() else (job["start"], now())
+                log.note("get" if way == "read" else "put", name=name, value=value, start=start, end=end,
+                         outcome="ok" if value else "not_found")
+        run.finish()
+    for way, name, data in plan.values():
+        if way != "read":
+            log.note("put", name=name, value=digest(bytes.fromhex(data)), start=job["start"],
+                     outcome="unknown")
+
+
+def bursts(log: Recorder, door: Python) -> Steps:
     while True:
         chosen = random.sample(NAMES, 2)
-        plan = {number: (random.choice(["read", "read", "read", "write", "replace"]), random.choice(chosen),
-                         (b"\n" + random.randbytes(16)).hex()) for number in range(BURST)}
-        with log.call("burster") as job:
-            run = AsJob(door, "/", program("burster", json.dumps(list(plan.values()))))
-            for line in run.lines():
-                for number, start, end, value in line["done"]:
-                    way, name, _ = plan.pop(number)
-                    start, end = (start, end) if on_one_machine() else (job["start"], now())
-                    log.note("get" if way == "read" else "put", name=name, value=value, start=start, end=end,
-                             outcome="ok" if value else "not_found")
-            run.finish()
-        for way, name, data in plan.values():
-            if way != "read":
-                log.note("put", name=name, value=digest(bytes.fromhex(data)), start=job["start"],
-                         outcome="unknown")
+        ways = random.choices(["read", "read", "read", "write", "replace"], k=BURST)
+        burst(log, [(way, random.choice(chosen)) for way in ways],
+              lambda plan: AsJob(door, "/", program("burster", plan)))
         yield 10
 
 

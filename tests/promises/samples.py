@@ -23,7 +23,7 @@ def processes(pattern: str) -> Iterator[tuple[int, list[str]]]:
 def mounts() -> dict[str, int]:
     """The process of each mount that lasts as long as its client, by that client's name."""
     return {Path(words[-1]).name: pid for pid, words in processes("^wick .* mount ")
-            if "leavers" not in words[-1]}
+            if not Path(words[-1]).name.startswith(("leavers", "desk"))}
 
 
 def samples(nodes: dict[str, int], disks: dict[str, Path]) -> Iterator[Event]:

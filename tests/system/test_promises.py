@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, ClassVar
 
 from cluster import CORES, SANITIZED, SOURCE, Cluster
+from doctored import DoctoredTest
 
 CHECK = SOURCE / "tests" / "promises"
 sys.path.append(str(CHECK))
@@ -149,16 +150,7 @@ class SeveralRecorders(unittest.TestCase):
         self.assertTrue(any(judge.names([event for folder in folders for event in load(folder)])))
 
 
-class Doctored(unittest.TestCase):
-    """Each rule passes a small true record, and fails it once one fact has been altered."""
-
-    def check(self, rule: judge.Rule, record: list[Event], *lies: tuple[str, int, dict[str, Any]]) -> None:
-        record = [{"who": "client", "outcome": "ok", **event} for event in record]
-        self.assertEqual(list(rule(record)), [])
-        for words, at, facts in lies:
-            doctored = [{**event, **facts} if number == at else event for number, event in enumerate(record)]
-            self.assertTrue([line for line in rule(doctored) if words in line], words)
-
+class Doctored(DoctoredTest):
     def test_locks(self) -> None:
         turn = {"op": "turn", "way": "flock"}
         self.check(judge.locks,

@@ -1,4 +1,4 @@
-"""Reads and writes shared names without a pause: `burster.py PLAN`.
+"""Reads and writes shared names without a pause: `burster.py PLAN`, where `-` is standard input.
 
 Now and then it prints when each step began and ended, and what it read.
 """
@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-plan, done = json.loads(sys.argv[1]), []
+plan, done = json.loads(sys.stdin.read() if sys.argv[1] == "-" else sys.argv[1]), []
 for number, (way, name, value) in enumerate(plan):
     start, path = time.monotonic(), Path(f"/wick{name}")
     data: bytes | None = bytes.fromhex(value)
