@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "platform/random.h"
 #include "replica/rig.h"
@@ -285,6 +286,29 @@ TEST(Eras, AnyServersGoOnAtAnyMomentAndTheRestRejoinOrStop) {
   }
   EXPECT_GT(rejoined, 0);
   EXPECT_GT(stopped, 0);
+}
+
+TEST(Eras, AServerThatWasLeftOutRejoinsAlthoughANewcomerLeads) {
+  Rig rig;
+  rig.run(3, [&](Rig::Client& client) {
+    Tallies acknowledged{};
+    try_to_add(client, acknowledged);
+    rig.loop().sleep_for(1s);
+    rig.kill(3);
+    rig.node(3).roster = rig.roster();
+    must(rig.recover({1, 2}));
+    rig.add_server();
+    ASSERT_TRUE(rig.await([&] {
+      return std::ranges::any_of(std::views::iota(GroupId{0}, GroupId{kFoundedGroups}),
+                                 [&](GroupId group) { return rig.leader(group) == 4; });
+    }));
+    rig.start(3);
+    ASSERT_TRUE(
+        rig.await([&] { return rig.node(3).replicas != nullptr && rig.node(3).replicas->era() != 0; }));
+    rig.node(3).roster.reset();
+    rig.set_state(3, proto::ServerRecord::ACTIVE);
+    expect_kept(rig, client, acknowledged, 4);
+  });
 }
 
 TEST(Eras, ServersWithDifferentHistoriesCannotBeNamedTogether) {

@@ -101,6 +101,12 @@ void Eras::ask(ServerId server) {
   const Semaphore::Held turn = entering_.acquire();
   if (!holdings || holdings->era().number() <= number() || holdings->era().number() < asked_era_) return;
   if (std::exchange(asked_era_, holdings->era().number()) != asked_era_) kept_.clear();
+  // Some groups may be led by servers that have joined since.
+  for (const proto::ServerRecord& other : holdings->servers()) {
+    if (peers_.is_listed(other.id())) continue;
+    peers_.learn(other);
+    if (peers_.is_listed(other.id())) ahead_.insert(other.id());
+  }
   for (int i = 0; i < std::min(query.sought_size(), holdings->found_size()); ++i) {
     const LogPosition& last = query.sought(i);
     if (!leads(*holdings, last.group())) continue;
