@@ -15,3 +15,6 @@ The first one's `close` then succeeded, since the name was free, and its rename 
 | Let the reservation lapse, and end it when another reserves or changes the name | Chosen. The save is refused only if the name may have been used |
 
 A name that was given out under the reservation of a whole directory could also get its own after that had been lost. It is now refused.
+
+**Later.** The outside check found that the last close of an empty exclusive file succeeded after its name had been lost, if another descriptor had been closed
+earlier. Such a close now saves the file again, once 2 s have passed.

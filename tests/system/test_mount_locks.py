@@ -298,6 +298,19 @@ class BetweenWorkstations(MountTest):
             outcome = holder(f"closes[{number}].result()"), (self.b / name).read_text()
             self.assertIn(outcome, [("ok", "new"), ("EIO", "new"), ("EIO", "old")])
 
+    def test_the_last_close_of_an_empty_lock_file_says_that_its_name_was_lost(self):
+        mount, directory = self.new_mount("w0")
+        holder = Holder(self, directory)
+        self.assertEqual(holder("f = os.open('lock', os.O_WRONLY | os.O_CREAT | os.O_EXCL)"), "ok")
+        self.assertEqual(holder("os.close(os.dup(f))"), "ok")
+        mount.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(mount.process.send_signal, signal.SIGCONT)
+        with open(self.b / "lock", "x") as successor:
+            successor.write("the successor's")
+        mount.process.send_signal(signal.SIGCONT)
+        self.assertIn(holder("os.close(f)"), ("EEXIST", "ESTALE"))
+        self.assertEqual((self.b / "lock").read_text(), "the successor's")
+
     def test_a_file_whose_close_has_returned_is_named_however_long_the_servers_are_away(self):
         mount, directory = self.new_mount("w0", "--timeout", "1s")
         with open(directory / "lock", "w") as lock:

@@ -54,6 +54,8 @@ class PendingVersion {
   // step. If this fails, as it does once the servers have named the version, `publish` must still be called.
   Result<std::vector<Entry>> publish_with_change(const NameOptions& options,
                                                  const std::optional<Sequel>& sequel);
+  // Whether this mount can have been silent for long enough that the servers have dealt with the version.
+  bool may_have_lapsed() const { return client_.session.loop().now() >= safe_until_; }
   // Whether its name is new, and nobody else can have used that or been shown the version.
   bool is_undisturbed() const { return saved_ && is_alone_ && client_.session.loop().now() < safe_until_; }
   // The entry that it was saved as, if a lookup that waited for its naming would be sure to find that. It may

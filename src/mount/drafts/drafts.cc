@@ -482,6 +482,10 @@ Result<void> Drafts::save_closed(Inode& inode) {
     if (writing.pending_version->has_gone_first().value_or(false)) return finish(inode);
     writing.become(DraftState::changed);
   }
+  // An empty file may be a lock, and saving it again finds out whether another machine has taken its name.
+  if (writing.is(DraftState::pending) && writing.reservation && inode.entry.size == 0 &&
+      writing.pending_version->may_have_lapsed())
+    writing.become(DraftState::changed);
   if (!writing.is(DraftState::changed) || !may_publish(inode)) return {};
   const std::weak_ptr<Inode> file = inode.weak_from_this();
   Result<void> saved = publisher_.save_as_pending(
