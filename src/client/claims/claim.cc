@@ -13,6 +13,7 @@ Claim::Claim(const Client& client, Handlers handlers)
       id_(random_claim_id(session_.loop())),
       claimant_(client.claimant ? client.claimant->id() : id_),
       handlers_(std::move(handlers)),
+      era_(session_.locator().known()->era()),
       threads_(session_.loop()) {
   session_.claims().add(*this);
 }

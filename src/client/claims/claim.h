@@ -69,6 +69,7 @@ class Claim {
   std::optional<GroupId> group_;       // Set while the servers may have it on record.
   std::optional<Instant> safe_until_;  // Set while it is held, as far as this node knows.
   uint64_t grants_ = 0;
+  uint64_t era_;  // No recovery up to this era can have lost it.
   bool abandoned_ = false;
   bool quiet_ = false;  // It has not been confirmed since the last round of upkeep.
   std::map<uint64_t, std::shared_ptr<Round>> rounds_;  // The recalls that are being answered.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/claims/claims.h"
 #include "platform/thread.h"
 #include "protocol/revoked_lock.h"
 
@@ -15,9 +16,12 @@ uint64_t random_claim_id(Loop& loop) {
 }
 
 Client Claimant::for_client(Client client) {
-  client.claimant = std::make_shared<Claimant>(client.session.loop());
+  client.claimant = std::make_shared<Claimant>(client.session);
   return client;
 }
+
+Claimant::Claimant(Session& session)
+    : session_(session), loop_(session.loop()), id_(random_claim_id(loop_)), change_ended_(loop_) {}
 
 Claimant::Operation::Operation(Claimant& claimant, std::function<bool()> is_fenced)
     : claimant_(claimant),
@@ -78,8 +82,24 @@ Result<void> Claimant::send_under(const std::set<uint64_t>& locks, proto::Change
     sending_.erase(sending);
     change_ended_.notify_all();
   });
-  outcome = send(origin);
+  outcome = send_in_present_era(locks, origin, send);
   return Result<void>(outcome);
+}
+
+Result<void> Claimant::send_in_present_era(
+    const std::set<uint64_t>& locks, proto::ChangeOrigin& origin,
+    const std::function<Result<void>(const proto::ChangeOrigin&)>& send) {
+  for (Claims& claims = session_.claims();;) {
+    origin.set_era_of_locks(claims.era_of(locks));
+    Result<void> outcome = send(origin);
+    if (outcome || outcome.error().code != Code::fenced ||
+        !outcome.error().message.contains(kLocksOfAnEarlierEra))
+      return outcome;
+    for (const uint64_t lock : locks) {
+      if (!WICK_TRY(claims.has_survived(lock))) return fail(revoked_lock(lock));
+    }
+    if (claims.era_of(locks) <= origin.era_of_locks()) return outcome;
+  }
 }
 
 Result<void> Claimant::call_off_changes(uint64_t claim,

@@ -43,7 +43,7 @@ class Claimant {
 
   // A copy of the client that belongs to a new claimant.
   static Client for_client(Client client);
-  explicit Claimant(Loop& loop) : loop_(loop), id_(random_claim_id(loop)), change_ended_(loop) {}
+  explicit Claimant(Session& session);
 
   uint64_t id() const { return id_; }
   // As in `ChangeOrigin`.
@@ -84,7 +84,10 @@ class Claimant {
   Result<void> check_not_fenced() const;
   Result<void> send_under(const std::set<uint64_t>& locks, proto::ChangeOrigin origin,
                           const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
+  Result<void> send_in_present_era(const std::set<uint64_t>& locks, proto::ChangeOrigin& origin,
+                                   const std::function<Result<void>(const proto::ChangeOrigin&)>& send);
 
+  Session& session_;
   Loop& loop_;
   uint64_t id_;
   uint64_t command_ = 0;

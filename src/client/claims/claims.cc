@@ -111,6 +111,27 @@ Result<void> Claims::confirm_held(uint64_t id, Instant deadline) {
   return {};
 }
 
+uint64_t Claims::era_of(const std::set<uint64_t>& ids) const {
+  uint64_t era = UINT64_MAX;
+  for (const uint64_t id : ids) era = std::min(era, claims_.contains(id) ? claims_.at(id)->era_ : 0);
+  return era;
+}
+
+Result<bool> Claims::has_survived(uint64_t id) {
+  const auto is_held = [&] {
+    return claims_.contains(id) && claims_[id]->safe_until_ && claims_[id]->group_;
+  };
+  if (!is_held()) return false;
+  const Instant deadline = session_.loop().now() + claims_[id]->timeout_;
+  while (is_held()) {
+    const Result<void> confirmed = confirm(claims_[id]->claimant_, claims_[id]->group_.value_or(0));
+    if (confirmed) break;
+    if (session_.loop().now() >= deadline) return fail(Code::timeout, confirmed.error().message);
+    session_.loop().sleep_for(kRetryPause);
+  }
+  return is_held();
+}
+
 void Claims::confirm_soon(uint64_t claimant, GroupId group) {
   if (!confirming_.emplace(claimant, group).second) return;
   threads_.spawn([this, claimant, group] {
@@ -146,6 +167,7 @@ Result<void> Claims::confirm(uint64_t claimant, GroupId group) {
     if (found == claims_.end() || !found->second->safe_until_) continue;
     Claim& claim = *found->second;
     if (!lost.contains(id)) {
+      claim.era_ = std::max(claim.era_, reply.era());
       claim.extend(sent, Duration(reply.good_for()));
     } else if (claim.grants_ == grants_then) {
       claim.ended();

@@ -18,6 +18,10 @@ class Claims : private proto::ClaimHolderService {
 
   // Blocks until the claim is known to be held now, or has ended.
   Result<void> confirm_held(uint64_t id, Instant deadline);
+  // The latest era in which all of these are known to have been on record.
+  uint64_t era_of(const std::set<uint64_t>& ids) const;
+  // Asks the servers whether a recovery has kept the claim, and blocks.
+  Result<bool> has_survived(uint64_t id);
   // Blocks briefly while releases are on their way, so that nobody has to wait for a node that has left.
   void leave();
 

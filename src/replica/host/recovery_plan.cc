@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kAnswerTime = 1s;
 constexpr Duration kLookGap = 50ms;
+constexpr Duration kClockSlack = 1min;
 
 Port port_of(const proto::ServerRecord& server) { return Port::from_wire(server.port()).value_or(Port()); }
 
@@ -120,8 +121,10 @@ Result<RecoveryPlan::Group> RecoveryPlanner::plan_group(GroupId group, std::span
     }
   }
   if (voters == 0) return RecoveryPlan::Group{group};
-  return RecoveryPlan::Group{group, source.record.name(), 2 * sound_voters >= newest->voters_size(),
-                             newest->wall_time()};
+  // A leader's clock that was ahead says nothing of when the copy ends.
+  const int64_t until =
+      newest->wall_time() > kernel_.loop().wall_time() + kClockSlack.count() ? 0 : newest->wall_time();
+  return RecoveryPlan::Group{group, source.record.name(), 2 * sound_voters >= newest->voters_size(), until};
 }
 
 Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, Instant deadline) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/claims/claimant.h"
+#include "protocol/revoked_lock.h"
 #include "replica/leases/lease_table.h"
 #include "servers/directory/claims/closed_edits.h"
 #include "servers/directory/keys.h"
@@ -103,7 +104,10 @@ Result<std::string> Coordinator::commit(Plan plan, const Call& call, const proto
 
   DirectoryCommand command;
   DirectoryCommand::Perform& perform = *command.mutable_perform();
-  const auto decide = [&] {
+  const auto decide = [&]() -> Result<std::string> {
+    if (origin.has_era_of_locks() && !origin.locks().empty() &&
+        origin.era_of_locks() < names_.context().replicas.era())
+      return fail(Code::fenced, std::string(kLocksOfAnEarlierEra));
     std::vector<std::shared_ptr<void>> warnings;
     for (stored::Step& step : plan.steps) {
       if (is_part(step)) continue;

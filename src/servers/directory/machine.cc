@@ -6,6 +6,7 @@
 #include "servers/directory/reading.h"
 #include "servers/directory/steps.h"
 #include "servers/directory/sweeper.h"
+#include "servers/directory/versions.h"
 
 namespace wick::directory {
 namespace {
@@ -72,6 +73,7 @@ Result<std::string> Machine::execute(Transaction& transaction, std::string_view 
   auto& command = *google::protobuf::Arena::CreateMessage<DirectoryCommand>(&arena);
   WICK_CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   require_known_format(command.format());
+  if (command.is_after_recovery()) skip_lost_versions(transaction);
   if (command.has_relinking()) WICK_TRY(decide(transaction, command.relinking().decides()));
   std::string reply = WICK_TRY(dispatch(transaction, command));
   // The sets have heard of a part's changes from its coordinator.

@@ -26,6 +26,7 @@ bool NameGroup::pause(int tries, Instant give_up) {
 
 Result<std::string> NameGroup::commit(stored::DirectoryCommand command, const CommitOptions& options) {
   command.set_format(kFormat);
+  command.set_is_after_recovery(context_.replicas.era() != 0);
   // The command is freed before the wait, while its memory is still in the CPU's cache.
   const std::string bytes = std::exchange(command, {}).SerializeAsString();
   Result<std::string> reply = group_.commit(MachineId::directory, bytes, options);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "replica/skipped_numbers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/name_group.h"
 
@@ -21,6 +22,15 @@ constexpr Duration kEpoch = std::chrono::sys_days(std::chrono::year(2026) / 1 / 
 constexpr int64_t kFirstTick = int64_t{1} << 32;
 
 }  // namespace
+
+void skip_lost_versions(Transaction& transaction) {
+  const uint64_t skipped = skipped_numbers(transaction);
+  auto counters = get_record<stored::DirectoryCounters>(transaction, key::kCounters);
+  if (!counters || counters->skipped() == skipped) return;
+  counters->set_last_version(counters->last_version() + ((skipped - counters->skipped()) << kGroupBits));
+  counters->set_skipped(skipped);
+  transaction.put(key::kCounters, counters->SerializeAsString());
+}
 
 uint64_t Versions::after(uint64_t floor) {
   if (format_ < kFirstFormatWithTicks) return floor + 1;

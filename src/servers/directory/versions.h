@@ -14,6 +14,10 @@ namespace wick::directory {
 
 inline constexpr uint32_t kFirstFormatWithTicks = 3;
 
+// A group that has gone back in time must not repeat the versions that it has lost, which may have been ahead
+// of the clock. So its ticks move on by what it has skipped since the last call.
+void skip_lost_versions(Transaction& transaction);
+
 // Gives out the versions of one command.
 class Versions {
  public:

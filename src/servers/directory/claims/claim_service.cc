@@ -152,6 +152,7 @@ Result<proto::Confirmation> ClaimService::confirm(Call& call, const proto::Claim
   WICK_TRY(names_.recalls().end_silence(request.claimant()));
   return names_.group().query([&](View& /*view*/) -> Result<proto::Confirmation> {
     proto::Confirmation reply;
+    reply.set_era(names_.context().replicas.era());
     for (const uint64_t id : request.ids()) {
       const stored::Claim* claim = names_.claims().find(id);
       claim != nullptr ? names_.recalls().heard_from(*claim, call.from) : reply.add_lost(id);

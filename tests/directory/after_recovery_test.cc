@@ -1,0 +1,79 @@
+// What a client still holds from a history that was given up has no power in the one that goes on.
+#include <gtest/gtest.h>
+
+#include "client/claims/claimant.h"
+#include "client/claims/file_lock.h"
+#include "directory/name_space.h"
+
+namespace wick::test {
+namespace {
+
+constexpr LockRange kAll{.mode = LockMode::exclusive};
+
+void back_up(SimCluster& cluster) {
+  cluster.loop().sleep_for(1s);
+  for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).remember_disk();
+}
+
+void restore(SimCluster& cluster) {
+  for (const std::string& name : cluster.names(Role::server)) {
+    cluster.machine(name).lose_power();
+    cluster.machine(name).roll_back_disk();
+  }
+  cluster.recover(cluster.names(Role::server));
+  cluster.wait_until_serving();
+}
+
+TEST(AfterRecovery, NoVersionIsGivenAgainAlthoughTheClocksWereOnceAhead) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const auto save = [&] { return must(names.write(names.at("/f"), "x")).version; };
+    for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).jump_wall_clock(1h);
+    save();
+    for (const std::string& name : cluster.names(Role::server)) cluster.machine(name).jump_wall_clock(-1h);
+    back_up(cluster);
+    const uint64_t lost = save();
+    restore(cluster);
+    EXPECT_GT(save(), lost);
+  });
+}
+
+// The holder sleeps through the recovery, and makes a change as it wakes.
+Result<void> change_under_a_lock(uint64_t seed, bool is_in_backup) {
+  Result<void> outcome;
+  with_names(
+      [&](SimCluster& cluster, NameSpace& names) {
+        const Capability top = names.make("/top");
+        back_up(cluster);
+        cluster.on("w0", [&](Client& session) {
+          const Client client = Claimant::for_client(session);
+          FileLock lock(client, 77, proto::LockRequest::FLOCK, {});
+          ASSERT_FALSE(must(lock.lock(1, kAll, false)));
+          const Claimant::Operation holders(*client.claimant, [] { return true; });
+          client.claimant->on_refusal([&] { client.claimant->fence_operations({Code::fenced}); });
+          Threads disaster(cluster.loop());
+          disaster.spawn([&] {
+            cluster.machine("w0").pause();
+            if (is_in_backup) back_up(cluster);
+            restore(cluster);
+            cluster.machine("w0").resume();
+          });
+          client.session.loop().sleep_for(100ms);
+          if (const auto written = NameSpace(client).write({top, {"x"}}, "late"); !written)
+            outcome = fail(written.error());
+        });
+        EXPECT_EQ(names.lookup({top, {"x"}}).has_value(), outcome.has_value());
+      },
+      {}, seed);
+  return outcome;
+}
+
+TEST(AfterRecovery, ALockThatWasLostWithTheHistoryChangesNothing) {
+  for (const uint64_t seed : seeds(3)) EXPECT_CODE(change_under_a_lock(seed, false), Code::fenced);
+}
+
+TEST(AfterRecovery, ALockThatTheCopyHadStillHolds) {
+  for (const uint64_t seed : seeds(3)) EXPECT_OK(change_under_a_lock(seed, true));
+}
+
+}  // namespace
+}  // namespace wick::test
