@@ -1,4 +1,4 @@
-// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|boot [NODES [SLOWNESS]]`.
+// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|boot [NODES [SLOWNESS [SEED]]]`.
 // It prints what each quarter of a second costs. The servers' work takes SLOWNESS times as long as on a fast
 // core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
 #include <fmt/format.h>
@@ -35,8 +35,8 @@ constexpr std::array kColumns{
 
 class Studio {
  public:
-  Studio(size_t nodes, int slowness)
-      : cluster_(1, {.servers = 12, .processors = nodes * 7 / 10, .workstations = nodes * 3 / 10}),
+  Studio(size_t nodes, int slowness, uint64_t seed)
+      : cluster_(seed, {.servers = 12, .processors = nodes * 7 / 10, .workstations = nodes * 3 / 10}),
         slowness_(slowness) {
     cluster_.commands()["true"] = [](process::FakeProcess&) { return 0; };
   }
@@ -165,12 +165,12 @@ int main(int argc, char** argv) {
       {"restart", &Studio::restart}, {"failover", &Studio::failover}, {"boot", &Studio::boot}};
   const auto scenario = scenarios.find(argc > 1 ? argv[1] : "");
   if (scenario == scenarios.end()) {
-    fmt::print(stderr, "usage: bench_outages restart|failover|boot [NODES [SLOWNESS]]\n");
+    fmt::print(stderr, "usage: bench_outages restart|failover|boot [NODES [SLOWNESS [SEED]]]\n");
     return 2;
   }
   spdlog::set_level(spdlog::level::warn);
   const auto number = [&](int index, size_t usual) {
     return argc > index ? std::strtoul(argv[index], nullptr, 10) : usual;
   };
-  Studio(std::max<size_t>(number(2, 250), 10), static_cast<int>(number(3, 4))).run(scenario->second);
+  Studio(std::max<size_t>(number(2, 250), 10), static_cast<int>(number(3, 4)), number(4, 1)).run(scenario->second);
 }
