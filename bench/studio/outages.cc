@@ -1,10 +1,11 @@
-// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|boot [NODES [SLOWNESS [SEED]]]`.
-// It prints what each quarter of a second costs. The servers' work takes SLOWNESS times as long as on a fast
-// core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
+// Outages at the studio's peak, in the simulator: `bench_outages restart|failover|boot [NODES [SLOWNESS
+// [SEED]]]`. It prints what each quarter of a second costs. The servers' work takes SLOWNESS times as long as
+// on a fast core, so 250 nodes at 4 stand for 1,000. The clients' work takes no time.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 
 #include "client/connect/channels.h"
@@ -32,6 +33,13 @@ constexpr std::array kColumns{
     Column{"channels", "kernel_handshakes_total"},  Column{"turned", "kernel_redirections_total"},
     Column{"gaps", "kernel_gaps_asked_total"},      Column{"locates", "locate_requests_total"},
     Column{"leaders", "replica_leaderships_total"}};
+
+// Roughly Zipf's law, so that some groups are far busier than the rest.
+size_t popular_rank(Loop& loop) {
+  constexpr int kSteps = 1 << 20;
+  return static_cast<size_t>(std::pow(kFiles + 1, static_cast<double>(loop.random_below(kSteps)) / kSteps)) -
+         1;
+}
 
 class Studio {
  public:
@@ -119,7 +127,7 @@ class Studio {
     };
     while (loop.sleep_for(Duration(loop.random_below(2 * kCallGapOfANode.count()))), loading_) {
       time(calls_, [&] {
-        const Capability& file = files_[loop.random_below(kFiles)].capability;
+        const Capability& file = files_[popular_rank(loop)].capability;
         return object::info(client.session.kernel(), file, client.deadline()).has_value();
       });
       if (role != Role::workstation || loop.random_below(kJobGapOfAWorkstation / kCallGapOfANode) != 0)
@@ -172,5 +180,6 @@ int main(int argc, char** argv) {
   const auto number = [&](int index, size_t usual) {
     return argc > index ? std::strtoul(argv[index], nullptr, 10) : usual;
   };
-  Studio(std::max<size_t>(number(2, 250), 10), static_cast<int>(number(3, 4)), number(4, 1)).run(scenario->second);
+  Studio(std::max<size_t>(number(2, 250), 10), static_cast<int>(number(3, 4)), number(4, 1))
+      .run(scenario->second);
 }
