@@ -21,6 +21,26 @@ TEST(ServerNews, AServerThatIsBehindGetsEachRareCallOnce) {
   rig.run();
 }
 
+TEST(ServerNews, OneLateAnswerDoesNotMakeTheNextLossCostMuch) {
+  Rig rig;
+  rig.add_client({address_of(rig.add_server())}, [&](Client& client) {
+    Loop& loop = client.kernel->loop();
+    EXPECT_TRUE(client.call("", Resend::harmless));
+    rig.world->network().delay = 100ms;
+    EXPECT_TRUE(client.call("", Resend::harmless));
+    loop.sleep_for(500ms);
+    rig.world->network().delay = 500us;
+
+    rig.world->network().loss = 1;
+    Timer mend(loop, [&] { rig.world->network().loss = 0; });
+    const Instant began = loop.now();
+    mend.start(began + 1ms);
+    EXPECT_TRUE(client.call("", Resend::harmless));
+    EXPECT_LT((loop.now() - began) / 1ms, 150);
+  });
+  rig.run();
+}
+
 TEST(ServerNews, OneChannelFindsARestartOutForAll) {
   Rig rig;
   sim::Machine& server = rig.world->add_machine("server");

@@ -151,7 +151,9 @@ Duration ClientChannel::patience(Instant now) const {
 
 Duration ClientChannel::time_until_lost(Instant now) const {
   const Duration common = std::min(3 * state_.common_delay.at(now), tuning().most_for_common_delay);
-  return std::max({retry_time(now), common, patience(now)});
+  // A server that stays behind asks for gaps. Any other delay was a passing crowd, or this process's own.
+  const Duration most = pacer_.paced() ? tuning().most_for_backlog : tuning().most_after_outage;
+  return std::max({retry_time(now), common, std::min(patience(now), most)});
 }
 
 Duration ClientChannel::time_for_reply(const Exchange& exchange, Instant now) const {

@@ -4,6 +4,7 @@
 // Calls that wait here have not been sent, so giving one up is a definite error.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 
@@ -18,6 +19,8 @@ class ClientPacer {
 
   HeldCalls& of(Urgency urgency) { return classes_[static_cast<size_t>(urgency)]; }
   const HeldCalls& of(Urgency urgency) const { return classes_[static_cast<size_t>(urgency)]; }
+
+  bool paced() const { return std::ranges::any_of(classes_, &HeldCalls::paced); }
 
   // Whether a new call may go at once, without being held.
   // A `light` one needs no turn; see `LightUse`.
