@@ -15,10 +15,12 @@ class Leaders : public testing::Test {
 
   static std::string other_than(const std::string& server) { return server == "s0" ? "s1" : "s0"; }
 
-  Result<proto::LeaderNews> ask(const std::string& server, uint32_t group, uint64_t doubted) {
+  Result<proto::LeaderNews> ask(const std::string& server, uint32_t group, uint64_t doubted,
+                                uint32_t age_ms = 0) {
     proto::LeaderQuery query;
     query.add_doubts()->set_group(group);
     query.mutable_doubts(0)->set_address(doubted);
+    query.mutable_doubts(0)->set_age_ms(age_ms);
     return proto::FinderStub(cluster_.client().session.kernel())
         .find_leaders({cluster_.server(server)->context().own_port.port()}, query,
                       {cluster_.loop().now() + 2s});
@@ -34,6 +36,25 @@ TEST_F(Leaders, ALeaderThatIsStillThereIsNamedOnlyAfterAWait) {
       const Instant asked = cluster_.loop().now();
       EXPECT_EQ(must(ask(other_than(leader), kRunGroup, doubted)).leaders(0), address_of(leader));
       EXPECT_EQ(cluster_.loop().now() - asked > 100ms, doubted == address_of(leader));
+    }
+  });
+}
+
+TEST_F(Leaders, OneThatWasElectedAgainIsNamedAtOnceIfTheDoubtIsOlderThanThat) {
+  cluster_.run([&] {
+    cluster_.loop().sleep_for(5s);
+    const std::string leader = cluster_.leader(kRunGroup);
+    std::vector<std::string> others = cluster_.names(Role::server);
+    std::erase(others, leader);
+    for (const std::string& server : others) cluster_.kill(server);
+    cluster_.loop().sleep_for(3s);
+    for (const std::string& server : others) cluster_.start(server);
+    ASSERT_EQ(cluster_.leader(kRunGroup), leader);
+    cluster_.loop().sleep_for(300ms);
+    for (const uint32_t age_ms : {3000, 100}) {
+      const Instant asked = cluster_.loop().now();
+      EXPECT_EQ(must(ask(leader, kRunGroup, address_of(leader), age_ms)).leaders(0), address_of(leader));
+      EXPECT_EQ(cluster_.loop().now() - asked > 100ms, age_ms == 100);
     }
   });
 }

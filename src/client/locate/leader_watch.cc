@@ -29,7 +29,7 @@ LeaderWatch::LeaderWatch(Kernel& kernel, Locator& locator, const Port& cluster_p
 
 void LeaderWatch::doubt(GroupId group, const Port& port, Address doubted, Resolver::Failure how) {
   const Instant now = loop_.now();
-  if (now < next_doubt_[group] || !doubts_.try_emplace(group, Doubt{port, doubted, how}).second) return;
+  if (now < next_doubt_[group] || !doubts_.try_emplace(group, Doubt{port, doubted, how, now}).second) return;
   next_doubt_[group] = now + kQuestionGap;
   if (!next_question_.running())
     next_question_.start(doubts_.size() < kManyGroups ? now : last_asked_ + kQuestionGap);
@@ -45,6 +45,7 @@ void LeaderWatch::ask() {
     proto::LeaderQuery::Doubt& asked = *query.add_doubts();
     asked.set_group(group);
     asked.set_address(doubt.address.packed());
+    asked.set_age_ms((loop_.now() - doubt.since) / 1ms);
   }
   if (query.doubts().empty()) return;
   *query.mutable_known() = summary_of(*locator_.known());
@@ -66,7 +67,10 @@ void LeaderWatch::ask() {
 
 void LeaderWatch::settle(GroupId group, std::optional<Address> leader) {
   const Doubt doubt = doubts_.extract(group).mapped();
-  if (leader) kernel_.hint(doubt.port, *leader);
+  if (!leader) return;
+  // The leader counts as silent until it has answered the probe that this hint sends.
+  next_doubt_[group] = loop_.now() + kQuestionGap;
+  kernel_.hint(doubt.port, *leader);
 }
 
 }  // namespace wick

@@ -26,6 +26,7 @@ class LeaderWatch {
     Port port;
     Address address;
     Resolver::Failure how{};
+    Instant since;
   };
 
   void ask();

@@ -42,8 +42,10 @@ void LeaderNews::forget() {
 }
 
 void LeaderNews::note(ServerId leader, uint64_t term) {
+  const bool is_new = leader != leader_ || term != term_;
+  leader_ = leader;
   term_ = term;
-  if (std::exchange(leader_, leader) != leader && host_.on_new_leader) host_.on_new_leader(group_, leader);
+  if (is_new && host_.on_new_leader) host_.on_new_leader(group_, leader);
 }
 
 }  // namespace wick::replica

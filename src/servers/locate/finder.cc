@@ -80,7 +80,10 @@ proto::ClusterMap Finder::with_leaders(proto::ClusterMap map) const {
 
 // A leader that handed over tells its callers where to go, so that is not worth an answer to every session.
 void Finder::note_leader(GroupId group, ServerId leader) {
+  elected_[group] = context_.loop().now();
+  leaders_changed_.notify_all();
   const ServerId previous = std::exchange(last_leaders_[group], leader);
+  if (previous == leader) return;
   const bool failed = previous != 0 && context_.replicas.silence(previous) >= kFailedAfter;
   successors_[group] = failed ? leader : 0;
   told_[group] = 0;
@@ -215,12 +218,18 @@ Result<proto::LeaderNews> Finder::find_leaders(Call& call, const proto::LeaderQu
 
 Result<proto::LeaderNews> Finder::await_leaders(Address from, const proto::LeaderQuery& query) {
   Loop& loop = context_.loop();
+  const Instant asked = loop.now();
   const uint64_t here = context_.kernel().address().packed();
   std::bitset<kMostGroups> was_leaderless;
+  // A leader that is elected again has the very address that is in doubt.
+  const auto has_missed_election = [&](const proto::LeaderQuery::Doubt& doubt) {
+    return elected_[doubt.group()] > asked - doubt.age_ms() * 1ms;
+  };
   const auto is_settled = [&](const proto::LeaderQuery::Doubt& doubt) {
     const uint64_t leader = leaders_[doubt.group()];
     if (leader == 0) was_leaderless.set(doubt.group());
-    return leader != 0 && (was_leaderless[doubt.group()] || leader != doubt.address());
+    return leader != 0 &&
+           (was_leaderless[doubt.group()] || leader != doubt.address() || has_missed_election(doubt));
   };
   const auto settled = [&] { return std::ranges::count_if(query.doubts(), is_settled); };
   // This server has failed the caller in all these groups, and another is likelier to know more.
@@ -235,7 +244,6 @@ Result<proto::LeaderNews> Finder::await_leaders(Address from, const proto::Leade
     return leaders_changed_.wait_for(holds, until);
   };
 
-  const Instant asked = loop.now();
   const bool is_old_news = wait_for([&] { return settled() > 0; }, asked);
   for (Instant until = asked + wait_for_asker(from); until > loop.now();) {
     if (wait_for([&] { return settled() > 0 || is_at_a_loss(); }, until) || was_leaderless.none()) break;

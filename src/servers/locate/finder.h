@@ -79,6 +79,8 @@ class Finder final : public proto::FinderService {
   std::array<uint64_t, kMostGroups> leaders_{};
   std::map<uint64_t, Asker> askers_;  // By address, since its last news.
   replica::Placement succession_;     // The members of each group, in the order in which they campaign.
+  std::array<std::optional<Instant>, kMostGroups>
+      elected_;  // When this server heard of each latest election.
   Instant leaders_wanted_until_;
   Signal leaders_changed_;
   Timer next_look_;
