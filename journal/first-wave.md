@@ -5,6 +5,14 @@
 The p99 of `bench/frames/run.py` was two to three times its p50. The slow frames were the first 48, which all ended within a tenth of each other. Replaying the reads shows why they
 are slower at all: a processor's first two frames need 140 MB of tiles, and its next four only 82 more.
 
+## Windows collapsed
+
+One cold frame, alone on idle cores, spent 60% of its waiting on a tenth of its tiles, at 24 ms each. A trace showed a server's window falling by a sixth in each round, down to 6 packets, and staying there for
+a second. The channel had measured its shortest round trip before the benchmark added its delay, and took that delay for a queue. Any path that gets 0.6 ms longer does the same.
+
+A channel now goes by the shortest round trip since it was last idle. With real-time priority on a busy machine, that frame's tiles took 1.0 s in place of 1.6 to 1.7, against 0.4 locally.
+With six at once on three processors, the slowest frame's took 1.05 s in place of 1.63.
+
 ## One peer served the crowd
 
 A [map](tiles-from-peers.md) changed only when a holder sent a part itself. So it named a tile's first reader for good, and that node was also the one that set the pace. In the simulator,
@@ -29,6 +37,7 @@ A tile left as a first burst of 8 packets and then one or two more, and each ask
 
 ## Wrong guesses
 
-- **Windows that shrink on a busy machine.** Under 1% of messages met a window smaller than a tile.
+- **That windows were sound.** On a saturated machine, under 1% of messages met one smaller than a tile. Jitter widens the allowed queue, which probably hid the collapse.
+- **A longer time slice** for the loops, half of whose switches are forced. 100 µs, 600 µs and Linux's own all cost 7.3 to 7.6 core-seconds a GB, side by side on a small shot.
 - **Wasted guesses.** With room in the cache, frames fetch within 3% of the pages that they need.
 - **Huge pages** for the cache, with `MALLOC_CONF=thp:always`. A stream cost its processor 4.0 and 5.2 core-seconds a GB, against 3.6 and 3.0, on a busy virtual machine.

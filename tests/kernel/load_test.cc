@@ -267,6 +267,20 @@ TEST(Load, APathThatGetsLongerIsNotTakenForAQueueForLong) {
   rig.run();
 }
 
+TEST(Load, APathThatGotLongerWhileIdleIsNotTakenForAQueue) {
+  Rig rig;
+  const Bytes bulk = pattern(64'000, 1);
+  rig.add_client({address_of(rig.add_server(sink()))}, [&](Client& client) {
+    ASSERT_TRUE(client.call("near", Resend::never, 1s, bulk));
+    rig.world->network().delay = 3ms;
+    client.kernel->loop().sleep_for(500ms);
+    const Instant began = rig.now();
+    for (int call = 0; call < 50; ++call) ASSERT_TRUE(client.call("far", Resend::never, 5s, bulk));
+    EXPECT_LT(rig.now() - began, 50 * 9ms);
+  });
+  rig.run();
+}
+
 TEST(Load, AHundredSendersShareALinkFairly) {
   for (const uint64_t queue : {100'000, 2'000'000}) {
     SCOPED_TRACE(queue);

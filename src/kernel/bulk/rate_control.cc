@@ -104,6 +104,7 @@ void RateControl::on_round_trip(Duration sample, Instant now, uint32_t server_cl
   }
   shortest_ = std::min(shortest_, sample);
   next_shortest_ = std::min(next_shortest_, sample);
+  shortest_since_idle_ = std::min(shortest_since_idle_, sample);
   if (!flooded_ && newest_acked_ < opening_ends_at_ && shortest_ > kFloodedRoundTrip) on_flooded();
   jitter_ += (std::chrono::abs(sample - latest_[0]) - jitter_) / kJitterMemory;
   latest_ = {sample, latest_[0], latest_[1]};
@@ -139,11 +140,13 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
   const Duration least = std::exchange(least_in_round_, Duration::max());
   round_trip_ = std::min(least, std::exchange(least_in_last_round_, least));
   const double arrived = delivered_ / (delivered_ + lost_);
-  const Duration allowed = shortest_ / 4 + std::max(kQueueAllowance, kJitters * jitter_);
-  starting_ = starting_ && std::ranges::min(latest_) - shortest_ < allowed / 8;
-  double room = starting_ ? 2 : ratio(shortest_ + allowed, least);
+  // A path that got longer while the channel was idle must not pass for a queue.
+  const Duration path = std::max(shortest_, shortest_since_idle_);
+  const Duration allowed = path / 4 + std::max(kQueueAllowance, kJitters * jitter_);
+  starting_ = starting_ && std::ranges::min(latest_) - path < allowed / 8;
+  double room = starting_ ? 2 : ratio(path + allowed, least);
   // A round's least delay is usually its first sample, which was taken before the last growth had any effect.
-  if (room > 1 && !starting_) room = std::max(1.0, ratio(shortest_ + allowed, std::ranges::min(latest_)));
+  if (room > 1 && !starting_) room = std::max(1.0, ratio(path + allowed, std::ranges::min(latest_)));
   const double gain = arrived * std::min(room, overflowing() ? 1.0 : 2.0);
   const double aim = window_ * gain + (overflowing() ? 0 : std::min(kOwnChunks, window_));
   // The window goes only halfway down to its aim, because the delay shows a change only a round later.
@@ -154,7 +157,7 @@ void RateControl::on_ack(uint64_t newest_acked, uint64_t next_packet, Instant no
   best_rate_ = std::max(kRateMemory * best_rate_, (delivered_ + lost_) / ratio(took, 1ms));
   const double useful =
       starting_ ? kLargestWindow
-                : std::max(kSureGrowth * window_, best_rate_ * ratio(shortest_ + allowed, 1ms)) + kOwnChunks;
+                : std::max(kSureGrowth * window_, best_rate_ * ratio(path + allowed, 1ms)) + kOwnChunks;
   if (aim > window_ && window_was_full_) window_ = std::min({aim, useful, kLargestWindow});
 
   round_ends_at_ = next_packet;
@@ -178,6 +181,7 @@ void RateControl::on_busy(Instant now) {
 
 void RateControl::on_idle() {
   acked_since_idle_ = false;
+  shortest_since_idle_ = Duration::max();
   opening_ = !std::exchange(flooded_, false);
   window_ = opening_ ? kOpeningWindow : std::clamp(window_, kCautiousWindow, kLeastAfterOpening);
   opening_size_ = 0;

@@ -66,6 +66,7 @@ class RateControl {
   Duration shortest_ = Duration::max();
   Duration next_shortest_ = Duration::max();
   Instant next_shortest_at_;
+  Duration shortest_since_idle_ = Duration::max();
   // Only a round's least sample counts, because a queue delays every packet and a busy core only some. Pauses
   // are timed by the least of two rounds, so that one stall does not cause another.
   Duration round_trip_{};
