@@ -14,7 +14,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       kernel_cache(user.session.leases(), inodes, processes, connection.session(),
                    options.uid != 0 || options.for_job),
       kernel_turns(processes, inodes, kernel_cache, Descriptor(options.turns_descriptor)),
-      renewals(loop, user.session.name_cache(), kernel_cache, options.place),
+      renewals(loop, user.session, kernel_cache, options.place),
       client(Claimant::for_client({user.session, user.login, user.timeout, &kernel_cache})),
       claimed(client, {.commit =
                            [this](const ClaimedDirectory& directory) {

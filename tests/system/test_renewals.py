@@ -39,6 +39,23 @@ class Renewals(MountTest):
         self.scan()
         eventually(asks_for_few, 60)
 
+    def test_a_look_at_the_end_of_one_folder_renews_no_other(self):
+        for number in range(30):
+            self.w.change(self.w.mkdir(f"{self.name}/e{number:02}"), dict.fromkeys("abc", b"x"))
+        others = [f"{self.b}/e{number:02}/{name}" for number in range(30) for name in "abc"]
+
+        def replies_to_a_look():
+            for path in others:
+                os.lstat(path)
+            time.sleep(0.4)  # Linux's timeouts end.
+            before = self.replies()
+            for file in FILES[-8:]:
+                os.lstat(f"{self.b}/{FOLDERS[-1]}/{file}")
+            return self.replies() - before
+
+        replies_to_a_look()
+        eventually(lambda: replies_to_a_look() < len(others) / 2, 60)
+
     def test_every_scan_sees_the_changes_before_it(self):
         for turn, path in enumerate(list(self.sizes)[::53]):
             self.scan()

@@ -236,7 +236,7 @@ proto::FetchRequest LeasedNames::request_for(const Capability& directory, std::s
   if (name.empty() || (cached != nullptr && cached->misses_in_a_row >= kMissesBeforeMirroring))
     ask_to_mirror(directory, request);
   // A build reads an output of each job, and looks at the directory before it starts the next.
-  if (name.empty() && request.mirrored_at() != 0 && cached != nullptr)
+  if (request.mirrored_at() != 0 && cached != nullptr)
     request.set_wants_outputs(std::exchange(cached->files_read_by_catch_up, cached->files_read) !=
                               cached->files_read);
   return request;

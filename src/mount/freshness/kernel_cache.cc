@@ -36,6 +36,16 @@ void prune(fuse_session* session, std::vector<uint64_t>& ids) {
   std::ignore = writev(fuse_session_fd(session), parts.data(), parts.size());
 }
 
+// A second change would otherwise drop them again, and could not while a lookup was waiting for that very
+// change.
+void forget_dropped(Directory& directory, std::span<const std::string> names, uint64_t last_record) {
+  for (const std::string& name : names) {
+    if (const auto found = directory.cached_names.find(name);
+        found != directory.cached_names.end() && found->second.number <= last_record)
+      directory.cached_names.erase(found);
+  }
+}
+
 }  // namespace
 
 KernelCache::KernelCache(Leases& leases, Inodes& inodes, const Processes& processes,
@@ -84,12 +94,12 @@ void KernelCache::prolong(const Place& place, const Inode* inode, Instant until)
 void KernelCache::note(const InodeRef& parent, const std::string& name, CachedName given) {
   auto& names = parent->directory->cached_names;
   if (!std::exchange(parent->directory->swept, true)) recorded_.push_back(parent);
-  ++parent->directory->records;
   CachedName& cached = names[name];
   const bool has_expired = cached.until <= loop_.now();
   cached = {std::max(cached.until, given.until), given.directory,
             given.absent && (cached.absent || has_expired),
             has_expired || cached.only_inode == given.only_inode ? given.only_inode : 0};
+  cached.number = ++parent->directory->records;
   if (!sweeper_.running()) sweeper_.start(loop_.now() + kSweepPeriod);
 }
 
@@ -208,6 +218,7 @@ void KernelCache::drop_from(const InodeRef& parent, std::string_view name) {
     batch.names.push_back(each);
     batch.until = std::max(batch.until, cached.until);
   };
+  const uint64_t records = parent->directory->records;
   const auto& cached_names = parent->directory->cached_names;
   if (name.empty()) {
     for (const auto& [each, cached] : cached_names) sort(each, cached);
@@ -222,7 +233,10 @@ void KernelCache::drop_from(const InodeRef& parent, std::string_view name) {
     const bool may_send =
         !batch->expire_only ||
         (can_expire_ && late_replies_.wait_until_applied(replies, *parent, in_batch, batch->until));
-    if (may_send && send(parent, *batch)) continue;
+    if (may_send && send(parent, *batch)) {
+      forget_dropped(*parent->directory, batch->names, records);
+      continue;
+    }
     ++loop_.counter("mount_timeouts_waited_out_total");
     loop_.sleep_until(batch->until);
     late_replies_.outwait(replies, *parent, in_batch);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/leases/leases.h"
 #include "client/names/cached_directories.h"
 #include "mount/drafts/proc_folder.h"
 #include "mount/fuse/inode_path.h"
@@ -25,11 +26,12 @@ constexpr size_t kLargestWindow = 1024;
 // Listing a folder takes three trips through FUSE.
 constexpr size_t kLeastInAFolder = 3;
 
-// The next of the names that Linux knows, depth first.
-const Inode* next_after(const Inode* inode) {
-  if (inode->directory && !inode->directory->children.empty())
+// The next of the names that Linux knows, depth first and below `top`. Those inside come only if it `enters`.
+const Inode* next_after(const Inode* inode, bool enters, const Inode* top) {
+  if (enters && inode->directory && !inode->directory->children.empty())
     return inode->directory->children.begin()->second;
-  for (size_t depth = 0; inode->parent && depth < kDeepestHinted; ++depth, inode = inode->parent.get()) {
+  for (size_t depth = 0; inode != top && inode->parent && depth < kDeepestHinted;
+       ++depth, inode = inode->parent.get()) {
     const auto& siblings = inode->parent->directory->children;
     if (const auto next = siblings.upper_bound(inode->entry.name); next != siblings.end())
       return next->second;
@@ -57,35 +59,52 @@ void Renewals::before_lookup(pid_t thread, const Inode& parent, const std::strin
   const auto [oldest, end] = parent.directory->children.equal_range(name);
   if (oldest == end || std::prev(end)->second->lookups == 0) return;
   const Inode& inode = *std::prev(end)->second;
+  if (!gets_timeout(inode)) return;
   Scan* scan = scan_of(thread);
   std::optional<std::string> path = path_of(inode);
   if (scan == nullptr || !path) return;
   const Duration pause = loop_.now() - std::exchange(scan->last_miss, loop_.now());
-  if (*path <= scan->last_path ||
-      pause > kLongestPause + static_cast<int64_t>(scan->window) * kLongestTimeForAName)
-    scan->misses_in_order = scan->window = 0;
+  if (*path <= scan->last_path || pause > kLongestPause + scan->renewed * kLongestTimeForAName)
+    *scan = {.thread = thread, .last_miss = loop_.now(), .is_ordered = scan->is_ordered};
   scan->last_path = *std::move(path);
   // The folders of a single path come in order too.
   if (!inode.directory) ++scan->misses_in_order;
+  const bool has_moved = std::exchange(scan->last_folder, parent.id) != parent.id;
+  scan->has_left_folder |= has_moved && scan->misses_in_order > 1;
   if (scan->misses_in_order < kMissesOfAScan || scan->is_ordered) return;
   order(*scan, inode);
   order_done_.wait_for([&] { return !scan->is_ordered; }, loop_.now() + kLongestWait);
 }
 
 // A guess must not make the mount call the servers.
-bool Renewals::is_due(const Inode& inode) const {
-  if (inode.writing || kernel_cache_.holds(*inode.parent, inode.entry.name)) return false;
-  const CachedDirectory* cached = cache_.cached(inode.parent->entry.capability);
-  return cached != nullptr && cached->find(inode.entry.name) != nullptr;
+bool Renewals::is_leased(const Inode& inode) const {
+  const Capability& directory = inode.parent->entry.capability;
+  const CachedDirectory* cached = session_.name_cache().cached(directory);
+  return cached != nullptr && cached->find(inode.entry.name) != nullptr &&
+         session_.leases().ends(group_of(directory.object)) > loop_.now();
+}
+
+// Linux asks for any other name each time, whatever a helper does.
+bool Renewals::gets_timeout(const Inode& inode) const {
+  return !inode.writing && inode.uncached_until <= loop_.now() &&
+         !kernel_cache_.expects_change(*inode.parent, inode.entry.name, false);
 }
 
 void Renewals::order(Scan& scan, const Inode& after) {
   scan.window = std::clamp(2 * scan.window, kLeastWindow, kLargestWindow);
   scan.names.clear();
+  scan.renewed = 0;
   std::vector<const Inode*> directories;
-  const Inode* inode = next_after(&after);
-  for (size_t count = 0; inode != nullptr && count < scan.window; ++count, inode = next_after(inode)) {
-    if (!is_due(*inode)) continue;
+  // Most such threads go through only one folder, as a linker does.
+  const Inode* top = scan.has_left_folder ? nullptr : after.parent.get();
+  const Inode* inode = &after;
+  bool leased = true;
+  for (size_t count = 0; count < scan.window; ++count) {
+    inode = next_after(inode, leased, top);
+    if (inode == nullptr) break;
+    leased = is_leased(*inode);
+    if (!leased || !gets_timeout(*inode) || kernel_cache_.holds(*inode->parent, inode->entry.name)) continue;
+    ++scan.renewed;
     Names& names = scan.names[inode->parent->id];
     if (names.empty()) directories.push_back(inode->parent.get());
     names.push_back({inode->entry.name});
@@ -98,6 +117,7 @@ void Renewals::order(Scan& scan, const Inode& after) {
   }
   if (folders.empty() || !start_helpers()) {
     scan.misses_in_order = scan.window = 0;
+    scan.renewed = 0;
     return;
   }
   const TurnOrder sent = {.token = &scan - scans_.data()};

@@ -9,7 +9,6 @@
 #include <atomic>
 #include <map>
 
-#include "client/names/name_cache.h"
 #include "mount/freshness/kernel_cache.h"
 #include "mount/prefetch/prefill_queue.h"
 #include "platform/linux/mount_table.h"
@@ -21,9 +20,9 @@ class Renewals {
   using Names = std::deque<PrefillQueue::Name>;
 
   // Without a place, it does nothing.
-  Renewals(LinuxLoop& loop, NameCache& cache, const KernelCache& kernel_cache,
+  Renewals(LinuxLoop& loop, Session& session, const KernelCache& kernel_cache,
            std::optional<MountRecord> place)
-      : loop_(loop), cache_(cache), kernel_cache_(kernel_cache), place_(std::move(place)) {}
+      : loop_(loop), session_(session), kernel_cache_(kernel_cache), place_(std::move(place)) {}
 
   // Call it as each lookup begins. It blocks while a helper works for the thread, which would otherwise race
   // that helper for the names, or end its scan and find the mount still in use.
@@ -38,8 +37,11 @@ class Renewals {
     pid_t thread = 0;
     Instant last_miss = {};
     std::string last_path;
+    uint64_t last_folder = 0;
+    bool has_left_folder = false;
     size_t misses_in_order = 0;
     size_t window = 0;                // How many names its last order covered.
+    int64_t renewed = 0;              // How many of those were due.
     bool is_ordered = false;          // A helper is at work for it.
     std::map<uint64_t, Names> names;  // Of that order, by their directories' ids.
   };
@@ -52,13 +54,14 @@ class Renewals {
 
   Scan* helped_by(pid_t thread);
   Scan* scan_of(pid_t thread);
-  bool is_due(const Inode& inode) const;
+  bool gets_timeout(const Inode& inode) const;
+  bool is_leased(const Inode& inode) const;
   void order(Scan& scan, const Inode& after);
   bool start_helpers();
   void receive();
 
   LinuxLoop& loop_;
-  NameCache& cache_;
+  Session& session_;
   const KernelCache& kernel_cache_;
   std::optional<MountRecord> place_;
   std::array<Scan, kMostScans> scans_;

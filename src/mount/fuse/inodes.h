@@ -45,6 +45,7 @@ struct CachedName {
   bool directory = false;
   bool absent = false;
   uint64_t only_inode = 0;  // Its id, unless Linux may also have been told something else.
+  uint64_t number = 0;      // Among its directory's records.
 };
 
 struct Directory {

@@ -150,11 +150,17 @@ Result<void> LeasedRead::add_fresh_outputs(const Opened& directory, const std::s
   return add_with_bytes(directory, names);
 }
 
-Result<void> LeasedRead::add_outputs_among(const Opened& directory, const std::set<std::string>& changed) {
+Result<void> LeasedRead::add_outputs_among(const Opened& directory, const std::set<std::string>& changed,
+                                           std::span<const std::string_view> asked) {
+  const auto set_of = [&](std::string_view name) {
+    return names_.fresh_outputs().find(directory.capability.object, std::string(name));
+  };
   std::vector<std::string_view> names;
   for (const std::string& name : changed) {
-    if (names.size() < kMostFreshNames && is_settled(directory, name) &&
-        names_.fresh_outputs().find(directory.capability.object, name) != nullptr)
+    // Those that were saved with a name that has been asked for are sent anyway.
+    const FreshOutputs::Set* set = set_of(name);
+    if (set != nullptr && names.size() < kMostFreshNames && is_settled(directory, name) &&
+        std::ranges::count(asked, set, set_of) == 0)
       names.push_back(name);
   }
   return names.empty() ? Result<void>() : add_with_bytes(directory, names);
@@ -233,7 +239,7 @@ Result<bool> LeasedRead::add_for_mirror(const Opened& directory, std::span<const
   ++names_.loop().counter(changed ? "directory_mirrors_caught_up_total" : "directory_mirrors_begun_total");
   *head.mutable_changes() = std::move(changes);
   reply_.add_directories(head.SerializeAsString() + entries);
-  if (changed && wanted.wants_outputs) WICK_TRY(add_outputs_among(directory, *changed));
+  if (changed && wanted.wants_outputs) WICK_TRY(add_outputs_among(directory, *changed, names));
   return true;
 }
 

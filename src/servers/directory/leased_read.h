@@ -69,7 +69,8 @@ class LeasedRead {
   Result<const Listing*> page(const Opened& directory, const std::string& after, size_t limit);
   Result<proto::FetchedDirectory> answer(const Opened& directory, std::span<const std::string_view> names);
   Result<void> add_with_bytes(const Opened& directory, std::span<const std::string_view> names);
-  Result<void> add_outputs_among(const Opened& directory, const std::set<std::string>& changed);
+  Result<void> add_outputs_among(const Opened& directory, const std::set<std::string>& changed,
+                                 std::span<const std::string_view> asked);
   proto::FetchedDirectory::Changes hidden_in(const Opened& directory, const MirrorRequest& wanted) const;
 
   NameGroup& names_;
