@@ -33,6 +33,22 @@ for folder in (".", "own"):
             self.assertEqual(files, {"f": "4444", "h": "22"})
             self.assertEqual([self.sizes_in_history(folder + name) for name in "fxg"], [[1, 2, 3], [1], [1]])
 
+    def test_so_is_each_that_a_rename_replaces(self):
+        job = Job(self, """os.mkdir("own")
+for folder in (".", "own"):
+    os.chdir(folder)
+    for name in "fgx":
+        write(name, "1")
+        for text in ("22", "333"): write("new", text); os.rename("new", name)
+        print(open(name).read(), end=" ")
+    os.unlink("x"); os.rename("g", "h")""")
+        self.assertEqual(job.finish(), (0, "333 " * 6))
+        for folder in ("", "own/"):
+            files = {path.name: path.read_text() for path in (self.b / folder).iterdir() if path.is_file()}
+            self.assertEqual(files, {"f": "333", "h": "333"})
+            self.assertEqual([self.sizes_in_history(folder + name) for name in "fgx"],
+                             [[1, 2], [1, 2], [1, 2, 3]])
+
     def test_a_removal_takes_what_another_machine_has_saved_at_the_name(self):
         job = Job(self, """file = open("f", "x"); file.write("1"); pause("opened"); file.close()
 os.unlink("f"); print(os.path.exists("f"))""")

@@ -220,7 +220,9 @@ bool Behind::move(const Place& from, const Place& to, bool may_replace) {
   habits_.note_gone(from.path());
   if (tree_.outputs.covers(to)) return may_replace && drafts_.move_to_output(from, to);
   if (group_of(directory_of(from).object) != group_of(directory_of(to).object)) return false;
-  if (drafts_.subject_at(to).queued) queue_.flush();  // The file that is replaced goes into the history.
+  // The file that is replaced goes into the history.
+  if (drafts_.subject_at(to).queued && !(drafts_.subject_at(from).queued && drafts_.may_pass_on(to)))
+    queue_.flush();
   if (drafts_.subject_at(from).queued)
     claimer_.note_write(to, tree_.inodes.at_name(*to.parent, to.name).empty() ? Habits::Write::CREATES
                                                                               : Habits::Write::REPLACES);

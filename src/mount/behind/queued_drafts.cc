@@ -251,13 +251,20 @@ bool QueuedDrafts::move_to_output(const Place& from, const Place& to) {
   return true;
 }
 
+bool QueuedDrafts::may_pass_on(const Place& place) {
+  const Subject there = subject_at(place);
+  return there.plain && there.queued && there.queued->writing->draft && !there.queued->writing->reservation &&
+         there.queued->writing->replaces() && rests_on_claim(place);
+}
+
 bool QueuedDrafts::move(const Place& from, const InodeRef& draft, const Place& to, bool may_replace) {
   const Capability& directory = directory_of(to);
   const ClaimedRef claimed = tree_.claimed.find_open(directory);
   const Entry* there = claimed ? claimed->find(to.name) : nullptr;
   const auto part = queue_.open()->parts.find(directory.object);
+  const InodeRef replaced = may_replace && may_pass_on(to) ? subject_at(to).queued : nullptr;
   const bool fits = (part == queue_.open()->parts.end() || part->second.claimed == claimed) &&
-                    (queue_.open_change(to) == nullptr || is_removal(queue_.open_change(to)));
+                    (replaced || queue_.open_change(to) == nullptr || is_removal(queue_.open_change(to)));
   if (!fits || !may_take_out(from) || !directory.allows(kRead | kWrite)) return false;
   if (claimed
           ? there != nullptr && there->kind == EntryKind::directory
@@ -265,6 +272,10 @@ bool QueuedDrafts::move(const Place& from, const InodeRef& draft, const Place& t
     return false;
   if (!may_replace && (!claimed || there != nullptr)) return false;
 
+  if (replaced) {
+    Inodes::unlink(*replaced);
+    let_pass(to, Batch::Save::Fate::replaced);
+  }
   take_out(from, *draft);
   draft->entry.version = 0;
   draft->writing->hides_entry = true;

@@ -35,6 +35,8 @@ class QueuedDrafts {
   // a new draft, which is empty or else a copy. The caller must then open it without blocking.
   bool set_aside(Inode& inode, bool emptied);
 
+  // Whether the queued draft there can give its name to another in the same batch.
+  bool may_pass_on(const Place& place);
   // These four are for a name whose subject is queued. The caller moves or unlinks the inodes.
   // The first is only for a file that has been linked to another name in the open batch.
   bool remove_first_name(const Place& place);
