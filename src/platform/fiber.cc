@@ -77,16 +77,43 @@ thread_local std::vector<std::unique_ptr<Fiber>> idle_fibers;
 thread_local size_t fewest_idle = 0;
 thread_local unsigned surplus_finishes = 0;
 
+// Room for stacks is mapped for many at once, since each mapping holds up all the process's system threads.
+class StackRoom {
+ public:
+  ~StackRoom() {
+    if (left_ > 0) munmap(start_, left_);
+  }
+
+  char* take() {
+    if (left_ == 0) map_more();
+    left_ -= kEach;
+    return start_ + left_;
+  }
+
+ private:
+  static constexpr size_t kEach = kGuardSize + kStackSize;
+  static constexpr size_t kAtOnce = 32 * kEach;
+
+  void map_more() {
+    void* memory = mmap(nullptr, kAtOnce, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    if (memory == MAP_FAILED) panic("no memory for a thread's stack");
+    // A huge page would make several whole stacks resident.
+    madvise(memory, kAtOnce, MADV_NOHUGEPAGE);
+    start_ = static_cast<char*>(memory);
+    left_ = kAtOnce;
+  }
+
+  char* start_ = nullptr;
+  size_t left_ = 0;
+};
+
 char* map_stack() {
-  void* memory = mmap(nullptr, kGuardSize + kStackSize, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
-  if (memory == MAP_FAILED) panic("no memory for a thread's stack");
-  // Huge pages are refused, because neighbouring stacks merge into one mapping, and a huge page would make
-  // all of them resident.
-  madvise(memory, kGuardSize + kStackSize, MADV_NOHUGEPAGE);
+  thread_local StackRoom room;
+  char* memory = room.take();
   const bool can_protect = ++live_stacks <= kMostProtectedStacks;
   if (madvise(memory, kGuardSize, kGuardInstall) != 0 && can_protect) mprotect(memory, kGuardSize, PROT_NONE);
-  return static_cast<char*>(memory) + kGuardSize;
+  return memory + kGuardSize;
 }
 
 }  // namespace
