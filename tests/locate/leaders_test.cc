@@ -121,6 +121,30 @@ TEST(NewLeader, IsReachedWithinAFewRoundTripsOfItsElection) {
   });
 }
 
+TEST(Restarts, ThatComeTogetherCostASessionFewAnswers) {
+  SimCluster cluster(1, {.servers = 12, .workstations = 12});
+  cluster.run([&] {
+    const auto watches = [&] {
+      int64_t count = 0;
+      for (const std::string& name : cluster.names(Role::workstation))
+        count += cluster.machine(name).loop().counter("locate_watches_total");
+      return count;
+    };
+    std::vector<std::string> most = cluster.names(Role::server);
+    most.resize(8);
+    cluster.loop().sleep_for(10s);
+    for (const std::string& server : most) cluster.kill(server);
+    cluster.loop().sleep_for(1s);
+    const int64_t before = watches();
+    for (const std::string& server : most) {
+      cluster.start(server);
+      cluster.loop().sleep_for(20ms);
+    }
+    cluster.loop().sleep_for(1s);
+    EXPECT_LT((watches() - before) / 12, 6);
+  });
+}
+
 class Flaps : public testing::TestWithParam<uint64_t> {};
 
 // Groups are handed back a second or two after each heal, so searches overlap with changes of leader.

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kWatchAfter = 300ms;
 constexpr std::chrono::milliseconds kWatchWait = 1min;
 // Every session hears of a failover at once, and their next questions would reach the new leader with its
-// backlog.
-constexpr Duration kRestAfterFailover = 150ms;
+// backlog. Servers that restart together are likewise told of in a few answers, and not in one each.
+constexpr Duration kRest = 150ms;
 constexpr Duration kFirstPause = 200ms;
 constexpr Duration kLongestPause = 10s;
 constexpr Duration kDoubtInterval = 500ms;
@@ -23,6 +23,15 @@ constexpr Duration kSilenceLapses = 600ms;
 uint64_t address_version(const proto::ClusterMap& map, ServerId id) {
   const proto::ServerRecord* server = find_server(map, id);
   return server == nullptr ? 0 : server->address_version();
+}
+
+bool tells_only_of_restarts(const proto::ClusterMap& news, const proto::ClusterMap& known) {
+  const auto is_in_place = [&](const proto::ServerRecord& server) {
+    const proto::ServerRecord* before = find_server(known, server.id());
+    return before != nullptr && before->address() == server.address();
+  };
+  return !news.servers().empty() && summary_of(news).states() == summary_of(known).states() &&
+         std::ranges::all_of(news.servers(), is_in_place);
 }
 
 }  // namespace
@@ -179,8 +188,9 @@ bool MapWatch::ask(Post& post) {
   const auto news = proto::FinderStub(kernel_).get_map({port_of(*server)}, query, via);
   if (!news) return false;
   locator_.learn(*news);
-  if (follow_leaders(post, *news) && news->servers().empty())
-    loop_.sleep_for(kRestAfterFailover + Duration(loop_.random_below(kRestAfterFailover.count())));
+  const bool failover = follow_leaders(post, *news) && news->servers().empty();
+  if (failover || tells_only_of_restarts(*news, *map))
+    loop_.sleep_for(kRest + Duration(loop_.random_below(kRest.count())));
   return true;
 }
 
