@@ -71,13 +71,14 @@ bool ClientChannel::on_cookie(std::string_view datagram) {
 
 // Sending requests
 
-void ClientChannel::begin(Exchange& exchange, Instant now) {
+void ClientChannel::begin(Exchange& exchange, Instant called, Instant now) {
   ++exchanges_.count;
   ++exchanges_.held;
   if (!exchange.keep_alive_) ++exchanges_.eager;
   exchanges_.last_begun = now;
   HeldCalls& calls = pacer_.of(exchange.urgency_);
-  calls.on_begun();
+  // Calls that have waited for a server come all at once, but only once, so they are no sign of an overload.
+  if (now - called < tuning().suspect_after) calls.on_begun();
   const bool light = exchange.urgency_ == Urgency::background && state_.light_use.covers_call(now);
   if (pacer_.admits(exchange, light, now) && has_room_for(exchange)) {
     calls.take_turn(now);

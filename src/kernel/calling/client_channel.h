@@ -117,7 +117,7 @@ class ClientChannel final : public ChannelEnd {
   bool closed() const { return liveness_.state() == Life::gone; }
   const Tuning& tuning() const { return endpoint().tuning(); }
 
-  void begin(Exchange& exchange, Instant now);
+  void begin(Exchange& exchange, Instant called, Instant now);
   bool has_room_for(const Exchange& exchange) const;
   void release_soon();
   void release(Instant now);

@@ -5,7 +5,8 @@
 namespace wick::kernel {
 
 Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, Urgency urgency,
-                   const Encoded& request, const CallOptions& options, Signal& ended, Instant now)
+                   const Encoded& request, const CallOptions& options, Signal& ended, Instant called,
+                   Instant now)
     : channel_(std::move(channel)),
       operation_(operation),
       urgency_(urgency),
@@ -15,7 +16,7 @@ Exchange::Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, 
       first_deadline_(options.deadline),
       keep_alive_(options.keep_alive),
       ended_(ended) {
-  channel_->begin(*this, now);
+  channel_->begin(*this, called, now);
 }
 
 Exchange::~Exchange() { abandon(); }

@@ -24,7 +24,7 @@ class Exchange : public ListHook {
 
   // The request's body and bulk must outlive the exchange. `ended` is notified when there is a result.
   Exchange(std::shared_ptr<ClientChannel> channel, Operation operation, Urgency urgency,
-           const Encoded& request, const CallOptions& options, Signal& ended, Instant now);
+           const Encoded& request, const CallOptions& options, Signal& ended, Instant called, Instant now);
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange();

@@ -151,7 +151,7 @@ void Transaction::send_copy(const std::shared_ptr<ClientChannel>& channel, Insta
   options.deadline = deadline_;
   copy.exchange.emplace(channel, operation_, urgency_,
                         Encoded(capability_, operation_, id_, request_, route_.pass(), copy.shown), options,
-                        woken_, now);
+                        woken_, started_, now);
 }
 
 void Transaction::abandon(Copy& copy) {

@@ -150,6 +150,7 @@ void Acceptor::open_channel(const HandshakeResponder::Hello& hello, Welcome welc
   const ClientClock clock(clock_of_hello(hello.datagram), hello.heard_at);
   channels_[hello.channel] = std::make_unique<ServerChannel>(*this, std::move(inbox), hello.channel,
                                                              hello.from, std::move(welcome), clock);
+  pacer().on_handshake();
   newcomers_.push_back(hello.channel);
   limit_strangers();
   if (!tidy_timer_.running()) tidy_timer_.start(endpoint_.loop().now() + limits_.channel_idle_life / 10);

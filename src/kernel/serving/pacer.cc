@@ -21,6 +21,8 @@ constexpr double kLeastLoadForJobs = 0.6;
 constexpr double kDemandThatFits = 1.1;
 constexpr double kHopelessDemand = 1.4;
 constexpr double kFewShared = 1.25;
+// With fewer calls than this for each handshake, a period says little of what a call costs.
+constexpr double kCallsForEachHandshake = 32;
 constexpr double kSingleGain = 0.1;
 // Each class that wants it is given at least this share of the capacity.
 constexpr double kLeastShare = 0.1;
@@ -31,9 +33,10 @@ constexpr double kLeastBusy = 0.01;
 // An estimate of the capacity is at most this many times what was served.
 constexpr double kMostSpare = 4;
 constexpr double kBusyDrift = 0.02;
-// A loop that works for more than this part of the time is saturated, and for less than `kIdle`, idle.
+// A loop that works for more than this part of the time is saturated.
 constexpr double kSaturated = 0.85;
-constexpr double kIdle = 0.4;
+// One that works this much less than its load allows is idle.
+constexpr double kIdleMargin = 0.2;
 // The weight of each period in the capacity's moving average.
 constexpr double kCapacityGain = 0.25;
 // While the loop is too idle to measure, the estimate of the capacity grows by this part in each horizon.
@@ -121,11 +124,12 @@ Pacer::Period Pacer::end_period(Instant now) {
   const Intake intake = std::exchange(intake_, {});
   period.offered = period.served + (intake.demand - intake.calls) / ratio(period.length, 1s);
   if (intake.packets > 0) period.calls_in_packet = intake.calls / intake.packets;
+  period.greeting = intake.handshakes * kCallsForEachHandshake > intake.calls;
   return period;
 }
 
 void Pacer::steer(const Period& period, Instant now) {
-  if (period.calls_in_packet < kFewShared) {
+  if (period.calls_in_packet < kFewShared && !period.greeting) {
     served_singly_ += (period.served - served_singly_) * kSingleGain;
     busy_singly_ += (period.busy - busy_singly_) * kSingleGain;
   }
@@ -146,7 +150,7 @@ void Pacer::steer(const Period& period, Instant now) {
   }
   estimate_capacity(period, period.standing_wait > target / 2);
   const double load = load_for_jobs(period);
-  forgive_if_idle(period, now);
+  forgive_if_idle(period, load, now);
   state_ = now - last_swamped_ < tuning_.pacing_memory && !for_jobs ? State::swamped : State::behind;
   const double cut = std::clamp(ratio(period.standing_wait - target, period.horizon), 0.0, kMostCut);
   share_out(capacity_ * std::min(1 - cut, for_jobs ? load : 1.0));
@@ -181,9 +185,9 @@ double Pacer::load_for_jobs(const Period& period) {
 }
 
 // Cuts the bookings once an overload is over, since they would keep the server idle while calls are held.
-void Pacer::forgive_if_idle(const Period& period, Instant now) {
-  const bool idle =
-      period.busy >= kLeastBusy && period.busy < kIdle && period.mean_wait < tuning_.target_wait_for_jobs;
+void Pacer::forgive_if_idle(const Period& period, double load, Instant now) {
+  const bool idle = period.busy >= kLeastBusy && period.busy < load - kIdleMargin &&
+                    period.standing_wait < tuning_.target_wait_for_jobs;
   idle_for_ = idle ? idle_for_ + period.length : 0ns;
   if (idle_for_ < tuning_.lasting_idleness) return;
   for (Class& each : classes_) each.booked_until = now + (each.booked_ahead = each.booked_ahead * 3 / 4);

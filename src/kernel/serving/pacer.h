@@ -31,6 +31,7 @@ class Pacer {
     bool first_in_packet = true;
   };
 
+  void on_handshake() { intake_.handshakes += 1; }
   void on_arrival(const Arrival& arrival, Instant now);
   // Also for a call that is dropped as too late, whose packet has cost as much. A favoured peer's calls pass
   // no `wait`, since they do not share the others' queue.
@@ -70,6 +71,7 @@ class Pacer {
     double calls = 0;
     double packets = 0;
     double demand = 0;
+    double handshakes = 0;
   };
 
   // Of the whole server.
@@ -83,7 +85,8 @@ class Pacer {
     double served = 0;
     double offered = 0;
     double calls_in_packet = 1;
-    double busy = 0;  // The part of the time for which the loop worked.
+    bool greeting = false;  // Much of its time went on handshakes.
+    double busy = 0;        // The part of the time for which the loop worked.
   };
 
   bool pacing() const { return state_ != State::keeping_up; }
@@ -98,7 +101,7 @@ class Pacer {
   void steer(const Period& period, Instant now);
   void estimate_capacity(const Period& period, bool standing);
   double load_for_jobs(const Period& period);
-  void forgive_if_idle(const Period& period, Instant now);
+  void forgive_if_idle(const Period& period, double load, Instant now);
   void share_out(double allowed);
 
   Loop& loop_;
