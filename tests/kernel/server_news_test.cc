@@ -41,6 +41,22 @@ TEST(ServerNews, OneLateAnswerDoesNotMakeTheNextLossCostMuch) {
   rig.run();
 }
 
+TEST(BusyServer, IsSeldomAskedAgainByACallThatMeansToWait) {
+  Rig rig;
+  int asked = 0;
+  sim::Machine& server = rig.add_server({[&](Loop&, Listener&, const Request&) -> Result<Message> {
+    ++asked;
+    return fail(Code::busy);
+  }});
+  rig.add_client({address_of(server)}, [&](Client& client) {
+    const CallOptions options{.deadline = client.kernel->loop().now() + 300ms, .keep_alive = 10s};
+    EXPECT_FALSE(client.kernel->trans({Serving().key.port}, 1, {}, options));
+    EXPECT_GE(asked, 2);
+    EXPECT_LE(asked, 3);
+  });
+  rig.run();
+}
+
 TEST(ServerNews, OneChannelFindsARestartOutForAll) {
   Rig rig;
   sim::Machine& server = rig.world->add_machine("server");

@@ -210,8 +210,11 @@ Transaction::Outcome Transaction::judge(Copy& copy) {
 }
 
 void Transaction::back_off() {
-  not_before_ = endpoint_.loop().now() +
-                jittered(endpoint_.loop(), doubled(1ms, backoffs_++, endpoint_.tuning().longest_busy_pause));
+  // A call that means to wait long is in no hurry, and every session has one for a server that is starting.
+  const Duration first = options_.keep_alive ? endpoint_.tuning().longest_busy_pause : 1ms;
+  not_before_ =
+      endpoint_.loop().now() +
+      jittered(endpoint_.loop(), doubled(first, backoffs_++, endpoint_.tuning().longest_busy_pause));
 }
 
 bool Transaction::is_hopeless(Instant now) const {
