@@ -2,6 +2,7 @@
 
 #include "mount/mount.h"
 #include "mount/prefetch/job_caches.h"
+#include "mount/prefetch/warm_up.h"
 #include "mount/sealed/sealed_trees.h"
 
 namespace wick {
@@ -18,6 +19,11 @@ mount::CommandLine command_line_of(const proto::Plan& plan) {
 }
 
 }  // namespace
+
+void warm_up_for(const Capability& pool_pass, const proto::Plan& plan, const Client& client) {
+  mount::ProfileStore profiles(client.session, pool_pass);
+  mount::warm_up(client, command_line_of(plan), profiles);
+}
 
 process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, const Capability& pool_pass) {
   return [&loop, &launcher, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](

@@ -9,4 +9,7 @@ namespace wick {
 // result.
 process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, const Capability& pool_pass);
 
+// For `ProcessorOptions`.
+void warm_up_for(const Capability& pool_pass, const proto::Plan& plan, const Client& client);
+
 }  // namespace wick

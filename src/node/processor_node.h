@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "node/job_mounts.h"
 #include "node/node.h"
 #include "servers/process/process_server.h"
 
@@ -22,7 +23,8 @@ class ProcessorNode final : public Node {
       : Node(std::move(opened), config),
         sandboxes_(std::move(sandboxes)),
         server_(ProcessServer::start(session(), *sandboxes_,
-                                     {config.name, config.pool_pass, config.slots, config.cluster.port})) {}
+                                     {config.name, config.pool_pass, config.slots, config.cluster.port,
+                                      std::bind_front(warm_up_for, config.pool_pass)})) {}
 
   std::string waiting_for() override { return server_->waiting_for(); }
   void leave() override { server_->leave(); }

@@ -47,11 +47,9 @@ Prefetcher::Prefetcher(const Client& client, CommandLine command, ProfileStore& 
 // The wider profiles serve only jobs that have no narrower one, so only those jobs teach them.
 void Prefetcher::follow_command_profiles() {
   const Client& client = fetcher_.client();
-  const std::string owner = client.login.root.wire();
-  const std::string kind = command_.without_files();
-  std::array<Lesson, 3> asked = {{{"command " + owner + command_.without_numbers(), Audience::owner},
-                                  {"own kind " + owner + kind, Audience::owner},
-                                  {"kind " + kind, Audience::everyone}}};
+  const std::array<std::string, 3> keys = ProfileStore::keys_of(command_, client.login.root);
+  std::array<Lesson, 3> asked = {
+      {{keys[0], Audience::owner}, {keys[1], Audience::owner}, {keys[2], Audience::everyone}}};
   std::deque<Threads> calls;
   for (Lesson& lesson : asked) {
     calls.emplace_back(client.session.loop()).spawn([&] { lesson.profile = profiles_.get(lesson.key); });

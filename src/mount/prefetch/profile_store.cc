@@ -25,6 +25,12 @@ Result<Addressed> address(Session& session, std::string_view key) {
 
 }  // namespace
 
+std::array<std::string, 3> ProfileStore::keys_of(const CommandLine& command, const Capability& root) {
+  const std::string owner = root.wire();
+  const std::string kind = command.without_files();
+  return {"command " + owner + command.without_numbers(), "own kind " + owner + kind, "kind " + kind};
+}
+
 Bytes ProfileStore::get_bytes(std::string_view key) {
   Bytes wire;
   if (auto to = address(session_, key)) {

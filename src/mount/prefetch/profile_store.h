@@ -1,8 +1,10 @@
 // A processor's way to the profiles that the servers keep. They are only hints, so nothing here can fail.
 #pragma once
 
+#include <array>
 #include <string>
 
+#include "mount/prefetch/command_line.h"
 #include "mount/prefetch/profile.h"
 #include "wick/session.h"
 
@@ -11,6 +13,9 @@ namespace wick::mount {
 class ProfileStore {
  public:
   ProfileStore(Session& session, const Capability& pool_pass) : session_(session), pool_pass_(pool_pass) {}
+
+  // Those of a command's profiles, the narrowest first. Only the last is shared with other users.
+  static std::array<std::string, 3> keys_of(const CommandLine& command, const Capability& root);
 
   // Both block. `key` is any text, of which only a hash leaves the processor.
   Profile get(std::string_view key) { return Profile::parse(get_bytes(key)).value_or(Profile()); }

@@ -19,6 +19,8 @@ using proto::Nothing;
 
 constexpr Duration kLongestWait = 60s;
 constexpr Duration kPassTimeout = 10s;
+constexpr size_t kMostWarmUps = 4;
+constexpr Duration kPatienceWithWarmUp = 5s;
 constexpr uint64_t kMostSegmentBytesAtOnce = 64 << 20;
 
 Result<void> require_object(const Call& call, uint64_t object) {
@@ -43,6 +45,7 @@ class Processor final : public ProcessServer, private proto::ProcessService {
         pool_(session, objects_, options.pool_pass, describe_boot(sandboxes, options, secret)),
         pool_pass_(options.pool_pass),
         cluster_(options.cluster),
+        warm_up_(options.warm_up),
         server_(session.kernel(), key_) {
     keep_generations_in(&objects_);
     server_.add(*this);
@@ -98,10 +101,23 @@ class Processor final : public ProcessServer, private proto::ProcessService {
     });
   }
 
+  Result<void> start_warming_up(const proto::Descriptor& descriptor) {
+    if (!warm_up_ || warming_.size() >= kMostWarmUps) return {};
+    Order order = WICK_TRY(read_order(descriptor, objects_.node()));
+    warming_.spawn([this, order = std::move(order)] {
+      warm_up_(order.plan, {session_, order.login, kPatienceWithWarmUp});
+    });
+    return {};
+  }
+
   Result<proto::Prepared> prepare(Call& call, const proto::Launch& launch) override {
     WICK_TRY(require_object(call, kPoolObject));
     if (!pool_.waiting_for().empty()) ask_the_way(call.from);
-    if (launch.has_fence()) WICK_TRY(pool_.prepare(launch));
+    if (launch.has_fence()) {
+      WICK_TRY(pool_.prepare(launch));
+    } else if (launch.has_process()) {
+      WICK_TRY(start_warming_up(launch.process()));
+    }
     proto::Prepared prepared;
     prepared.set_highest_epoch(pool_.highest_epoch());
     return prepared;
@@ -242,7 +258,9 @@ class Processor final : public ProcessServer, private proto::ProcessService {
   PoolMember pool_;
   Capability pool_pass_;
   Port cluster_;
+  decltype(ProcessorOptions::warm_up) warm_up_;
   bool registered_ = false;
+  Threads warming_{session_.loop()};
   Threads asking_{session_.loop()};
   Server server_;
 };

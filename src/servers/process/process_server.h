@@ -16,6 +16,8 @@ struct ProcessorOptions {
   Capability pool_pass;
   uint32_t slots = 1;
   Port cluster = {};
+  // Fetches what such a command's software needs, and runs nothing. It may block.
+  std::function<void(const proto::Plan&, const Client&)> warm_up = nullptr;
 };
 
 class ProcessServer {

@@ -334,6 +334,17 @@ Result<bool> Attempts::commit_and_prepare(Placement& attempt) {
   return false;
 }
 
+void Attempts::prepare_understudies(const Job& job, proto::Launch launch) {
+  launch.clear_fence();
+  for (const Processor* processor : scheduler_.choose_understudies(job)) {
+    const Capability server = processor->capability(kPoolObject);
+    if (!check_pass(context_.session, processor->record.pool_pass(), ObjectKind::pool_pass, kAnswerTime))
+      continue;
+    ++loop_.counter("run_understudies_total");
+    std::ignore = proto::ProcessStub(context_.kernel()).prepare(server, launch, {loop_.now() + kAnswerTime});
+  }
+}
+
 void Attempts::launch(Placement& attempt) {
   if (attempt.stage == Stage::placed) {
     const Result<bool> answered = commit_and_prepare(attempt);
@@ -362,6 +373,8 @@ void Attempts::launch(Placement& attempt) {
   launched_.notify_all();
   jobs_.wake(*attempt.job);
   if (attempt.stage == Stage::gone) std::ignore = journal_.flush();
+  if (attempt.stage == Stage::started && !attempt.stopping() && size <= kLargeOrder)
+    prepare_understudies(*attempt.job, *std::move(launch));
 }
 
 bool Attempts::revoke_processes(const Job& job) {

@@ -65,6 +65,7 @@ class Attempts {
   Result<std::shared_ptr<const proto::Descriptor>> descriptor_of(Job& job);
   Result<size_t> order_size(Job& job);
   Result<proto::Launch> describe(Placement& attempt);
+  void prepare_understudies(const Job& job, proto::Launch launch);
   void launch(Placement& attempt);
   Result<bool> commit_and_prepare(Placement& attempt);
   void withdraw(Placement& attempt);

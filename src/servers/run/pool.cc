@@ -192,9 +192,13 @@ uint32_t Pool::occupy(Processor& processor, uint64_t job, uint64_t epoch, Need n
     processor.last_extra = ++uses_;
   }
   processor.reserved = processor.reserved + need;
+  note_use(processor);
+  return chosen;
+}
+
+void Pool::note_use(Processor& processor) {
   processor.last_used = ++uses_;
   update(processor);
-  return chosen;
 }
 
 void Pool::release(Processor& processor, uint64_t job, uint32_t slot, Need need) {

@@ -113,6 +113,8 @@ class Pool {
   // Takes the lowest free slot unless told which.
   uint32_t occupy(Processor& processor, uint64_t job, uint64_t epoch, Need need,
                   std::optional<uint32_t> slot = std::nullopt);
+  // Puts it behind the others that are as idle.
+  void note_use(Processor& processor);
   void release(Processor& processor, uint64_t job, uint32_t slot, Need need);
 
   // Whether any is up and has a free slot.

@@ -35,6 +35,24 @@ Processor* Scheduler::place(const Job& job, const Pool::Filter& suits) {
   return idlest;
 }
 
+// A job of many tasks warms every processor that it can use by itself.
+std::vector<const Processor*> Scheduler::choose_understudies(const Job& job) {
+  const uint64_t similarity = job.record.similarity();
+  if (job.chunks().size() > 1 || job.record.service() || !warmth_.recurs(similarity)) return {};
+  Processor* first = place(job, [](const Processor&) { return true; });
+  Processor* second = place(job, [&](const Processor& each) { return &each != first; });
+  const std::vector<uint64_t> warm = warmth_.processors_for(similarity);
+  std::vector<const Processor*> chosen;
+  for (Processor* next : {first, second}) {
+    if (next == nullptr || std::ranges::count(warm, next->id()) > 0) continue;
+    warmth_.note_understudy(similarity, next->id());
+    // Otherwise every program would get the same ones.
+    pool_.note_use(*next);
+    chosen.push_back(next);
+  }
+  return chosen;
+}
+
 // Services are spread out, so that the loss of one processor interrupts few. One that keeps
 // restarting would always find the held processor the emptiest, so that comes last.
 Processor* Scheduler::place_service(const Job& job) {

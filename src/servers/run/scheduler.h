@@ -28,6 +28,9 @@ class Scheduler {
 
   // The caller must place what it is given.
   std::optional<Choice> next();
+  // For a job that has just started. Of the processors that would get the next two of its kind, this gives
+  // those that lack its program. The caller must have them fetch it.
+  std::vector<const Processor*> choose_understudies(const Job& job);
 
  private:
   std::optional<Choice> choose(Job& job, Holds held);

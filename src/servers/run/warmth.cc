@@ -24,25 +24,37 @@ uint64_t similarity_of(uint64_t account, const proto::Descriptor& process) {
 }
 
 void Warmth::note(uint64_t similarity, uint64_t processor) {
-  for (const uint64_t key : keys_of(similarity)) {
-    std::vector<Visit>& visits = visits_[key];
-    if (visits.empty()) oldest_first_.push_back(key);
-    auto visit = std::ranges::find(visits, processor, &Visit::processor);
-    if (visit == visits.end()) {
-      if (visits.size() == kMostProcessors) visits.erase(std::ranges::min_element(visits, {}, &Visit::turn));
-      visit = visits.insert(visits.end(), {processor});
-    }
-    visit->turn = ++turns_;
+  for (const uint64_t key : keys_of(similarity)) note_under(key, processor);
+}
+
+void Warmth::note_understudy(uint64_t similarity, uint64_t processor) {
+  note_under(similarity & kProgramBits, processor);
+}
+
+void Warmth::note_under(uint64_t key, uint64_t processor) {
+  auto& [visits, recurs] = histories_[key];
+  recurs = !visits.empty();
+  if (visits.empty()) oldest_first_.push_back(key);
+  auto visit = std::ranges::find(visits, processor, &Visit::processor);
+  if (visit == visits.end()) {
+    if (visits.size() == kMostProcessors) visits.erase(std::ranges::min_element(visits, {}, &Visit::turn));
+    visit = visits.insert(visits.end(), {processor});
   }
-  for (; oldest_first_.size() > kMostKeys; oldest_first_.pop_front()) visits_.erase(oldest_first_.front());
+  visit->turn = ++turns_;
+  for (; oldest_first_.size() > kMostKeys; oldest_first_.pop_front()) histories_.erase(oldest_first_.front());
+}
+
+bool Warmth::recurs(uint64_t similarity) const {
+  const auto found = histories_.find(similarity & kProgramBits);
+  return found != histories_.end() && found->second.recurs;
 }
 
 std::vector<uint64_t> Warmth::processors_for(uint64_t similarity) const {
   std::vector<uint64_t> processors;
   for (const uint64_t key : keys_of(similarity)) {
-    const auto found = visits_.find(key);
-    if (found == visits_.end()) continue;
-    for (const Visit& visit : found->second) processors.push_back(visit.processor);
+    const auto found = histories_.find(key);
+    if (found == histories_.end()) continue;
+    for (const Visit& visit : found->second.visits) processors.push_back(visit.processor);
   }
   return processors;
 }

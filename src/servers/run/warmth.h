@@ -16,6 +16,10 @@ uint64_t similarity_of(uint64_t account, const proto::Descriptor& process);
 class Warmth {
  public:
   void note(uint64_t similarity, uint64_t processor);
+  // For a processor that fetches the program, and has run no job of it yet.
+  void note_understudy(uint64_t similarity, uint64_t processor);
+  // Whether the program has run more than once, for anybody.
+  bool recurs(uint64_t similarity) const;
   // The warmest first: those that ran similar jobs, and then those that ran the program for anybody.
   std::vector<uint64_t> processors_for(uint64_t similarity) const;
 
@@ -25,8 +29,16 @@ class Warmth {
     uint64_t turn = 0;  // Of the latest such job there.
   };
 
-  // The earliest comer is first, so that work keeps to the few processors that have read most of its inputs.
-  std::unordered_map<uint64_t, std::vector<Visit>> visits_;
+  struct History {
+    // The earliest comer is first, so that work keeps to the few processors that have read most of its
+    // inputs.
+    std::vector<Visit> visits;
+    bool recurs = false;
+  };
+
+  void note_under(uint64_t key, uint64_t processor);
+
+  std::unordered_map<uint64_t, History> histories_;
   std::deque<uint64_t> oldest_first_;
   uint64_t turns_ = 0;
 };
