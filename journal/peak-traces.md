@@ -56,6 +56,25 @@ The host was busy, so these runs do not establish the gain.
 In the last run a quarter of the jobs were cold. The slowest kinds at p50 were `unpack` (129), `link` (105) and `make` (89), and a cold `toolchain` took 144.
 On the small cluster, the mix went from 56 and 51 to 45 and 43 at p50, and from 155 and 154 to 114 and 106 at p99.
 
+## A second look
+
+The same traces were read again once jobs had [habits](short-jobs-round-trips.md). Each gain is from single traces on the small cluster.
+
+| The trace showed | Change | Its own gain |
+| --- | --- | --- |
+| A job that had printed was taken to have exited only once its last batch was committed, and its clock was checked after that | The check starts when its processes have gone | 1 round trip: `render` settles in 0.2 ms, from 1.6 |
+| Entering the directory fetched a name that the prefetch had already asked for | A lookup waits for such a call | Up to 1 round trip |
+| Finding the folder of a guessed output brought up to 185 KB of the trees beside it | It fetches only the path | Up to 1 round trip, and that reply |
+| Clang's temporary name is random in its middle | Any short run of characters may differ | 1 round trip |
+
+At the peak, on a quiet 32-core virtual machine, these together are within the noise. There the median job's 59 ms divide as follows.
+
+| Until the start | In the command | Of that, more processor time than locally | Settling | The answer | The read |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 38 | 12 | 4 | 4 | 3 |
+
+The control's 8 ms are probably part of those 12. A call's median is 1.7 to 2 ms, and a commit's 4.4. The sandbox itself costs nothing: five installed programs took the same time inside one as outside.
+
 ## What remains
 
 - Each open of a small file is a request, and so is its release: 60 to 150 of each for a compile, a link or an import. `unpack` makes six for each file.

@@ -1,6 +1,6 @@
 # Fetching a program before its job is placed
 
-**The problem.** At the studio's peak, 6 to 9 of the 14 slowest jobs of a run were compiles that met a processor without their compiler, and fetched 34 MB.
+**The problem.** At the studio's peak, 7 to 9 of the 14 slowest jobs of a run were compiles that met a processor without their compiler, and fetched 34 MB.
 That took about 80 ms more than a warm one. Long tasks keep taking the warm processors, while a hundred others stand free.
 
 | Option | Verdict |
@@ -22,7 +22,7 @@ A processor fetches a program once either way, so the only waste is an understud
 | Pair | Before: p50, p99 | Cold compilers among the 14 slowest | After | Cold compilers |
 | --- | --- | --- | --- | --- |
 | First | 59, 159 | 9 | 57, 151 | 2 |
-| Second | 60, 155 | 6 | 64, 167, with 13 s of waiting for the host | 1 |
+| Second | 60, 155 | 7 | 64, 167, with 13 s of waiting for the host | 1 |
 | Third | 63, 157 | 7 | 61, 145 | 2 |
 
 So the cause has nearly gone, and the p99 fell by only about 10 ms, which is within these runs' spread. We had expected 30. Unpacking, linking and `make` lay just below, at 135 to 155.

@@ -120,6 +120,24 @@ TEST(PathPrefetch, HintsGiveNothingThatTheRootDoesNot) {
       {.workstations = 2});
 }
 
+TEST(PathPrefetch, AnswersALookupThatBeginsMeanwhile) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability root = cluster.login().root;
+    must(names.symlink(names.at("/name"), "/x"));
+    cluster.on("w0", [&](Client& client) {
+      NameCache& cache = client.session.name_cache();
+      const std::vector<std::string> paths = {"name"};
+      const int64_t before = fetches(cluster);
+      Threads prefetching(client.session.loop());
+      prefetching.spawn([&] { EXPECT_OK(cache.prefetch(client, {root, paths})); });
+      while (rounds(cluster) == 0) client.session.loop().sleep_for(1us);
+      EXPECT_TRUE(must(cache.lookup(client, root, "name")).value);
+      prefetching.join();
+      EXPECT_EQ(fetches(cluster) - before, 1);
+    });
+  });
+}
+
 TEST(PathPrefetch, GoesRoundALoopOfSymlinksOnce) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability root = cluster.login().root;

@@ -30,6 +30,16 @@ TEST(PathPatterns, FollowTheCommandsPaths) {
   EXPECT_EQ(predict(first, "shot/out/a.o", in_shot({"cc"})), std::nullopt);
 }
 
+TEST(PathPatterns, RandomNamesDifferInOneShortRun) {
+  EXPECT_TRUE(differ_as_random_names("/d/stAbCdEf", "/d/stGhIjKl"));
+  EXPECT_TRUE(differ_as_random_names("/d/a-0f1002e6.o.tmp", "/d/a-9c44b7d1.o.tmp"));
+  EXPECT_FALSE(differ_as_random_names("/d/a.lock", "/d/a.lock"));
+  EXPECT_FALSE(differ_as_random_names("/d/stAbCdEf", "/d/scene.ma"));
+  EXPECT_FALSE(differ_as_random_names("/d/stAbCdEf", "/e/stAbCdEf"));
+  EXPECT_FALSE(differ_as_random_names("/d/stAbCdEf", "/d/stAb/dEf"));
+  EXPECT_FALSE(differ_as_random_names("/d/a-0f1002e6.o.tmp", "/d/a-textures.o.map"));
+}
+
 TEST(PathPatterns, FollowTheFrame) {
   const CommandLine first = in_shot({"render"}, "12");
   EXPECT_EQ(predict(first, "shot/f.0012.exr", in_shot({"render"}, "130")), "shot/f.0130.exr");

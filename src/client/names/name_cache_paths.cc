@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kMostRounds = 64;
 constexpr size_t kCallsAtOnce = 64;
+constexpr size_t kMostAwaitedStarts = 8;
 constexpr size_t kLongestPath = 4096;
 // A request leaves room for its lease, and for the one path that takes it over this size.
 constexpr size_t kBytesInARequest = kPathsRequestLimits.bytes - 2 * kLongestPath;
@@ -74,8 +75,12 @@ class CallPlanner {
 Result<void> LeasedNames::fetch_paths(const Client& client, const Port& port, GroupId group,
                                       proto::PathsRequest& request) {
   ++misses_;
+  // A lookup in one of the first directories waits for this call, instead of fetching the same names again.
+  std::vector<std::shared_ptr<Fetch>> awaited;
   for (proto::PathsRequest::Start& start : *request.mutable_starts()) {
-    const Mirror* mirror = mirror_of(WICK_TRY(Capability::from_wire(start.capability())));
+    const Capability directory = WICK_TRY(Capability::from_wire(start.capability()));
+    if (awaited.size() < kMostAwaitedStarts) awaited.push_back(begin_fetch({directory.object, true}));
+    const Mirror* mirror = mirror_of(directory);
     if (mirror != nullptr && mirror->whole()) start.set_mirrored_at(mirror->index());
   }
   const std::shared_ptr<Fetch> record = begin_fetch({});

@@ -9,9 +9,6 @@ using Write = Habits::Write;
 
 // A job that writes more does better to claim the directory.
 constexpr int kMostWrites = 32;
-// How a temporary name resembles the last one: they differ only in a few characters at the end.
-constexpr size_t kMostRandom = 8;
-constexpr size_t kLeastFixed = 2;
 // The last job may have been cold, and so far slower than this one.
 constexpr Duration kFurthestAhead = 1s;
 constexpr Duration kTimeStep = 100ms;
@@ -83,6 +80,9 @@ void Habits::claim_ahead(const Write& write) {
 Result<Capability> Habits::find_directory(std::string_view path) const {
   NameCache& cache = client_.session.name_cache();
   Capability directory = client_.login.root;
+  // A lookup would take a round trip for each name, and bring the trees below them too.
+  if (const std::string whole(path); !last_known_directory(cache, directory, path))
+    WICK_TRY(cache.prefetch(client_, {.root = directory, .paths = {&whole, 1}}));
   for (const auto part : path | std::views::split('/')) {
     const std::string_view name(part);
     if (directories_.includes(directory.object)) return fail(Code::exists);
@@ -118,12 +118,8 @@ void Habits::note_gone(std::string_view path) {
 
 void Habits::note_lookup(const Capability& directory, std::string_view path) {
   const std::string name(path.substr(path.rfind('/') + 1));
-  if (name.size() <= kLeastFixed) return;
-  const std::string_view fixed =
-      path.substr(0, path.size() - std::min(kMostRandom, name.size() - kLeastFixed));
-  const auto like = std::ranges::find_if(temporaries_, [&](const std::string& each) {
-    return each.size() == path.size() && each.starts_with(fixed) && each != path;
-  });
+  const auto like = std::ranges::find_if(
+      temporaries_, [&](const std::string& each) { return differ_as_random_names(each, path); });
   if (like == temporaries_.end() || !directory.allows(kRead | kWrite) ||
       directories_.includes(directory.object) || is_declared_(name))
     return;

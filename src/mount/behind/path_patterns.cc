@@ -7,10 +7,20 @@ namespace {
 
 constexpr std::string_view kFrameSetting = "WICK_FRAME=";
 constexpr std::string_view kDigits = "0123456789";
+constexpr size_t kMostRandom = 8;
+constexpr size_t kLeastFixed = 2;  // At the start of the name.
 
 std::string_view name_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 }  // namespace
+
+bool differ_as_random_names(std::string_view one, std::string_view other) {
+  if (one.size() != other.size() || one == other) return false;
+  const size_t first = std::ranges::mismatch(one, other).in1 - one.begin();
+  const size_t rest = std::min(one.size(), first + kMostRandom);
+  return first >= one.size() - name_of(one).size() + kLeastFixed && folder_of(one) == folder_of(other) &&
+         one.substr(rest) == other.substr(rest);
+}
 
 PathPatterns::PathPatterns(const CommandLine& command) : paths_(command.paths()) {
   for (const std::string& setting : command.environment) {

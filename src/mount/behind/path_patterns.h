@@ -6,6 +6,9 @@
 
 namespace wick::mount {
 
+// Whether the paths differ, but only in a few neighbouring characters of their last names.
+bool differ_as_random_names(std::string_view one, std::string_view other);
+
 class PathPatterns {
  public:
   using Pattern = proto::Habits::Pattern;

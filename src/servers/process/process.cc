@@ -218,6 +218,10 @@ void Process::live() {
   const Finally unhook([gate = gate_] { gate->on_refusal = nullptr; });
   running_ = true;
   gate_->start();
+  Threads early_pass(loop_);
+  sandbox_->on_emptied = [&] {
+    early_pass.spawn([this] { std::ignore = gate_->pass_for_good(loop_.now() + kLookupTimeout); });
+  };
   Ending ending = run();
   running_ = false;
   exited_.notify_all();

@@ -33,6 +33,9 @@ class Sandbox {
   // command succeeded and they are, `verdict` decides whether its declared outputs are published too.
   virtual SettledFiles settle(const Verdict& verdict) = 0;
 
+  // `run` may call this once every process has gone, while their last output still waits for their files.
+  std::function<void()> on_emptied = [] {};
+
   // The rest are for other threads, and may come before `run` has started the command.
 
   // Blocks while the command is not reading. Returns how much it took: all, if it will never read again.

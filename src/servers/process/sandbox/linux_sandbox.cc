@@ -146,6 +146,7 @@ class LinuxSandbox final : public Sandbox {
     input_read_at_exit_ = input_read();
     descriptors_[kInputExit] = {};  // A write that is waiting for room now fails.
     hurry_.stop();
+    if (emptied_) on_emptied();
     out.finish();
     err.finish();
     return ending;
