@@ -72,7 +72,7 @@ void combine(std::span<char> sum, std::string_view more, const auto& rule) {
 #endif
 
 // The bytes are whole vectors.
-void add_to_rows(Parity::Rows& rows, size_t at, std::string_view bytes) {
+void add_to_rows(Parity::Rows& rows, size_t at, std::span<const char> bytes) {
   const size_t vectors = bytes.size() / kWidestVector;
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx2"))
@@ -107,7 +107,7 @@ void Parity::add(std::string_view cell) {
   add_to_rows(rows_, 0, cell.substr(0, at));
   std::array<char, kWidestVector> rest{};
   cell.copy(rest.data(), rest.size(), at);
-  for (; at < stride_; at += rest.size(), rest = {}) add_to_rows(rows_, at, {rest.data(), rest.size()});
+  for (; at < stride_; at += rest.size(), rest = {}) add_to_rows(rows_, at, rest);
   for (uint8_t& factor : lost_) factor = twice(factor);
   if (cell.empty()) lost_.push_back(1);
 }
