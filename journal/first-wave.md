@@ -29,11 +29,30 @@ A [map](tiles-from-peers.md) changed only when a holder sent a part itself. So i
 ## Outputs were stored twice
 
 A draft sent a chunk whenever a write reached its end. Buckets end in any order, so the servers received 2.97 GB for 0.86 GB of outputs. A chunk now leaves once it is full,
-and they receive two copies exactly.
+and a small shot's servers receive two copies exactly.
 
 ## A tile's acknowledgements
 
 A tile left as a first burst of 8 packets and then one or two more, and each asked for an acknowledgement. A short transfer now has no short first burst, and asks once.
+
+## Together
+
+`bench/frames/run.py` ran on `eab1873` and `afdd36f` in turns, on a 32-core virtual machine. Both used the later script, which touches memory first. The first run before waited 206 s for the host's cores, and no other over 26.
+
+| Each run | Before | After |
+| --- | --- | --- |
+| A frame's overhead at p50, s | 5.4, 3.1, 3.6 | 2.9, 2.8, 2.9 |
+| At p99 | 9.9, 6.7, 6.4 | 6.9, 5.7, 5.9 |
+| Useful GB/s | 0.74, 1.10, 1.03 | 1.07, 1.20, 1.18 |
+| Core-seconds for each GB | 16.6, 12.5, 13.5 | 12.5, 12.0, 12.3 |
+| A compile's p99, and its control's, ms | 860, 165; 541, 104; 667, 201 | 503, 91; 367, 201; 500, 137 |
+| GB that servers received, of 1.73 needed | 2.79, 2.67, 2.89 | 2.09, 2.11, 2.05 |
+| Chunks sent again at a seal | 337, 201, 318 | 1,242, 1,210, 1,023 |
+
+So they gain about a tenth, and the p99 is still twice the p50. The cores are about 70% busy in the first wave, and 80% later.
+
+The last row got worse. Without its needless copies, an output had too few chunks to stay with a holder that some slow read had made suspect. A seal now gives such a holder's
+probe 2 ms for each chunk. That was tested only in the simulator.
 
 ## Wrong guesses
 

@@ -5,11 +5,11 @@
 namespace wick::test {
 namespace {
 
-TEST(LateHolders, OneThatHasALargeFileIsAskedToSealItThoughItIsSuspected) {
+void seal_at_a_suspect(size_t chunks, Duration pause) {
   SimCluster cluster(1);
   cluster.run([&] {
     Fresh writer(cluster);
-    const std::string data = random_bytes(1, 100 * kChunk);
+    const std::string data = random_bytes(1, chunks * kChunk);
     const auto draft = writer.files().draft();
     must(draft->write(0, data));
     cluster.loop().sleep_for(2s);
@@ -21,7 +21,7 @@ TEST(LateHolders, OneThatHasALargeFileIsAskedToSealItThoughItIsSuspected) {
         must(Port::from_wire(cluster.config(holder).server_record().port())));
     Threads waker(cluster.loop());
     waker.spawn([&] {
-      cluster.loop().sleep_for(100ms);
+      cluster.loop().sleep_for(pause);
       cluster.machine(holder).resume();
     });
     const Saved saved{must(writer.files().commit(must(draft->upload()))), data};
@@ -29,6 +29,10 @@ TEST(LateHolders, OneThatHasALargeFileIsAskedToSealItThoughItIsSuspected) {
     EXPECT_TRUE(has_two_good_copies(cluster, saved));
   });
 }
+
+TEST(LateHolders, OneThatHasALargeFileIsAskedToSealItThoughItIsSuspected) { seal_at_a_suspect(100, 100ms); }
+
+TEST(LateHolders, OneThatHasASmallerFileIsGivenAMomentToAnswer) { seal_at_a_suspect(24, 10ms); }
 
 TEST(LateHolders, AReadWaitsForAQueueButNotForEver) {
   SimCluster cluster(2);

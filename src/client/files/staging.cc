@@ -1,5 +1,7 @@
 #include "client/files/staging.h"
 
+#include <ranges>
+
 #include "client/files/file_cache.h"
 #include "client/locate/locator.h"
 #include "protocol/keep_alive.h"
@@ -16,6 +18,7 @@ constexpr Duration kRelayPause = 2s;
 constexpr uint64_t kChunksBeforeCouriers = 16;
 // Sending fewer chunks again costs less than waiting for a server that may be dead.
 constexpr size_t kHeadStart = 32;
+constexpr Duration kTimeToSendAChunk = 2ms;
 constexpr size_t kCompleteWidth = 32;
 constexpr size_t kBorrowWidth = 4;
 constexpr Duration kRosterCheckPeriod = 1s;
@@ -366,7 +369,17 @@ Result<proto::UploadProof> Staging::seal(uint64_t size, std::span<const Hash> st
   const Bytes bulk = join(rest);
 
   Race race = WICK_TRY(plan_race(bulk.size()));
-  if (is_stream()) race.limit = 24h;
+  if (is_stream()) {
+    race.limit = 24h;
+    // Most suspects were only slow to answer a read. Their probes get as long as passing them over would
+    // take.
+    const auto is_passed_over = [&](const Candidate& one) {
+      return !one.has_head_start && holders_.suspected(one);
+    };
+    for (size_t left = std::min(stored.size(), kHeadStart);
+         left > 0 && std::ranges::any_of(race.candidates | std::views::take(kCopies), is_passed_over); --left)
+      loop.sleep_for(kTimeToSendAChunk);
+  }
 
   proto::UploadProof proof;
   Instant first_receipt = kNever;
