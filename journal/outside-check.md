@@ -337,6 +337,39 @@ On separate machines the judge knew of no faults, so any call could fail. The fa
 tool has its own log and its own clock. Instead a witness on each machine sends ten beats a second, and dies, pauses and is cut off with its nodes. A starved witness
 would excuse too much, so compare the number of silences with the number of faults.
 
+### The sums of those runs
+
+They cover the 317 runs of the table's last three rows.
+
+| Promise | Withstood |
+| --- | --- |
+| 1. A call ends in success, a definite error or "unknown", and never runs twice | 1,465,609 calls to services that log each execution |
+| 2. A saved file is on two disks, and reads give its bytes or an error | 965,065 saves; 166,498 files and 40,935 directories read back by new processes |
+| 3. Name changes are atomic and versioned, and never seen stale | 953,460 puts, batches, renames and removals of a few names, and 8,470,101 reads of them; 318,427 tries at crossed moves |
+| 4. Forgeries are rejected, and restrictions hold | 638,172 uses of forged, restricted or revoked capabilities, with warm caches |
+| 5. A moved service is reached within 5 s, and never the wrong object | 161 moves of a service and 185 of every server; the slowest caller took 3.99 s |
+| A queued job survives, starts at most once for each attempt allowed, has its output named when it ends, and changes nothing afterwards | 49,937 jobs, a fifth of them killed or timed out while writing |
+| A killed writer leaves the old version; its draft goes into the history, and its logs stay | 95,482 deaths, of which 60,297 had logs open |
+| Declared outputs change together, and only once the job has succeeded | 30,156 jobs, three in five of them made to fail; 297,433 looks from another machine |
+| Nobody can tell that a job's changes are committed behind it | 45,677 jobs watched through their output and timestamps, in 1,183,996 looks; 25,808 jobs of 150 random changes, compared with a local disk; 57,442 jobs that timed each step on contended names |
+| A lock excludes others, its taker sees the last holder's writes, and a holder that has lost it changes nothing | 60,878 programs of four turns with `flock` and `fcntl`, from mounts and jobs; 24,788 programs or jobs that inserted into a shared SQLite file |
+| A removed user can do nothing | 9,454 removals, about half of them after the home had been moved; 75,064 tries through caches, mounts and noted capabilities |
+| A processor's cache and profiles show a job nothing of another user's, and serve no revoked file | 43,704 jobs of two users with the same command and paths; 21,397 revocations under a running reader |
+| An owner gets back what a restricted holder moved or a mistake removed, and versions never repeat | 52,650 renames, moves, restores and revocations of sealed files |
+| A counted limit is never exceeded | Up to six counts a second of the living tasks, in every run that had this client |
+| A service on the pool is never doubled, and keeps what it has synced | 234,234 calls; 2,294 moves by draining |
+| Dependants run when, and only when, their parents have succeeded | 27,858 kills, destroys, skips and retries in a failed family; 12,983 plain dependants |
+| Each frame runs once, and a file from peers has the saved bytes | 3,567 jobs of six frames that read one 9 MiB file |
+| Appends from several mounts are all kept, and one exclusive create wins | 391,137 appends, and as many exclusive creates |
+| A listing is complete, and a sealed tree never changes | 20,382 trees sealed, and read after their originals had grown |
+| A segment gives what was written to it | 73,761 segments, read by a client and by a spawned process |
+| Servers join, retire and are expelled with no loss; an expelled processor gets no work; a foreign disk is refused untouched | 556 joins, 371 retirements, 185 servers and 423 processors expelled, and 186 foreign disks |
+| Name groups can be added while the cluster runs | 312 additions, 163 of them during another fault |
+| A planned restart, a retirement, an added group or a wrong wall clock fails no call | 702 of them |
+| A call fails only while a fault takes what it needs, or within 5 s after | 13,864 faults |
+| The cluster recovers unaided, and `wick fsck` finds nothing | Every fault |
+| An upgrade from 0.1.0 keeps everything | Two loaded clusters of five servers and 50,000 names, one stopped and one killed; 1,491 files and 261 directories read back |
+
 ## The hour on separate machines
 
 It ran on `df90cd5`, which lacks the later fixes above, with 2% loss on every machine. Twelve 4-core VMs had a server each, seven 8-core VMs
@@ -378,3 +411,46 @@ The server's disk grew from 225 to 281 and 340 MiB, just within the rule.
 This ran on commit `1f050b0`, beside builds and other tests. It applied 28 faults, among them a power cut to all servers and a move of all
 servers. The judge read 398,458 operations and found no breach. Each of the three peaks had 3.6 million calls, and none failed. Of their
 6,000 jobs, 77 were refused for full disks and 4 had an unknown outcome, all in the second peak and all excused by a fault.
+
+## Release 0.3.0
+
+**The problem.** The check judged nothing that was new since 0.2.0. Its servers had one disk, it never took two away, and it knew no recovery, rekey,
+upgrade or fleet. Its jobs read whole files, looked into no sealed tree, and never repeated a command, so they had no habits. No mount ever died.
+
+All that was added is behind `--long`. One failure of `system.promises` fails the whole suite, and the new faults have had too few runs to be called steady.
+
+| Question | Chosen | Why |
+| --- | --- | --- |
+| When may two servers be destroyed? | The clients rest until `files_short_of_third_copy` is 0, and go on once the archive has been read from the survivors | Under load some file always has two copies. Excusing its loss would have loosened every rule that reads a file |
+| Is a third copy on its disk once it is listed? | All servers lose power as soon as `stat` shows it, and the disks are searched | A read would be served by either other copy |
+| Is a desk's change durable at its return? | Its mount is killed amid a run of changes. The tree must equal a local disk's after the calls that returned, or after one more | The local disk does its part afterwards, since a pause between calls would keep them from sharing commits |
+| How is a late reply met? | Twelve busy mounts are cut off at once, mostly one way, while another machine takes their locks and names. A search looks for an order of the calls | A random partition catches about one call of each client. A round catches twelve, in 6 s |
+| How is a recovery that loses changes judged? | Last, with a load and a rule of its own | Every other rule would rightly object |
+| Did the load take the shortcuts at all? | The nodes' counters must show bytes from peers, bound trees, guessed names and changes behind a job | Otherwise a rule passes for want of work. Mounts report no counters, so a desk's shortcuts are not shown |
+| Is a missed time the machine's doing? | The record has the share of each second in which a server waited for a core. It excuses nothing | In most runs here that was 60 to 75% for the worst server, and no time was missed for it |
+
+### What it found
+
+Four long runs on 3, 5 and 12 servers applied 157 faults. They found two stalls and no wrong answer that staging had not. Reading the code and staging found the rest.
+
+| Bug | How it was found | Afterwards |
+| --- | --- | --- |
+| A `close` returned 0 and the old version stayed, if the mount lost a lock between the servers' accepting the file and their reply | While staging the next one, four closes gave no error although their files were not saved. Alone, 10 of 12. The cut-off mounts were written for it, and showed it in 4 of about 560 | Fixed |
+| After a recovery from backups, the frozen holder of a forgotten lock could change files under the next holder | Staged, since a lost lock is refused only by a mark that the recovery never wrote. One try in four | Fixed |
+| After a recovery from backups, versions repeated if a leader's clock had ever been ahead | Read: every counter skips ahead but this one, which relied on the clock. 24 names of 24; then a long run too | Fixed |
+| The last close of an empty exclusive file succeeded after another machine had taken the name | Read and staged | Fixed |
+| A server from before a recovery waited for ever if one that had joined since led a group | A long run gave it an old disk | Fixed |
+| Removing a dead desk's tree waited 2 s for each directory, several in one call, which timed out | A long run, twice | Open |
+| A draft is in no history if its directory's capability is revoked before the close, which does fail | Staged | Open |
+| A save of 70 MB through a mount gave `EIO` after its 8 s, with one of three servers down | Once, in `system.promises`. The other clients did 1,000 operations a second meanwhile | **Not explained.** 196 staged saves passed, some after restarts, moves, pauses and 30% loss |
+
+These were staged and held: a frozen job across a recovery from backups, old disks that were put back during a rekey, an append to a file whose first two
+holders were dead, and the loss of two founders just after a cluster had grown to five.
+
+Servers log "mended blob" every few seconds under this load with no damage at all. We take those for reads that reach a holder just before a small file does, but did not show it.
+
+### Where the check was wrong
+
+- A destroyed file in a sealed tree gives `ENOENT` if the job's own mount answers. The program took only `EACCES` and `ESTALE` for a refusal, and crashed.
+- A rekey starts every node with the command's own release, so it finishes an upgrade that was half done.
+- When a run is stuck, the judge reads the record while the clients still write it. Reads in its last second then seem to give what was never written.
