@@ -64,3 +64,9 @@ A transaction across groups could not create files, because its second phase mus
 create its part in the first phase would need a new call between groups, and a way to undo a create. Pending versions
 already create a file without naming it, so outputs are staged as those. That adds a commit and a transaction to a job
 whose outputs are in several groups, and nothing to one whose outputs share a directory.
+
+## A dead desk's many folders
+
+A workstation that dies in `tar x` leaves a reservation on each of its latest folders, and `rm -r` waits 2 s for each: 12 s for 30, and a call that meets several can
+time out. Revoking them together would fail closes in folders that nobody wanted. [Sharing the silence](lost-claims-shared-silence.patch) among a group's
+reservations, so that each gets one more call, took 11 s, and was dropped. The stall is a known issue.
