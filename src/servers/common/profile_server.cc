@@ -9,10 +9,10 @@
 namespace wick {
 namespace {
 
-constexpr size_t kMostBytesInAGroup = 16 << 20;
+constexpr int64_t kMostBytesInAGroup = 16 << 20;
 constexpr size_t kLargestProfile = 2 << 20;
 constexpr size_t kKeySize = 32;
-constexpr size_t kOverhead = 256;
+constexpr int64_t kOverhead = 256;
 constexpr Duration kPassPatience = 1s;
 
 // A profile is worth storing if it is this large, or if its job has come again.
@@ -109,23 +109,29 @@ class GroupProfiles final : public proto::ProfilesService, private StateMachine 
   }
 
   void keep(Kept kept) {
-    bytes_ += kept.profile.size() + kOverhead;
+    account(std::ssize(kept.profile.view()) + kOverhead);
     recency_.push_front(std::move(kept));
     by_key_[recency_.front().key] = recency_.begin();
     while (bytes_ > kMostBytesInAGroup) erase(std::prev(recency_.end()));
   }
 
   void erase(Recency::iterator kept) {
-    bytes_ -= kept->profile.size() + kOverhead;
+    account(-std::ssize(kept->profile.view()) - kOverhead);
     by_key_.erase(kept->key);
     recency_.erase(kept);
+  }
+
+  void account(int64_t bytes) {
+    bytes_ += bytes;
+    bytes_in_all_groups_ += bytes;
   }
 
   Session& session_;
   Group& group_;
   Recency recency_;  // The most recently used comes first.
   std::unordered_map<std::string_view, Recency::iterator> by_key_;
-  size_t bytes_ = 0;
+  int64_t bytes_ = 0;
+  int64_t& bytes_in_all_groups_ = session_.loop().counter("profile_cache_bytes");
   Instant stores_paid_until_ = {};
 };
 
