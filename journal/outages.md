@@ -64,7 +64,7 @@ Three runs each, in turns, on a quiet 32-core VM with 1,012 nodes. All the chang
 | The jobs' p99 then, ms | 271, 488, 625 | 341, 308, 464 |
 
 The restart's target of 3 s is missed. The processes take 0.8 s to start and every group has a leader by 1.2 s. For the next two seconds, 20 to 27 of the 32 cores
-are busy, of which the callers have only 2 to 6. We take the rest for the waiting jobs and the processors' new channels, but did not profile it.
+are busy, of which the callers have only 2 to 6. We take the rest for the waiting jobs and the processors' new channels, but did not profile it. [A later trace](restart-tails.md) accounts for them.
 A failover gained nothing that three runs can show.
 
 At five times the jobs, a `script` job cost the servers 37 core-ms, its processor's node 20, and 390 packets, with all upkeep and spinning counted in. The

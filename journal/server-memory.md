@@ -110,3 +110,22 @@ An hour cannot tell a filling cache from a leak, so `build/bench_days` runs thre
 
 From the ninth hour on, single hours ranged from 406 to 419 MiB. The means moved by 44 bytes for each job, which is within that spread, but a leak so slow is not ruled out.
 The simulator has no RocksDB, jemalloc, sandboxes or mounts, so this says nothing of those.
+
+## A steady hour
+
+Three servers, two processors and a mount ran for 75 minutes with no faults: 26,000 jobs, each in a new folder, and 111,000 saves, all removed again. `retention` was 1 minute,
+`job_memory` 2, and the file caches 32 MiB. The disks stayed at about 630 MB in all. These are means of ten minutes, in MiB:
+
+| From minute | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A processor | 65.7 | 66.1 | 66.2 | 66.2 | 66.1 | |
+| The mount | 73.3 | 73.8 | 73.6 | 74.2 | 74.2 | |
+| A server | 105 | 110 | 114 | 118 | 121 | 125 |
+| Its heap | 53.8 | 56.2 | 59.0 | 61.4 | 63.9 | 67.2 |
+
+The processors levelled off. The servers did not, although every cache with a figure had by minute 25. Heap profiles of a second such cluster found two holders, each of about a third of the rise:
+
+- **Jobs' profiles,** one for each folder. They stop at 16 MiB for each group, which this load would reach in half a day or more. They now have a figure, `profile_cache_bytes`.
+- **The leaders' record of cached names.** It is cut back once it has doubled after a holder's first hour, so not before the second has ended.
+
+Neither was made smaller, since both are bounded and save round trips. The last third is within the profiles' noise, and was not found. A run of a day would tell.
