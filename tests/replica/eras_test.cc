@@ -106,7 +106,6 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
       stop_all(rig);
       rig.put_roster_back(roster);
 
-      int splits = 0;
       // The second time, what the first recovery began is given up too.
       for (uint64_t times = 1 + random.below(2); times > 0; --times) {
         stop_all(rig);
@@ -126,18 +125,10 @@ TEST(Eras, ServersThatJoinedSinceTheCopyAreKeptOut) {
         Result<RecoveryPlan> recovered = fail(Code::unavailable);
         while (!recovered && recovered.error().code != Code::version_conflict)
           recovered = rig.recover(up_to(founders), 3s, look);
-        if (recovered) try_to_add(client, acknowledged);
+        ASSERT_TRUE(recovered) << recovered.error().message;
+        try_to_add(client, acknowledged);
         faults.join();
-        if (!recovered || !rig.await_settled()) {
-          // Some founders have caught up from the later servers, while others went on by themselves. The
-          // command or the status says so, and the operator restores the copies again.
-          ASSERT_TRUE(!recovered || rig.describe().contains("a choice between two histories"))
-              << rig.describe();
-          ASSERT_TRUE(founders_know_a_later_member(rig, founders)) << rig.describe();
-          ASSERT_LT(++splits, 2);
-          ++times;
-          continue;
-        }
+        ASSERT_TRUE(rig.await_settled()) << rig.describe();
         try_to_add(client, acknowledged);
         for (const auto& node : rig.nodes()) rig.start(node.id);
         expect_kept(rig, client, acknowledged, founders);
@@ -286,6 +277,27 @@ TEST(Eras, AnyServersGoOnAtAnyMomentAndTheRestRejoinOrStop) {
   }
   EXPECT_GT(rejoined, 0);
   EXPECT_GT(stopped, 0);
+}
+
+TEST(Eras, AChangeInAnyOneGroupKeepsAServerOut) {
+  for (GroupId group = 0; group < kFoundedGroups; ++group) {
+    SCOPED_TRACE(group_name(group));
+    Rig rig;
+    rig.run(3, [&](Rig::Client& client) {
+      // It holds in later eras too.
+      if (group % 2 == 1) must(rig.recover(up_to(3)));
+      ASSERT_TRUE(rig.await_settled());
+      rig.loop().sleep_for(5s);
+      for (const ServerId server : up_to(2)) rig.machine(server).remember_disk();
+      must(client.add(group));
+      rig.loop().sleep_for(1s);
+      stop_all(rig);
+      for (const ServerId server : up_to(2)) go_back(rig, server);
+      must(rig.recover(up_to(2)));
+      rig.start(3);
+      EXPECT_TRUE(stops(rig, 3));
+    });
+  }
 }
 
 TEST(Eras, AServerThatWasLeftOutRejoinsAlthoughANewcomerLeads) {
