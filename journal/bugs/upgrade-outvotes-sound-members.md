@@ -15,8 +15,8 @@ revocation under 0.2.0 kept it as an unknown field, and those that replayed it f
 | Have every member copy its leader's state at the upgrade | It would hide a replay that gives another *answer*, and it copies every store |
 
 **Others like it.** One server's log was kept from each cluster of the earlier builds' own system tests. It was replayed by that build and by this one,
-each patched to flush at every write, and the two stores were compared key by key. That was 183,190 entries from 102 clusters of 0.2.0, and 138,573 from 24
-of 0.1.0. One of them says nothing, since its recovered server led alone and logged more. These differences remain, and none reaches a digest:
+each patched to flush at every write, and the two stores were compared key by key. That covered 103 clusters of 0.2.0, 24 of 0.1.0 and 41 of `eab1873c`, with 970,000 keys
+in all. One of them says nothing, since its recovered server led alone and logged more. These differences remain, and none reaches a digest:
 
 | Record | Differs in | Why it is harmless |
 | --- | --- | --- |
