@@ -19,6 +19,20 @@ page = (ctypes.c_char * 1).from_buffer(mmap.mmap(os.open(sys.argv[1], os.O_RDONL
 state = ctypes.create_string_buffer(1)
 exit(ctypes.CDLL(None).mincore(page, 1, state) == 0 and not state.value)"""
 
+# Each `mkdir` makes Linux look the name up again.
+READS_BESIDE_LOOKUPS = """import os, sys
+def works(call):
+    try:
+        return call() or True
+    except OSError:
+        return False
+rival = os.fork()
+while not rival:
+    works(lambda: os.mkdir(sys.argv[1]))
+print(sum(works(lambda: os.close(os.open(sys.argv[1], os.O_RDONLY))) for _ in range(3000)))
+os.kill(rival, 9)
+os.wait()"""
+
 
 class SealedTrees(MountTest):
     shape = {"processors": 1, "workstations": 2}
@@ -114,6 +128,12 @@ class SealedTrees(MountTest):
         self.cluster.run("cap", "revoke", f"{self.name}/d/lib/other")
         done = self.job(f"{BOUND}; cat kit/lib/small kit/lib/other || kit/tool works")
         self.assertEqual((done.stdout, done.stderr.count(b"Permission denied")), (b"works\n", 2))
+
+    def test_no_lookup_gives_a_revoked_file_its_permissions_back(self):
+        self.job(f"{BOUND}; cat kit/lib/small")
+        self.cluster.run("cap", "revoke", f"{self.name}/d/lib/small")
+        done = self.job(f"{BOUND}; python3 -c '{READS_BESIDE_LOOKUPS}' kit/lib/small")
+        self.assertEqual(done.stdout, b"0\n")
 
     def test_nothing_leaves_a_job_whose_frozen_processor_has_missed_one(self):
         ask = self.start_shell()

@@ -118,16 +118,25 @@ Result<void> SealedTrees::check(const Inode& inode) {
   });
 }
 
-void SealedTrees::give(Request& request, const InodeRef& inode, const std::shared_ptr<SealedTree>& tree) {
+void SealedTrees::give(Request& request, const InodeRef& inode, const std::shared_ptr<SealedTree>& tree,
+                       bool is_permitted) {
   fuse_entry_out out = {.nodeid = inode->id,
                         .entry_valid = kForEver,
                         .attr_valid = kForEver,
                         .attr = inodes_.attributes(*inode)};
-  if (tree->is_doubted(*inode)) out.attr_valid = 0;
+  if (tree->is_doubted(*inode) || !is_permitted) out.attr_valid = 0;
+  if (!is_permitted) out.attr.mode &= ~ALLPERMS;
   inodes_.remember(inode);
   if (inode->lookups == 1) tree->add(*inode);
   known_.try_emplace(inode->id, tree);
   if (!request.answer_with(out)) forget(inode->id, 1);
+}
+
+// Another thread's open may use the mode in this reply instead of the one that it has asked for.
+Result<void> SealedTrees::give_again(const Call& call, const InodeRef& inode) {
+  const bool is_permitted = !call.tree->is_doubted(*inode) || check(*inode);
+  if (!call.request.is_answered()) give(call.request, inode, call.tree, is_permitted);
+  return {};
 }
 
 void SealedTrees::forget(uint64_t id, uint64_t lookups) {
@@ -153,10 +162,8 @@ Result<void> SealedTrees::look_up(const Call& call, const std::string& name) {
   if (!call.tree) return look_up_tree(call.request, name);
   if (name.size() > kMaxNameSize) return call.request.refuse(ENAMETOOLONG);
   // Linux sometimes asks again. An error would make it take the name from every job that is using it.
-  if (const InodeRef known = child_of(*call.inode, name); known && known->lookups > 0) {
-    give(call.request, known, call.tree);
-    return {};
-  }
+  if (const InodeRef known = child_of(*call.inode, name); known && known->lookups > 0)
+    return give_again(call, known);
   NameCache& names = client_.session.name_cache();
   auto found = WICK_TRY(read_names_(
       [&](const Client& client) { return names.lookup(client, call.inode->entry.capability, name); }));
@@ -177,8 +184,8 @@ Result<void> SealedTrees::look_up(const Call& call, const std::string& name) {
     return {};
   }
   entry->name = name;
-  const InodeRef known = child_of(*call.inode, name);
-  give(call.request, known ? known : inodes_.add(call.inode, *entry), call.tree);
+  if (const InodeRef known = child_of(*call.inode, name)) return give_again(call, known);
+  give(call.request, inodes_.add(call.inode, *entry), call.tree);
   return {};
 }
 

@@ -55,7 +55,9 @@ class SealedTrees {
 
   Result<void> look_up(const Call& call, const std::string& name);
   Result<void> look_up_tree(Request& request, const std::string& name);
-  void give(Request& request, const InodeRef& inode, const std::shared_ptr<SealedTree>& tree);
+  void give(Request& request, const InodeRef& inode, const std::shared_ptr<SealedTree>& tree,
+            bool is_permitted = true);
+  Result<void> give_again(const Call& call, const InodeRef& inode);
   void forget(uint64_t id, uint64_t lookups);
   Result<void> describe(const Call& call);
   Result<void> list(const Call& call, uint64_t offset, size_t size);
