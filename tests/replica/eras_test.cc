@@ -295,7 +295,9 @@ TEST(Eras, AChangeInAnyOneGroupKeepsAServerOut) {
       for (const ServerId server : up_to(2)) go_back(rig, server);
       must(rig.recover(up_to(2)));
       rig.start(3);
-      EXPECT_TRUE(stops(rig, 3));
+      ASSERT_TRUE(stops(rig, 3));
+      // If it had entered, the group's conflict would stop it too, but only after it had served.
+      EXPECT_LT(rig.node(3).replicas->era(), rig.node(1).replicas->era());
     });
   }
 }
