@@ -454,3 +454,14 @@ Servers log "mended blob" every few seconds under this load with no damage at al
 - A destroyed file in a sealed tree gives `ENOENT` if the job's own mount answers. The program took only `EACCES` and `ESTALE` for a refusal, and crashed.
 - A rekey starts every node with the command's own release, so it finishes an upgrade that was half done.
 - When a run is stuck, the judge reads the record while the clients still write it. Reads in its last second then seem to give what was never written.
+- The interrupted rekey killed servers that its command had already told to stop. That crashed the last run on three servers, which was not repeated.
+
+### The last check
+
+[The manual](../docs/promises.md#the-last-check) has its counts. It ran on `cce6b9b`, and the large run was:
+
+    check.py FOLDER --long --servers 12 --processors 700 --workstations 300 --disks 1 --hold 6 --seed 3 --seconds 420 --peak 90
+
+In its third peak, the calls that were held back rose over 5 s to all 60,000 a second, and ended after 12 s. Eight servers had paused 15 s before, two name groups had just been
+added, and a processor joined and another was expelled meanwhile. The worst server waited for a core for 72% of those seconds, and for 77% of the minute before, in which no call
+failed. The check's own clients did more than before, so the servers' starvation does not explain it. The benchmark's own share of the cores was not recorded.

@@ -85,7 +85,9 @@ def rekey(ground: Ground) -> Iterator[object]:
     with contextlib.suppress(subprocess.TimeoutExpired):
         shell(*words, env=ground.environment(), timeout=(seconds := random.choice([0.05, 0.2, 0.5, 1, 2])))
     ground.status()
-    ground.kill([name for name in ground.servers if ground.nodes[name]["up"]])
+    for name in (name for name in ground.servers if ground.nodes[name]["pid"]):
+        with contextlib.suppress(ProcessLookupError):  # The command may have told it to stop.
+            ground.kill([name])
     for disk in (disk for name in ground.servers for disk in ground.disks_of(name)):
         disk.cut_power()
     shell(*words, env=ground.environment())
