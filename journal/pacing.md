@@ -41,7 +41,7 @@ the calendar is full. So it needs no count of its clients.
 - **It still fired at the peak after that,** with overhead of 115 to 136 ms at p50 and up to 3.2 s at p99, on 1,012 nodes. A short
   stall started it, and a server whose usual load was near 0.6 of its measured capacity never drained its calendar again. We had
   suspected the recalls of claims. Pacing now begins with a trial of 600 ms at 0.9 of the capacity, repeated every 15 s, and the same
-  runs gave 69 and about 210. It did not protect real jobs at twice the capacity: [their p99 was 7.5 s](targets.md).
+  runs gave 69 and about 210. It did not protect real jobs at twice the capacity: [their p99 was 7.5 s](targets-of-0.2.0.md).
 - **A lost request held its whole channel** for up to 2 s after a storm of handshakes, since the turn waited for it and its timer had been
   set by the storm's round trips. A timer is now at most 200 ms, unless the path itself is longer.
 

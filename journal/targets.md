@@ -1,94 +1,93 @@
-# Targets for 0.2.0
+# Targets for 0.3.0
 
-[Performance](../docs/performance.md) has the methods. A figure marked *busy* was taken beside other work, at a load of 45 to 250
-on 32 cores, and is only a rough guide.
+[Performance](../docs/performance.md) has the commands. Each cell gives every run, in order. Where both releases have figures, they took turns, 0.2.0 (`632b966`) first.
+0.3.0 is `cce6b9b9`, which lacks a later fix to sealed trees; these loads use none. No job or call failed in a studio run.
 
-## Real programs
+The VM had 32 cores and ran nothing else, but its host was shared. Its cores waited for the host 582, 2 and 53 s in all during 0.2.0's three turns, and 47, 12 and 4 s during
+0.3.0's, which were longer. **So 0.2.0's second run is the fair one to compare with.** A row marked *busy* ran on another machine, at a load of 15 to 145, on a build up to
+two hours older. A row marked *earlier* is from the page that it links, and was not repeated.
 
-These are the mix's overheads in milliseconds, at p50 and p99. The first three rows took turns on one VM.
+An earlier sitting ran the rivals, offload, overload, a server's cores and 0.2.0's frames, but its output was lost unread, and there was no time to repeat it.
 
-| Commit | Runs |
-| --- | --- |
-| 0.1.0 | 105, 864; 98, 811; 109, 906 |
-| `bb7cb0d`, before claims on single names | 66, 184; 67, 204; 74, 217 |
-| `a725c87` | 93, 354 (the VM's first run); 64, 164; 63, 155; 61, 163 |
-| 0.1.0, on a VM whose host starved it | 588, 6,574; 264, 3,129; 85, 759 |
-| `4c2bd40`, in turns with those | 101, 354; 295, 1,057; 79, 270; 108, 309 |
+## Short jobs and desks
 
-One run of an earlier build, on a VM that waited 936 s for its host in all, reached 17.5 s at p99 with no failure.
+0.2.0 was given the new kinds of job. Its generator reads outputs without `lookup_to_read`, which saves 0.3.0's a round trip. Pairs are p50/p99.
 
-| Work | Target | Measured | Verdict, and the bottleneck |
-| --- | --- | --- | --- |
-| The mix, p50 | 25 ms | 61 to 64 | **Missed.** The control is 7 to 10, and about 17 is the launch, the commit, the report and the read. The rest is mostly [FUSE crossings](first-runs.md#what-is-left), at 50 to 115 µs each, of which the waking of a virtual core is the largest part |
-| The mix, p99 | Control + 50 ms | Control + 113 to 126 | **Missed.** A cold `toolchain` sets it: [40 MB cost its processor 220 ms of work](short-transfers.md), with a flat profile. `unpack` and `make` come next |
-| Each kind's p50 | 35 ms | 36 to 125 | **Missed** by all, `query` and `script` narrowly. `gcc` and `wrapper` are level with 0.1.0, which knew GCC by name, but for 10 ms more on a warm processor |
-| Round trips, cold | 10 | `python` 16, `clang` 19, `make` 17 | **Missed.** Nine are in every job. [A hot directory's lookups](name-claims.md) are most of the rest |
-| Round trips, first of a kind | Python 32, Clang 11 | 44; 19 | **Missed;** they were 96 and 34. [Two for each package's folder](first-runs.md#what-is-left) |
-| Blender in the name space | +0.6 s; +3% | +0.74 s; +2%. Earlier builds: +0.32 and +0.37 s | Warm met. Cold met in two runs of three. Its first run ever is +2.1 s |
-| 300 MB of textures | +0.3 s; +3% | +0.40 s; -1% | Warm met. Cold **missed**: [new pages and the cost of each packet](cold-bytes.md) |
-| Imports | +0.4 s; +3% | +0.43 s; +57%. Earlier builds: +20 to 39% warm | **Missed.** 1,340 requests cross FUSE |
-| `venv` | +10% | +24 to 48% | **Missed.** 14,500 requests cross FUSE; it waits only 0.13 s for servers |
-| Ninja with GCC; with Clang | +15% | +40% for both | **Missed.** [Ninja's one thread waits about 15 ms for each job](builds.md). More slots than cores was not run |
-| Ninja, all ccache hits | 1.5 s | 2.8 s | **Missed,** for the same reason |
-| Writing 1 GB | 1 GB/s | 700 to 910 MB/s | **Missed.** [One disk holds both copies](large-writes.md) |
-| Eight frames read 1.2 GB | 2 GB/s; +10% | About 0.45 GB/s; +8% | Warm met. Cold **missed**: [two holders send 2.1 GB/s in all](crowds.md) |
-| `stat` | A million a second | 5.7 to 7.1 million | Met |
-| One mapped file | One copy | 200 MiB | Met, with Linux 6.9 and `CAP_SYS_ADMIN` only |
-| Eight frames run `mkdir -p` | No stall | 45 to 53 ms with no loss, *busy* | Met. A loop on a `mkdir` lock still takes about 0.8 s |
-| A restarted peer | A few round trips | 90 ms, from 4 s, *busy* | Met |
-| `ls -l` of 8,400 names; of 2,000 being written | No cliff | 0.3 s; 0.05 s, *busy* | Met. 300 listers ran only in small, in the simulator |
-| Many open outputs | No extra bytes | 1.0 times | Met, up to about 1,100 outputs |
-| Slurm on MooseFS | 2 times on each kind; 10 at p99 | 4.2 to 21 times; 35 | Met, in one round on 8 nodes, on `9875e93` |
-| Separate machines | Confirm | p50 115 and p99 575 with 150 processors; 160 and 920 with 700 | Slower, on a slow tunnel. 0.1.0 was not run there |
+| Figure | Target | 0.2.0 | 0.3.0 | Verdict |
+| --- | --- | --- | --- | --- |
+| The mix at the peak, ms | 25/control + 50 | 66/218, 65/197, 65/212 | 65/175, 60/147, 57/145 | **Missed;** [where the time goes](peak-traces.md) |
+| Its control | | 7/40, 9/46, 6/46 | 9/45, 11/48, 9/42 | |
+| Untuned programs, with no frames | 30/control + 75 | Not measured | Not measured | |
+| The same, beside two heavy frames a second | | 200/543, 152/409, 273/960 | 74/216, 71/193, 72/206 | p50 **missed.** p99 is within the margin, of a control that the load has made slow |
+| Their control | | 65/646, 49/455, 97/1,288 | 26/215, 24/223, 25/204 | |
+| Those frames, s | | 6.8/13.3, 3.6/9.9, 10.2/16.7 | 1.1/3.3, 1.0/3.0, 1.2/2.9 | |
+| Busy cores meanwhile | | 27, 27, 28 | 21, 22, 22 | |
+| Round trips in a busy folder: the mean of `round_trips.py all --rounds 3`, *busy* | 7 | 24.3, 22.9, 25.1 | 12.3, 11.5, 13.2 | **Missed;** [what is left](short-jobs-round-trips.md) |
+| What a busy folder itself costs | None | Not measured | Not measured | [Earlier work](busy-folders.md) |
+| Warm imports; `venv` | + 3%; + 10% | Not measured | Not measured | |
+| CMake: cold; one edit; configuring | 1.03; 1.1; 1.5 times | Not measured | Not measured | |
+| Ninja with short compiles | + 10% | Not measured | Not measured | |
+| A small file in `tar x`; in `cp -r`, ms | 2 | Not measured | 6.0, 5.8, 5.3; 4.9, 4.9, 4.1 | **Missed;** [one round trip is not built](one-round-trip.md) |
+| `git status` just after a checkout, times local | 2 | Not measured | 12, 14, 12 | **Missed** |
+| Saving a scene, MB/s | 500 | Not measured | 503, 537, 680 | Met |
+| Playing frames, MB/s | 1,150 | Not measured | 1,191, 1,043, 1,267 | **Missed** in one run |
 
-[Programs outside the benchmark](first-runs.md) had cliffs of up to 883 round trips. [Most are gone](name-claims.md). SQLite still waits three for
-each `fsync`.
-
-One script that nothing was tuned on runs `rsync -a` of 140 headers, zips the copy and hashes it. At 2% loss and a 1 ms round trip, on one
-processor, three runs took 300 to 337 ms, against 3,451 to 3,574 for 0.1.0, not in turns. A local disk took 105. All hashes were equal.
-
-## Servers
-
-| Work | Target | Measured | Verdict, and the bottleneck |
-| --- | --- | --- | --- |
-| Small calls, 1 to 8 cores | 6 times; a million | 9.5 times and 423,000; 503,000 at 2% loss; 1.7 million in batches | The ratio is met for reads that recur, and is 5.8 for others. A million is **missed**: [Linux's UDP path](reply-cache.md) is three quarters of a shard's 9 to 14 µs |
-| File bytes | 3 GB/s from one server | 2.1 GB/s from three | **Missed.** The cost of each packet, at both ends |
-| A hot directory | 3 times | 9.5 times | Met for reads that take no lease. A mount's leased reads still run on the first loop |
-| Changes, 1 to 8 cores | 4 times | 1.6 times | **Missed.** One loop applies them. Groups on several loops are not built |
-| More groups while running | Built | Up to 48 | Met. Their gain on more than 12 servers was not measured |
-| Five times the peak | 95%; twice the p99 | 64% of jobs and 82% of calls; p99 18 s; one job failed | **Missed.** [Probably the tunnel](separate-machines.md), which was not measured. Five times the calls alone were all served |
-| Twice the capacity | Twice the usual p99 | 489, 571 and 770 ms, or 3 to 5 times. An earlier build on a slower VM: 1,193 | **Missed,** from 7.5 s. Not profiled further |
-| A leader fails | 350 ms | 432 to 497 for calls and 407 to 466 for jobs' p99. An earlier build: 537 and 509 | **Missed.** [The 330 ms lease, then the successor's backlog](failover.md) |
-| No false election at five times the peak | An hour | None in 15 s | Not shown. With 5,000 nodes, leaders changed a few times unexplained |
-| Most servers restart | 2 s | 6.8, 6.9 and 9.4 s; 5.3 to 7.9 on another VM | **Missed, and slower than 0.1.0,** which took 5.8 to 6.6 in turns with it. [A backlog of 200,000 calls, and a handshake for each node and group](failover.md) |
-| A server's memory | Level | 228, 239 and 247 MiB by thirds of the hour at 1,012 nodes. With 3 servers, 228, 267 and 283 in 24 minutes | **Missed.** [Kept replies are now level](server-memory.md), and the rest rose with the data on its disk. A busy processor was [still filling its table of ended processes](outside-check.md#the-hour-on-separate-machines) |
-| 5,000 nodes | The peak's figures; no growing cost | 220 and 852 ms with no long tasks; 482 and 9,841 with them | No node's cost grows. With long tasks **missed**: two of the machines were saturated |
-| 40 million files | The peak's figures | 433 and 1,694 ms, against 355 and 1,557 without reading them | Near that slow rig's own figures. The files had 32 bytes |
-
-## Faults and wrangling
-
-All but the last three rows are *busy*.
-
-| Work | Target | Measured |
+| Untuned program, beside frames | Local, ms | Overhead in 0.3.0 |
 | --- | --- | --- |
-| A close with 10,000 descriptors | As with none | 3.3 ms for both |
-| A dead processor's log | All but 2 s | 0.15 to 0.95 s lost |
-| A failed job with 50,000 dependants | No elections | None, and 1,909 tasks a second |
-| A restart with 19 million tasks | No storm | A job ran after 1.0 to 1.8 s |
-| A service moves | 5 s | 3.1 to 3.4 s |
-| gcov; SQLite under faults | 200 runs; every row | Both met |
-| `..` through a directory of mode 0 | Refused | **Not done.** [Linux checks it only with `default_permissions`](five-rules.md), at a round trip for each path through a busy directory |
-| A thin kernel | Under 5,000 lines | **6,600.** It no longer follows leaders or has shards, but has gained pacing, parity and the check of the clock |
-| The outside check | An hour at 1,012 nodes, on the final commit | **Not on the final commit.** [The hour on `df90cd5`](outside-check.md#the-hour-on-separate-machines) gave no wrong answer in 2.87 million operations and 117 faults, but broke the rule `levels` three times. Later fixes had only short runs |
+| `sox` | 62 | 61/141, 54/105, 56/107 |
+| `rsvg` | 66 | 107/190, 96/151, 102/163 |
+| `pngquant` | 59 | 50/105, 48/110, 48/85 |
+| `cwebp` | 61 | 66/154, 60/94, 60/101 |
+| `assimp` | 40 | 93/169, 89/183, 90/206 |
+| `exiftool` | 224 | 157/248, 148/214, 144/290 |
+| `glslang` | 103 | 77/152, 73/148, 80/200 |
+| `dot` | 34 | 51/103, 51/99, 49/93 |
 
-## Slower than 0.1.0
+## Heavy frames
 
-Besides the restart of most servers, above, these are slower. Each was measured in turns with it, two or three times, on a quiet 8-core VM.
+| Figure | Target | 0.2.0 | 0.3.0 | Verdict |
+| --- | --- | --- | --- | --- |
+| Overhead with 48 at once, s | 2/3 | Not measured | 3.7/7.3, 2.6/5.5, 2.6/8.6 | **Missed;** [the first wave](first-wave.md) |
+| Useful GB/s | 2 | Not measured | 0.98, 1.23, 1.04 | **Missed** |
+| That, against MooseFS | Twice | Not measured | Not measured | |
+| Bytes on the wire for each useful one | 1.5 | Not measured | 0.93, 0.88, 0.93 | Met |
+| Core-seconds for each useful GB | 12 | Not measured | 13.8, 11.9, 12.9 | **Missed** in two runs. The processors spend 71% of it |
+| The same for a streamed GB, with offload | 2 | Not measured | Not measured | |
+| Compiles beside the frames, p99 (control), ms | Control + 100 | Not measured | 504 (150), 312 (92), 775 (270) | **Missed** |
+| Copies that servers send: the worst of five cases of `pool.py --processors 48`, *busy* | 3, to 100 readers | 83, 72, 75 | 2.5, 2.6, 1.9 | Met in these. 100 readers were not run, and [shuffled files and jobs at their launch](pool-cache.md) **miss** it |
+| The slowest frame when a server dies | + 1 s | Not measured | Not measured | |
+| Crossings of a 40 ms link | About one | Not measured | Not measured | |
 
-| Work | 0.1.0 | Now | Why |
-| --- | --- | --- | --- |
-| Tasks that do nothing, each second | 916 to 1,096 | 659 to 767 | [Each sandbox has more mounts](builds.md). The profile is flat |
-| `cp -r` of 559 files on a workstation's mount | 3.0 to 3.4 s | 4.6 to 5.1 s | A pending version and its naming are two commits |
-| `tar x` of them there | 3.5 to 5.2 s | 5.4 to 5.5 s | The same, and a commit for each exclusive create |
-| Batched lookups each second, on `wick up`'s defaults, with no loss | 484,000 to 605,000 | 373,000 to 454,000 | Each server's first loop is full in both. A lookup costs it about 7 µs instead of 6, and no function has a tenth of that |
-| The first read of 1.26 GB that has just been written, against `bb7cb0d` | 0.9 s | 2.2 s | [Long uploads stay out of the servers' memory](large-writes.md) |
+## Scale and failures
+
+| Figure | Target | 0.2.0 | 0.3.0 | Verdict |
+| --- | --- | --- | --- | --- |
+| Most servers restart, s | 3 | Not measured | 5.72, 3.63, 3.92 | **Missed,** and the first run is over the promised 5 s; [the limit](restart-tails.md) |
+| A leader fails: the longest call, ms | 350 | Not measured | 597, 407, 361 | **Missed** |
+| Five times the peak | All served; twice the p99 | Not measured | [*Earlier*](outages.md), with one kind of job: 266,000, 260,000 and 269,000 calls of 300,000 | **Missed** |
+| 5,000 nodes with 4,000 long tasks | The peak's figures; no false election | Not measured | Not measured, but for [the simulator](outages.md#5000-nodes) | |
+| Twice the servers' capacity | Twice the p99 | Not measured | Not measured | |
+| 700 processors boot and start a shot, s | 10 | Not measured | [*Earlier*](outages.md): 5.3 to 5.9, with frames of `true` | Not shown for a real shot |
+| Memory under churn | Level | Not measured | [*Earlier*](server-memory.md): a processor's is level, and a server's rose by 24 MiB an hour | **Missed** for servers |
+
+## Disks
+
+| Figure | Target | 0.2.0 | 0.3.0 | Verdict |
+| --- | --- | --- | --- | --- |
+| Unreadable files of 1,000, when two random servers of twelve are destroyed a minute after the saves, beside one writer, *busy* | None | 17, 16, 18 | 0, 0, 0 | Met |
+| Elections in 20 s of a scrub on modelled hard disks, *busy* | None | 63, 101, 167 | 0, 0, 0 | Met |
+| Elections in a repair, with the log elsewhere, *busy* | None | 0, 0, 4 | 0, 0, 0 | Met |
+| That repair's share of the disks' speed: four servers with a disk each, and 800 files, *busy* | 60% | 10, 11, 23 | 36, 34, 40 | **Missed;** [seeks](repair-in-runs.md) |
+| A small job's p99 beside large outputs or a repair | Twice its idle p99 | Not measured | Not measured | |
+| Raw bytes for 90 TB, by arithmetic | 135 TB | 180 | 270 | **Missed;** [erasure coding is not built](erasure-coding.md) |
+| The index at 1 PB | 2 GB of memory; minutes for a disk | Not measured | [*Earlier*](../docs/guide/hardware.md#the-index): 1 GB; about 20 minutes | Met, by arithmetic from three sizes |
+
+## Slower than 0.2.0
+
+Readers in a crowd now spare the servers, but often take longer. These are a reader's median seconds for 64 MiB in those runs of `pool.py`, *busy*. The cause was not sought.
+
+| Case | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| `apart` | 0.14, 0.14, 0.19 | 0.19, 0.27, 0.29 |
+| `small-files` | 1.28, 0.84, 1.44 | 2.86, 4.09, 0.59 |
+| `own-tiles`, a quarter of the bytes | 1.32, 0.97, 1.31 | 2.25, 2.47, 0.93 |

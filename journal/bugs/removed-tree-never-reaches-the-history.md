@@ -13,7 +13,7 @@ batch. Renaming a queued file, adding to it, and linking it before removing its 
 no commit.
 
 **Cost.** A job waits for one commit whenever it removes or replaces a file that it has just closed, and its temporary
-files take room until they leave the history, as a workstation's do. The builds in docs/performance.md were measured
+files take room until they leave the history, as a workstation's do. The builds in journal/figures-of-0.2.0.md were measured
 before this.
 
 **Test.** The two tests of restoring in tests/system/test_mount_behind.py. A test in test_mount_claimed_names.py
