@@ -3,6 +3,6 @@
 
 namespace wick {
 
-VersionRange built_versions() { return {.oldest = 4, .newest = 4}; }
+VersionRange built_versions() { return {.oldest = 4, .newest = 5}; }
 
 }  // namespace wick
