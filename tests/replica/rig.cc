@@ -71,6 +71,7 @@ ServerId Rig::enrol() {
   const auto id = static_cast<ServerId>(nodes_.size() + 1);
   const std::string name = "s" + std::to_string(id);
   nodes_.push_back({id, &world_->add_machine(name)});
+  node(id).versions = first_release;
   proto::ServerRecord& record = *roster_.add_servers();
   record.set_id(id);
   record.set_name(name);

@@ -49,6 +49,9 @@ class Rig : private Resolver {
   explicit Rig(uint64_t seed = 1, const ReplicaLimits& limits = {});
   ~Rig() override;
 
+  // What a server runs when it is made.
+  VersionRange first_release = built_versions();
+
   // Founds a cluster, and runs `body` once every group serves.
   void run(size_t founders, const std::function<void(Client&)>& body);
 

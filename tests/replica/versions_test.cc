@@ -52,6 +52,8 @@ Addition ten() {
 
 class ClusterVersion : public ::testing::TestWithParam<uint64_t> {
  protected:
+  ClusterVersion() { rig_.first_release = kThis; }
+
   Rig rig_{GetParam()};
 };
 INSTANTIATE_TEST_SUITE_P(, ClusterVersion, ::testing::ValuesIn(seeds(1)));
