@@ -56,8 +56,10 @@ class Releases {
  private:
   static constexpr size_t kMostInHand = 64;
 
+  // A release gets its ticket only once its thread runs, and somebody else may just have read it.
   void drain() {
-    if (connection_.drain()) loop_.yield();
+    connection_.drain();
+    loop_.yield();
   }
   bool none_before(uint64_t number) const { return in_hand_.empty() || *in_hand_.begin() >= number; }
   void wait_for_those_before(uint64_t number) {

@@ -104,10 +104,9 @@ bool Connection::receive() {
   return true;
 }
 
-bool Connection::drain() {
+void Connection::drain() {
   int count = 0;
   while (watch_ && count < kMostDrained && receive()) ++count;
-  return count > 0;
 }
 
 // The descriptor's number stays taken, since libfuse and threads that were left behind still use it.

@@ -28,8 +28,8 @@ class Connection {
 
   // Starts serving. `on_request` is called before each operation. Neither function may block.
   void listen(std::function<void(const fuse_in_header&)> on_request, std::function<void()> on_end);
-  // Dispatches the requests that Linux has queued. False if there were none. Never blocks.
-  bool drain();
+  // Dispatches the requests that Linux has queued. Never blocks.
+  void drain();
   ReadsInHand& reads() { return reads_; }
   // Whether a descriptor that bypasses the pages can have a shared mapping, as from Linux 6.6 on.
   bool maps_direct_files() const { return maps_direct_files_; }
