@@ -17,6 +17,8 @@ enum class Gate : ProtocolVersion {
   checked_commands = 4,
   // Each entry's writes go into a digest, which members compare.
   state_digests = 4,
+  // One command gives different versions to entries of the same name in different directories.
+  versions_by_name = 5,
 };
 
 constexpr bool is_open(Gate gate, uint32_t version) { return version >= std::to_underlying(gate); }

@@ -65,6 +65,22 @@ struct Holder {
   Result<proto::ClaimedDirectory> granted;
 };
 
+TEST(Batches, APathHasAnotherVersionOnceItsDirectoryIsReplacedByOneOfTheSameBatch) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    Holder holder(cluster.client(), names.make("/a/b"));
+    for (int index = 0; const char* name : {"live", "next"}) {
+      const Capability spare = must(Capability::from_wire(must(holder.granted).spares(index++)));
+      holder.mkdir(name, spare.object);
+      holder.symlink(spare, "cut");
+    }
+    must(holder.commit());
+    const uint64_t version = names.get("/a/b/live/cut").version;
+    must(names.rename(names.at("/a/b/live"), names.at("/a/b/previous")));
+    must(names.rename(names.at("/a/b/next"), names.at("/a/b/live")));
+    EXPECT_CODE(names.put("/a/b/live/cut", "stale", {.if_version = version}), Code::version_conflict);
+  });
+}
+
 TEST(Batches, OthersMeetWhatWasLeftBehindAndTheDirectoryIsNotClaimedAgainAtOnce) {
   with_names([](SimCluster& cluster, NameSpace& names) {
     const Capability top = names.make("/a/b");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/directory/keys.h"
 #include "servers/directory/name_group.h"
@@ -48,6 +49,8 @@ uint64_t Versions::after(uint64_t floor) {
 }
 
 uint64_t Versions::for_entry(uint64_t directory, const std::string& name, uint64_t floor) {
+  // One directory may be renamed into the other's place, and a path then leads to the other's entry.
+  if (is_open(Gate::versions_by_name, transaction_.version())) directory = 0;
   if (format_ >= kFirstFormatWithPassingFiles && !given_to_.emplace(directory, name).second) {
     given_ = 0;
     given_to_ = {{directory, name}};
