@@ -1,10 +1,12 @@
 # One connection for sealed trees
 
+It has been [deleted](#why-it-was-deleted). `sealed-trees.patch` has its code and its page of the manual.
+
 **The problem.** Each job has a FUSE connection of its own, so Linux starts it with no names and no pages. A warm import of NumPy, SciPy, pandas
 and h5py sent 7,187 requests: 1,604 opens, 1,412 releases, 816 lookups, 690 reads and 812 listings. It slept 3,166 times, against 7 on ext4.
 [Passthrough](profiles-and-shared-pages.md) had shared the pages, and was deleted for showing one user another's bytes.
 
-**The result** of [the design](../docs/internals/sealed-trees.md) was 204 sleeps, nearly all for the folders above the tree, and 38 once busy folders were mirrored.
+**The result** of the design was 204 sleeps, nearly all for the folders above the tree, and 38 once busy folders were mirrored.
 System time fell from 258 to 188 ms, against 160 to 183 on ext4, on a VM at a load of 110. A cold processor sleeps 5,400 times instead of 4,400,
 since nothing gives it the names ahead. Warm jobs at first emptied their profiles, by making no requests.
 
@@ -58,3 +60,14 @@ So the index and the prefilling of names stay, for all that is not sealed.
 | Local | 581 to 688 | 626 to 716 |
 | Cold | 1,133 to 1,224 | 1,051 to 1,134 |
 | Warm | 1,046 to 1,186 | 732 to 760 |
+
+## Why it was deleted
+
+The shared connection was a second file system, and had to repeat every rule of the first. The independent check of release 0.3.0 found
+[seven rules that it had missed](bugs/sealed-trees-were-a-second-file-system.md), one of which lost a save.
+
+| Option | Verdict |
+| --- | --- |
+| Mend each case | Not built. glibc's own walkers make their calls past the preloaded library, so the second device number cannot be hidden. With no opens, the connection cannot learn who has read a file either |
+| Bind only for jobs that declare no outputs | Not built. It ends the loss and leaves the other six |
+| **A job has one mount** | Chosen. By the table above, a warm import goes back from about 0.75 s to about 1.1 s |

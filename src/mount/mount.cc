@@ -25,7 +25,6 @@ class FuseMount final : public Mount {
   std::string prepare_for(mount::CommandLine command) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.dropped_outputs.begin(command);
-    if (isolated_) tree.bindings.allow(command.directory);
     if (tree.behind.enabled() && caches_ != nullptr)
       tree.behind.habits().begin(command, caches_->profiles,
                                  std::bind_front(&mount::DeclaredOutputs::may_cover, &tree.outputs));
@@ -38,7 +37,6 @@ class FuseMount final : public Mount {
     tree.outputs.declare(outputs, mounts);
     tree.outputs.keep_from(tree.index);
     tree.output_times.begin();
-    isolated_ = isolated;
     if (isolated) tree.drafts.isolate(tree.behind);
   }
 
@@ -51,7 +49,6 @@ class FuseMount final : public Mount {
   SettledFiles settle(bool command_succeeded, const Verdict& verdict) override {
     mount::Tree& tree = dispatcher_->tree;
     tree.coming_outputs.stop_waiting();
-    tree.bindings.release_locks();
     SettledFiles files = mount::Settlement(tree).run(command_succeeded, [&](const HeldOutputs& held) {
       if (!verdict(held)) return false;
       const Result<void> guarded = tree.output_updates.guard();
@@ -101,7 +98,6 @@ class FuseMount final : public Mount {
   mount::JobCaches* caches_ = nullptr;
   int64_t* requests_ = nullptr;
   std::atomic<uint64_t>* latest_request_ = nullptr;
-  bool isolated_ = false;
   bool asked_ = false;
   bool written_ = false;
   bool unmounted_ = false;

@@ -10,10 +10,8 @@
 
 #include "client/jobs/job_files.h"
 #include "mount/prefetch/command_line.h"
-#include "platform/linux/descriptor.h"
 #include "platform/linux/mount_table.h"
 #include "protocol/descriptor.h"
-#include "protocol/sealed_trees.h"
 #include "wick/linux_loop.h"
 #include "wick/session.h"
 
@@ -39,8 +37,6 @@ struct MountOptions {
   int turns_descriptor = -1;
   // For a job: stops all its processes, or lets them go on. Never blocks.
   std::function<void(bool)> set_stalled = nullptr;
-  // For a job: see `Bindings::Order`.
-  std::function<std::optional<Descriptor>(const TreeOrder&)> change_trees = nullptr;
   // A job may be user 0 in the namespace in which it was mounted, but is never privileged.
   bool for_job = true;
   // Where a workstation has mounted it. A job's has a pid namespace to itself, and does not need to know.

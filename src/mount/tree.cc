@@ -47,9 +47,7 @@ Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Con
       drafts(client, processes, connection, inodes, publisher, kernel_cache, kernel_turns, outputs,
              options.for_job),
       index(client, options.caches == nullptr ? nullptr : options.caches->indexes.for_root(user.login.root)),
-      inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)),
-      bindings(*this, options.caches == nullptr ? nullptr : options.caches->sealed_trees.get(),
-               options.change_trees) {
+      inputs(client, claimed, options.caches, Descriptor(options.lister_descriptor)) {
   drafts.on_changed = [this](Inode& inode) {
     output_intents.note_write(inode);
     tell_followers(*this, inode);

@@ -32,7 +32,6 @@
 #include "mount/prefetch/index_feeder.h"
 #include "mount/prefetch/inputs.h"
 #include "mount/prefetch/playback.h"
-#include "mount/sealed/bindings.h"
 #include "mount/waits.h"
 #include "protocol/outage.h"
 
@@ -82,7 +81,6 @@ struct Tree {
   OutputClaims output_claims{*this, loop};  // Its recalls use the brackets, so it goes first.
   OutputUpdates output_updates{*this};
   MovedInputs moved_inputs{*this};
-  Bindings bindings;
 };
 
 }  // namespace wick::mount

@@ -3,7 +3,6 @@
 #include "mount/mount.h"
 #include "mount/prefetch/job_caches.h"
 #include "mount/prefetch/warm_up.h"
-#include "mount/sealed/sealed_trees.h"
 
 namespace wick {
 namespace {
@@ -25,21 +24,18 @@ void warm_up_for(const Capability& pool_pass, const proto::Plan& plan, const Cli
   mount::warm_up(client, command_line_of(plan), profiles);
 }
 
-process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, const Capability& pool_pass) {
-  return [&loop, &launcher, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](
+process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass) {
+  return [&loop, index_folder, pool_pass, caches = std::shared_ptr<mount::JobCaches>()](
              const Client& client, const process::FuseConnection& fuse) mutable -> Result<process::JobMount> {
     if (!caches) {
-      caches = std::make_shared<mount::JobCaches>(client.session, launcher.segment_folder(), pool_pass);
-      auto trees =
-          std::make_shared<mount::SealedTrees>(loop, client.session, launcher.proc(), fuse.uid, fuse.gid);
-      if (trees->serve(launcher.take_sealed_trees())) caches->sealed_trees = std::move(trees);
+      caches = std::make_shared<mount::JobCaches>(client.session, index_folder, pool_pass);
       client.session.background().spawn(
           [clock = caches->clock, own = Client{client.session, client.login}] { clock->read_ahead(own); });
     }
-    std::shared_ptr<Mount> served = WICK_TRY(
-        Mount::serve(loop, client,
-                     {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
-                      fuse.lister_descriptor, fuse.turns_descriptor, fuse.set_stalled, fuse.change_trees}));
+    std::shared_ptr<Mount> served =
+        WICK_TRY(Mount::serve(loop, client,
+                              {fuse.fuse_descriptor, fuse.proc_descriptor, fuse.uid, fuse.gid, caches.get(),
+                               fuse.lister_descriptor, fuse.turns_descriptor, fuse.set_stalled}));
     Mount* mount = served.get();
     return process::JobMount{std::move(served),
                              [mount] { return mount->lets_output_pass(); },

@@ -5,9 +5,8 @@
 
 namespace wick {
 
-// Shared indexes go among the launcher's segments. All the mounts must be of one session, which outlives the
-// result.
-process::MountFactory job_mounts(LinuxLoop& loop, process::Launcher& launcher, const Capability& pool_pass);
+// Shared indexes go in `index_folder`. All the mounts must be of one session, which outlives the result.
+process::MountFactory job_mounts(LinuxLoop& loop, int index_folder, const Capability& pool_pass);
 
 // For `ProcessorOptions`.
 void warm_up_for(const Capability& pool_pass, const proto::Plan& plan, const Client& client);

@@ -102,8 +102,8 @@ Result<void> live(LinuxLoop& loop, const Folder& folder, const NodeConfig& confi
     node = WICK_TRY(ServerNode::start(loop, linux_loop_sets(loop, prepare), *disk, config, std::move(witness),
                                       std::move(disks)));
   } else if (config.role == Role::processor) {
-    auto sandboxes =
-        process::make_linux_sandboxes(loop, *launcher, job_mounts(loop, *launcher, config.pool_pass));
+    auto sandboxes = process::make_linux_sandboxes(
+        loop, *launcher, job_mounts(loop, launcher->segment_folder(), config.pool_pass));
     node = WICK_TRY(ProcessorNode::start(loop, std::move(sandboxes), config));
   } else {
     node = WICK_TRY(start_workstation(loop, config));

@@ -20,9 +20,8 @@ namespace wick::preload {
 
 inline constexpr const char* kIndexPath = "/etc/wick-index";
 inline constexpr const char* kLibraryPath = "/etc/wick-preload.so";
-// A symlink whose text is lines. The first has the number of the job's page in the index, and the minor
-// device numbers of the sealed trees and of /wick. The rest are the paths other than /wick at which the job
-// sees a folder of the name space.
+// A symlink whose text is lines: the number of the job's page in the index, and then the paths other than
+// /wick at which the job sees a folder of the name space.
 inline constexpr const char* kMountListPath = "/.wick-mounts";
 inline constexpr size_t kMountListSize = 1024;
 

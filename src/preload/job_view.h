@@ -6,7 +6,6 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <bit>
@@ -30,24 +29,9 @@ class JobView {
   void read_mount_list() {
     syscall(SYS_readlinkat, AT_FDCWD, kMountListPath, list_.data(), list_.size() - 2);
     std::ranges::replace(list_, '\n', '\0');
-    std::array<uint32_t, 3> numbers = {};
-    for (size_t index = 0; const char letter : std::string_view(list_.data())) {
-      if (letter == ' ' && ++index == numbers.size()) break;
-      if (letter != ' ') numbers[index] = numbers[index] * 10 + (letter - '0');
-    }
-    sealed_minor_ = numbers[1];
-    own_minor_ = numbers[2];
-    job_page_ = numbers[0] < kPagesBeforeHeap ? numbers[0] : 0;
-  }
-
-  // A sealed tree is on another device once it has been bound. Programs are shown that of the name space, so
-  // that a file stays the same one, and `find -xdev` leaves nothing out.
-  bool is_bound(uint32_t major, uint32_t minor) const { return major == 0 && minor == sealed_minor_; }
-  void show_own_device(struct statx& file) const {
-    if (is_bound(file.stx_dev_major, file.stx_dev_minor)) file.stx_dev_minor = own_minor_;
-  }
-  void show_own_device(struct stat& file) const {
-    if (is_bound(major(file.st_dev), minor(file.st_dev))) file.st_dev = makedev(0, own_minor_);
+    size_t page = 0;
+    for (const char digit : std::string_view(list_.data())) page = page * 10 + (digit - '0');
+    job_page_ = page < kPagesBeforeHeap ? page : 0;
   }
 
   // For an absolute path.
@@ -128,8 +112,6 @@ class JobView {
   }
 
   std::array<char, kMountListSize + 2> list_ = {};
-  uint32_t sealed_minor_ = 0;
-  uint32_t own_minor_ = 0;
   std::atomic<size_t> job_page_ = 0;
   std::atomic<State> state_ = State::untried;
   std::atomic<char*> mapping_ = nullptr;

@@ -16,7 +16,6 @@
 #include "preload/next_symbol.h"
 #include "preload/object_order.h"
 #include "protocol/saving.h"
-#include "protocol/sealed_trees.h"
 
 namespace wick::preload {
 namespace {
@@ -55,42 +54,11 @@ int after_making_pipe(int result, const int* ends) {
   return result;
 }
 
-int with_own_device(long result, auto* file) {
-  if (result == 0) job_view.show_own_device(*file);
-  return static_cast<int>(result);
-}
-
 // Before 2.33 glibc has only the `__xstat` family, and since then that family has no default version. A
 // program can call either, so a missing one is replaced by the system call.
 int stat_path(int directory, const char* path, void* out, int flags, auto& next, auto... arguments) {
   if (const auto answer = answer_stat(directory, path, out, flags)) return *answer;
-  return with_own_device(
-      *next == nullptr ? syscall(SYS_newfstatat, directory, path, out, flags) : (*next)(arguments...),
-      static_cast<struct stat*>(out));
-}
-
-int stat_descriptor(int descriptor, void* out, auto& next, auto... arguments) {
-  return with_own_device(*next == nullptr ? syscall(SYS_fstat, descriptor, out) : (*next)(arguments...),
-                         static_cast<struct stat*>(out));
-}
-
-int tell_mount(unsigned call, uint64_t argument) {
-  const long root = syscall(SYS_openat, AT_FDCWD, JobView::kRoot, O_RDONLY | O_CLOEXEC);
-  const long result = syscall(SYS_ioctl, root, call, argument);
-  syscall(SYS_close, root);
-  return static_cast<int>(result);
-}
-
-// Linux renames and removes no mount point, so a sealed tree that is bound at one of the paths is unbound
-// first.
-int change_names(std::initializer_list<std::pair<int, const char*>> paths, auto& next, auto... arguments) {
-  const int result = (*next)(arguments...);
-  if (result == 0 || errno != EBUSY) return result;
-  for (const auto& [directory, path] : paths) {
-    if (struct statx top;
-        identify(directory, path, top) && job_view.is_bound(top.stx_dev_major, top.stx_dev_minor))
-      tell_mount(kUnbindTree, top.stx_ino);
-  }
+  if (*next == nullptr) return static_cast<int>(syscall(SYS_newfstatat, directory, path, out, flags));
   return (*next)(arguments...);
 }
 
@@ -189,14 +157,6 @@ using namespace wick::preload;
     WICK_NEXT(fstatat##suffix);                                                                         \
     return stat_path(directory, path, out, flags, next, directory, path, out, flags);                   \
   }                                                                                                     \
-  int fstat##suffix(int descriptor, struct stat##suffix* out) noexcept {                                \
-    WICK_NEXT(fstat##suffix);                                                                           \
-    return stat_descriptor(descriptor, out, next, descriptor, out);                                     \
-  }                                                                                                     \
-  int __fxstat##suffix(int version, int descriptor, void* out) noexcept {                               \
-    WICK_NEXT(__fxstat##suffix);                                                                        \
-    return stat_descriptor(descriptor, out, next, version, descriptor, out);                            \
-  }                                                                                                     \
   int __xstat##suffix(int version, const char* path, void* out) noexcept {                              \
     WICK_NEXT(__xstat##suffix);                                                                         \
     return stat_path(AT_FDCWD, path, out, 0, next, version, path, out);                                 \
@@ -217,36 +177,8 @@ WICK_INTERPOSE(64)
 int statx(int directory, const char* path, int flags, unsigned mask, struct statx* out) noexcept {
   WICK_NEXT(statx);
   if (const auto answer = answer_statx(directory, path, flags, mask, out)) return *answer;
-  return with_own_device(*next == nullptr ? syscall(SYS_statx, directory, path, flags, mask, out)
-                                          : (*next)(directory, path, flags, mask, out),
-                         out);
-}
-
-int rename(const char* from, const char* to) noexcept {
-  WICK_NEXT(rename);
-  return change_names({{AT_FDCWD, from}, {AT_FDCWD, to}}, next, from, to);
-}
-int renameat(int source, const char* from, int target, const char* to) noexcept {
-  WICK_NEXT(renameat);
-  return change_names({{source, from}, {target, to}}, next, source, from, target, to);
-}
-// Before 2.28 glibc lacks this too.
-int renameat2(int source, const char* from, int target, const char* to, unsigned flags) noexcept {
-  WICK_NEXT(renameat2);
-  if (*next == nullptr) return static_cast<int>(syscall(SYS_renameat2, source, from, target, to, flags));
-  return change_names({{source, from}, {target, to}}, next, source, from, target, to, flags);
-}
-int rmdir(const char* path) noexcept {
-  WICK_NEXT(rmdir);
-  return change_names({{AT_FDCWD, path}}, next, path);
-}
-int remove(const char* path) noexcept {
-  WICK_NEXT(remove);
-  return change_names({{AT_FDCWD, path}}, next, path);
-}
-int unlinkat(int directory, const char* path, int flags) noexcept {
-  WICK_NEXT(unlinkat);
-  return change_names({{directory, path}}, next, directory, path, flags);
+  if (*next == nullptr) return static_cast<int>(syscall(SYS_statx, directory, path, flags, mask, out));
+  return (*next)(directory, path, flags, mask, out);
 }
 
 DIR* opendir(const char* path) {
@@ -312,7 +244,11 @@ int syncfs(int descriptor) noexcept {
       file.stx_dev_major == root.stx_dev_major && file.stx_dev_minor == root.stx_dev_minor;
   return is_on_mount ? save_everything(descriptor) : 0;
 }
-void sync() noexcept { tell_mount(wick::kSaveEverything, 0); }
+void sync() noexcept {
+  const auto root = static_cast<int>(syscall(SYS_openat, AT_FDCWD, JobView::kRoot, O_RDONLY | O_CLOEXEC));
+  save_everything(root);
+  syscall(SYS_close, root);
+}
 
 ssize_t read(int descriptor, void* bytes, size_t size) {
   WICK_NEXT(read);

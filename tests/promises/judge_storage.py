@@ -6,8 +6,8 @@ from record import Event, only
 
 THIRD_COPY_SECONDS = 10  # The manual says "within seconds".
 # The counters of what the long check's clients are there to try.
-SHORTCUTS = {"file_peer_bytes_sent_total": "tiles", "sealed_trees_bound_total": "sealed",
-             "mount_names_guessed_total": "burster", "mount_changes_behind_total": "stepper"}
+SHORTCUTS = {"file_peer_bytes_sent_total": "tiles", "mount_names_guessed_total": "burster",
+             "mount_changes_behind_total": "stepper"}
 
 
 def saves(events: list[Event]) -> dict[str, Event]:

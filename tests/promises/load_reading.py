@@ -6,15 +6,13 @@ import uuid
 
 from doors import Mount, Python
 from load_heirs import edit
-from record import Failed, Recorder, Steps, digest
+from record import Recorder, Steps, digest
 from runs import AsJob, program, start
 
 TEXTURE_SIZE = 10 << 20  # Large enough for nodes to get its parts from each other.
 TILES, TILE_SIZES = 40, [1, 4096, 4097, 20_000, 65_536]
 VERSIONS = 4
 LIBRARY_SIZES = [1, 3000, 70_000, 300_000]
-# The manual lets a job lose its attempt to these changes of a tree that it is using.
-LOSSES = {"replace": "a sealed tree was moved or replaced", "revoke": "heard late of a revocation"}
 
 
 def tiles(log: Recorder, door: Python, desk: Mount) -> Steps:
@@ -83,12 +81,7 @@ def toolchains(log: Recorder, door: Python) -> Steps:
                     if not line["changed"]:
                         files = change()
                         door.save(f"{top}/{sign}", b"")
-                try:
-                    run.finish()
-                except Failed as failure:
-                    if change.__name__ not in LOSSES or LOSSES[change.__name__] not in failure.args[1]:
-                        raise
-                    event["lost"] = True
+                run.finish()
             if event["outcome"] != "ok":
                 break
         with log.call("tidy"):

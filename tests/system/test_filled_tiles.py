@@ -39,8 +39,8 @@ class FilledTiles(ClusterTest):
 
     def figures(self):
         figures = Counter(self.cluster.figures()["p0"] | self.cluster.figures("--memory")["p0"])
-        return [figures[name] for name in ("mount_requests_total", "sealed_requests_total",
-                                           "mount_page_fills_total", "file_cache_bytes")]
+        return [figures[name] for name in ("mount_requests_total", "mount_page_fills_total",
+                                           "file_cache_bytes")]
 
     def read_tiles(self, name, threads, sealed=False):
         """Gives how far the figures rose."""
@@ -68,6 +68,6 @@ class FilledTiles(ClusterTest):
         self.assertGreater(fills, 0)
 
     def test_a_sealed_tree_fetches_little_but_the_tiles(self):
-        _, requests, _, fetched = self.read_tiles("kit", 1, sealed=True)
+        requests, _, fetched = self.read_tiles("kit", 1, sealed=True)
         self.assertLess(requests, 6 * TILES)
         self.assertLess(fetched, 2 * TILES * TILE)

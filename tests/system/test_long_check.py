@@ -47,8 +47,8 @@ class Storage(DoctoredTest):
                    ("sealed", 1, {"found": {**tree, "new": "3"}}))
 
     def test_a_load_must_meet_its_shortcut(self):
-        counts = {"sealed_trees_bound_total": 1, "file_peer_bytes_sent_total": 0}
-        self.check(judge.exercised, [{"op": "sealed"}, {"op": "shortcuts", "counts": counts}],
+        counts = {"mount_names_guessed_total": 1, "file_peer_bytes_sent_total": 0}
+        self.check(judge.exercised, [{"op": "burster"}, {"op": "shortcuts", "counts": counts}],
                    ("file_peer_bytes_sent_total", 0, {"op": "tiles"}))
 
 

@@ -1,23 +1,26 @@
-"""Isolated jobs share one connection for sealed trees, and see what their own mounts would show."""
+"""In a job, a sealed tree follows the same rules as the rest of the name space."""
 
+import fcntl
 import os
+import struct
 import subprocess
 import unittest
 
 from cluster import eventually
 from mounts import MountTest, shell
 
-# A binding that is slow to come lets the job go on without it.
-ENTER = ("! mkdir {0}/absent 2> /dev/null;"
-         "until grep -q '/{0} .*wick-sealed' /proc/self/mountinfo; do"
-         " sleep .01; test $SECONDS -lt 60; done")
-BOUND = ENTER.format("kit")
 SURVEY = ("find . -printf '%p %y %m %s %T@ %i %n %l\\n' | sort; ls -ai lib | grep -v '[.][.]$';"
           "cat lib/* link | cksum; ./tool; ! cat secret 2>&1; ! ls shut 2>&1; ! touch new lib/small 2>&1")
-IS_CACHED = """import ctypes, mmap, os, sys
-page = (ctypes.c_char * 1).from_buffer(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_PRIVATE))
-state = ctypes.create_string_buffer(1)
-exit(ctypes.CDLL(None).mincore(page, 1, state) == 0 and not state.value)"""
+# The C library's own walkers, told to stay on one file system.
+WALKS = """from ctypes import *
+libc = CDLL(None)
+libc.fts_open.restype = libc.fts_read.restype = c_void_p
+for _ in range(2):
+    walk = c_void_p(libc.fts_open((c_char_p * 2)(b"shot", None), 0x54, None))
+    visits = sum(1 for _ in iter(lambda: libc.fts_read(walk), None))
+    names = []
+    libc.nftw(b"shot", CFUNCTYPE(c_int, c_char_p)(lambda path: names.append(path) or 0), 20, 3)
+    print(len(names), visits, open("shot/lib/small").read().strip())"""
 
 # Each `mkdir` makes Linux look the name up again.
 READS_BESIDE_LOOKUPS = """import os, sys
@@ -47,36 +50,45 @@ class SealedTrees(MountTest):
     def seal(self, original, copy):
         self.cluster.run("seal", f"{self.name}/{original}", f"{self.name}/{copy}")
 
-    def start_shell(self):
-        """Gives a function that runs a line in one job, which has the tree bound."""
-        run = self.cluster.start("run", "--cwd", self.name, "--", "bash", stdin=subprocess.PIPE,
+    def start_shell(self, *flags):
+        """Gives a function that runs a line in one job."""
+        run = self.cluster.start("run", "--cwd", self.name, *flags, "--", "bash", stdin=subprocess.PIPE,
                                  stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)
-        self.enterContext(run)
+        self.running = self.enterContext(run)
 
         def ask(line):
             run.stdin.write(f"{{ {line}; }} &> /dev/shm/said; echo $(< /dev/shm/said)\n".encode())
             return run.stdout.readline().decode().strip()
 
-        self.assertEqual(ask(BOUND), "")
         return ask
 
-    def test_a_bound_tree_looks_as_it_does_to_a_job_that_starts_in_it(self):
-        script = f"{SURVEY}; ! grep /kit /proc/self/mountinfo"
-        unbound = self.cluster.run("run", "--cwd", f"{self.name}/kit", "--", "bash", "-ec", script).stdout
+    def test_it_looks_the_same_to_a_job_that_starts_in_it(self):
+        inside = self.cluster.run("run", "--cwd", f"{self.name}/kit", "--", "bash", "-ec", SURVEY).stdout
         for _ in range(2):
-            self.assertEqual(self.job(f"{BOUND}; cd kit; {SURVEY}").stdout, unbound)
+            self.assertEqual(self.job(f"cd kit; {SURVEY}").stdout, inside)
 
-    def test_a_second_job_finds_the_pages_of_the_first_by_any_path(self):
-        is_cached = f"python3 -c '{IS_CACHED}' kit/lib/large"
-        self.job(f"{BOUND}; {is_cached}", status=1)
-        self.job(f"{BOUND}; cksum kit/lib/large")
-        with self.cluster.start("run", "--", "bash", "-ec", f"{BOUND}; {is_cached}", cwd=self.a,
-                                stdin=subprocess.DEVNULL) as run:
-            self.assertEqual(run.wait(), 0)
+    def test_walks_that_stay_on_one_file_system_enter_it(self):
+        (self.a / "shot").mkdir()
+        self.seal("d/lib", "shot/lib")
+        self.assertEqual(self.job(f"cat shot/lib/empty; python3 -c '{WALKS}'").stdout, b"6 8 one\n" * 2)
 
-    def test_it_seems_to_be_on_the_device_of_the_name_space(self):
+    def test_a_file_can_be_made_through_a_symlink_in_it(self):
+        shell("mkdir e scratch; ln -s ../scratch e/cache", self.a)
+        self.seal("e", "published")
+        self.job("mktemp -p published/cache")
+        self.assertEqual(len(os.listdir(self.b / "scratch")), 1)
+
+    def test_an_output_that_was_read_in_it_replaces_no_later_save(self):
+        (self.a / "list").symlink_to("kit/lib/small")
+        ask = self.start_shell("--output", "list")
+        self.assertEqual(ask("cat kit/lib/other list"), "two one")
+        shell("echo artist > new; mv new list", self.b)
+        self.running.communicate(b"echo task > tmp; mv tmp list\n")
+        self.assertEqual((self.running.returncode, (self.a / "list").read_text()), (125, "artist\n"))
+
+    def test_it_is_on_the_device_of_the_name_space(self):
         same = "import os; assert os.fstat(os.open('kit/tool', 0)).st_dev == os.stat('.').st_dev"
-        done = self.job(f'{BOUND}; python3 -c "{same}"; stat -c %d . kit/tool | uniq | wc -l;'
+        done = self.job(f'python3 -c "{same}"; stat -c %d . kit/tool | uniq | wc -l;'
                         "find . -xdev -path ./d -prune -o -name shut -prune -o -name small -print")
         self.assertEqual(done.stdout, b"1\n./kit/lib/small\n")
 
@@ -86,7 +98,7 @@ class SealedTrees(MountTest):
                     f"{self.name}/many")
         self.seal("many", "long")
         sums = "ls long | cksum & ls long | cksum; wait; seq -w 0 2999 | cksum"
-        done = self.job(f"{ENTER.format('long')}; {sums}")
+        done = self.job(sums)
         self.assertEqual(len(set(done.stdout.splitlines())), 1, done.stdout)
 
     def test_its_name_can_change_under_a_job(self):
@@ -96,15 +108,16 @@ class SealedTrees(MountTest):
         self.seal("d", "next")
         shell("mv kit old; mv next kit", self.b)
         self.assertEqual(ask("cat kit/lib/small old/lib/small - <&3"), "new one two")
-        self.assertEqual(ask(BOUND), "")
         self.cluster.run("rm", "-r", f"{self.name}/kit")
         self.assertIn("No such file", ask("cat kit/lib/small"))
 
-    def test_but_nothing_leaves_one_that_is_inside_it_then(self):
+    def test_a_job_goes_on_inside_it_then(self):
         ask = self.start_shell()
         self.assertEqual(ask("cd kit/lib; cat small"), "one")
-        shell("echo outer > link; mv kit old", self.b)
-        self.assertEqual(ask(f"mkdir /wick{self.name}/kit/d; cat ../../link"), "")
+        shell("mv kit old", self.b)
+        self.seal("d", "kit")
+        said = ask(f"ls /wick{self.name}; cat /wick{self.name}/kit/link other")
+        self.assertEqual(said, "d kit old one two")
 
     def test_so_can_its_mode(self):
         ask = self.start_shell()
@@ -114,8 +127,7 @@ class SealedTrees(MountTest):
 
     def test_the_job_itself_can_rename_it_or_remove_a_link_to_it(self):
         self.cluster.run("ln", f"{self.name}/kit", f"{self.name}/alias")
-        done = self.job(f"{BOUND}; {ENTER.format('alias')}; (cd kit; mv ../kit ../no || :);"
-                        "rmdir alias; mv kit moved; cat moved/lib/small")
+        done = self.job("cmp alias/link kit/link; rmdir alias; cd kit; mv ../kit ../moved; cat lib/small")
         self.assertEqual((done.stdout, sorted(os.listdir(self.b))), (b"one\n", ["d", "moved"]))
 
     def test_a_revocation_reaches_a_running_job_and_a_later_one(self):
@@ -126,16 +138,16 @@ class SealedTrees(MountTest):
         self.assertIn(ask("cat kit/lib/small"), ("cat: kit/lib/small: Permission denied", ""))
         self.doCleanups()
         self.cluster.run("cap", "revoke", f"{self.name}/d/lib/other")
-        done = self.job(f"{BOUND}; cat kit/lib/small kit/lib/other || kit/tool works")
+        done = self.job("cat kit/lib/small kit/lib/other || kit/tool works")
         self.assertEqual((done.stdout, done.stderr.count(b"Permission denied")), (b"works\n", 2))
 
     def test_no_lookup_gives_a_revoked_file_its_permissions_back(self):
-        self.job(f"{BOUND}; cat kit/lib/small")
+        self.job("cat kit/lib/small")
         self.cluster.run("cap", "revoke", f"{self.name}/d/lib/small")
-        done = self.job(f"{BOUND}; python3 -c '{READS_BESIDE_LOOKUPS}' kit/lib/small")
+        done = self.job(f"python3 -c '{READS_BESIDE_LOOKUPS}' kit/lib/small")
         self.assertEqual(done.stdout, b"0\n")
 
-    def test_nothing_leaves_a_job_whose_frozen_processor_has_missed_one(self):
+    def test_a_job_whose_frozen_processor_has_missed_one_gives_none_of_the_bytes(self):
         ask = self.start_shell()
         self.assertEqual(ask("cat kit/lib/small"), "one")
         self.cluster.run("fault", "pause", "p0")
@@ -143,20 +155,20 @@ class SealedTrees(MountTest):
             self.cluster.run("cap", "revoke", f"{self.name}/d/lib/small")
         finally:
             self.cluster.run("fault", "resume", "p0")
-        self.assertEqual(ask("echo anything | tee made"), "")
+        self.assertIn(ask("cp kit/lib/small made 2> /dev/null || echo refused"), ("refused", ""))
         self.assertFalse((self.a / "made").exists())
 
     def test_a_job_reaches_no_other_tree(self):
-        self.job(f"{BOUND}; cat kit/lib/small")
+        self.job("cat kit/lib/small")
         shell("mkdir -p home/d/lib; echo own > home/d/lib/small", self.a)
         self.seal("home/d", "home/kit")
-        script = f"{BOUND}; cat kit/lib/small; ls kit/..; ls /segments; ls /proc/1/fd/*/ 2> /dev/null || :"
+        script = "cat kit/lib/small; ls kit/..; ls /segments; ls /proc/1/fd/*/ 2> /dev/null || :"
         done = self.cluster.run("run", "--root", f"{self.name}/home", "--", "bash", "-ec", script)
         self.assertEqual(done.stdout, b"own\nd\nkit\n")
 
     def test_no_job_can_shut_another_out_of_a_sealed_file(self):
         lease = "import fcntl; fcntl.fcntl(open('kit/lib/small'), fcntl.F_SETLEASE, fcntl.F_WRLCK)"
-        self.job(f'{BOUND}; ! python3 -c "{lease}"')
+        self.job(f'! python3 -c "{lease}"')
 
     def test_a_lock_in_it_holds_across_the_cluster_until_its_own_last_close(self):
         ask = self.start_shell()
@@ -164,9 +176,23 @@ class SealedTrees(MountTest):
                          "one two")
         self.assertEqual(ask("flock -n 8 || echo held"), "held")
         self.assertEqual(shell("flock -sn kit/tool true || echo held", self.a), "held\n")
-        self.assertEqual(self.job(f"{BOUND}; flock -nE 7 kit/tool true || echo $?").stdout, b"7\n")
+        self.assertEqual(self.job("flock -nE 7 kit/tool true || echo $?").stdout, b"7\n")
         ask("exec 9<&-")
         shell("flock kit/tool true", self.a)
+
+    def test_a_lock_is_on_the_file_by_whichever_name_the_tree_is_reached(self):
+        self.cluster.run("ln", f"{self.name}/kit", f"{self.name}/alias")
+        done = self.job("cmp kit/link alias/link; flock kit/tool true; flock alias/tool echo locked")
+        self.assertEqual(done.stdout, b"locked\n")
+
+    def test_other_machines_see_a_lock_of_a_range_in_it(self):
+        hold = "import fcntl; fcntl.lockf(file := open('kit/tool'), fcntl.LOCK_SH); input('held\\n')"
+        with self.cluster.start("run", "--cwd", self.name, "--", "python3", "-c", hold, stdin=subprocess.PIPE,
+                                stdout=subprocess.PIPE) as run, open(self.a / "kit/tool") as file:
+            self.assertEqual(run.stdout.readline(), b"held\n")
+            answer = fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
+            self.assertEqual(struct.unpack_from("h", answer), (fcntl.F_RDLCK,))
+            run.communicate(b"\n")
 
     def test_warm_jobs_leave_a_profile_for_a_cold_processor(self):
         cluster = self.new_cluster().up(processors=1)
@@ -174,21 +200,10 @@ class SealedTrees(MountTest):
         cluster.run("put", "-r", "d", "/d")
         cluster.run("seal", "/d", "/kit")
         for _ in range(12):
-            cluster.run("run", "--", "bash", input=f"{BOUND}; cksum kit/*".encode())
+            cluster.run("run", "--", "bash", input="cksum kit/*".encode())
         cluster.run("node", "restart", "p0")
         with cluster.start("run", "--", "bash", stdin=subprocess.PIPE):
             eventually(lambda: cluster.figures("--memory")["p0"].get("file_cache_bytes", 0) > 1e6)
-
-    def test_linux_forgets_what_is_unused_once_it_knows_too_much(self):
-        cluster = self.new_cluster().up(processors=1)
-        cluster.configure(file_cache="16M")
-        shell("mkdir many; cd many; echo x > 0; seq 4500 | xargs touch", cluster.scratch)
-        cluster.run("put", "-r", "many", "/many")
-        cluster.run("seal", "/many", "/kit")
-        script = (f"{BOUND}; cd kit; cat 0; exec 3< 1; while python3 -c '{IS_CACHED}' 0; do"
-                  " cat $(seq 4500); done; /bin/pwd; readlink /proc/self/fd/3")
-        self.assertEqual(cluster.text("run", "--", "bash", "-ec", script).split(),
-                         ["x", "/wick/kit", "/wick/kit/1"])
 
 
 if __name__ == "__main__":

@@ -10,20 +10,11 @@ OutputGate::OutputGate(Session& session)
 Result<void> OutputGate::pass(Instant deadline) {
   if (needs_check() && !session_.kernel().verify_clock(deadline))
     return fail(Code::unavailable, "no server answers");
-  return pass_but_for_clock(deadline);
+  return pass_but_for_clock();
 }
 
-Result<void> OutputGate::pass_but_for_clock(Instant deadline) {
-  if (const auto confirm = state_ == State::running ? confirm_reads : nullptr) {
-    const Result<void> confirmed = confirm(kNever, deadline);
-    if (!confirmed && confirmed.error().code == Code::fenced && state_ == State::running) {
-      state_ = State::shut;
-      if (on_refusal) on_refusal(confirmed.error().message);
-    }
-    if (state_ != State::open) WICK_TRY(confirmed);
-  }
-  if (shut())
-    return fail(Code::fenced, "the machine was paused or cut off, so the job may have read stale names");
+Result<void> OutputGate::pass_but_for_clock() const {
+  if (shut()) return fail(Code::fenced, "the machine was paused, so the job may have read stale names");
   return {};
 }
 

@@ -2,7 +2,6 @@
 // stale name. It may have been, if the machine was paused with its clock stopped while a lease was running.
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "platform/clock_stops.h"
@@ -23,16 +22,11 @@ class OutputGate {
   // `fenced` if nothing more ever may, or `unavailable` at the deadline.
   Result<void> pass(Instant deadline);
   // The same for a change whose server will check the clock.
-  Result<void> pass_but_for_clock(Instant deadline);
+  Result<void> pass_but_for_clock() const;
   // As `pass`, after the process has exited. Once it has succeeded, `pass` no longer waits.
   Result<void> pass_for_good(Instant deadline);
   bool needs_check() const { return state_ == State::running; }
   bool shut() const { return state_ == State::shut; }
-
-  // For what the process may have read with no lease. It is as `pass`, and `fenced` shuts the gate.
-  std::function<Result<void>(Instant made, Instant deadline)> confirm_reads;
-  // Told why, if that happens. It must not block.
-  std::function<void(const std::string& reason)> on_refusal;
 
  private:
   enum class State : uint8_t { open, running, shut };

@@ -68,7 +68,7 @@ std::optional<Waits::Kind> wait_of(const Connection& connection) {
 }
 
 // The path that an operation's first arguments stand for.
-std::string path_in(uint64_t /*number*/ = 0) { return {}; }
+std::string path_in() { return {}; }
 std::string path_in(const Place& place, const auto&...) { return place.path(); }
 std::string path_in(const InodeRef& inode, const auto&... rest) {
   if constexpr (std::is_same_v<std::tuple<decltype(rest)...>, std::tuple<const std::string&>>) {
@@ -164,12 +164,6 @@ Result<void> save_everything(Tree& tree, Request& request) {
     if (inode->writing->spoiled() && inode->parent) return fail(inode->writing->failure());
   }
   WICK_TRY(outcome_of_changes(tree));
-  request.answer_with(fuse_ioctl_out{});
-  return {};
-}
-
-Result<void> unbind_tree(Tree& tree, Request& request, uint64_t number) {
-  tree.bindings.unbind(number);
   request.answer_with(fuse_ioctl_out{});
   return {};
 }
@@ -340,11 +334,7 @@ void add_name_operations(fuse_lowlevel_ops& on) {
   using Id = fuse_ino_t;
   on.lookup = [](fuse_req_t raw, Id parent, const char* name) {
     if (dispatcher(raw).tree.kernel_turns.takes_lookup(raw, parent, name)) return;
-    const auto find = [](Tree& tree, Request& request, const InodeRef& directory, const std::string& wanted) {
-      if (tree.bindings.sends_back(request.thread(), directory, wanted)) return request.refuse(ESTALE);
-      return lookup(tree, request, directory, wanted);
-    };
-    start(raw, find, inode_at(raw, parent), std::string(name));
+    start(raw, lookup, inode_at(raw, parent), std::string(name));
   };
   on.forget = [](fuse_req_t raw, Id id, uint64_t lookups) {
     dispatcher(raw).tree.inodes.forget(id, lookups);
@@ -413,9 +403,8 @@ void add_name_operations(fuse_lowlevel_ops& on) {
       return outcome_of_changes(tree);
     });
   };
-  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void* argument, fuse_file_info*, unsigned, const void*,
-                size_t, size_t) {
-    if (call == kUnbindTree) return start(raw, unbind_tree, reinterpret_cast<uint64_t>(argument));
+  on.ioctl = [](fuse_req_t raw, Id, unsigned call, void*, fuse_file_info*, unsigned, const void*, size_t,
+                size_t) {
     call == kSaveEverything ? start(raw, save_everything) : static_cast<void>(fuse_reply_err(raw, ENOTTY));
   };
   on.statfs = [](fuse_req_t raw, Id) { start(raw, report_space); };

@@ -15,8 +15,7 @@ constexpr size_t kMostOwnNumbers = 65536;
 
 bool same_version(const Inode& inode, const Entry& entry) {
   if (inode.superseded || inode.entry.kind != entry.kind) return false;
-  if (inode.entry.capability != entry.capability || inode.bound_mode.value_or(entry.mode) != entry.mode)
-    return false;
+  if (!(inode.entry.capability == entry.capability)) return false;
   return inode.is(EntryKind::directory) || inode.entry.version == entry.version;
 }
 

@@ -89,8 +89,6 @@ struct Inode : std::enable_shared_from_this<Inode> {
   Instant uncached_until = {};
 
   std::unique_ptr<Directory> directory;
-  // A sealed tree may be bound over it, which shows this mode. Another mode therefore needs another inode.
-  std::optional<uint32_t> bound_mode;
 
   uint32_t handles = 0;
   std::set<uint64_t> readers;  // The handles that only read.

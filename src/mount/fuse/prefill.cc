@@ -43,10 +43,7 @@ Result<void> Prefill::read(Tree& tree, Request& request, uint64_t /*offset*/, si
 }
 
 void Prefill::closed(Tree& tree) {
-  for (const InodeRef& file : to_be_read_) {
-    // A sealed tree is usually read through the processor's own connection.
-    if (!file->entry.sealed) tree.inputs.give_pages(tree.kernel_cache, file);
-  }
+  for (const InodeRef& file : to_be_read_) tree.inputs.give_pages(tree.kernel_cache, file);
   for (const InodeRef& file : to_be_read_) {
     if (wants_pages(*file) && !give_pages(tree, *file)) return;
     // The job's own requests go first.

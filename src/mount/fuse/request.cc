@@ -44,11 +44,11 @@ int error_number(Code code) {
 
 }  // namespace
 
-Request::Request(Loop& loop, const Processes& processes, fuse_req_t request, std::optional<pid_t> thread)
+Request::Request(Loop& loop, const Processes& processes, fuse_req_t request)
     : loop_(loop),
       processes_(processes),
       unanswered_(request),
-      thread_(thread.value_or(fuse_req_ctx(request)->pid)),
+      thread_(fuse_req_ctx(request)->pid),
       user_(fuse_req_ctx(request)->uid) {
   const auto interrupted = [](fuse_req_t, void* self) { static_cast<Request*>(self)->on_interrupt(); };
   fuse_req_interrupt_func(request, interrupted, this);

@@ -22,9 +22,7 @@ namespace wick::mount {
 
 class Request {
  public:
-  // `thread` is for a request from a connection of another pid namespace.
-  Request(Loop& loop, const Processes& processes, fuse_req_t request,
-          std::optional<pid_t> thread = std::nullopt);
+  Request(Loop& loop, const Processes& processes, fuse_req_t request);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   ~Request();

@@ -25,10 +25,6 @@ class Inputs {
         prefill_(client.session.loop(), std::move(lister)) {}
 
   void start(CommandLine command);
-  // After `start`. See `Prefetcher::is_in_linux`.
-  void rely_on_linux(std::function<bool(const Entry&)> has) {
-    if (prefetcher_) prefetcher_->is_in_linux = std::move(has);
-  }
   // For when the command has ended by itself.
   void finish();
 

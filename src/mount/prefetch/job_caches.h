@@ -9,15 +9,12 @@
 
 namespace wick::mount {
 
-class SealedTrees;
-
 struct JobCaches {
   JobCaches(Session& session, int index_folder, const Capability& pool_pass)
       : indexes(session, index_folder), profiles(session, pool_pass) {}
 
   SharedIndexes indexes;
   ProfileStore profiles;
-  std::shared_ptr<SealedTrees> sealed_trees;
   std::shared_ptr<ServersClock> clock = std::make_shared<ServersClock>();
 };
 

@@ -90,13 +90,7 @@ void Prefetcher::follow(Lesson& lesson) {
   if (!sidecars.empty()) threads_.spawn([this, sidecars] { fetcher_.resolve(sidecars); });
   if (likely.empty()) return;
   fetcher_.client().session.loop().counter("prefetch_paths_total") += std::ssize(likely);
-  PrefetchedPaths found = fetcher_.resolve(likely, lesson.profile.hints);
-  for (size_t index = 0; index < likely.size(); ++index) {
-    std::optional<Entry>& entry = found.entries[index];
-    if (!entry || !is_in_linux || !is_in_linux(*entry)) continue;
-    unseen_.emplace_back(likely[index]->path, likely[index]->need);
-    if (!is_large(entry->file())) entry.reset();
-  }
+  const PrefetchedPaths found = fetcher_.resolve(likely, lesson.profile.hints);
   lesson.has_stale_hints = found.hints != lesson.profile.hints;
   // Only the owner's own profiles are given to Linux, because a job can see which folders the lister opens.
   for (size_t index = 0; index < likely.size() && lesson.audience == Audience::owner; ++index) {
@@ -189,7 +183,6 @@ void Prefetcher::choose_pages(const std::string& path, uint64_t size, ChunkSet& 
 
 void Prefetcher::learn() && {
   threads_.cancel();
-  for (PathUse& use : unseen_) log_.add(std::move(use.path), use.need);
   using enum Profile::UnseenNames;
   const auto unseen = ages_profiles_ ? age : keep;
   const bool ran_long = fetcher_.client().session.loop().now() > began_ + kLongRun;

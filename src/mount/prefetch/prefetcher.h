@@ -42,10 +42,6 @@ class Prefetcher {
   // Stops fetching, and adds this run to its profiles in the background.
   void learn() &&;
 
-  // Whether the job could use the entry's names or bytes with no request. That is then taken to have
-  // happened.
-  std::function<bool(const Entry&)> is_in_linux;
-
  private:
   enum class Audience : uint8_t { owner, everyone };
   // A profile, and the part of this run that it is to learn: from `first` in the log, and below `scope`.
@@ -76,7 +72,6 @@ class Prefetcher {
   WalkFollower walks_;
   Sidecars sidecars_{command_.paths()};
   AccessLog log_;
-  std::vector<PathUse> unseen_;
   std::deque<Lesson> lessons_;
   std::unordered_map<std::string_view, const Profile::Use*> expected_;  // The lessons' files and listings.
   std::unordered_set<std::string> opened_under_;  // Folders, each with a slash at its end.

@@ -214,8 +214,6 @@ void Process::live() {
     if (stop.leased)
       kill(Ending::LOST, "its processor was paused with its clock stopped, so it may have read stale names");
   });
-  gate_->on_refusal = [this](const std::string& reason) { kill(Ending::LOST, reason); };
-  const Finally unhook([gate = gate_] { gate->on_refusal = nullptr; });
   running_ = true;
   gate_->start();
   Threads early_pass(loop_);

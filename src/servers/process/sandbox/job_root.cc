@@ -12,7 +12,6 @@
 #include "servers/process/sandbox/gpu_mounts.h"
 #include "servers/process/sandbox/notes.h"
 #include "servers/process/sandbox/secrets.h"
-#include "servers/process/sandbox/tree_binder.h"
 
 namespace wick::process {
 namespace {
@@ -82,7 +81,7 @@ Result<void> write_own_files(const std::string& host_name) {
 // Linux copies a mount only for a process in its namespace, so this pays a visit.
 Result<void> take_over_segments(const JobRoot& previous, const Descriptor& own_namespace) {
   WICK_TRY(must(setns(previous.mount_namespace.get(), CLONE_NEWNS), "enter the jobs' last root"));
-  const Descriptor copy(open_tree(AT_FDCWD, "/segments", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE));
+  const Descriptor copy(open_tree(AT_FDCWD, "/segments", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   WICK_TRY(must(copy.get(), "copy /segments"));
   WICK_TRY(must(setns(own_namespace.get(), CLONE_NEWNS), "return to the jobs' new root"));
   return must(move_mount(copy.get(), "", AT_FDCWD, "/segments", MOVE_MOUNT_F_EMPTY_PATH), "mount /segments");
@@ -92,8 +91,6 @@ Result<void> take_over_segments(const JobRoot& previous, const Descriptor& own_n
 Result<void> build_here(const LauncherOptions& options, const MachineView& view, const GpuFiles& gpu_files,
                         const JobRoot* previous, int socket) {
   const Secrets secrets = Secrets::find(options.hidden);
-  const Descriptor fuse =
-      previous != nullptr ? Descriptor() : WICK_TRY(must_open(AT_FDCWD, "/dev/fuse", O_RDWR));
   WICK_TRY(must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "keep mounts private"));
   WICK_TRY(mount_memory(kStage, "mode=755"));
   for (const auto& [path, item] : view.items()) {
@@ -118,12 +115,10 @@ Result<void> build_here(const LauncherOptions& options, const MachineView& view,
   WICK_TRY(previous != nullptr ? take_over_segments(*previous, own_namespace)
                                : mount_memory("/segments", "mode=700"));
   WICK_TRY(store_gpu_mounts(gpus));
-  if (fuse)
-    WICK_TRY(mount_sealed_trees(fuse.get(), changes_identity ? kJobAccount : Identity(geteuid(), getegid())));
   const Descriptor proc = WICK_TRY(must_open(AT_FDCWD, "/proc", O_PATH));
   const Descriptor segments = WICK_TRY(must_open(AT_FDCWD, "/segments", O_PATH));
   return send_note(socket, {Note::Kind::ready, changes_identity},
-                   {own_namespace.get(), proc.get(), segments.get(), fuse.get()});
+                   {own_namespace.get(), proc.get(), segments.get()});
 }
 
 }  // namespace
@@ -141,11 +136,8 @@ Result<JobRoot> JobRoot::build(const LauncherOptions& options, const MachineView
   sockets[1] = {};
   Received built = WICK_TRY(expect_note(sockets[0].get(), Note::Kind::ready));
   std::vector<Descriptor>& parts = built.descriptors;
-  if (parts.size() != (previous != nullptr ? 3 : 4))
-    return fail(Code::io, "the launcher has too many open files");
-  parts.resize(4);
-  return JobRoot{std::move(parts[0]), std::move(parts[1]), std::move(parts[2]), std::move(parts[3]),
-                 built.note.value != 0};
+  if (parts.size() != 3) return fail(Code::io, "the launcher has too many open files");
+  return JobRoot{std::move(parts[0]), std::move(parts[1]), std::move(parts[2]), built.note.value != 0};
 }
 
 Result<void> JobRoot::enter() const {

@@ -26,7 +26,6 @@ struct JobRoot {
   Descriptor mount_namespace;
   Descriptor proc;  // Writable, unlike the one that a job sees.
   Descriptor segments;
-  Descriptor sealed_trees;        // Of the first root, until the node has been given that connection.
   bool changes_identity = false;  // Whether the launcher may become `kJobAccount`.
 };
 

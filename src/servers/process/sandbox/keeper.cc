@@ -32,7 +32,6 @@
 #include "servers/process/sandbox/own_root.h"
 #include "servers/process/sandbox/stragglers.h"
 #include "servers/process/sandbox/temporary_folders.h"
-#include "servers/process/sandbox/tree_binder.h"
 
 namespace wick::process {
 namespace {
@@ -156,7 +155,6 @@ class Keeper {
     // The mount is made after the fork, so that only the node has its descriptor, and the node's death ends
     // the connection.
     const Descriptor fuse = WICK_TRY(mount_name_space());
-    WICK_TRY(trees_.start(all_segments_.get()));
     const Descriptor lister = WICK_TRY(start_folder_lister());
     const Descriptor turns = WICK_TRY(start_turn_helper([](const TurnOrder& order) {
       make_turn_call(order, AT_FDCWD, fmt::format("/wick/{}", order.path.data()).c_str());
@@ -234,10 +232,6 @@ class Keeper {
         std::ignore = send_note(socket_, {.kind = Note::Kind::awaits_input});
       return {};
     }
-    if (order.kind == Note::Kind::change_trees) {
-      for (const Descriptor& socket : received.descriptors) trees_.obey(socket.get());
-      return {};
-    }
     if (order.kind == Note::Kind::terminate) {
       terminating_ = true;
       kill(-1, SIGTERM);
@@ -267,7 +261,7 @@ class Keeper {
           process::bind(fmt::format("/proc/self/fd/{}/{}", all_segments_.get(), name), preload::kIndexPath));
       WICK_TRY(make_read_only(preload::kIndexPath));
     }
-    WICK_TRY(finish_own_root(plan, trees_.devices()));
+    WICK_TRY(finish_own_root(plan));
     if (!cgroup.empty()) {
       WICK_TRY(must(dprintf(cgroup.front().get(), "%d", command_), "put the job in its cgroup"));
     } else if (plan.memory() != 0) {
@@ -342,7 +336,6 @@ class Keeper {
   const Template& shared_;
   int socket_;
   Descriptor all_segments_;
-  TreeBinder trees_;
   Descriptor plan_;
   Descriptor command_socket_;
   Descriptor child_signals_;

@@ -126,9 +126,7 @@ Result<void> serve_node(const LauncherOptions& options, const GpuFiles& gpu_file
   if (Result<void> disowned = disown_program(); !disowned && must_disown) return disowned;
   signal(SIGCHLD, SIG_IGN);
   Template shared = WICK_TRY(Template::build(options, gpu_files));
-  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready},
-                     {shared.root.segments.get(), shared.root.sealed_trees.get(), shared.root.proc.get()}));
-  shared.root.sealed_trees = {};  // So the node's death ends that connection.
+  WICK_TRY(send_note(kNodeSocket, {.kind = Note::Kind::ready}, {shared.root.segments.get()}));
 
   uint32_t turn = std::random_device()();
   // Editions are told before sandboxes are built, because a job is waiting for each edition, and most
@@ -195,11 +193,8 @@ Result<std::unique_ptr<Launcher>> Launcher::start(const LauncherOptions& options
   gpus.set_launcher(pid);
   launcher->gpus_ = std::move(gpus);
   if (own_users) WICK_TRY(grant_identity(launcher->socket_.get()));
-  std::vector<Descriptor> given =
-      WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors;
-  launcher->segment_folder_ = std::move(given.at(0));
-  launcher->sealed_trees_ = std::move(given.at(1));
-  launcher->proc_ = std::move(given.at(2));
+  launcher->segment_folder_ =
+      std::move(WICK_TRY(expect_note(launcher->socket_.get(), Note::Kind::ready)).descriptors.at(0));
   return launcher;
 }
 

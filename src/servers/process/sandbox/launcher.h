@@ -41,9 +41,6 @@ class Launcher {
   int socket() const { return socket_.get(); }
   // The folder in memory from which sandboxes take segments, by number.
   int segment_folder() const { return segment_folder_.get(); }
-  // The FUSE connection for sealed trees, which the caller takes over, and the /proc that has all jobs.
-  int take_sealed_trees() { return sealed_trees_.release(); }
-  int proc() const { return proc_.get(); }
   // Null if the node has none to manage.
   Cgroups* cgroups() { return cgroups_ ? &*cgroups_ : nullptr; }
   GpuTable& gpus() { return gpus_; }
@@ -52,8 +49,6 @@ class Launcher {
   pid_t pid_;
   Descriptor socket_;
   Descriptor segment_folder_;
-  Descriptor sealed_trees_;
-  Descriptor proc_;
   std::optional<Cgroups> cgroups_;
   GpuTable gpus_;
 };

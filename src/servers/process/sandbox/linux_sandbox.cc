@@ -229,18 +229,6 @@ class LinuxSandbox final : public Sandbox {
     stop_or_continue();
   }
 
-  std::optional<Descriptor> change_trees(const TreeOrder& order) {
-    Result<DescriptorPair> ends = make_note_sockets();
-    if (!ends || write(ends->front().get(), &order, sizeof order) < 0 ||
-        !send_note(socket_.get(), {.kind = Note::Kind::change_trees}, {ends->back().get()}))
-      return std::nullopt;
-    ends->back() = {};
-    loop_.wait_readable(ends->front().get());
-    std::optional<Received> done = receive_note(ends->front().get());
-    if (!done) return std::nullopt;
-    return done->descriptors.empty() ? Descriptor() : std::move(done->descriptors.front());
-  }
-
   void stop_or_continue() { tell({Note::Kind::signal_all, paused_ || stalled_ ? SIGSTOP : SIGCONT}); }
 
   // Until it is known which sandbox will run the command, the note is kept.
@@ -291,8 +279,7 @@ class LinuxSandbox final : public Sandbox {
     mount_ = WICK_TRY(context_.mounts(
         client, {descriptors_[kFuse].release(), descriptors_[kProc].get(),
                  static_cast<uint32_t>(ready.note.value), ready.note.gid, descriptors_[kLister].release(),
-                 descriptors_[kTurns].release(), std::bind_front(&LinuxSandbox::set_stalled, this),
-                 std::bind_front(&LinuxSandbox::change_trees, this)}));
+                 descriptors_[kTurns].release(), std::bind_front(&LinuxSandbox::set_stalled, this)}));
     plan.set_index_file(mount_.prepare(plan));
     return {};
   }

@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 
-#include "protocol/sealed_trees.h"
 #include "servers/process/sandbox.h"
 #include "servers/process/sandbox/launcher.h"
 #include "wick/linux_loop.h"
@@ -33,7 +32,6 @@ struct FuseConnection {
   int lister_descriptor;  // The mount takes these two over.
   int turns_descriptor;
   std::function<void(bool)> set_stalled;
-  std::function<std::optional<Descriptor>(const TreeOrder&)> change_trees;
 };
 
 using MountFactory = std::function<Result<JobMount>(const Client&, const FuseConnection&)>;

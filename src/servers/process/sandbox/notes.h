@@ -26,9 +26,8 @@ struct Note {
     start,
     signal,
     signal_all,
-    terminate,     // SIGTERM for all, and the command's exit no longer ends the others.
-    find_reader,   // With its /proc and its input's pipe. It answers `awaits_input` if that is so.
-    change_trees,  // With a socket for `TreeBinder::obey`.
+    terminate,    // SIGTERM for all, and the command's exit no longer ends the others.
+    find_reader,  // With its /proc and its input's pipe. It answers `awaits_input` if that is so.
     // To the node.
     awaits_input,
     failed,           // `text` says why.

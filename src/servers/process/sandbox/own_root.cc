@@ -132,7 +132,7 @@ Result<void> bind_at_new_places(const std::map<std::string, std::string>& source
   return {};
 }
 
-Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices) {
+Result<void> finish_own_root(const proto::Plan& plan) {
   // Every place is resolved before the first is mounted, so that no path leads through the name space.
   std::vector<std::pair<fs::path, const proto::MountedFolder*>> places;
   for (const proto::MountedFolder& mounted : plan.mounts()) {
@@ -144,7 +144,7 @@ Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices
   std::ranges::sort(places);
 
   const std::string& index = plan.index_file();
-  std::string mount_list = index.substr(index.find(preload::kBeforeJobPage) + 1) + " " + devices + "\n";
+  std::string mount_list = index.substr(index.find(preload::kBeforeJobPage) + 1) + "\n";
   fs::path previous;
   for (const auto& [place, mounted] : places) {
     const Descriptor shown = open_in_name_space(mounted->shows());

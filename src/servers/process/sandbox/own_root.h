@@ -22,6 +22,6 @@ Result<void> cover_with_text(const std::string& path, std::string_view text);
 Result<void> bind_at_new_places(const std::map<std::string, std::string>& sources);
 
 // Mounts the plan's folders, and makes the root read-only. Call it after every other mount.
-Result<void> finish_own_root(const proto::Plan& plan, const std::string& devices);
+Result<void> finish_own_root(const proto::Plan& plan);
 
 }  // namespace wick::process

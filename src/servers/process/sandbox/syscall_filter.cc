@@ -61,7 +61,7 @@ Result<SyscallFilter> SyscallFilter::for_every_job() {
   rules.answer("clone", EPERM, scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, CLONE_NEWUSER, CLONE_NEWUSER});
   // The keeper may run as the same user, and with lower limits it could not watch the job.
   rules.answer("prlimit64", EPERM, scmp_arg_cmp{0, SCMP_CMP_MASKED_EQ, UINT32_MAX, 1});
-  // A lease on a sealed file would hold up other jobs' opens.
+  // Linux would grant a lease by itself, and no other mount's open would break it.
   rules.answer("fcntl", EINVAL, scmp_arg_cmp{1, SCMP_CMP_MASKED_EQ, UINT32_MAX, F_SETLEASE});
   // Some later families, such as the one to a virtual machine's host, ignore network namespaces.
   rules.answer("socket", EAFNOSUPPORT, scmp_arg_cmp{0, SCMP_CMP_GT, AF_NETLINK, 0});
