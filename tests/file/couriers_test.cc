@@ -1,8 +1,10 @@
 // Large reads go through further kernels on other loops, and must bear the same faults as the node's own.
 #include "client/files/file_cache.h"
 #include "client/files/staging.h"
+#include "client/locate/map_watch.h"
 #include "file/file_testing.h"
 #include "platform/sim/loop_set.h"
+#include "protocol/locate.wick.h"
 
 namespace wick::test {
 namespace {
@@ -95,6 +97,26 @@ TEST(Couriers, ServeACrowdAndEndWithTheirNodeWhileCallsAreInProgress) {
     readers.join();
     EXPECT_LT(cluster.world().total("file_bytes_served_total"), 5 * saved.data.size());
     EXPECT_GT(cluster.world().total("file_peer_bytes_sent_total"), 6 * saved.data.size());
+  });
+}
+
+TEST(Couriers, AreToldOfAMoveThatTheirNodeHasHeardOf) {
+  SimCluster cluster(1);
+  cluster.run([&] {
+    Fresh user(cluster);
+    allow_couriers(user.client());
+    Session& session = user.client().session;
+    Kernel& courier = session.file_cache().couriers.kernel_for(0, kChunk, SIZE_MAX);
+    const auto map = must(session.locator().map(kNever));
+    const Port port = port_of(*std::ranges::find(map->servers(), "s1", &proto::ServerRecord::name));
+    // That is too little time in which to find the old address silent.
+    const auto ask = [&] {
+      return proto::FinderStub(courier).get_map({port}, {}, {cluster.loop().now() + 50ms});
+    };
+    ASSERT_OK(ask());
+    cluster.move("s1");
+    cluster.loop().sleep_for(5s);
+    EXPECT_OK(ask());
   });
 }
 

@@ -390,5 +390,45 @@ TEST(Routing, AWarmedChannelIsNotForgottenAsAStranger) {
   EXPECT_EQ(rig.world->total("kernel_handshakes_total"), 20);
 }
 
+// The server falls silent, and a call to it is given up before it is suspect, as the loser of a race is.
+void leave_a_call_unanswered(Client& client, const std::function<void()>& silence) {
+  Loop& loop = client.kernel->loop();
+  ASSERT_TRUE(client.call("first"));
+  loop.sleep_for(1s);
+  silence();
+  ASSERT_FALSE(client.call("given up", Resend::harmless, 20ms));
+}
+
+TEST(Routing, BulkFollowsAMoveAfterACallWasGivenUp) {
+  Rig rig;
+  sim::Machine& old = rig.add_server();
+  const sim::Machine& successor = rig.add_server();
+  rig.add_client({address_of(old)}, [&](Client& client) {
+    leave_a_call_unanswered(client, [&] { old.pause(); });
+    client.resolver.addresses = {address_of(successor)};
+    client.kernel->loop().sleep_for(10s);
+    EXPECT_TRUE(client.call("bulk", Resend::harmless, 1s, pattern(1 << 20, 1)));
+  });
+  rig.run();
+}
+
+TEST(Routing, BulkOutlastsALongCutAfterACallWasGivenUp) {
+  for (const Duration cut : {2s, 6s, 20s}) {
+    for (const bool one_way : {false, true}) {
+      Rig rig;
+      sim::Machine& server = rig.add_server();
+      rig.add_client({address_of(server)}, [&](Client& client) {
+        Loop& loop = client.kernel->loop();
+        leave_a_call_unanswered(client, [&] { rig.world->partition({&server}, one_way); });
+        loop.sleep_for(1s);
+        Timer healing(loop, [&] { rig.world->heal(); });
+        healing.start(loop.now() + cut);
+        EXPECT_TRUE(client.call("bulk", Resend::harmless, cut + 3s, pattern(8 << 20, 1))) << cut.count();
+      });
+      rig.run();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace wick::testing

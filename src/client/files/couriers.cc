@@ -131,7 +131,9 @@ class Couriers::Courier final : public Kernel {
 Couriers::Couriers(Session& session) : session_(session) {}
 
 Couriers::~Couriers() {
-  if (loops_) loops_->stop([this](size_t index) { couriers_[index - 1]->end(); });
+  if (!loops_) return;
+  session_.locator().on_move(nullptr);
+  loops_->stop([this](size_t index) { couriers_[index - 1]->end(); });
 }
 
 void Couriers::allow(size_t cores, LoopSet::Maker make_loops) {
@@ -157,6 +159,9 @@ Result<void> Couriers::start() {
   loops_ = std::move(loops);
   couriers_ = std::move(couriers);
   loops_->start();
+  session_.locator().on_move([this](const Port& port, Address address) {
+    for (const auto& courier : couriers_) courier->hint(port, address);
+  });
   return {};
 }
 

@@ -139,6 +139,7 @@ class MapLocator final : public Locator {
       if (before == nullptr || before->address_version() == server.address_version()) continue;
       if (before->address() != server.address()) vacated_.push_front(Address::unpack(before->address()));
       kernel_.hint(port_of(server), Address::unpack(server.address()));
+      if (hint_others_) hint_others_(port_of(server), Address::unpack(server.address()));
     }
     for (const proto::ServerRecord& server : merged->servers())
       std::erase(vacated_, Address::unpack(server.address()));
@@ -161,6 +162,8 @@ class MapLocator final : public Locator {
   void on_change(std::function<void(const proto::ClusterMap&)> watcher) override {
     watcher_ = std::move(watcher);
   }
+
+  void on_move(std::function<void(const Port&, Address)> hint) override { hint_others_ = std::move(hint); }
 
   Result<std::vector<Address>> resolve(const Port& port, bool stale, Instant deadline) override {
     // The kernel asks again after a failure, and can then say what it is waiting for.
@@ -329,6 +332,7 @@ class MapLocator final : public Locator {
   std::optional<uint64_t> era_;
   std::vector<Port> group_ports_;
   std::function<void(const proto::ClusterMap&)> watcher_;
+  std::function<void(const Port&, Address)> hint_others_;
   Instant last_query_sent_ = Instant::min();
   ServerId last_sought_ = 0;
   // The addresses that servers have moved away from, latest first.

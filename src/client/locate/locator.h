@@ -52,6 +52,9 @@ class Locator : public Resolver {
   virtual void keep_to_era(uint64_t era) = 0;
   // `watcher` must not block, and must stay valid until it is replaced.
   virtual void on_change(std::function<void(const proto::ClusterMap&)> watcher) = 0;
+  // Tells further kernels of the session where a server has moved, as its own is told. `hint` is like
+  // `watcher`.
+  virtual void on_move(std::function<void(const Port&, Address)> hint) = 0;
 };
 
 }  // namespace wick

@@ -16,7 +16,10 @@ ClientChannel::ClientChannel(ClientState& state, std::unique_ptr<ClientHandshake
       probes_{.longest_gap = tuning().longest_probe_gap},
       pacer_(tuning()),
       rounds_(endpoint().loop(), tuning()),
-      timer_(endpoint().loop(), [this] { on_timer(); }) {
+      timer_(endpoint().loop(), [this] {
+        on_timer();
+        check_timer();
+      }) {
   state_.channels[id()] = this;
   ++endpoint().counters().client_channels;
   poke_gently();
@@ -72,6 +75,7 @@ bool ClientChannel::on_cookie(std::string_view datagram) {
 // Sending requests
 
 void ClientChannel::begin(Exchange& exchange, Instant called, Instant now) {
+  resume_watch(now);
   ++exchanges_.count;
   ++exchanges_.held;
   if (!exchange.keep_alive_) ++exchanges_.eager;
@@ -82,11 +86,13 @@ void ClientChannel::begin(Exchange& exchange, Instant called, Instant now) {
   const bool light = exchange.urgency_ == Urgency::background && state_.light_use.covers_call(now);
   if (pacer_.admits(exchange, light, now) && has_room_for(exchange)) {
     calls.take_turn(now);
-    return launch(exchange, now);
+    launch(exchange, now);
+  } else {
+    ++endpoint().counters().calls_held;
+    pacer_.hold(exchange, light);
+    release_soon();
   }
-  ++endpoint().counters().calls_held;
-  pacer_.hold(exchange, light);
-  release_soon();
+  check_timer();
 }
 
 bool ClientChannel::has_room_for(const Exchange& exchange) const {
@@ -330,6 +336,7 @@ void ClientChannel::finish(Exchange& exchange, Result<Message> result) {
     timer_.stop();
     timer_at_ = kNever;
   }
+  check_timer();
 }
 
 void ClientChannel::finish_unanswered(Exchange& exchange) {
@@ -355,9 +362,18 @@ void ClientChannel::poke_gently() {
   probes_.answer_wanted = true;
   if (!liveness_.awaits_answer()) return probe(time);
   if (!suspect()) probes_.next = std::min(probes_.next, time + probe_gap(time));
-  if (timer_at_ == kNever) liveness_.count_from(time);
+  resume_watch(time);
   wake_by(probes_.next);
 }
+
+// The timer stops while nobody wants the answer that is due. That time is not counted as silence.
+void ClientChannel::resume_watch(Instant now) {
+  if (!liveness_.awaits_answer() || timer_at_ != kNever) return;
+  liveness_.count_from(now);
+  wake_by(probes_.next);
+}
+
+void ClientChannel::check_timer() const { WICK_CHECK(!has_exchanges() || closed() || timer_.running()); }
 
 void ClientChannel::expect_return() {
   if (now() > probes_.wanted_until + tuning().probe_gap_in_outage) probes_.expected_since = now();

@@ -1,5 +1,5 @@
 // The client's end of a channel: it opens the channel, carries exchanges, and watches the server, with one
-// timer.
+// timer. That runs whenever a call awaits an answer, since nothing else would notice the server's silence.
 //
 // A small request is sent again until the server answers it, with the reply or with `working`. After that the
 // server repairs the reply, and one slow ping for the whole channel is all that long calls cost. Calls to a
@@ -144,6 +144,8 @@ class ClientChannel final : public ChannelEnd {
 
   void on_sign_of_life();
   void expect_answer(Instant due);
+  void resume_watch(Instant now);
+  void check_timer() const;
   void wake_by(Instant when);
   void on_timer();
   void probe(Instant now);
