@@ -84,22 +84,18 @@ Entry symlink(PyConnection& connection, const py::object& target, const py::obje
 }
 
 void unlink(PyConnection& connection, const py::object& target, Version if_version) {
-  const auto remove = [&, text = text_from(target)](Names& names, const Target& place) -> Result<void> {
-    WICK_TRY(check_removable(text, names, place));
-    return names.unlink(place, if_version);
-  };
-  at(connection, target, remove);
+  value_or_raise(check_removable(text_from(target)));
+  at(connection, target, [&](Names& names, const Target& place) { return names.unlink(place, if_version); });
 }
 
 void remove_tree(PyConnection& connection, const py::object& target) {
-  const auto remove = [text = text_from(target)](Names& names, const Target& place) -> Result<void> {
-    WICK_TRY(check_removable(text, names, place));
-    return names.remove_tree(place);
-  };
+  value_or_raise(check_removable(text_from(target)));
+  const auto remove = [](Names& names, const Target& place) { return names.remove_tree(place); };
   at(connection, target, remove, /*walks_tree=*/true);
 }
 
 uint64_t rename(PyConnection& connection, const py::object& from, const py::object& to) {
+  value_or_raise(check_removable(text_from(from)));
   const auto move = [text = text_from(to)](Names& names, const Target& place) -> Result<Entry> {
     WICK_TRY(check_fits(text, names, place));
     return guarded_rename(names, place, WICK_TRY(names.target(text)));

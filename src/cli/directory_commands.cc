@@ -115,6 +115,7 @@ Result<void> mv_command(Command& command) {
   command.argument("NEW", new_name, "the whole new name, not the directory to move it into");
   command.parse();
   return with_target(command, old_name, [&](Client&, Names& names, const Target& from) -> Result<void> {
+    WICK_TRY(check_removable(old_name));
     WICK_TRY(check_fits(new_name, names, from));
     const Target to = WICK_TRY(names.target(new_name));
     return report(command, WICK_TRY(guarded_rename(names, from, to, options)));
@@ -160,7 +161,7 @@ Result<void> rm_command(Command& command) {
   if (recursive && if_version) command.wrong_usage("--if-version cannot be used with -r");
   if (recursive) command.time_each_step();
   return with_target(command, text, [&](Client& client, Names& names, const Target& target) -> Result<void> {
-    WICK_TRY(check_removable(text, names, target));
+    WICK_TRY(check_removable(text));
     Result<void> removed =
         recursive ? trees::remove(client, target, print_error) : names.unlink(target, if_version);
     if (!removed && !recursive && removed.error().code == Code::not_empty)

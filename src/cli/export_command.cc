@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <map>
 
+#include "cli/durable.h"
 #include "cli/file_transfer.h"
 #include "cli/output.h"
 #include "cli/tar.h"
@@ -50,6 +52,7 @@ class Exporter {
   struct Level {
     Entry directory;
     Branch branch;
+    size_t copy = 0;  // Each link to a directory begins a copy of its own.
     std::vector<Entry> page = {};
     size_t taken = 0;
   };
@@ -89,8 +92,18 @@ class Exporter {
     const bool seal = directory.sealed && (levels_.empty() || !levels_.back().directory.sealed);
     WICK_TRY(begin(
         {level.branch.path(), TarEntry::Type::directory, 0, directory.mode, directory.modified, "", seal}));
+    level.copy = directory.home && !levels_.empty() ? levels_.back().copy : ++copies_;
     levels_.push_back(std::move(level));
     return {};
+  }
+
+  using Identity = std::tuple<size_t, uint64_t, uint64_t>;
+  Identity identity_of(const Entry& entry) const {
+    return {levels_.back().copy, entry.serial, entry.capability.object};
+  }
+
+  void note_written(const Entry& entry, const std::string& path) {
+    if (entry.links >= kSeveralNames) first_names_.emplace(identity_of(entry), path);
   }
 
   Result<void> write_entry(const Entry& entry, const Branch& parent) {
@@ -100,9 +113,13 @@ class Exporter {
       return level ? enter(*std::move(level)) : walk_.pass_over(path, level.error());
     }
     if (const auto room = parent.require_room_below(); !room) return walk_.pass_over(path, room);
+    if (const auto first = first_names_.find(identity_of(entry)); first != first_names_.end())
+      return begin({path, TarEntry::Type::hard_link, 0, entry.mode, entry.modified, first->second});
     if (entry.kind == EntryKind::file) return write_file(entry, path);
-    if (entry.kind == EntryKind::symlink)
+    if (entry.kind == EntryKind::symlink) {
+      note_written(entry, path);
       return begin({path, TarEntry::Type::symlink, 0, entry.mode, entry.modified, entry.content});
+    }
     return walk_.pass_over(path, Error{Code::invalid, "it is not a file, a directory or a symlink"});
   }
 
@@ -123,6 +140,7 @@ class Exporter {
                              return tar_.write(bytes);
                            });
     if (copied) {
+      note_written(file, path);
       ++progress_.files;
       return begun ? copied : begin(header);
     }
@@ -137,6 +155,8 @@ class Exporter {
   Names names_{client_};
   TreeStamps stamps_{client_};
   std::deque<Level> levels_;
+  size_t copies_ = 0;
+  std::map<Identity, std::string> first_names_;  // Of the files that have hard links.
   TreeProgress walk_{print_error};
   Progress progress_{loop_};
 };
@@ -165,8 +185,10 @@ Result<void> export_command(Command& command) {
     Exporter exporter(client, tar);
     const auto write = [&]() -> Result<void> {
       WICK_TRY(exporter.write_tree(top));
-      if (path != "-" && ::fsync(output.get()) != 0) return system_error("cannot write " + path);
-      return close_written(std::move(output), path == "-" ? "the output" : path);
+      return offloaded(client.session.loop(), [&]() -> Result<void> {
+        WICK_TRY(sync_and_close(std::move(output), path == "-" ? "the output" : path));
+        return path == "-" ? Result<void>() : sync_names_in(Path(path).parent_path());
+      });
     };
     return exporter.conclude(write());
   });

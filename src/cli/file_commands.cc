@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "cli/durable.h"
 #include "cli/entry_output.h"
 #include "cli/file_transfer.h"
 #include "cli/temporary_files.h"

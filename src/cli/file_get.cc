@@ -1,5 +1,6 @@
-// Fetching files. Each is written under a temporary name and then renamed, so a failed `get` never leaves
-// part of a file, and nothing in a tree is written through a symlink that was there before.
+// Fetching files. Each is written under a temporary name, synced and then renamed, so neither a failed `get`
+// nor a loss of power leaves part of a file, and nothing in a tree is written through a symlink that was
+// there before.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/limits.h>
@@ -9,8 +10,10 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include "cli/durable.h"
 #include "cli/file_transfer.h"
 #include "cli/output.h"
+#include "cli/own_copy.h"
 #include "cli/temporary_files.h"
 #include "client/names/branch.h"
 #include "client/names/tree_progress.h"
@@ -72,7 +75,7 @@ class Replacement {
   Result<void> finish() {
     if (!exists_) WICK_TRY(create());
     if (output_ && old_) keep_access(*old_);
-    if (output_) WICK_TRY(close_written(std::move(output_), path_.string()));
+    if (output_) WICK_TRY(sync_and_close(std::move(output_), path_.string()));
     if (has_attributes()) WICK_TRY(set_attributes(temporary_, entry_));
     if (rename(temporary_.c_str(), path_.c_str()) != 0) return cannot_write(path_);
     exists_ = false;
@@ -138,15 +141,23 @@ Result<void> replace(const Client& client, const Entry& entry, const Path& path,
   return offloaded(client.session.loop(), [&] { return output.finish(); });
 }
 
-Result<void> make_writable_folder(const Path& path, bool is_top) {
-  if (mkdir(path.c_str(), ACCESSPERMS) == 0) return {};
+Result<void> replace_alone(const Client& client, const Entry& entry, const Path& path, Progress& progress) {
+  WICK_TRY(replace(client, entry, path, progress));
+  return offloaded(client.session.loop(), [&] { return sync_names_in(path.parent_path()); });
+}
+
+// Returns its inode number.
+Result<ino_t> make_writable_folder(const Path& path, bool is_top) {
+  const bool is_new = mkdir(path.c_str(), ACCESSPERMS) == 0;
   struct stat status = {};
-  if (errno != EEXIST || (is_top ? stat : lstat)(path.c_str(), &status) != 0) return cannot_write(path);
+  if ((!is_new && errno != EEXIST) || (is_top ? stat : lstat)(path.c_str(), &status) != 0)
+    return cannot_write(path);
+  if (is_new && is_top) WICK_TRY(sync_names_in(path / ".."));
   if (!S_ISDIR(status.st_mode))
     return fail(Code::not_directory, (is_top ? path.string() : "it") + " is in the way of a folder");
   // An earlier copy may have left it read-only. If this fails, writing in it will say why.
-  chmod(path.c_str(), status.st_mode | S_IRWXU);
-  return {};
+  if (!is_new) chmod(path.c_str(), status.st_mode | S_IRWXU);
+  return status.st_ino;
 }
 
 // Whether a new file would lose nothing of the old one: its other names, its owner, a mount on it, or its
@@ -197,7 +208,7 @@ Result<void> write_through(const Client& client, const Entry& entry, const Path&
   ++progress.files;
   return offloaded(client.session.loop(), [&]() -> Result<void> {
     WICK_TRY(open_once());
-    return close_written(std::move(output), path.string());
+    return sync_and_close(std::move(output), path.string());
   });
 }
 
@@ -234,8 +245,11 @@ class TreeFetcher {
     // Modes are set from the bottom up, since a folder's mode may make it unreadable.
     for (; !levels.empty(); levels.pop_back()) {
       for (const auto& folder : levels.back()) {
-        if (!folder->whole || folder->entry.version == 0) continue;
-        const auto set = offloaded(loop_, [&] { return set_attributes(folder->path, folder->entry); });
+        if (!folder->whole) continue;
+        const auto set = offloaded(loop_, [&]() -> Result<void> {
+          WICK_TRY(sync_names_in(folder->path));
+          return folder->entry.version == 0 ? Result<void>() : set_attributes(folder->path, folder->entry);
+        });
         WICK_TRY(walk_.pass_over(folder->path.string(), set));
       }
     }
@@ -245,9 +259,11 @@ class TreeFetcher {
   Result<void> fetch_folder(Folder& folder, Level& below) {
     const Capability& directory = folder.entry.capability;
     WICK_TRY(require_rights(directory, kRead));
+    WICK_TRY(copy_.require_outside(directory));
     folder.entry.modified = WICK_TRY(stamps_.stamp(directory, folder.path.string()));
-    WICK_TRY(walk_.note(
+    const ino_t inode = WICK_TRY(walk_.note(
         offloaded(loop_, [&] { return make_writable_folder(folder.path, folder.branch.depth() == 0); })));
+    copy_.add(folder.path, inode);
     std::vector<Entry> group;
     const Result<void> listed = names_.list({directory}, [&](const Entry& entry) -> Result<void> {
       const Path path = folder.path / entry.name;
@@ -286,16 +302,12 @@ class TreeFetcher {
   Loop& loop_ = client_.session.loop();
   Names names_{client_};
   TreeStamps stamps_{client_};
+  OwnCopy copy_{client_};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
   TreeProgress walk_{print_error};
 };
 
 }  // namespace
-
-Result<void> close_written(Descriptor output, std::string_view name) {
-  if (close(output.release()) != 0) return system_error(fmt::format("cannot write {}", name));
-  return {};
-}
 
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write) {
@@ -310,14 +322,14 @@ Result<void> copy_out(const Client& client, const File& file, uint64_t offset, u
 Result<void> get_file(const Client& client, const Entry& entry, const Path& local, Progress& progress) {
   struct stat status = {};
   if (lstat(local.c_str(), &status) != 0 || S_ISREG(status.st_mode))
-    return replace(client, entry, local, progress);
+    return replace_alone(client, entry, local, progress);
   if (const std::optional<Path> behind = replaceable_behind(entry, local))
-    return replace(client, entry, *behind, progress);
+    return replace_alone(client, entry, *behind, progress);
   return write_through(client, entry, local, progress);
 }
 
 Result<void> get_tree(const Client& client, const Entry& entry, const Path& local, Progress& progress) {
-  if (entry.kind == EntryKind::symlink) return replace(client, entry, local, progress);
+  if (entry.kind == EntryKind::symlink) return replace_alone(client, entry, local, progress);
   return TreeFetcher(client, progress).fetch(entry, local);
 }
 

@@ -8,6 +8,7 @@
 #include "cli/file_transfer.h"
 #include "cli/local_file.h"
 #include "cli/output.h"
+#include "cli/own_copy.h"
 #include "cli/reread.h"
 #include "client/files/hash_tree.h"
 #include "client/names/tree_progress.h"
@@ -162,11 +163,13 @@ class TreeSaver {
   }
 
   Result<void> save_folder(const Folder& folder, std::vector<Folder>& below) {
+    WICK_TRY(copy_.require_outside(folder.local.path, folder.local.status.st_ino));
     std::vector<Local> all = WICK_TRY(offloaded(loop_, [&] { return list_folder(folder.local.path); }));
     for (const Local& local : all) {
       if (!local.fault) losses_.add(local);
     }
     const auto [directory, is_new] = WICK_TRY(make_directory(folder));
+    copy_.add(directory);
     if (!is_new) WICK_TRY(drop_unchanged(directory, all));
     std::vector<std::vector<Local>> batches;
     std::vector<Local> large;
@@ -231,6 +234,7 @@ class TreeSaver {
   Names names_{client_};
   Semaphore batch_slots_{loop_, kBatchesAtOnce};
   Semaphore large_slots_{loop_, kLargeFilesAtOnce};
+  OwnCopy copy_{client_};
   Losses losses_;
   TreeProgress walk_{print_error};
 };

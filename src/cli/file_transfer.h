@@ -31,9 +31,6 @@ class Progress {
   Threads threads_;
 };
 
-// Closes a file that has been written. NFS and Wick's own mount may refuse its bytes only now.
-Result<void> close_written(Descriptor output, std::string_view name);
-
 // Hands a range of the file to `write`, which runs off the loop, and adds its bytes to `copied`.
 Result<void> copy_out(const Client& client, const File& file, uint64_t offset, uint64_t size,
                       uint64_t& copied, const std::function<Result<void>(std::string_view)>& write);

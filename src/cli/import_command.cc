@@ -360,6 +360,7 @@ class Importer {
     if (const Expected* kept = kept_original_of(entry);
         !original && spoils_one_name(original.error()) && kept != nullptr) {
       if (kept->spooled_at) {
+        losses_.add_hard_link(entry.path);
         save(entry, place, target, WICK_TRY(draft_of(*kept)));
         return {};
       }
@@ -367,8 +368,19 @@ class Importer {
     }
     const Entry found = WICK_TRY(std::move(original));
     // Unlike a save, a link would take the place of a link to a directory.
-    if (const auto old = names_.lookup(target); old && old->kind == EntryKind::directory)
+    const Result<Entry> old = names_.lookup(target);
+    if (old && old->kind == EntryKind::directory)
       return fail(Code::is_directory, "it would replace a directory");
+    // A hard link changes its first name too, and must not tie a sealed tree to a file that can change.
+    const Place first = place_of(entry.link);
+    const Directory* source = WICK_TRY(parent_of(first));
+    if (source->is_writable() && !source->to_be_sealed && !WICK_TRY(parent_of(place))->to_be_sealed) {
+      if (first != place)
+        WICK_TRY(walk_.note(
+            names_.hard_link(source->target_of(first), found.serial, target, old ? old->version : 0)));
+      return {};
+    }
+    losses_.add_hard_link(entry.path);
     WICK_TRY(walk_.note(found.kind == EntryKind::symlink
                             ? names_.symlink(target, found.content, attributes_of(entry))
                             : names_.link(target, found.capability, attributes_of(entry))));

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <map>
 
 #include "cli/job_options.h"
 #include "cli/output.h"
@@ -27,18 +28,54 @@ std::optional<int> signal_number(std::string_view name) {
   return std::nullopt;
 }
 
+// Prints a log as lines of JSON. Its pieces are cut at any byte, and a line must have whole characters.
+class JsonLog {
+ public:
+  explicit JsonLog(Loop& loop) : loop_(loop) {}
+
+  Result<void> add(const proto::Attempt& attempt, Stream stream, std::string_view bytes) {
+    const Source source{attempt.task(), attempt.number(), stream, attempt.frames(), attempt.node()};
+    const auto before = held_.extract(source);
+    std::string text = (before ? before.mapped() : "").append(bytes);
+    const size_t whole = text.size() - unfinished_character_size(text);
+    if (whole < text.size()) held_.emplace(source, text.substr(whole));
+    text.resize(whole);
+    return text.empty() ? Result<void>() : print(source, text);
+  }
+
+  Result<void> finish() {
+    for (const auto& [source, bytes] : held_) WICK_TRY(print(source, bytes));
+    return {};
+  }
+
+ private:
+  struct Source {
+    uint32_t task;
+    uint32_t attempt;
+    Stream stream;
+    std::string frames;
+    std::string node;
+
+    auto operator<=>(const Source&) const = default;
+  };
+
+  Result<void> print(const Source& source, std::string_view bytes) {
+    const Json piece = {{"task", source.task},
+                        {"frames", source.frames},
+                        {"attempt", source.attempt},
+                        {"node", source.node},
+                        {source.stream == Stream::out ? "stdout" : "stderr", bytes}};
+    return write_stream(loop_, Stream::out, json_text(piece) + '\n');
+  }
+
+  Loop& loop_;
+  std::map<Source, std::string> held_;
+};
+
 // Says on stderr whose output follows, once there has been more than one attempt to tell apart.
 OutputSink labelled_output(Command& command) {
   return [&command, last = std::pair(0U, 1U), labelled = false](
              const proto::Attempt& attempt, Stream stream, std::string_view bytes) mutable -> Result<void> {
-    if (command.json()) {
-      const Json piece = {{"task", attempt.task()},
-                          {"frames", attempt.frames()},
-                          {"attempt", attempt.number()},
-                          {"node", attempt.node()},
-                          {stream == Stream::out ? "stdout" : "stderr", bytes}};
-      return write_stream(command.loop(), Stream::out, json_text(piece) + '\n');
-    }
     const std::pair source(attempt.task(), attempt.number());
     if (std::exchange(last, source) != source || (!labelled && !attempt.frames().empty())) {
       labelled = true;
@@ -79,15 +116,20 @@ Result<void> logs_command(Command& command) {
   bool follow = false;
   command.flag("-f,--follow", follow, "go on until the job ends");
   std::optional<std::string> frames;
+  const auto read = [&](Client& client, const Capability& job, const OutputSink& sink) -> Result<void> {
+    if (!is_job(job)) return Processes(client).logs(job, follow, sink);
+    if (!follow) return Jobs(client).logs(job, sink, frames.value_or(""));
+    WICK_TRY(Jobs(client).follow(job, sink, wait_deadline(command)));
+    return {};
+  };
   const auto show = [&](Client& client, const Capability& job) -> Result<void> {
     if (frames && (follow || !is_job(job)))
       command.wrong_usage("frames are for a job's logs so far, without -f");
-    if (!is_job(job)) {
-      return Processes(client).logs(job, follow, labelled_output(command));
-    }
-    if (!follow) return Jobs(client).logs(job, labelled_output(command), frames.value_or(""));
-    WICK_TRY(Jobs(client).follow(job, labelled_output(command), wait_deadline(command)));
-    return {};
+    if (!command.json()) return read(client, job, labelled_output(command));
+    JsonLog log(command.loop());
+    Result<void> outcome = read(client, job, std::bind_front(&JsonLog::add, &log));
+    WICK_TRY(log.finish());
+    return outcome;
   };
   return with_job(command, show, [&] { command.argument("FRAMES", frames, "only the tasks with these"); });
 }

@@ -125,7 +125,6 @@ void Losses::add(const Local& local) {
 void Losses::add(const TarEntry& entry) {
   if (entry.has_other_owner) owners_.count(entry.path);
   if (entry.has_extended_attributes) extended_attributes_.count(entry.path);
-  if (entry.type == TarEntry::Type::hard_link) hard_links_.count(entry.path);
 }
 
 std::string Losses::text() const {

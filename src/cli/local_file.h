@@ -45,6 +45,7 @@ class Losses {
  public:
   void add(const Local& local);
   void add(const TarEntry& entry);
+  void add_hard_link(const Path& path) { hard_links_.count(path); }
   // Empty if there are none.
   std::string text() const;
 

@@ -87,6 +87,14 @@ std::string json_text(const Json& value) {
   return out;
 }
 
+size_t unfinished_character_size(std::string_view bytes) {
+  for (size_t size = 1; size <= std::min<size_t>(bytes.size(), 3); ++size) {
+    const size_t needed = std::countl_one(static_cast<uint8_t>(bytes[bytes.size() - size]));
+    if (needed != 1) return needed > size && needed <= 4 ? size : 0;
+  }
+  return 0;
+}
+
 std::string printable(std::string_view bytes) {
   std::string out;
   for_each_character(bytes, [&](std::string_view piece, bool valid) {

@@ -16,6 +16,9 @@ using Json = nlohmann::ordered_json;
 // names.
 std::string json_text(const Json& value);
 
+// How many bytes at the end may be the start of a UTF-8 character whose rest is still to come.
+size_t unfinished_character_size(std::string_view bytes);
+
 // Control characters and bytes that are not UTF-8 become \xNN, and a backslash is doubled.
 std::string printable(std::string_view bytes);
 

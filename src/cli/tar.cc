@@ -97,14 +97,15 @@ Result<void> TarWriter::begin(const TarEntry& entry) {
                                                                         archive_entry_free);
   const bool is_file = entry.type == Type::file;
   archive_entry_copy_pathname(header.get(), entry.path.c_str());
-  archive_entry_set_filetype(header.get(), is_file                         ? AE_IFREG
+  archive_entry_set_filetype(header.get(), entry.type == Type::symlink     ? AE_IFLNK
                                            : entry.type == Type::directory ? AE_IFDIR
-                                                                           : AE_IFLNK);
+                                                                           : AE_IFREG);
   archive_entry_set_size(header.get(), is_file ? entry.size : 0);
   archive_entry_set_perm(header.get(), entry.mode);
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(entry.modified));
   archive_entry_set_mtime(header.get(), seconds.count(), (Duration(entry.modified) - seconds).count());
   if (entry.type == Type::symlink) archive_entry_copy_symlink(header.get(), entry.link.c_str());
+  if (entry.type == Type::hard_link) archive_entry_copy_hardlink(header.get(), entry.link.c_str());
   if (entry.sealed) archive_entry_xattr_add_entry(header.get(), kSealedAttribute, "1", 1);
   if (archive_write_header(archive_.get(), header.get()) != ARCHIVE_OK) return cannot_write(archive_);
   return {};

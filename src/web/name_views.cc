@@ -14,7 +14,7 @@ constexpr size_t kMostText = 64 << 10;
 constexpr uint64_t kLargestPreview = 64 << 20;
 
 Result<Target> target_of(const Client& client, const std::string& path) {
-  return Target::parse(client.login.root, '/' + path);
+  return Names(client).target('/' + path);
 }
 
 Result<Entry> look_up(const Client& client, const std::string& path, EntryKind kind) {

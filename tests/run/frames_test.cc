@@ -63,6 +63,21 @@ TEST(Frames, RefusesACommandThatWouldMissFrames) {
   }
 }
 
+TEST(Frames, AGoodTokenExcusesNoMistypedOne) {
+  const auto check = [](const std::string& text) {
+    const std::vector<std::string> arguments = {"render", "--frame={frame}", text};
+    return check_frame_tokens({arguments, {}, {}}, must(parse_frames("1-4")));
+  };
+  for (const char* slip : {"{frame04}", "{frame;04}", "{frame.04}", "{frame=04}", "{frame%04d}", "{frames}",
+                           "{frame+1}", "{end_frame}", "{farme:04}", "{fram}", "{framme}", "f.{frame:04.exr",
+                           "{frame)", "${frame}", "${FRAME}", "frame=1 {frame.04}", "--thread 2 ${frame}"})
+    EXPECT_CODE(check(slip), Code::invalid) << slip;
+  for (const char* code :
+       {"{frames++}", "{frames += $1}", "frame_rate = 24; print(f'{frame_rate}')", "{farm}", "{fname}",
+        "%{frame_num}", ". ./shot; echo ${FRAME_RATE}", "while read -r frame; do ${frame}; done"})
+    EXPECT_TRUE(check(code)) << code;
+}
+
 TEST(Frames, SpacesDoNotGroupThousands) {
   for (const char* text : {"1 001-1 240", "1\u202F001"})
     EXPECT_CODE(tidy_frames(text), Code::invalid) << text;

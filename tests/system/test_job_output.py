@@ -1,5 +1,6 @@
 """What `wick run` prints and exits with is what its command did, whatever happened on the way."""
 
+import json
 import signal
 import subprocess
 import time
@@ -72,3 +73,29 @@ class Output(ClusterTest):
         self.cluster.run("put", "-", "/continued")
         self.assertEqual([waiter.wait(60) for waiter in waiters], [0, 0, 0])
         self.assertEqual(run.stdout.read(), b"done\n")
+
+
+class Reports(ClusterTest):
+    shape = {"processors": 1}
+
+    def test_json_logs_have_whole_characters_and_every_byte(self):
+        script = r"yes $0 | head -c 3000001; printf '\344\270' >&2"
+        job = wick.connect(dir=self.cluster.dir).submit(["sh", "-c", script, "\u4e3b\U0001f3ac\u00e9\u4eba"])
+        result = job.wait()
+        pieces = [json.loads(line) for line in self.cluster.run("logs", "--json", job.id).stdout.splitlines()]
+        for stream in ("stdout", "stderr"):
+            text = "".join(piece.get(stream, "") for piece in pieces)
+            self.assertTrue(text == getattr(result, stream).decode(errors="surrogateescape"), stream)
+
+    def test_the_first_frame_that_did_not_succeed_decides(self):
+        for failing, status in ((1, 3), (2, 137)):
+            script = f"test {{frame}} = {failing} && exit 3; sleep 1000"
+            job = wick.connect(dir=self.cluster.dir).submit(["sh", "-c", script], frames="1-2")
+            eventually(lambda: job.status().counts["failed"])
+            job.kill()
+            self.assertIn("1 of 2 tasks", self.cluster.error("wait", job.id, status=status))
+
+    def test_a_token_is_refused_where_it_would_stay_as_it_is(self):
+        for option, value in (("--env", "OUT=f{frame:04}.exr"), ("--cwd", "/f{frame}")):
+            said = self.cluster.error("submit", "--frames", "1-2", option, value, "true", status=2)
+            self.assertIn("would stay as it is", said)

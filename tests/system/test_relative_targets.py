@@ -74,3 +74,20 @@ class Targets(MountTest):
             w.rename(f"{self.name}/folder", done)
             w.link(f"{self.name}/link/", w.lookup(done).capability)
         self.assertEqual(sorted(os.listdir(self.b)), ["a", "done", "link"])
+
+    def test_dots_and_a_final_slash_follow_only_a_directory(self):
+        shell("mkdir -p shot/v3; echo all > notes; echo shot > shot/notes; ln -s shot/v3 latest", self.a)
+        before = shell("find . | sort", self.b)
+        with wick.connect(dir=self.cluster.dir) as w:
+            for ending in ("latest/../notes", "notes/../notes", "missing/../notes", "latest/", "notes/."):
+                path = f"{self.name}/{ending}"
+                for words in (["rm", path], ["cat", path], ["put", "-", path], ["get", "-r", path, "copy"],
+                              ["du", path], ["restore", "-r", path], ["mv", path, f"{self.name}/moved"]):
+                    self.cluster.error(*words)
+                for call in (w.read, w.lookup, w.destroy, lambda path: w.rename(path, f"{self.name}/moved")):
+                    self.assertRaises(wick.Error, call, path)
+            self.assertRaisesRegex(wick.Error, "slash", w.rename, f"{self.name}/notes/", f"{self.name}/moved")
+        for option in ("--cwd", "--root"):
+            self.assertIn("symlink", self.cluster.error("submit", option, f"{self.name}/latest/..", "true"))
+        self.assertEqual(shell("find . | sort", self.b), before)
+        self.assertEqual(self.cluster.text("cat", f"{self.name}/shot/v3/.././../shot/notes"), "shot")

@@ -5,6 +5,7 @@
 
 #include "client/connect/text.h"
 #include "client/locate/locator.h"
+#include "client/names/path_checks.h"
 #include "wick/names.h"
 #include "wick/service.h"
 
@@ -12,11 +13,6 @@ namespace wick {
 
 inline bool starts_with_capability(std::string_view target) {
   return Capability::parse(tidy_text(target.substr(0, target.find('/')))).has_value();
-}
-
-// As in POSIX, a path that ends like this can only be a directory's.
-inline bool must_be_directory(std::string_view text) {
-  return text.ends_with('/') || text.ends_with("/.") || text.ends_with("/..");
 }
 
 // Otherwise `mv FILE /missing/` would make a file of that name, and the next one would replace it.

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <optional>
+#include <set>
 
 #include "client/connect/text.h"
 #include "wick/entry.h"
@@ -15,7 +15,7 @@ namespace {
 constexpr uint32_t kMaxPadding = 64;
 constexpr size_t kLongestToken = 32;
 
-// A pair of braces whose content starts with "frame".
+// A pair of braces whose content is a token, or resembles one.
 struct Token {
   enum class Kind : uint8_t {
     first,
@@ -49,6 +49,23 @@ Token read_token(std::string_view text, std::string_view content) {
   return token;
 }
 
+bool is_name_letter(unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_'; }
+
+std::string_view leading_name(std::string_view text) {
+  return {text.begin(), std::ranges::find_if_not(text, is_name_letter)};
+}
+
+// Whether the name has the word "frame", or is that word with its letters jumbled, or one left out or
+// doubled.
+bool resembles_frame(std::string name) {
+  constexpr std::string_view kSortedLetters = "aefmr";
+  if (name.starts_with("frame") || name.ends_with("_frame")) return true;
+  if (!name.starts_with('f') || name == "farm" || name.size() > kSortedLetters.size() + 1) return false;
+  name.erase(std::unique(name.begin(), name.end()), name.end());
+  std::ranges::sort(name);
+  return name.size() + 1 >= kSortedLetters.size() && std::ranges::includes(kSortedLetters, name);
+}
+
 std::vector<Token> tokens_in(std::string_view text, Spellings spellings = Spellings::all) {
   std::vector<Token> tokens;
   for (size_t at = 0; (at = text.find('{', at)) != std::string_view::npos; ++at) {
@@ -56,7 +73,7 @@ std::vector<Token> tokens_in(std::string_view text, Spellings spellings = Spelli
     if (end == std::string_view::npos || text[at + end] != '}') continue;
     std::string content = lower_case(std::string(text.substr(at + 1, end - 1)));
     std::erase(content, ' ');
-    if (!content.starts_with("frame")) continue;
+    if (!resembles_frame(std::string(leading_name(content)))) continue;
     Token token = read_token(text.substr(at, end + 1), content);
     if (spellings == Spellings::of_release_0_1) {
       const bool known = content == text.substr(at + 1, end - 1) && !content.starts_with("frame_start") &&
@@ -90,16 +107,53 @@ bool mentions(std::span<const std::string> texts, const std::string& part) {
   return std::ranges::any_of(texts, [&](const std::string& text) { return text.contains(part); });
 }
 
-// Whether the command or its environment assigns the shell variable in a token such as `${frame}`.
-bool is_assigned(const FramedCommand& command, std::string_view token) {
-  const std::string name(token.begin() + 1,
-                         std::find_if(token.begin() + 1, token.end(), [](unsigned char letter) {
-                           return std::isalnum(letter) == 0 && letter != '_';
-                         }));
-  return mentions(command.arguments, name + "=") || mentions(command.arguments, "for " + name) ||
-         mentions(command.arguments, "read ") ||
+std::string name_in(const Token& token) {
+  return std::string(leading_name(token.text.substr(token.text.find_first_not_of("{ "))));
+}
+
+// Whether a script gives the name a value. An option such as `--frame=1` does not.
+bool assigns(std::string_view script, std::string_view name) {
+  for (size_t at = 0; (at = script.find(name, at)) != std::string_view::npos; ++at) {
+    if (at > 0 && !std::string_view(" \t\n;&|(,").contains(script[at - 1])) continue;
+    if (leading_name(script.substr(at)) != name) continue;
+    const std::string_view after = script.substr(at + name.size());
+    std::string_view statement = script.substr(0, at);
+    statement.remove_prefix(statement.find_last_of(";\n") + 1);
+    if (after.starts_with('=') || after.starts_with(" =") || statement.contains("for ") ||
+        statement.contains("read "))
+      return true;
+  }
+  return false;
+}
+
+// Whether the command or its environment sets the variable in a token such as `${frame}`.
+bool is_assigned(const FramedCommand& command, const Token& token) {
+  const std::string name = name_in(token);
+  return std::ranges::any_of(command.arguments, [&](const auto& each) { return assigns(each, name); }) ||
          std::ranges::any_of(command.environment,
                              [&](const auto& each) { return each.starts_with(name + "="); });
+}
+
+bool has_known_name(const Token& token) {
+  return read_token(token.text, lower_case(name_in(token))).kind != Kind::unknown;
+}
+
+// Whether braces that are no token are a script's own, as in awk's `{frames++}` and Python's
+// `f"{frame_rate}"`.
+bool is_code(const FramedCommand& command, const Token& token) {
+  return token.text.contains("++") || token.text.find_first_of("([$\"'") != std::string_view::npos ||
+         (!has_known_name(token) && (token.text.contains('=') || is_assigned(command, token)));
+}
+
+// The start of a token whose closing brace is missing.
+std::optional<std::string_view> unclosed_token(std::string_view text) {
+  if (std::ranges::count(text, '{') <= std::ranges::count(text, '}')) return std::nullopt;
+  for (size_t at = 0; (at = text.find("{frame", at)) != std::string_view::npos; ++at) {
+    const size_t end = text.find_first_of("{}", at + 1);
+    if (end == std::string_view::npos || text[end] == '{')
+      return text.substr(at, std::min(end - at, kLongestToken));
+  }
+  return std::nullopt;
 }
 
 std::unexpected<Error> not_a_token(std::string_view text) {
@@ -107,6 +161,29 @@ std::unexpected<Error> not_a_token(std::string_view text) {
       Code::invalid,
       fmt::format("{} would stay as it is in every frame; write {{frame}}, {{frame:04}} or {{frame_end}}",
                   quoted_name(text)));
+}
+
+// `has_good_token` says whether the command learns its frame in some other way.
+Result<void> check_argument(const FramedCommand& command, std::string_view argument, bool has_good_token) {
+  if (const auto unclosed = unclosed_token(argument)) return not_a_token(*unclosed);
+  for (const Token& token : tokens_in(argument)) {
+    if (token.kind == Kind::bad_format) return not_a_token(token.text);
+    if (token.kind == Kind::unknown) {
+      // Some programs have tokens of their own, which they mark so.
+      const bool is_marked = std::string_view(argument.begin(), token.text.begin()).ends_with('%');
+      if (!has_good_token || !(is_marked || is_code(command, token))) return not_a_token(token.text);
+    }
+    if (token.kind != Kind::shell_variable || is_assigned(command, token)) continue;
+    // A file that the script reads may set a variable such as FRAME_RATE.
+    const std::string name = name_in(token);
+    const bool is_slip = lower_case(name) == "frame" || (has_known_name(token) && name == lower_case(name));
+    if (is_slip || (!has_good_token && lower_case(name).starts_with("frame"))) {
+      return fail(Code::invalid, fmt::format("${} is a shell variable that nothing sets; write {{frame}} or "
+                                             "$WICK_FRAME",
+                                             token.text));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -130,30 +207,33 @@ std::vector<std::string> outputs_of(std::string_view pattern, Chunk chunk, Spell
 }
 
 Result<void> check_frame_tokens(const FramedCommand& command, std::span<const Chunk> chunks) {
+  for (const std::string& text : command.fixed) {
+    for (const Token& token : tokens_in(text)) {
+      if (token.kind == Kind::shell_variable) continue;
+      return fail(Code::invalid,
+                  fmt::format("{} would stay as it is in {}: tokens work only in the command's arguments "
+                              "and in --output",
+                              token.text, quoted_name(text)));
+    }
+  }
   for (const std::string& output : command.outputs) {
+    if (const auto unclosed = unclosed_token(output)) return not_a_token(*unclosed);
     for (const Token& token : tokens_in(output)) {
       if (token.kind == Kind::shell_variable) return not_a_token("$" + std::string(token.text));
       if (token.kind == Kind::bad_format || token.kind == Kind::unknown) return not_a_token(token.text);
     }
   }
-  std::map<Kind, std::string_view> found;
+  std::set<Kind> found;
   for (const std::string& argument : command.arguments) {
-    for (const Token& token : tokens_in(argument)) found.emplace(token.kind, token.text);
+    for (const Token& token : tokens_in(argument)) found.insert(token.kind);
   }
   const bool told_first = found.contains(Kind::first) || mentions(command.arguments, "WICK_FRAME");
   const bool told_last = found.contains(Kind::last) || mentions(command.arguments, "WICK_FRAME_END");
-  if (found.contains(Kind::bad_format)) return not_a_token(found[Kind::bad_format]);
   if (found.contains(Kind::each)) {
     return fail(Code::invalid, "{frame_each} is only for --output; give the command {frame} and {frame_end}");
   }
-  if (!told_first && !told_last) {
-    if (found.contains(Kind::unknown)) return not_a_token(found[Kind::unknown]);
-    if (found.contains(Kind::shell_variable) && !is_assigned(command, found[Kind::shell_variable])) {
-      return fail(Code::invalid, fmt::format("${} is a shell variable that nothing sets; write {{frame}} or "
-                                             "$WICK_FRAME",
-                                             found[Kind::shell_variable]));
-    }
-  }
+  for (const std::string& argument : command.arguments)
+    WICK_TRY(check_argument(command, argument, told_first || told_last));
   const bool chunked = std::ranges::any_of(chunks, [](Chunk chunk) { return chunk.first != chunk.last; });
   if (chunked && told_first && !told_last && std::ranges::none_of(command.outputs, is_for_each_frame)) {
     return fail(

@@ -27,6 +27,7 @@ struct FramedCommand {
   std::span<const std::string> arguments;
   std::span<const std::string> outputs;
   std::span<const std::string> environment;
+  std::span<const std::string> fixed = {};  // What was given with the job, and is the same in every frame.
 };
 
 // Refuses a command that would succeed without making every frame: one with a mistyped token, or one that is

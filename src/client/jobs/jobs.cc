@@ -8,6 +8,7 @@
 #include "client/jobs/frames.h"
 #include "client/jobs/jobs_calls.h"
 #include "client/jobs/shows.h"
+#include "client/names/path_checks.h"
 #include "protocol/cluster.h"
 #include "protocol/descriptor.h"
 #include "wick/names.h"
@@ -93,6 +94,7 @@ Result<Capability> Jobs::submit(const Command& command, const JobOptions& option
   proto::Submission submission;
   *submission.mutable_process() = WICK_TRY(command.describe(client_.login));
   WICK_TRY(check_descriptor(submission.process()));
+  WICK_TRY(check_dots(client_, command.root.value_or(client_.login.root), command.cwd));
   submission.set_frames(options.frames);
   submission.set_chunk(options.chunk);
   submission.set_priority(options.priority);

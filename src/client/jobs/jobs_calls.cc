@@ -88,18 +88,22 @@ JobResult JobResult::of(const proto::Ending& ending, std::string node) {
 Result<JobResult> result_of(const proto::JobNews& news) {
   const proto::JobStatus& job = news.status();
   JobResult result = JobResult::of(news.deciding().ending(), news.deciding().node());
-  switch (job.state()) {
+  const std::string others =
+      job.counts(proto::FAILED) == 0
+          ? ""
+          : fmt::format("; {} of {} tasks also failed", job.counts(proto::FAILED), job.tasks());
+  switch (job.state() == proto::SUCCEEDED ? job.state() : news.deciding_task().state()) {
     case proto::SUCCEEDED:
       if (result.cause == proto::Ending::EXITED && result.status == 0) return result;
       return JobResult{proto::Ending::EXITED, 0, "", result.node};
     case proto::KILLED:
       result.cause = proto::Ending::KILLED;
       result.status = kKilled;
-      result.reason = job.why().empty() ? "killed" : job.why();
+      result.reason = (job.why().empty() ? "killed" : job.why()) + others;
       if (!result.unfinished.empty()) result.reason += ". " + result.unfinished;
       return result;
     case proto::CANCELLED:
-      return JobResult{proto::Ending::REFUSED, kWickFailed, job.why(), result.node};
+      return JobResult{proto::Ending::REFUSED, kWickFailed, job.why() + others, result.node};
     default:
       break;
   }

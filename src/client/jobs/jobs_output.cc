@@ -296,28 +296,22 @@ Result<proto::JobNews> final_news(const Client& client, const Capability& job, I
   return news;
 }
 
-}  // namespace
-
-Result<JobResult> Jobs::result(const Capability& job, Instant deadline) {
-  return result_of(WICK_TRY(final_news(client_, job, deadline)));
-}
-
-Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
-  const proto::JobNews news = WICK_TRY(final_news(client_, job, deadline));
+Result<JobResult> result_with_output(const Client& client, const Capability& job,
+                                     const proto::JobNews& news) {
   JobResult result = WICK_TRY(result_of(news));
   const OutputSink keep = [&](const proto::Attempt&, Stream stream, std::string_view bytes) -> Result<void> {
     (stream == Stream::out ? result.out : result.err) += bytes;
     return {};
   };
   const InputSource no_input;
-  Reader reader(client_, job, keep, no_input);
+  Reader reader(client, job, keep, no_input);
   if (news.status().tasks() == 1) {
     WICK_TRY(reader.read_ended(news.deciding()));
     if (reader.cut() && result.reason.empty()) result.reason = kCutReason;
     return result;
   }
   const auto is_full = [&] { return result.out.size() + result.err.size() > kMaxKeptOutput; };
-  const Result<void> read = tasks(job, true, [&](const proto::TaskPage& page) -> Result<void> {
+  const Result<void> read = Jobs(client).tasks(job, true, [&](const proto::TaskPage& page) -> Result<void> {
     for (const proto::Attempt& attempt : page.attempts()) {
       if (is_full()) return fail(Code::too_large);
       if (attempt.number() == task_of(page, attempt).attempts()) WICK_TRY(reader.read_ended(attempt));
@@ -328,6 +322,22 @@ Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
   if (!read) result.out += kOutputCut;
   if ((!read || reader.cut()) && result.reason.empty()) result.reason = kCutReason;
   return result;
+}
+
+}  // namespace
+
+Result<JobResult> Jobs::result(const Capability& job, Instant deadline) {
+  return result_of(WICK_TRY(final_news(client_, job, deadline)));
+}
+
+Result<JobResult> Jobs::wait(const Capability& job, Instant deadline) {
+  for (;;) {
+    const proto::JobNews news = WICK_TRY(final_news(client_, job, deadline));
+    JobResult result = WICK_TRY(result_with_output(client_, job, news));
+    if (news.status().tasks() == 1) return result;
+    // A task that has been retried meanwhile has no output yet, or one that does not go with this result.
+    if (WICK_TRY(status(job)).finished() == news.status().finished()) return result;
+  }
 }
 
 Result<JobResult> Jobs::follow(const Capability& job, const OutputSink& sink, Instant deadline,

@@ -3,6 +3,7 @@
 
 #include "client/jobs/jobs_calls.h"
 #include "client/jobs/stops.h"
+#include "client/names/path_checks.h"
 #include "protocol/descriptor.h"
 #include "protocol/locate.wick.h"
 #include "protocol/process.wick.h"
@@ -64,6 +65,7 @@ Result<Capability> Processes::spawn(std::string_view processor, const Command& c
   proto::NewProcess request;
   request.set_run_pass(client_.login.run_pass.wire());
   *request.mutable_process() = WICK_TRY(command.describe(client_.login));
+  WICK_TRY(check_dots(client_, command.root.value_or(client_.login.root), command.cwd));
   WICK_TRY(check_descriptor(request.process()));
   for (const auto& [name, segment] : segments) {
     proto::SegmentMapping& mapping = *request.mutable_process()->add_segments();

@@ -39,10 +39,10 @@ Result<std::optional<KnownFolder>> present_folder(const Client& client, const Su
 
 Result<Target> Names::target(std::string_view text) const {
   const Capability& root = client_.login.root;
-  Target from_top = WICK_TRY(Target::parse(root, text));
-  if (!is_relative(text)) return from_top;
+  if (!is_relative(text)) return checked_target(client_, root, text);
+  WICK_TRY(Target::parse(root, text));
   const std::optional<KnownFolder> here = WICK_TRY(present_folder(client_, Submitter::whereabouts(), root));
-  if (!here) return from_top;
+  if (!here) return checked_target(client_, root, text);
   bool has_name = false;
   for (const auto part : text | std::views::split('/')) {
     const std::string_view name(part);
@@ -51,7 +51,7 @@ Result<Target> Names::target(std::string_view text) const {
       return fail(Code::invalid, "in a mount, `..` can only begin a relative target; give the whole path");
     has_name |= !name.empty() && name != "." && name != "..";
   }
-  Target target = WICK_TRY(Target::parse(root, fmt::format("{}/{}", here->path, text)));
+  Target target = WICK_TRY(checked_target(client_, root, fmt::format("{}/{}", here->path, text)));
   if (has_name || target.names.empty()) return target;
   // As in POSIX, dots lead to a directory, but are no name that can be removed or replaced.
   return Target{WICK_TRY(Names(client_).lookup(target)).capability};

@@ -73,7 +73,9 @@ Result<void> JobRequest::check() const {
   }
   std::vector<std::string> environment = process.environment;
   if (!clean_environment) std::ranges::copy(submitter.environment, std::back_inserter(environment));
-  return check_frame_tokens({process.arguments, process.outputs, environment},
+  std::vector<std::string> fixed = process.environment;
+  fixed.insert(fixed.end(), {cwd.value_or(""), root.value_or("")});
+  return check_frame_tokens({process.arguments, process.outputs, environment, fixed},
                             WICK_TRY(parse_frames(options.frames, options.chunk)));
 }
 

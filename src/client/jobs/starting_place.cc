@@ -13,15 +13,15 @@ std::string path_of(const Target& target) { return fmt::format("/{}", fmt::join(
 
 Result<Target> find_root(const Client& client, const JobRequest& request) {
   const std::string& text = *request.root;
-  Target root = WICK_TRY(Target::parse(client.login.root, text));
-  if (!is_relative(text)) return root;
+  if (!is_relative(text)) return checked_target(client, client.login.root, text);
+  const Target root = WICK_TRY(Target::parse(client.login.root, text));
   const std::optional<KnownFolder> here =
       WICK_TRY(present_folder(client, request.submitter, client.login.root));
-  if (here) return Target::parse(client.login.root, here->path + "/" + text);
+  if (here) return checked_target(client, client.login.root, here->path + "/" + text);
   if (root.names.empty())
     return fail(Code::invalid,
                 "outside a mount that root would be your whole name space; give its whole path");
-  return root;
+  return checked_target(client, client.login.root, text);
 }
 
 // The present folder, under a root that was given. Nothing if it lies elsewhere.

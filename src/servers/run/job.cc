@@ -38,7 +38,10 @@ Span Job::matching(const Job& other, Span span) const {
   return {first, end};
 }
 
-uint32_t Job::deciding_task() const { return tasks.example_of(state()).value_or(tasks.size() - 1); }
+uint32_t Job::deciding_task() const {
+  const auto first = tasks.first_in(tasks.all(), {proto::FAILED, proto::KILLED, proto::CANCELLED});
+  return tasks.example_of(first ? tasks[*first].state : state()).value_or(tasks.size() - 1);
+}
 
 void Job::set_state(uint32_t task, Progress state) {
   tasks.set(task, {state, tasks[task].retries, tasks[task].attempts});

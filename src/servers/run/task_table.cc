@@ -26,14 +26,14 @@ TaskTable::TaskTable(uint32_t size) : tasks_(size), pages_((size + kPageSize - 1
     pages_[page].in_state[proto::WAITING] = mask_of(all(), page);
 }
 
-bool TaskTable::any(Span span, std::initializer_list<Progress> states) const {
-  if (span.empty()) return false;
+std::optional<uint32_t> TaskTable::first_in(Span span, std::initializer_list<Progress> states) const {
+  if (span.empty()) return std::nullopt;
   for (uint32_t page = span.first / kPageSize; page * kPageSize < span.end; ++page) {
-    for (const Progress state : states) {
-      if ((pages_[page].in_state.at(state) & mask_of(span, page)) != 0) return true;
-    }
+    uint64_t found = 0;
+    for (const Progress state : states) found |= pages_[page].in_state.at(state) & mask_of(span, page);
+    if (found != 0) return page * kPageSize + std::countr_zero(found);
   }
-  return false;
+  return std::nullopt;
 }
 
 std::optional<uint32_t> TaskTable::example_of(Progress state) const {

@@ -53,7 +53,10 @@ class TaskTable {
   Span all() const { return {0, size()}; }
   const Task& operator[](uint32_t task) const { return tasks_.at(task); }
   uint32_t count(Progress state) const { return counts_.at(state); }
-  bool any(Span span, std::initializer_list<Progress> states) const;
+  std::optional<uint32_t> first_in(Span span, std::initializer_list<Progress> states) const;
+  bool any(Span span, std::initializer_list<Progress> states) const {
+    return first_in(span, states).has_value();
+  }
   // The first task in that state, or the last if the state counts as done. One that has run is preferred.
   std::optional<uint32_t> example_of(Progress state) const;
 
