@@ -8,6 +8,7 @@ namespace wick::mount {
 Tree::Tree(LinuxLoop& loop, const Client& user, const MountOptions& options, Connection& connection)
     : loop(loop),
       connection(connection),
+      device(options.place ? options.place->device : ""),
       processes(loop, options.proc_descriptor, options.for_job),
       lock_holders(processes, options.place),
       inodes(user.login.root, options.uid, options.gid),

@@ -42,6 +42,7 @@ struct Tree {
 
   LinuxLoop& loop;
   Connection& connection;
+  std::string device;  // MAJOR:MINOR, unless it is a job's.
   Processes processes;
   LockHolders lock_holders;
   Inodes inodes;

@@ -70,7 +70,8 @@ class SealedTrees(MountTest):
     def test_walks_that_stay_on_one_file_system_enter_it(self):
         (self.a / "shot").mkdir()
         self.seal("d/lib", "shot/lib")
-        self.assertEqual(self.job(f"cat shot/lib/empty; python3 -c '{WALKS}'").stdout, b"6 8 one\n" * 2)
+        done = self.job(f"! mkdir shot/lib/absent; python3 -c '{WALKS}'")
+        self.assertEqual(done.stdout, b"6 8 one\n" * 2)
 
     def test_a_file_can_be_made_through_a_symlink_in_it(self):
         shell("mkdir e scratch; ln -s ../scratch e/cache", self.a)

@@ -21,6 +21,8 @@ constexpr Duration kPatienceWithProc = 1s;
 // one.
 constexpr Duration kThreadStaysFor = 50ms;
 
+constexpr int kMostAncestors = 64;
+
 // The numbers in a `stat` file, by their place in proc(5).
 class StatColumns {
  public:
@@ -81,6 +83,14 @@ pid_t Processes::process_of(pid_t thread) const {
 
 pid_t Processes::parent_of(pid_t process) const {
   return static_cast<pid_t>(field(folder_->read(process, "status"), "PPid"));
+}
+
+bool Processes::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
+  for (int depth = 0; depth < kMostAncestors; ++depth, process = parent_of(process)) {
+    if ((process != 0 || depth == 0) && is_wanted(process)) return true;
+    if (process == 0) break;
+  }
+  return false;
 }
 
 Closer Processes::closer(pid_t thread) const {

@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -43,6 +44,7 @@ class Processes {
   pid_t process_of(pid_t thread) const;
   // 0 if it has none, or that is unknown.
   pid_t parent_of(pid_t process) const;
+  bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
   Closer closer(pid_t thread) const;
   bool has_ended(pid_t process) const;
   // It has begun to exit, and one of its threads has yet to finish that.

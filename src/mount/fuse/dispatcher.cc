@@ -140,6 +140,7 @@ template <typename Operation, typename... Arguments>
 void start_change(fuse_req_t raw, Operation&& operation, Arguments&&... arguments) {
   const auto guarded = [operation = std::forward<Operation>(operation)](Tree& tree, Request& request,
                                                                         const auto&... rest) -> Result<void> {
+    if (!tree.locks.admits_change(request.thread())) return request.refuse(EIO);
     WICK_TRY(before_change(tree, rest...));
     return operation(tree, request, rest...);
   };
@@ -221,10 +222,17 @@ void on_write(fuse_req_t raw, fuse_ino_t id, const char* data, size_t size, off_
   const WriteKind by_call = (file->flags & O_APPEND) != 0 ? WriteKind::appended : WriteKind::placed;
   const WriteKind kind = file->writepage != 0 ? WriteKind::mapped : by_call;
   const auto write = [wanted = Write{file->fh, static_cast<uint64_t>(offset), {data, size}, kind},
-                      message = dispatcher(raw).tree.connection.message()](Tree& tree, Request& request,
-                                                                           const InodeRef& inode) {
+                      message = dispatcher(raw).tree.connection.message()](
+                         Tree& tree, Request& request, const InodeRef& inode) -> Result<void> {
+    if (wanted.kind != WriteKind::mapped) {
+      if (!tree.locks.admits_change(request.thread(), inode)) return request.refuse(EIO);
+    } else if (tree.locks.admits_stores(*inode)) {
+      WICK_TRY(before_change(tree, inode));
+    }
     return write_file(tree, request, *inode, wanted);
   };
+  // Linux drops a mapping's page if it is refused, and the thread that sends it may be anybody's.
+  if (kind == WriteKind::mapped) return start_even_if_fenced(raw, write, inode_at(raw, id));
   start_change(raw, write, inode_at(raw, id));
 }
 
@@ -252,7 +260,7 @@ void on_flush(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
     if (access != Access::read && inode->unpublished()) std::ignore = before_change(tree, inode);
     return tree.locks.flush(*inode, owner, [&] {
       if (access == Access::read || tree.locks.is_bystander(*inode, request.thread())) return Result<void>();
-      tree.locks.note_close(*inode, request.thread());
+      tree.locks.note_close(inode, request.thread());
       return tree.drafts.flush(*inode, request.thread());
     });
   };
@@ -264,6 +272,7 @@ void on_release(fuse_req_t raw, fuse_ino_t id, fuse_file_info* file) {
   const auto release = [handle = file->fh](Tree& tree, Request& request, const InodeRef& inode) {
     request.answer();
     inode->readers.erase(handle);
+    inode->write_handles.erase(handle);
     Drafts::note_returned_opens(*inode, handle, 0);
     return tree.locks.release(*inode, handle, [&] { return release_file(tree, inode, access_in(handle)); });
   };

@@ -92,6 +92,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
 
   uint32_t handles = 0;
   std::set<uint64_t> readers;  // The handles that only read.
+  std::set<uint64_t> write_handles;
   bool was_locked = false;
   bool was_opened = false;  // Or truncated, which needs no open.
   bool pages_pushed = false;

@@ -38,6 +38,7 @@ fuse_open_out handle_for(Tree& tree, const Request& request, Inode& inode, int f
     return {.fh = handle | static_cast<uint64_t>(Access::read),
             .open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH};
   const Access access = mode == O_WRONLY && (flags & O_APPEND) != 0 ? Access::append : Access::write;
+  inode.write_handles.insert(handle | static_cast<uint64_t>(access));
   return {.fh = handle | static_cast<uint64_t>(access), .open_flags = FOPEN_KEEP_CACHE};
 }
 

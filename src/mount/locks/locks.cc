@@ -9,7 +9,6 @@
 
 #include "client/claims/claimant.h"
 #include "mount/fuse/open_files.h"
-#include "mount/locks/mapped_pages.h"
 #include "mount/locks/refresh.h"
 #include "protocol/safety_times.h"
 
@@ -23,14 +22,7 @@ constexpr Duration kKeptIdle = 10s;
 constexpr Duration kFailedTryRemembered = 1h;
 constexpr Duration kUpkeepPeriod = 2s;
 constexpr size_t kMostKeptIdle = 256;
-constexpr Duration kCheckPeriod = 100ms;
 constexpr size_t kLogsAtOnce = 16;
-constexpr int kMostAncestors = 64;
-
-Error lock_lost(const Inode& inode) {
-  return {Code::fenced, "the lock on " + quoted_name(inode.entry.name) +
-                            " was lost while this machine could not reach the servers"};
-}
 
 bool gives_up_exclusive(const LockRanges& held, const LockRanges& kept) {
   return std::ranges::any_of(held.wire(), [&](const proto::LockRange& range) {
@@ -49,6 +41,8 @@ LockRanges all_but(const LockRange& range) {
 bool has_shared_range(const LockRanges& held) {
   return !std::ranges::all_of(held.wire(), &proto::LockRange::exclusive);
 }
+
+bool is_update(const Inode& inode) { return inode.writing && !inode.writing->is_all_new(); }
 
 }  // namespace
 
@@ -104,6 +98,8 @@ LockCall flock_call(FileLock::Owner owner, uint64_t handle, int how) {
 }
 
 Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall& call) {
+  if (std::ranges::any_of(lost_, [&](const Party& lost) { return lost.handles.contains(call.handle); }))
+    return request.refuse(EIO);
   if (const auto found = files_.find({inode->serial, call.kind}); found != files_.end()) {
     const File file = found->second;
     // Linux gives a new open file the owner of one that it has just freed, whose release may be in progress.
@@ -120,7 +116,8 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
     if (kept != held) {
       const Releases::Ticket ticket(file->unlocks);
       WICK_TRY(give_up(file, call.owner, most, open_now(),
-                       access_in(call.handle) == Access::write ? Pages::unsent : Pages::sent));
+                       access_in(call.handle) == Access::write ? Pages::unsent : Pages::sent,
+                       tree_.processes.process_of(request.thread())));
     }
   }
   return call.range.mode == LockMode::none ? Result<void>() : take(request, inode, call);
@@ -128,6 +125,7 @@ Result<void> Locks::set(Request& request, const InodeRef& inode, const LockCall&
 
 Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall& call) {
   const pid_t process = tree_.processes.process_of(request.thread());
+  const Takers takers = {process, tree_.processes.process_of(opener_in(call.handle))};
   WICK_TRY(give_stored_number(tree_, *inode));
   const File file = file_for(inode->serial, call.kind);
   const LockRanges before = file->lock.held_by(call.owner);
@@ -139,7 +137,10 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
         access_in(call.handle) == Access::write && inode->writing && inode->writing->writers.is_mappable();
     outcome = file->lock.lock(call.owner, call.range, call.waits, may_map ? inode->id : 0);
     if (!outcome || *outcome) return;
-    file->holders.try_emplace(call.owner, inode, process).first->second.handles.insert(call.handle);
+    Holder& holder = file->holders.try_emplace(call.owner, Party{inode}, process).first->second;
+    holder.handles[call.handle].set(call.range);
+    holder.takers.insert(takers.begin(), takers.end());
+    asked_.clear();
   };
   if (!call.waits) {
     ask();
@@ -156,10 +157,11 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
       if (gives_up_exclusive(held, {})) holder.dropped = inode->writing->failure();
     }
   }
-  // A shell may open the files and have another program take the lock.
-  const Takers takers = {process, tree_.processes.process_of(opener_in(call.handle))};
+  const std::vector<InodeRef> writable = writable_by(takers, *inode);
+  if (const auto holder = file->holders.find(call.owner); holder != file->holders.end())
+    holder->second.takers_files = {writable.begin(), writable.end()};
   Result<void> fresh = refresh(tree_, *inode, takers);
-  if (fresh) fresh = refresh_others(tree_, *inode, takers);
+  if (fresh) fresh = refresh_others(tree_, *inode, writable, takers);
   for (const InodeRef& other : read_under_locks(process)) {
     if (fresh && other != inode) fresh = bring_up_to_date(tree_, *other, takers);
   }
@@ -174,6 +176,19 @@ Result<void> Locks::take(Request& request, const InodeRef& inode, const LockCall
   file->lock.limit(call.owner, most);
   if (file->lock.held_by(call.owner).empty()) file->holders.erase(call.owner);
   return fresh;
+}
+
+std::vector<InodeRef> Locks::writable_by(const std::set<pid_t>& processes, const Inode& except) const {
+  std::vector<InodeRef> files = tree_.drafts.open_files();
+  std::erase_if(files, [&](const InodeRef& each) { return each.get() == &except; });
+  const auto is_own = [&](const InodeRef& each) {
+    return each->writing && std::ranges::any_of(each->writing->writers.processes(),
+                                                [&](pid_t writer) { return processes.contains(writer); });
+  };
+  if (std::ranges::all_of(files, is_own)) return files;
+  const Possessions has = possessions_of(tree_, processes);
+  std::erase_if(files, [&](const InodeRef& each) { return !is_own(each) && !has.may_write(*each); });
+  return files;
 }
 
 Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall& call) {
@@ -193,23 +208,48 @@ Result<void> Locks::test(Request& request, const InodeRef& inode, const LockCall
   return {};
 }
 
+// Has Linux send what the party has written through mappings of other files than the locked one. That costs a
+// file its cached pages, so it is done only for those that are mapped. Gives the files that it may have
+// stored to.
+Result<Party::Files> Locks::collect_stores(const Party& party, const OpenDrafts& open) {
+  std::vector<InodeRef> files = tree_.drafts.open_files();
+  std::erase_if(files, [&](const InodeRef& each) {
+    return each == party.inode || !open.contains(each->writing) || !each->writing->writers.is_mappable() ||
+           each->entry.size == 0;
+  });
+  Party::Files stored_to;
+  if (files.empty()) return stored_to;
+  const Possessions takers = possessions_of(tree_, party.takers);
+  const Possessions sharers = party.sharers.empty() ? Possessions() : possessions_of(tree_, party.sharers);
+  for (const InodeRef& each : files) {
+    const bool is_mapped = takers.has_mapped(*each) || (sharers.has_mapped(*each) && is_update(*each));
+    if (is_mapped) WICK_TRY(tree_.kernel_cache.drop_pages(*each, 0, 0, tree_.client.deadline()));
+    if (each->writing && each->writing->mapped &&
+        (is_mapped || takers.may_write(*each) || party.takers_files.contains(each)))
+      stored_to.insert(each);
+  }
+  return stored_to;
+}
+
 // The lock is given up even if publishing fails. If a change may yet take effect, the lock counts as lost.
+// There is no unlocker if the lock ends with a close.
 Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
-                            const OpenDrafts& open, Pages pages) {
+                            const OpenDrafts& open, Pages pages, std::optional<pid_t> unlocker) {
   const auto found = file->holders.find(owner);
   if (found == file->holders.end()) return {};
+  if (unlocker) found->second.takers.insert(*unlocker);
   const Holder holder = found->second;
   Inode& inode = *holder.inode;
   LockRanges kept = file->lock.held_by(owner);
   kept.limit_to(most);
   const bool was_writer = gives_up_exclusive(file->lock.held_by(owner), kept);
-  const std::set<pid_t> processes = was_writer && !open.empty() ? processes_of(holder) : std::set<pid_t>();
   // Programs write shared memory under locks of any mode, so the next machine needs it after any last unlock.
   const bool leaves_memory = kept.empty() && is_memory_of(*file, holder);
   const auto publish = [&]() -> Result<void> {
     if ((was_writer || leaves_memory) && pages == Pages::unsent)
       WICK_TRY(tree_.kernel_cache.drop_pages(inode, 0, 0, tree_.client.deadline()));
-    for (const pid_t process : processes) WICK_TRY(collect_mapped_pages(tree_, process, inode));
+    Party::Files stored_to;
+    if (was_writer) stored_to = WICK_TRY(collect_stores(holder, open));
     if (inode.writing && inode.writing->mapped) file->lock.keep_whole();
     share_drafts(inode, holder.process);
     // A reader's lock says nothing of the files that it is still writing.
@@ -217,8 +257,11 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
       if (!was_writer || !open.contains(each.writing)) return leaves_memory && &each == &inode;
       keep_from_late_naming(each);
       const bool is_closed = each.writing->is(DraftState::pending) || each.writing->close_covered;
-      return each.serial == inode.serial || is_written_by(*each.writing, processes) ||
-             (is_closed && holder.closed_by_children.contains(each.id));
+      const auto ref = each.weak_from_this();
+      // A sharer that outlives another's unlock may be a render in the background, with half a frame.
+      return each.serial == inode.serial || is_written_by(*each.writing, holder.takers) ||
+             stored_to.contains(ref) || (is_closed && holder.closed_by_children.contains(ref)) ||
+             (holder.written_by_sharers.contains(ref) && (!unlocker || is_update(each)));
     }));
     return was_writer ? publish_logs(open) : Result<void>();
   };
@@ -227,7 +270,7 @@ Result<void> Locks::give_up(const File& file, FileLock::Owner owner, const LockR
   if (was_writer && published && holder.dropped) published = fail(*holder.dropped);
   if (was_writer && published && inode.writing && inode.writing->spoiled())
     published = fail(inode.writing->failure());
-  if (was_writer && published) published = check_not_spoiled(open, processes);
+  if (was_writer && published) published = check_not_spoiled(open, holder.takers);
   tree_.client.claimant->wait_for_changes();
   file->lock.check_by(tree_.loop.now() + kClaimSilence);
   if (!file->holders.contains(owner)) return fail(lock_lost(inode));
@@ -276,7 +319,7 @@ bool Locks::is_bystander(const Inode& inode, pid_t thread) const {
     if (found == files_.end()) continue;
     for (const auto& [owner, holder] : found->second->holders) {
       if (!gives_up_exclusive(found->second->lock.held_by(owner), {})) continue;
-      if (processes_of(holder).contains(process)) return false;
+      if (holder.takers.contains(process)) return false;
       if (holder.inode.get() == &inode) changers.erase(holder.process);
     }
   }
@@ -284,16 +327,14 @@ bool Locks::is_bystander(const Inode& inode, pid_t thread) const {
 }
 
 // The child may have ended by the time of the unlock, so its ancestors are looked up now.
-void Locks::note_close(const Inode& inode, pid_t thread) {
-  if (files_.empty() || thread == 0 || !inode.unpublished() || inode.writing->handles < 2) return;
+void Locks::note_close(const InodeRef& inode, pid_t thread) {
+  if (files_.empty() || thread == 0 || !inode->unpublished()) return;
   const pid_t closer = tree_.processes.process_of(thread);
-  if (!inode.writing->writers.includes(closer)) return;
+  if (!inode->writing->writers.includes(closer)) return;
   for (const File& file : files_ | std::views::values) {
     for (auto& [owner, holder] : file->holders) {
-      if (!gives_up_exclusive(file->lock.held_by(owner), {})) continue;
-      const std::set<pid_t> processes = processes_of(holder);
-      if (is_or_descends_from(closer, [&](pid_t each) { return processes.contains(each); }))
-        holder.closed_by_children.insert(inode.id);
+      if (gives_up_exclusive(file->lock.held_by(owner), {}) && holder.covers(tree_.processes, closer))
+        holder.note_childs_close(inode);
     }
   }
 }
@@ -348,7 +389,7 @@ Result<void> Locks::check_not_spoiled(const OpenDrafts& open, const std::set<pid
 bool Locks::is_written_by(const Writing& writing, const std::set<pid_t>& processes) const {
   const Writers& writers = writing.writers;
   const auto is_child = [&](pid_t writer) {
-    return is_or_descends_from(writer, [&](pid_t each) { return processes.contains(each); });
+    return tree_.processes.is_or_descends_from(writer, [&](pid_t each) { return processes.contains(each); });
   };
   return std::ranges::any_of(processes, [&](pid_t process) { return writers.includes(process); }) ||
          (writers.is_log() && std::ranges::any_of(writers.processes(), is_child));
@@ -386,26 +427,19 @@ Locks::OpenDrafts Locks::open_now() const {
 // A log that meets an outage is named once that ends. By then a lock that it was written under has gone.
 void Locks::keep_from_late_naming(const Inode& inode) const {
   if (!inode.writing || !inode.writing->may_be_named_late || !inode.writing->writers.is_log()) return;
-  std::set<pid_t> holders;
+  std::vector<const Party*> parties;
   for (const File& file : files_ | std::views::values) {
-    for (const Holder& holder : file->holders | std::views::values) holders.merge(processes_of(holder));
+    for (const Holder& holder : file->holders | std::views::values) parties.push_back(&holder);
   }
-  for (const pid_t each : fenced_ | std::views::values) holders.insert(each);
-  if (holders.empty()) return;
+  for (const Party& lost : lost_) parties.push_back(&lost);
+  if (parties.empty()) return;
   inode.writing->may_be_named_late =
       std::ranges::none_of(inode.writing->writers.processes(), [&](pid_t writer) {
         // The ancestors of a writer that has ended cannot be found out.
         return tree_.processes.parent_of(writer) == 0 ||
-               is_or_descends_from(writer, [&](pid_t each) { return holders.contains(each); });
+               std::ranges::any_of(
+                   parties, [&](const Party* party) { return party->covers(tree_.processes, writer); });
       });
-}
-
-// The opener counts too, because a shell may open the file and have another program lock it.
-std::set<pid_t> Locks::processes_of(const Holder& holder) const {
-  std::set<pid_t> processes = {holder.process};
-  for (const uint64_t handle : holder.handles)
-    processes.insert(tree_.processes.process_of(opener_in(handle)));
-  return processes;
 }
 
 Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
@@ -431,7 +465,10 @@ Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
   keep_from_late_naming(inode);
   Result<void> outcome = rest();
   for (const auto& [file, owner] : ending) {
-    const Result<void> ended = give_up(file, owner, {}, open, Pages::sent);
+    const auto holder = file->holders.find(owner);
+    const auto most = holder == file->holders.end() ? std::nullopt : ends(file->kind, owner, holder->second);
+    if (!most) continue;
+    const Result<void> ended = give_up(file, owner, *most, open, Pages::sent, std::nullopt);
     if (outcome) outcome = ended;
   }
   return outcome;
@@ -440,67 +477,37 @@ Result<void> Locks::end_with(const Inode& inode, const Ending& ends,
 Result<void> Locks::flush(const Inode& inode, FileLock::Owner owner,
                           const std::function<Result<void>()>& rest) {
   const auto ends = [&](FileLock::Kind kind, FileLock::Owner each, const Holder&) {
-    return kind == kFcntl && each == owner;
+    return kind == kFcntl && each == owner ? std::optional(LockRanges()) : std::nullopt;
   };
   return end_with(inode, ends, rest);
 }
 
+// Linux reports no close of a file that only reads, and a mapping puts its release off. So a release ends
+// only what no other handle of the owner has taken.
 Result<void> Locks::release(const Inode& inode, uint64_t handle, const std::function<Result<void>()>& rest) {
-  const Finally lift([&] { fenced_.erase(handle); });
-  const auto ends = [&](FileLock::Kind, FileLock::Owner, const Holder& holder) {
-    return holder.handles.contains(handle);
-  };
-  return end_with(inode, ends, rest);
-}
-
-void Locks::fence(LockedFile& file, const std::vector<FileLock::Owner>& owners) {
-  for (const FileLock::Owner owner : owners) {
-    const auto holder = file.holders.extract(owner);
-    if (!holder) continue;
-    const InodeRef& inode = holder.mapped().inode;
-    const Error cause = lock_lost(*inode);
-    if (tree_.processes.for_job()) tree_.client.claimant->refuse_changes(cause);
-    for (const pid_t process : processes_of(holder.mapped())) {
-      for (const uint64_t handle : holder.mapped().handles) fenced_.emplace(handle, process);
+  const auto ends = [&](FileLock::Kind, FileLock::Owner, const Holder& holder) -> std::optional<LockRanges> {
+    if (!holder.handles.contains(handle)) return std::nullopt;
+    LockRanges most;
+    for (const auto& [other, taken] : holder.handles) {
+      if (other != handle) most.add(taken);
     }
-    for (const InodeRef& each : tree_.drafts.open_files()) keep_from_late_naming(*each);
-    tree_.drafts.fail_all(cause, [&](const Inode& each) {
-      return tree_.processes.for_job() || each.serial == inode->serial ||
-             std::ranges::any_of(each.writing->writers.processes(),
-                                 [&](pid_t writer) { return is_fenced(writer); });
-    });
-    tree_.client.claimant->fence_operations(cause);
-  }
-}
-
-// A process is also fenced if an ancestor is, since a holder's children work under its lock.
-bool Locks::is_fenced(pid_t process) const {
-  return is_or_descends_from(
-      process, [&](pid_t each) { return std::ranges::count(fenced_ | std::views::values, each) > 0; });
-}
-
-bool Locks::is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const {
-  for (int depth = 0; depth < kMostAncestors; ++depth, process = tree_.processes.parent_of(process)) {
-    if (is_wanted(process) && (process != 0 || depth == 0)) return true;
-    if (process == 0) break;
-  }
-  return false;
-}
-
-void Locks::check_all() {
-  for (const File& file : files_ | std::views::values) file->lock.check();
-}
-
-bool Locks::refuses(pid_t thread) {
-  if (!files_.empty() && tree_.loop.now() >= next_check_) {
-    next_check_ = tree_.loop.now() + kCheckPeriod;
-    check_all();
-  }
-  return tree_.client.claimant->refusal() || is_fenced_thread(thread);
-}
-
-bool Locks::is_fenced_thread(pid_t thread) const {
-  return !fenced_.empty() && is_fenced(tree_.processes.process_of(thread));
+    return most;
+  };
+  const auto for_its_holders = [&](const auto& change) {
+    for (const FileLock::Kind kind : {kFcntl, kFlock}) {
+      const auto found = files_.find({inode.serial, kind});
+      if (found == files_.end()) continue;
+      for (Holder& holder : found->second->holders | std::views::values) {
+        if (holder.handles.contains(handle)) change(holder);
+      }
+    }
+  };
+  // Another handle's release may come meanwhile, and must keep nothing for this one.
+  for_its_holders([&](Holder& holder) { holder.handles[handle] = {}; });
+  Result<void> outcome = end_with(inode, ends, rest);
+  for_its_holders([&](Holder& holder) { holder.handles.erase(handle); });
+  lift_fences(handle);
+  return outcome;
 }
 
 }  // namespace wick::mount

@@ -1,9 +1,10 @@
 // `flock` and `fcntl` locks, across the cluster. A lock belongs to the file's stored inode number.
 //
 // Locking brings the taker's descriptors up to date, and unlocking first publishes what the holder has
-// written. A holder that loses its lock is fenced: the whole attempt in a job, and otherwise its processes.
+// written. A holder that loses its lock is fenced: the whole attempt in a job, and otherwise its `Party`.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -12,6 +13,7 @@
 #include "mount/drafts/releases.h"
 #include "mount/fuse/inodes.h"
 #include "mount/fuse/request.h"
+#include "mount/locks/party.h"
 
 namespace wick::mount {
 
@@ -56,21 +58,29 @@ class Locks {
 
   // Call it for each close by a writer. If that is a holder's child, and others keep the file open, the
   // holder's unlock publishes it.
-  void note_close(const Inode& inode, pid_t thread);
+  void note_close(const InodeRef& inode, pid_t thread);
 
   // For each request: whether its thread has been fenced. Also has the locks in use confirmed, if that is
   // due.
   bool refuses(pid_t thread);
   // Whether its process, or an ancestor, has lost a lock. Never blocks.
   bool is_fenced_thread(pid_t thread) const;
+  // For each change, and again with the file for each write. It finds out which locks the thread shares, and
+  // is false if one has been lost. Blocks.
+  bool admits_change(pid_t thread, const InodeRef& written = nullptr);
+  // For pages that were written through a mapping. If a lost holder may have done that, this is false, and
+  // the draft will only go into the history.
+  bool admits_stores(const Inode& inode) const;
 
  private:
-  struct Holder {
-    InodeRef inode;
-    pid_t process = 0;
-    std::set<uint64_t> handles = {};
+  using OpenDrafts = std::set<std::shared_ptr<Writing>>;
+  struct Holder : Party {
+    pid_t process = 0;                            // The first to ask.
     std::optional<Error> dropped = std::nullopt;  // Why what it wrote under the lock will not be published.
-    std::set<uint64_t> closed_by_children = {};   // The ids of inodes.
+  };
+  // Its processes are fenced until its handles have been released.
+  struct LostHolder : Party {
+    OpenDrafts mappable;
   };
   struct LockedFile {
     LockedFile(Locks& locks, uint64_t serial, FileLock::Kind kind);
@@ -82,16 +92,19 @@ class Locks {
     Instant last_used;
   };
   using File = std::shared_ptr<LockedFile>;
-  using OpenDrafts = std::set<std::shared_ptr<Writing>>;
   using Key = std::pair<uint64_t, FileLock::Kind>;
-  using Ending = std::function<bool(FileLock::Kind, FileLock::Owner, const Holder&)>;
+  // The most that the holder keeps, if it gives anything up.
+  using Ending = std::function<std::optional<LockRanges>(FileLock::Kind, FileLock::Owner, const Holder&)>;
   // Whether Linux may have pages that were written through a mapping, and that it has not sent yet.
   enum class Pages : uint8_t { sent, unsent };
 
   File file_for(uint64_t serial, FileLock::Kind kind);
   Result<void> take(Request& request, const InodeRef& inode, const LockCall& call);
   Result<void> give_up(const File& file, FileLock::Owner owner, const LockRanges& most,
-                       const OpenDrafts& open, Pages pages);
+                       const OpenDrafts& open, Pages pages, std::optional<pid_t> unlocker);
+  Result<Party::Files> collect_stores(const Party& party, const OpenDrafts& open);
+  std::vector<InodeRef> writable_by(const std::set<pid_t>& processes, const Inode& except) const;
+  std::vector<Party*> parties_open_to(pid_t process);
   std::vector<InodeRef> read_under_locks(pid_t process) const;
   static bool is_memory_of(const LockedFile& file, const Holder& holder);
   void share_drafts(const Inode& locked, pid_t process) const;
@@ -100,17 +113,21 @@ class Locks {
   Result<void> publish_logs(const OpenDrafts& open);
   OpenDrafts open_now() const;
   void keep_from_late_naming(const Inode& inode) const;
-  std::set<pid_t> processes_of(const Holder& holder) const;
   Result<void> end_with(const Inode& inode, const Ending& ends, const std::function<Result<void>()>& rest);
+  static Error lock_lost(const Inode& inode);
   void fence(LockedFile& file, const std::vector<FileLock::Owner>& owners);
   bool is_fenced(pid_t process) const;
-  bool is_or_descends_from(pid_t process, const std::function<bool(pid_t)>& is_wanted) const;
+  void lift_fences(uint64_t handle);
   void check_all();
   void release_idle();
 
   Tree& tree_;
   std::map<Key, File> files_;
-  std::multimap<uint64_t, pid_t> fenced_;  // By handle, until that is released.
+  std::list<LostHolder> lost_;
+  // The threads and processes that have lately been asked which locks they share, each with the id of the
+  // inode that it was writing, or 0.
+  std::set<std::pair<pid_t, uint64_t>> asked_;
+  Instant asked_until_ = {};
   Instant next_check_ = {};
   Threads threads_;
 };

@@ -159,7 +159,8 @@ Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers) {
   return bring_up_to_date(tree, inode, takers);
 }
 
-Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& takers) {
+Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const InodeRef> writable,
+                            const Takers& takers) {
   if (locked.parent) {
     for (const InodeRef& version : tree.inodes.at_name(*locked.parent, locked.entry.name)) {
       if (version.get() != &locked && version->serial == locked.serial && version->handles > 0 &&
@@ -167,16 +168,14 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& taker
         WICK_TRY(bring_up_to_date(tree, *version, takers));
     }
   }
-  for (const InodeRef& inode : tree.drafts.open_files()) {
+  for (const InodeRef& inode : writable) {
     const std::shared_ptr<Writing> writing = inode->writing;
-    if (inode.get() == &locked || !writing ||
-        std::ranges::none_of(writing->writers.processes(), [&](pid_t each) { return takers.contains(each); }))
-      continue;
+    if (inode.get() == &locked || !writing) continue;
     // A file that can never be named fails at its own save, and need not fail the lock.
     if (const Result<void> named = may_have_rival(*inode) ? give_stored_number(tree, *inode) : Result<void>();
         !named && may_pass(named.error()))
       return named;
-    if (writing->is(DraftState::saved)) WICK_TRY(bring_up_to_date(tree, *inode, takers));
+    if (!writing->spoiled() && !writing->lost_lock) WICK_TRY(bring_up_to_date(tree, *inode, takers));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "mount/tree.h"
 
@@ -14,10 +15,10 @@ using Takers = std::set<pid_t>;
 Result<void> bring_up_to_date(Tree& tree, Inode& inode, const Takers& takers);
 // The same for the locked file, which is marked as displaced if it has left its name.
 Result<void> refresh(Tree& tree, Inode& inode, const Takers& takers);
-// The same for the locked file's other open versions, and for the files that the takers have open for
-// writing and have not changed, since the lock may guard them. Those that are new get their stored numbers
-// first.
-Result<void> refresh_others(Tree& tree, const Inode& locked, const Takers& takers);
+// The same for the locked file's other open versions, and for the files that the takers can write, since the
+// lock may guard them. Those that are new get their stored numbers first.
+Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const InodeRef> writable,
+                            const Takers& takers);
 
 // Machines that create a file at once each make up an inode number for it, but must lock the same one. So a
 // new file is named before it is locked, and whoever loses that race takes the winner's file. Blocks.

@@ -1,0 +1,13 @@
+# A lock left a ledger stale if it had an unsaved line
+
+**Found by** the independent check of locks in release 0.3.0.
+
+**Symptom.** Two machines handed out the same ticket number under a lock.
+
+**Cause.** A lock refreshed only drafts with nothing unsaved.
+
+**Fix.** It refreshes the takers' other files as it does the locked one: unsaved changes are first saved onto the newer version. If they cannot be, the lock fails.
+
+**Cost.** Such a lock waits for that save.
+
+**Test.** `tests/system/test_mount_lock_heirs.py`.

@@ -1,0 +1,180 @@
+"""A lock refreshes, publishes and fences the files of processes that have inherited it, or them."""
+
+import fcntl
+import signal
+import subprocess
+import unittest
+
+from cluster import eventually
+from mounts import MountTest, shell
+
+# `pause` lets the test act, and `fork` goes on in a child.
+PRELUDE = """
+import ctypes, fcntl, mmap, os, struct, subprocess, sys, time
+from fcntl import LOCK_EX, LOCK_SH, LOCK_UN, flock, lockf
+def pause(said=""):
+    print(said, flush=True)
+    os.read(0, 1)
+def fork(meanwhile=lambda: None):
+    if os.fork():
+        meanwhile()
+        os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+def orphan():
+    parent = os.getpid()
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.01)
+def outcome(call):
+    try:
+        call()
+        return "ok"
+    except OSError as error:
+        return error.strerror
+"""
+EIO = "Input/output error"
+
+
+class Heirs(MountTest):
+    shape = {"processors": 1, "workstations": 2}
+
+    def setUp(self):
+        super().setUp()
+        shell("printf old > table; printf x > lock", self.b)
+
+    def start(self, program, folder):
+        """Runs it there, or with None in a job. Gives what it says at its first pause."""
+        words = ["/usr/bin/python3", "-c", PRELUDE + program]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        self.program = self.enterContext(subprocess.Popen(words, cwd=folder, **pipes) if folder else
+                                         self.cluster.start("run", "--cwd", self.name, "--", *words, **pipes))
+        return self.said()
+
+    def said(self):
+        line = self.program.stdout.readline()
+        self.assertTrue(line, "the program has ended")
+        return line.decode().strip()
+
+    def go_on(self):
+        self.program.stdin.write(b"\n")
+        return self.said()
+
+    def end(self):
+        self.program.communicate()
+        self.assertEqual(self.program.returncode, 0)
+
+    def under_lock(self, script):
+        return shell('flock lock sh -c "$1"', self.b, script)
+
+    def check_next_taker_reads(self, wanted, program):
+        for folder in self.a, None:
+            with self.subTest(in_job=not folder):
+                (self.b / "table").write_text("old")
+                self.start(program + "\npause()", folder)
+                seen = self.under_lock("cat table")
+                self.end()
+                self.assertEqual(seen, wanted)
+
+    def test_a_lock_refreshes_an_inherited_descriptor_and_mapping(self):
+        for folder in self.a, None:
+            shell("printf old | tee table > mapped", self.b)
+            self.start("f = open('table', 'r+b', 0); view = mmap.mmap(os.open('mapped', os.O_RDWR), 3)\n"
+                       "fork(); pause(view[:]); flock(lock := open('lock'), LOCK_EX)\n"
+                       "pause(f.read() + view[:])", folder)
+            self.under_lock("printf new | tee table > mapped")
+            self.assertEqual(self.go_on(), "b'newnew'")
+            self.end()
+
+    def test_but_no_strangers(self):
+        with open(self.a / "table", "r+") as stranger:
+            self.under_lock("printf new > table")
+            shell("flock lock true", self.a)
+            self.assertEqual(stranger.read(), "old")
+
+    def test_a_lock_refreshes_a_ledger_that_has_an_unsaved_line(self):
+        self.start("f = open('table', 'a+b', 0); pause(); f.write(b' note')\n"
+                   "flock(lock := open('lock'), LOCK_EX); pause(os.pread(f.fileno(), 99, 0))", self.a)
+        self.under_lock("printf ' ticket' >> table")
+        self.assertEqual(self.go_on(), "b'old ticket note'")
+
+    def test_an_unlock_publishes_an_inherited_mapping(self):
+        self.check_next_taker_reads("new", "view = mmap.mmap(os.open('table', os.O_RDWR), 3); fork()\n"
+                                    "flock(f := open('lock'), LOCK_EX); view[:] = b'new'; flock(f, LOCK_UN)")
+
+    def test_and_what_a_command_has_written_through_an_inherited_descriptor(self):
+        self.check_next_taker_reads("new", "f = open('table', 'r+')\n"
+                                    "subprocess.run(['flock', '-o', 'lock', 'printf', 'new'], stdout=f)")
+
+    def test_a_childs_unlock_publishes_its_files(self):
+        self.check_next_taker_reads("new", "flock(lock := open('lock'), LOCK_EX); fork()\n"
+                                    "f = open('table', 'wb', 0); f.write(b'new'); flock(lock, LOCK_UN)")
+
+    def test_so_does_its_last_close(self):
+        self.check_next_taker_reads("new", "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
+                                    "fork(lambda: (lock.close(), os.write(w, b'.'))); os.read(r, 1)\n"
+                                    "f = open('table', 'wb', 0); f.write(b'new'); lock.close()")
+
+    def test_a_parents_unlock_publishes_a_childs_update_but_not_its_half_frame(self):
+        for mode, wanted in ("r+b", "new"), ("wb", "old"):
+            self.check_next_taker_reads(
+                wanted, "flock(lock := open('lock'), LOCK_EX); r, w = os.pipe()\n"
+                "fork(lambda: (os.read(r, 1), flock(lock, LOCK_UN)))\n"
+                f"f = open('table', '{mode}', 0); f.write(b'new'); os.write(w, b'.')")
+
+    def test_unmapping_an_old_view_keeps_a_newer_lock(self):
+        self.start("libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
+                   "with open('table') as f:\n"
+                   "    lockf(f, LOCK_SH); view = libc.mmap(None, 3, 1, 1, f.fileno(), ctypes.c_long())\n"
+                   "lockf(f := open('table', 'r+'), LOCK_EX); libc.munmap(ctypes.c_void_p(view), 3)\n"
+                   "pause(); f.close(); pause()", self.a)
+        with open(self.b / "table", "r+") as rival:
+            self.assertRaises(BlockingIOError, fcntl.lockf, rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self.go_on()
+            fcntl.lockf(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def lose_lock(self, program, take=fcntl.flock):
+        """Another machine takes the lock at the program's first pause."""
+        mount, folder = self.new_mount("w0")
+        self.start(program, folder)
+        mount.process.send_signal(signal.SIGSTOP)
+        with open(self.b / "lock", "r+") as lock:
+            take(lock, fcntl.LOCK_EX)
+        mount.process.send_signal(signal.SIGCONT)
+        shell("mkdir neighbours", folder)  # The servers' answer tells the mount of the loss.
+        return folder
+
+    def test_a_daemon_is_fenced(self):
+        self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan()\n"
+                       "f = open('table', 'r+b', 0); f.write(b'bad'); pause(); pause(outcome(f.close))\n"
+                       "orphan(); pause(outcome(lambda: os.unlink('table')))\n"
+                       "lock.close(); pause(outcome(lambda: os.mkdir('free')))")
+        self.assertEqual([self.go_on() for _ in range(3)], [EIO, EIO, "ok"])
+        self.assertEqual((self.b / "table").read_text(), "old")
+
+    def test_so_is_the_child_of_one_that_holds_a_lock_of_a_range(self):
+        self.lose_lock("lock = open('lock', 'r+')\n"
+                       "fcntl.fcntl(lock, fcntl.F_OFD_SETLK, struct.pack('h30x', fcntl.F_WRLCK)); orphan()\n"
+                       "pause(); pause(subprocess.getstatusoutput('rm table')[0] != 0)", fcntl.lockf)
+        self.assertEqual((self.go_on(), (self.b / "table").read_text()), ("True", "old"))
+
+    def test_a_process_that_has_opened_the_lock_file_itself_is_not(self):
+        folder = self.lose_lock("flock(lock := open('lock'), LOCK_EX); orphan(); pause()")
+        shell("exec 9> lock; flock 9; sh -c 'printf new > table'", folder)
+        self.assertEqual(self.under_lock("cat table"), "new")
+
+    def check_stores_reach_only_the_history(self, ending):
+        self.lose_lock("flock(lock := open('lock'), LOCK_EX); f = open('table', 'r+')\n"
+                       f"view = mmap.mmap(f.fileno(), 3); view[:] = b'bad'; pause(); {ending}")
+        self.end()
+        eventually(lambda: "unfinished" in self.cluster.text("history", f"{self.name}/table"))
+        self.assertEqual((self.b / "table").read_text(), "old")
+
+    def test_a_lost_holders_stores_reach_only_the_history(self):
+        self.check_stores_reach_only_the_history("view.close(); outcome(f.close)")
+
+    def test_even_if_it_closes_the_lock_first(self):
+        self.check_stores_reach_only_the_history("lock.close(); view.close(); outcome(f.close)")
+
+
+if __name__ == "__main__":
+    unittest.main()
