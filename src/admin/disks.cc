@@ -5,6 +5,7 @@
 #include "admin/observer.h"
 #include "node/disk/listed_disks.h"
 #include "node/local/node_process.h"
+#include "servers/process/sandbox/machine_view.h"
 
 namespace wick {
 namespace {
@@ -48,6 +49,22 @@ Result<void> await_storage(LinuxLoop& loop, const Folder& folder, const ListedNo
   return fail(Code::unavailable, server.name + " is not running; give the command again once it is");
 }
 
+// A disk is hidden only from the jobs that start once it is listed.
+Result<void> require_unseen_by_jobs(const Folder& folder, const std::string& path) {
+  std::error_code error;
+  const Path real = std::filesystem::canonical(path, error);
+  if (error || !path.starts_with('/')) return {};
+  for (const ListedNode& node : WICK_TRY(list_nodes(folder))) {
+    if (node.role != Role::processor || !node_pid(folder, node.name)) continue;
+    if (!WICK_TRY(process::MachineView::take(WICK_TRY(read_settings(folder)).jobs_see)).shows(real)) break;
+    return fail(Code::denied,
+                fmt::format("jobs that are running on {0} could read {1}; stop {0}, add the disk, "
+                            "and start {0} again, which then hides it",
+                            node.name, path));
+  }
+  return {};
+}
+
 // A server that is stopped reads the list when it starts.
 Result<void> unless_stopped(const Result<void>& awaited) {
   return !awaited && awaited.error().code == Code::unavailable ? Result<void>() : awaited;
@@ -67,6 +84,7 @@ Result<void> add_server_disks(LinuxLoop& loop, const Folder& folder, const std::
   const NodeConfig config = WICK_TRY(read_node_config(folder, server));
   std::vector<std::string> listed;
   for (const std::string& path : paths) listed.push_back(WICK_TRY(listed_path(folder, server, path)));
+  for (const std::string& path : listed) WICK_TRY(require_unseen_by_jobs(folder, path));
   WICK_TRY(change_list(folder, server,
                        [&](DiskList& list) { return add_disks(loop, folder, config, listed, list); }));
   std::string trouble;

@@ -22,7 +22,7 @@ std::string time_text(int64_t wall_time) {
 }
 
 std::string fate_of(const RecoveryPlan::Group& group) {
-  if (group.source.empty()) return "no copy, so it stays out of reach";
+  if (group.source.empty()) return "no copy, so all that it held is lost, and it starts again empty";
   if (group.whole) return "nothing is missing, unless whole machines have gone back";
   if (group.wall_time == 0) return "any number of changes may be lost";
   return fmt::format("changes after {} may be lost", time_text(group.wall_time));
@@ -44,6 +44,8 @@ std::string plan_text(const RecoveryPlan& plan) {
   for (const auto& [ip, wall_time] : plan.witnesses)
     text += fmt::format("{} has seen changes until {}, which are missing\n", Address{ip}.ip_text(),
                         time_text(wall_time));
+  if (!plan.witnesses.empty())
+    text += "if the servers were put back on copies, every change since those were made is lost\n";
   return text;
 }
 

@@ -1,8 +1,11 @@
 // What a client still holds from a history that was given up has no power in the one that goes on.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "client/claims/claimant.h"
 #include "client/claims/file_lock.h"
+#include "client/connect/admin.h"
 #include "directory/name_space.h"
 
 namespace wick::test {
@@ -34,6 +37,25 @@ TEST(AfterRecovery, NoVersionIsGivenAgainAlthoughTheClocksWereOnceAhead) {
     const uint64_t lost = save();
     restore(cluster);
     EXPECT_GT(save(), lost);
+  });
+}
+
+TEST(AfterRecovery, GroupsThatAreAddedAgainRepeatNoCapability) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    std::set<uint64_t> given;
+    const auto grow_and_fill = [&] {
+      must(must(Admin::of(cluster.client())).grow_to(14));
+      for (int number = 0; number < 60; ++number) {
+        const Capability folder = names.make("/d" + std::to_string(number));
+        EXPECT_TRUE(given.insert(folder.object).second);
+        EXPECT_TRUE(given.insert(must(names.write({folder, {"f"}}, "x")).capability.object).second);
+      }
+    };
+    back_up(cluster);
+    grow_and_fill();
+    ASSERT_GE(group_of(*given.rbegin()), kFoundedGroups);
+    restore(cluster);
+    grow_and_fill();
   });
 }
 

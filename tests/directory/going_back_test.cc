@@ -163,8 +163,11 @@ TEST_P(GoingBack, WhateverSurvivesHasAName) {
         find_files(names, names.at("/").start, named);
         for (const Capability& file : made)
           EXPECT_EQ(names.info(file).has_value(), named.contains(file.object));
-        must(check_names(cluster.client(), names.at("/"), {}, [](const NameProblem& problem) {
-          ADD_FAILURE() << problem.path << ": " << problem.what;
+        // The only problems are the homes of directories that did not survive.
+        must(check_names(cluster.client(), names.at("/"), {}, [&](const NameProblem& problem) {
+          const Entry home = names.get(problem.path);
+          EXPECT_TRUE(home.home && failed_with(names.info(home.capability), Code::not_found))
+              << problem.path << ": " << problem.what;
         }));
       },
       {.servers = 4}, GetParam());

@@ -225,6 +225,25 @@ TEST(Rights, AnOwnerRestoresADirectoryThatAColleagueMovedAwayAndRemoved) {
   });
 }
 
+TEST(Rights, AnOwnerRestoresASealedTreeThatAColleagueMovedAwayAndForgot) {
+  for (const bool removes : {false, true}) {
+    with_names([&](SimCluster& cluster, NameSpace& names) {
+      const Target shared{names.restricted(names.make("/top"), kRead | kWrite)};
+      names.make("/work");
+      must(names.put("/work/x", "1"));
+      must(names.seal(names.at("/work"), names.at("/top/asset")));
+      must(names.rename(shared.child("asset"), names.at("/asset")));
+      if (removes) {
+        must(names.remove_tree(names.at("/asset")));
+        must(names.forget(names.at("/asset")));
+        cluster.loop().sleep_for(1min);
+      }
+      EXPECT_OK(names.restore(names.at("/top/asset")));
+      EXPECT_OK(names.lookup(names.at("/top/asset/x")));
+    });
+  }
+}
+
 TEST(Rights, AnOperationOnATreeThatStopsPartwaySaysSo) {
   with_names([](SimCluster&, NameSpace& names) {
     names.make("/top/a/b");

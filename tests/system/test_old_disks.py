@@ -133,6 +133,9 @@ class Founder(ClusterTest):
         machines[0].run("node", "start", "v0")
         for machine in (desk, machines[0]):
             self.assertIn("has seen changes", machine.error("ls", "/", "--timeout", 2))
+        # The server has logged entries of its own since, which must not pass for the start of the loss.
+        told = machines[0].json("recover", "v0", "--yes")["groups"]
+        self.assertEqual({group["may_lose_after"] for group in told}, {0})
 
     @known_bug("a founder whose whole machine is old serves it until it meets a witness")
     def test_it_serves_nothing_old_if_its_whole_machine_goes_back(self) -> None:

@@ -127,6 +127,29 @@ class Released(ClusterTest):
         cluster.run("rm", "/mounted/a/two")
         self.assertEqual(cluster.text(*job, "echo more >> one; cat one").split(), ["linked", "more"])
 
+    def test_recounting_leaves_each_name_its_own_authority_and_history(self) -> None:
+        cluster = self.unpack("632b966-stopped")
+        cluster.run("up")
+        cluster.run("status", "--wait", "--timeout", 120)
+        w = wick.connect(cluster.dir)
+        w.mkdir("/lent")
+        w.rename(f"{w.restrict('/mounted/a', 'rw')}/two", "/lent/two")
+        w.revoke("/mounted/a/one")
+        cluster.run("cap", "recover", "/lent/two")
+        lent = w.revoke(w.lookup("/lent").capability)
+        paths = ["/mounted/a/one", f"{lent}/two", "/mounted/b/three"]
+
+        def view() -> list[Any]:
+            return [(str(w.lookup(path).capability), w.lookup(path).modified_ns, len(w.history(path)))
+                    for path in paths]
+
+        before = view()
+        self.assertEqual([cluster.json("fsck", "--renumber")["recounted_files"] for _ in range(2)], [1, 0])
+        self.assertEqual(view(), before)
+        self.assertRaises(wick.Error, w.read, "/mounted/b/three")
+        self.assertRaises(wick.Error, w.list, "/lent")
+        self.assertEqual(cluster.text("run", "--", "stat", "-c", "%h", "/wick/mounted/a/one"), "3")
+
     def test_servers_that_replay_the_old_log_agree_with_one_that_had_applied_it(self) -> None:
         cluster = self.unpack("632b966-uneven")
         cluster.run("up")

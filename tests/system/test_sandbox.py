@@ -256,6 +256,17 @@ class SettingsTest(ClusterTest):
             found=$(wick run -- find /srv /opt -type f 2> /dev/null | sort | xargs)
             test "$found" = "/opt/bound/apps/tool /srv/apps/tool" """)
 
+    def test_a_servers_further_disks_are_hidden(self):
+        self.expect_a_job_to_work(["--map-root-user"], f"""
+            mount -t tmpfs tmpfs /opt; mkdir /opt/first /opt/late; echo > /opt/tool; echo > /opt/late/label
+            export WICK_DIR=/opt/cluster; {self.JOB}
+            seen() {{ wick run -- find /opt -type f 2> /dev/null | sort | xargs; }}
+            wick disk add s0 /opt/first 2>&1 | grep -q 'stop p0'
+            (wick node stop p0; wick disk add s0 /opt/first; wick node start p0) > /dev/null
+            test "$(seen)" = "/opt/late/label /opt/tool"
+            sed -i 's|^disks = .|&"/opt/late", |' $WICK_DIR/nodes/s0/disks.toml
+            test "$(seen)" = /opt/tool""")
+
     def test_a_site_cannot_show_what_jobs_have_their_own_of(self):
         cluster = self.new_cluster().up()
         settings = (cluster.dir / "wick.toml").read_text()

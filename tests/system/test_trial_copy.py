@@ -48,3 +48,23 @@ class TrialCopy(ClusterTest):
         with wick.connect(self.real.dir, timeout=1) as system, self.assertRaisesRegex(wick.Error, "has seen"):
             system.mkdir("/refused")
         self.excuse(laptop)
+
+    def test_numbers_that_it_may_have_seen_are_skipped_once_it_is_excused(self) -> None:
+        laptop = self.visit_the_copy()
+        self.real.run("up")
+        self.excuse(laptop)
+        self.real.run("server", "groups", 13)
+
+        def next_job() -> int:
+            return int(self.real.json("submit", "--paused", "--", "true")["id"])
+
+        with wick.connect(self.real.dir) as system:
+            objects = {int(str(system.mkdir(f"/d{n}")).split(":")[1], 16) for n in range(200)}
+        self.assertEqual(len({each >> 48 for each in objects}), 13)
+        self.assertGreater(min(each % 2**40 for each in objects), 10**9)
+        first = next_job()
+        self.assertGreater(first, 10**9)
+        # A studio has more machines than there is room for skips.
+        for host in range(1, 9):
+            self.real.run("recover", "--excuse", f"127.0.0.{host}", "--yes")
+        self.assertLess(next_job() - first, 2**32 + 10)

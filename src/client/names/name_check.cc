@@ -151,6 +151,7 @@ class Checker {
       case AuditReply::GONE:
         if (is_file)
           return fault("its file has been destroyed or lost: remove the name, or restore a version");
+        if (entry.home) return fault("its directory has been destroyed or lost: remove the name");
         [[fallthrough]];
       case AuditReply::REVOKED:
         ++census.dead_links;

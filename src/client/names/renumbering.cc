@@ -4,14 +4,16 @@
 #include <map>
 #include <set>
 
+#include "client/connect/admin.h"
+#include "client/names/custody.h"
 #include "client/names/tree_walk.h"
-#include "protocol/cluster.h"
+#include "protocol/custody.wick.h"
 
 namespace wick {
 namespace {
 
 struct Name {
-  Target target;
+  Capability directory;
   Entry entry;
 };
 using Visit = std::function<void(const Capability& directory, const Entry&)>;
@@ -23,11 +25,16 @@ Result<void> each_numbered_name(const Client& client, const Capability& root, co
   TreeWalk walk(client);
   for (std::vector<Entry> level = {{.capability = root}}; !level.empty();) {
     std::vector<Entry> next;
-    const auto list = [&](const Entry& directory) {
-      return Names(client).list({directory.capability}, [&](const Entry& entry) -> Result<void> {
+    const auto list = [&](const Entry& home) -> Result<void> {
+      // A home may be dead, or lack rights, while the directory is in use through another name.
+      const Result<Capability> directory = present_capability(client.session, WICK_TRY(admin_pass_of(client)),
+                                                              home.capability.object, client.deadline());
+      if (!directory)
+        return directory.error().code == Code::not_found ? Result<void>() : fail(directory.error());
+      return Names(client).list({*directory}, [&](const Entry& entry) -> Result<void> {
         if (is_own_tree(entry)) next.push_back(entry);
         if (entry.serial != 0 && (entry.kind == EntryKind::file || entry.kind == EntryKind::symlink))
-          visit(directory.capability, entry);
+          visit(*directory, entry);
         return {};
       });
     };
@@ -70,15 +77,23 @@ std::vector<std::vector<Name>> files_among(std::vector<Name> names) {
   return files;
 }
 
-// The first name becomes a file by itself, and the others are linked to it afresh.
-Result<void> remake(Names& names, std::span<const Name> file, bool keeps_number) {
-  const auto& [target, entry] = file.front();
-  NameOptions options = {.if_version = entry.version, .mode = entry.mode, .modified = entry.modified};
-  if (keeps_number) options.serial = entry.serial;
-  const Entry first = WICK_TRY(entry.kind == EntryKind::file ? names.link(target, entry.capability, options)
-                                                             : names.symlink(target, entry.content, options));
-  for (const Name& other : file.subspan(1))
-    WICK_TRY(names.hard_link(target, first.serial, other.target, other.entry.version));
+Result<void> remake(const Client& client, std::vector<Name> file, bool keeps_number) {
+  Loop& loop = client.session.loop();
+  const Capability pass = WICK_TRY(admin_pass_of(client));
+  // An old count is what shows the next run that this one was interrupted.
+  std::ranges::sort(file, {}, [](const Name& name) { return has_old_count(name.entry); });
+  proto::Renumbered request;
+  request.set_serial(keeps_number ? file.front().entry.serial : loop.random_below(INT64_MAX - 2) + 2);
+  if (file.size() > 1)
+    request.set_link_set(
+        link_set_number(group_of(file.front().directory.object), loop.random_below(UINT64_MAX)));
+  for (const auto& [directory, entry] : file) {
+    request.set_directory(directory.object);
+    request.set_name(entry.name);
+    request.set_version(entry.version);
+    WICK_TRY(proto::CustodyStub(client.session.kernel())
+                 .renumber(pass, request, {client.deadline(), directory.port}));
+  }
   return {};
 }
 
@@ -92,19 +107,14 @@ Result<Renumbering> renumber_files(const Client& client, const Capability& root)
   if (suspects.empty()) return done;
   std::map<uint64_t, std::vector<Name>> by_number;
   WICK_TRY(each_numbered_name(client, root, [&](const Capability& directory, const Entry& entry) {
-    if (suspects.contains(entry.serial))
-      by_number[entry.serial].push_back({{directory, {entry.name}}, entry});
+    if (suspects.contains(entry.serial)) by_number[entry.serial].push_back({directory, entry});
   }));
-  Names names(client);
   for (auto& [number, all] : by_number) {
     for (bool is_first = true; const std::vector<Name>& file : files_among(std::move(all))) {
       const bool keeps_number = std::exchange(is_first, false);
       const bool recounts = std::ranges::any_of(file, has_old_count, &Name::entry);
       if (keeps_number && !recounts) continue;
-      const Result<void> remade = remake(names, file, keeps_number);
-      // Nobody can open a file that has been revoked.
-      if (!remade && remade.error().code == Code::bad_capability) continue;
-      WICK_TRY(remade);
+      WICK_TRY(remake(client, file, keeps_number));
       done.renumbered_files += keeps_number ? 0 : 1;
       done.recounted_files += recounts ? 1 : 0;
     }

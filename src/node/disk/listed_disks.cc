@@ -5,7 +5,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "client/connect/toml_file.h"
+#include "client/connect/disks_file.h"
 #include "platform/linux/descriptor.h"
 #include "platform/linux/disk.h"
 #include "platform/linux/offloaded.h"
@@ -17,19 +17,6 @@ namespace {
 // A server that was killed a moment ago may still have its disks locked.
 constexpr int kTriesAtALock = 100;
 constexpr Duration kLockPause = 20ms;
-
-struct DisksFile : DiskList {
-  // The node's folder, when the file was written. A copy of the cluster must keep off the original's disks.
-  std::optional<std::string> owner = std::nullopt;
-};
-
-void describe(Fields& fields, DisksFile& file) {
-  fields.required("disks", file.disks);
-  fields.optional("retiring", file.retiring);
-  fields.optional("owner", file.owner);
-}
-
-Path list_file(const Folder& folder, const std::string& server) { return folder.node(server) / "disks.toml"; }
 
 bool is_inner(const std::string& path) { return path.starts_with(kInnerDiskPrefix) && !path.contains('/'); }
 
@@ -48,11 +35,12 @@ bool has_own_volumes(const Folder& folder, const std::string& server) {
 }
 
 Result<void> require_not_copied(const Folder& folder, const std::string& server, const std::string& path) {
-  const std::optional<std::string> owner = WICK_TRY(read_toml<DisksFile>(list_file(folder, server))).owner;
+  const std::optional<std::string> owner =
+      WICK_TRY(read_toml<DisksFile>(DisksFile::of(folder, server))).owner;
   if (is_inner(path) || !owner || owner == real_place(folder, server)) return {};
   return fail(Code::denied,
               fmt::format("it belongs to the server in {}; if that has moved, change `owner` in {}", *owner,
-                          list_file(folder, server).string()));
+                          DisksFile::of(folder, server).string()));
 }
 
 Result<std::shared_ptr<Disk>> open_for_server(Loop& loop, const Folder& folder, const std::string& server,
@@ -77,7 +65,7 @@ Result<std::shared_ptr<Disk>> open_for_server(Loop& loop, const Folder& folder, 
 
 // Files in the data folder are never left out of sight, whatever the file says.
 Result<DiskList> read_disk_list(const Folder& folder, const std::string& server) {
-  Result<DisksFile> file = read_toml<DisksFile>(list_file(folder, server));
+  Result<DisksFile> file = read_toml<DisksFile>(DisksFile::of(folder, server));
   if (!file) return file.error().code == Code::not_found ? Result<DiskList>() : fail(file.error());
   DiskList list{std::move(file->disks), std::move(file->retiring)};
   if (std::ranges::count(list.disks, kOwnFolder) + std::ranges::count(list.retiring, kOwnFolder) == 0 &&
@@ -91,13 +79,13 @@ Result<void> write_disk_list(const Folder& folder, const std::string& server, co
     const auto is_outer = [](const std::string& path) { return path.starts_with('/'); };
     return std::ranges::any_of(some.disks, is_outer) || std::ranges::any_of(some.retiring, is_outer);
   };
-  DisksFile file{list};
+  DisksFile file{list.disks, list.retiring};
   if (has_outer(list)) {
-    file.owner = read_toml<DisksFile>(list_file(folder, server))
+    file.owner = read_toml<DisksFile>(DisksFile::of(folder, server))
                      .value_or(DisksFile())
                      .owner.value_or(real_place(folder, server));
   }
-  return replace_file(list_file(folder, server), toml_text(file), Access::everyone);
+  return replace_file(DisksFile::of(folder, server), toml_text(file), Access::everyone);
 }
 
 Result<std::string> listed_path(const Folder& folder, const std::string& server, const Path& path) {
@@ -144,9 +132,9 @@ Result<DiskSource> open_listed_disks(Loop& loop, const Folder& folder, const Nod
     return offloaded(loop, [&]() -> Result<DiskList> {
       DiskList now = WICK_TRY(read_disk_list(folder, server));
       // An editor may take the file away for a moment.
-      const bool has_file = is_present(list_file(folder, server));
+      const bool has_file = is_present(DisksFile::of(folder, server));
       if (had_file && !has_file)
-        return fail(Code::not_found, list_file(folder, server).string() + " has gone");
+        return fail(Code::not_found, DisksFile::of(folder, server).string() + " has gone");
       had_file = has_file;
       return now;
     });

@@ -143,7 +143,8 @@ void Eras::complete(proto::ClusterMap& roster) const {
     *servers.Add() = heir;
     roster.set_version(version + 1);
   }
-  if (const uint32_t groups = era_.groups().empty() ? 0 : *era_.groups().rbegin() + 1;
+  const auto end_of = [](const auto& listed) { return listed.empty() ? 0 : *listed.rbegin() + 1; };
+  if (const uint32_t groups = std::max(end_of(era_.groups()), end_of(era_.lost_groups()));
       groups > begun_groups(roster)) {
     roster.set_begun_groups(groups);
     roster.set_open_groups(groups);

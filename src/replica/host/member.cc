@@ -61,6 +61,34 @@ void Member::found(std::span<const ServerId> founders, uint64_t era) {
   advance();
 }
 
+Result<void> Member::found_again(const Heirs& heirs) {
+  if (!is_running()) return fail(Code::busy);
+  if (raft_.log().members().era() == heirs.era) return {};
+  withdraw();
+  Applied first = first_state(heirs.servers, heirs.era);
+  // The store may still have keys from a time when this server was a member.
+  first.set_generation(2 + host_.loop.random_below(UINT32_MAX - 2));
+  const bool written = unless_damaged([&] {
+    const Semaphore::Held alone = state_.lock();
+    state_.replace(first);
+    host_.store.flush();
+  });
+  if (!written || stage_ != Stage::unloaded) return fail(Code::busy);
+  raft_.found(first.members(), host_.loop.now());
+  start();
+  return {};
+}
+
+// The witness has numbers from a history that the group lacks. A group cannot go back while its member runs,
+// so one skip does for all the witnesses, who might otherwise use the numbers up.
+bool Member::excuse(uint32_t witness_ip) {
+  if (!leading()) return false;
+  if (raft_.has_skipped()) return disputes_.excuse(witness_ip).has_value();
+  raft_.skip_numbers(host_.loop.now());
+  advance();
+  return false;
+}
+
 void Member::enter_era(const Heirs& heirs, bool vouched_for) {
   raft_.enter_era(heirs, vouched_for, host_.loop.now());
   news_.forget();

@@ -40,6 +40,10 @@ class Member final : public Group {
   void stop();
   // Takes the first state of a group that is being added, unless it has taken part already. Blocks.
   void found(std::span<const ServerId> founders, uint64_t era);
+  // No heir has a copy from which the group can go on, so they all begin it again, empty. Blocks.
+  Result<void> found_again(const Heirs& heirs);
+  // False unless this member leads, and the group has now excused that witness. Blocks.
+  bool excuse(uint32_t witness_ip);
   // As `Raft::enter_era`.
   void enter_era(const Heirs& heirs, bool vouched_for);
 

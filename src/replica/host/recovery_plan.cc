@@ -137,7 +137,10 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   uint64_t latest = std::max<int64_t>(kernel_.loop().wall_time(), 0);
   uint32_t groups = kFoundedGroups;
   for (const auto& [id, server] : servers_) {
-    if (server.holdings) latest = std::max(latest, server.holdings->era().number());
+    if (server.holdings) {
+      latest = std::max(latest, server.holdings->era().number());
+      groups = std::max(groups, server.holdings->groups());
+    }
     if (std::ranges::count(heirs, &server) > 0) {
       *plan.era.add_heirs() = server.record;
       for (const Holding& copy : server.holdings->copies()) {
@@ -152,10 +155,11 @@ Result<RecoveryPlan> RecoveryPlanner::plan(std::span<const std::string> names, I
   }
   plan.era.set_number(latest + 1 + kernel_.loop().random_below(kSpread));
   for (GroupId group = 0; group < std::min<uint32_t>(groups, kMostGroups); ++group) {
-    plan.groups.push_back(
+    RecoveryPlan::Group& fate = plan.groups.emplace_back(
         WICK_TRY(plan_group(group, heirs, std::max(deadline, kernel_.loop().now() + kAnswerTime))));
-    plan.groups.back().whole &= plan.witnesses.empty();
-    if (!plan.groups.back().source.empty()) plan.era.add_groups(group);
+    // The servers have gone on from old copies, so their latest entries say nothing of where the loss begins.
+    if (!plan.witnesses.empty()) fate = {group, fate.source};
+    fate.source.empty() ? plan.era.add_lost_groups(group) : plan.era.add_groups(group);
   }
   if (plan.groups[kLocateGroup].source.empty()) {
     return fail(Code::not_found,
@@ -177,6 +181,7 @@ Result<void> RecoveryPlanner::carry_out(const RecoveryPlan& plan, Instant deadli
                             begun.error().message));
   }));
   std::set<uint32_t> leaderless(plan.era.groups().begin(), plan.era.groups().end());
+  leaderless.insert(plan.era.lost_groups().begin(), plan.era.lost_groups().end());
   for (; loop.now() < deadline; loop.sleep_for(kLookGap)) {
     for (const proto::ServerRecord& heir : heirs) {
       const Holdings holdings = ask(heir, {}, loop.now() + kAnswerTime).value_or(Holdings());

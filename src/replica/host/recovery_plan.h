@@ -39,7 +39,7 @@ class RecoveryPlanner {
 
   // It changes nothing. It waits for every one of these servers, and refuses those whose histories differ.
   Result<RecoveryPlan> plan(std::span<const std::string> names, Instant deadline);
-  // Blocks until every group that can go on has a leader.
+  // Blocks until every group has a leader.
   Result<void> carry_out(const RecoveryPlan& plan, Instant deadline);
   // Blocks until every group has excused the points that this machine has so far. The servers go on running.
   Result<void> excuse(uint32_t witness_ip, Instant deadline);

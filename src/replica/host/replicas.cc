@@ -249,9 +249,11 @@ class ServerReplicas final : public Replicas, public ReplicaService {
     for (const ServerId server : founding.expelled()) {
       if (server != host_.self) members_[founding.group()]->raft().do_without(server);
     }
+    // An excuse begins no era, and no era has so low a number.
+    const uint64_t founded_in = std::max<uint64_t>(eras_.heirs().era, founding.follows_loss() ? 1 : 0);
     unless_damaged([&] {
       members_[founding.group()]->found(
-          {founding.founders().data(), static_cast<size_t>(founding.founders_size())}, eras_.heirs().era);
+          {founding.founders().data(), static_cast<size_t>(founding.founders_size())}, founded_in);
     });
     return proto::Nothing();
   }
@@ -266,6 +268,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       holdings.add_found(sought.group() < kMostGroups &&
                          members_[sought.group()]->raft().log().has_had({sought.term(), sought.index()}));
     }
+    holdings.set_groups(host_.groups);
     *holdings.mutable_era() = eras_.era();
     *holdings.mutable_servers() = roster_.servers();
     for (proto::ServerRecord& heard : peers_.records()) *holdings.add_servers() = std::move(heard);
@@ -275,18 +278,22 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   Result<proto::Nothing> begin_era(Call& /*call*/, const Era& era) override {
     const auto is_group = [](uint32_t group) { return group < kMostGroups; };
     if (std::ranges::count(era.heirs(), host_.self, &proto::ServerRecord::id) == 0 ||
-        !std::ranges::all_of(era.groups(), is_group))
+        !std::ranges::all_of(era.groups(), is_group) || !std::ranges::all_of(era.lost_groups(), is_group))
       return fail(Code::invalid, "this server cannot begin that era");
     Result<void> begun = fail(Code::busy);
     if (running_) unless_damaged([&] { begun = eras_.begin(era); });
     WICK_TRY(begun);
+    for (const uint32_t group : era.lost_groups()) {
+      note_group(group);
+      WICK_TRY(members_[group]->found_again(eras_.heirs()));
+    }
     return proto::Nothing();
   }
 
   Result<Excused> excuse(Call& /*call*/, const Testimony& witness) override {
     Excused excused;
     for (const auto& member : in_use()) {
-      if (member->leading() && member->disputes().excuse(witness.ip())) excused.add_groups(member->id());
+      if (member->excuse(witness.ip())) excused.add_groups(member->id());
     }
     return excused;
   }

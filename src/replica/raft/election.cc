@@ -1,5 +1,7 @@
 // Elections. A member first holds a trial, which changes no term, so one that is cut off or slow disturbs
 // nobody. While a member's promise to a leader lasts it ignores candidates, which makes the lease safe.
+#include <utility>
+
 #include "replica/raft/raft.h"
 #include "replica/raft/succession.h"
 
@@ -134,8 +136,11 @@ void Raft::lead(Instant now) {
   track_members();
   LogEntry opening;
   opening.set_term(term_);
+  // A group that is founded after a recovery may have had an earlier life, in what was given up.
+  const bool is_founded_again = log_.last().term == 0 && log_.members().era() != 0;
   // The size is random, since the entries that are lost may have had a skip of their own.
-  if (gone_back()) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
+  if (gone_back() || is_founded_again || owes_skip_) opening.set_skip(kLeastSkip + random_() % kLeastSkip);
+  if (std::exchange(owes_skip_, false)) skipped_at_ = {term_, log_.last().index + 1};
   log_.append(std::move(opening));
   term_start_ = log_.last().index;
   count_acks();
@@ -146,6 +151,11 @@ void Raft::hand_over(ServerId successor, Duration quiet, Instant now) {
   follow(term_, now);
   postpone_election(now + kPromise);
   send(successor).mutable_hand_over()->set_quiet(std::min(quiet, kLongQuiet).count());
+}
+
+void Raft::skip_numbers(Instant now) {
+  owes_skip_ = true;
+  on_hand_over({}, now);
 }
 
 void Raft::on_hand_over(const HandOver& hand_over, Instant now) {

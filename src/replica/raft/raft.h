@@ -112,6 +112,12 @@ class Raft {
   void change_members(Members members);
   // Steps down for good in favour of a follower that has the whole log.
   void hand_over(ServerId successor, Duration quiet, Instant now);
+  // Stands for a new term, whose first entry skips numbers. See skipped_numbers.h.
+  void skip_numbers(Instant now);
+  // Whether such an entry has committed since this member started.
+  bool has_skipped() const {
+    return skipped_at_.index != 0 && skipped_at_.index <= commit_ && log_.has_had(skipped_at_);
+  }
   bool can_change_members() const;
   bool majority_has_room() const;
 
@@ -279,6 +285,8 @@ class Raft {
   Instant lease_end_ = kLongAgo;
   Instant step_down_at_ = kNever;
   uint64_t held_by_all_ = 0;
+  bool owes_skip_ = false;
+  Position skipped_at_;
 
   // Following.
   uint64_t matched_ = 0;  // The last index that is known to match the log of this term's leader.

@@ -2,6 +2,7 @@
 
 #include "client/leases/permits.h"
 #include "replica/skipped_numbers.h"
+#include "servers/directory/link_sets.h"
 #include "servers/directory/reading.h"
 
 namespace wick::directory {
@@ -95,6 +96,34 @@ Result<proto::Nothing> CustodyService::revoke_at_home(Call& call, const proto::H
     revoke.set_generation(found.generation());
     revoke.set_skipped(skipped);
     revoke.mutable_revoke();
+    plan.reply.emplace();
+    return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
+  });
+}
+
+Result<proto::Nothing> CustodyService::renumber(Call& call, const proto::Renumbered& request) {
+  WICK_TRY(check_name(request.name()));
+  const GroupId counter = request.link_set() == 0 ? names_.id() : group_of_link_set(request.link_set());
+  if (wick::kind_of(request.directory()) != ObjectKind::directory ||
+      group_of(request.directory()) != names_.id() || counter < kFirstNameGroup ||
+      counter >= names_.context().replicas.groups() || request.serial() == 0)
+    return fail(Code::invalid, "that name cannot be renumbered here");
+  return names_.persist([&]() -> Result<proto::Nothing> {
+    stored::Entry entry = WICK_TRY(names_.inspect(request.directory(), request.name())).entry();
+    if (entry.version() == 0 || entry.version() != request.version() ||
+        (kind_of(entry) != EntryKind::file && kind_of(entry) != EntryKind::symlink))
+      return fail(Code::version_conflict, quoted_name(request.name()) + " has changed meanwhile");
+    entry.set_serial(request.serial());
+    entry.clear_links();
+    entry.clear_link();
+    Plan plan = giving_generation(request.directory(), request.name(), entry, entry.generation());
+    if (request.link_set() != 0) {
+      stored::Link set;
+      set.set_set(request.link_set());
+      stored::Step joining;
+      plan_joining(plan.steps.back(), new_link(names_, set), joining);
+      plan.steps.push_back(std::move(joining));
+    }
     plan.reply.emplace();
     return coordinator_.carry_out<proto::Nothing>(std::move(plan), call, {});
   });

@@ -16,6 +16,7 @@ class CustodyService : public proto::CustodyService {
   Result<void> verify(Call& call) override;
   Result<proto::Granted> present(Call& call, const proto::ObjectNumber& request) override;
   Result<proto::Granted> revive(Call& call, const proto::DeadEntry& request) override;
+  Result<proto::Nothing> renumber(Call& call, const proto::Renumbered& request) override;
   Result<proto::Nothing> revoke_at_home(Call& call, const proto::HomeRevocation& request) override;
 
   // `not_found` unless it is a file or directory of this group that exists.

@@ -91,8 +91,12 @@ Result<Plan> Planner::rename(const proto::RenameRequest& request) {
     return now.entry().version() == entry.version() ? fail(floor.error()) : held_up();
   }
 
+  // A sealed tree shows only `r`, but its home's own rights say who may erase it or take it back.
+  const auto worth = [&](const stored::Entry& one) {
+    return one.home() ? rights_of(one) : shown_rights(source.directory(), one);
+  };
+  bool narrows = worth(entry) != worth(source.entry());
   // If the object has gone or has been revoked, the full entry is worth no more than the narrowed one.
-  bool narrows = shown_rights(source.directory(), entry) != shown_rights(source.directory(), source.entry());
   if (narrows && entry.object() != 0) {
     const proto::Inspection object = WICK_TRY(names_.inspect(entry.object(), {}, claimant_));
     narrows = object.exists() && object.generation() == entry.generation();

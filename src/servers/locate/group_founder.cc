@@ -7,6 +7,7 @@
 #include "protocol/growth.wick.h"
 #include "replica/host/peers.wick.h"
 #include "replica/host/placement.h"
+#include "replica/skipped_numbers.h"
 
 namespace wick::locate {
 namespace {
@@ -86,6 +87,7 @@ Result<void> GroupFounder::found(GroupId group) {
   replica::Founding founding;
   founding.set_group(group);
   founding.set_era(context_.replicas.era());
+  founding.set_follows_loss(WICK_TRY(skipped_numbers(locate_)) != 0);
   *founding.mutable_founders() = founders.servers();
   const Capability& pass = context_.keys.server_pass();
   const auto map = context_.session.locator().known();

@@ -90,7 +90,7 @@ Result<void> take_over_segments(const JobRoot& previous, const Descriptor& own_n
 // Runs in a process with a mount namespace of its own, and sends the parts of a `JobRoot` to `socket`.
 Result<void> build_here(const LauncherOptions& options, const MachineView& view, const GpuFiles& gpu_files,
                         const JobRoot* previous, int socket) {
-  const Secrets secrets = Secrets::find(options.hidden);
+  const Secrets secrets = WICK_TRY(Secrets::find(options.hidden));
   WICK_TRY(must(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "keep mounts private"));
   WICK_TRY(mount_memory(kStage, "mode=755"));
   for (const auto& [path, item] : view.items()) {

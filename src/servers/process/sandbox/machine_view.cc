@@ -158,13 +158,16 @@ void MachineView::depend_on(const std::string& path, Stamp::Depth depth) {
   stamps_.emplace_back(path, Stamp::of(path, depth));
 }
 
+bool MachineView::shows(const fs::path& path) const {
+  return std::ranges::any_of(items_, [&](const auto& each) {
+    return each.second.kind == Kind::bind && is_within(path, each.second.source);
+  });
+}
+
 std::vector<std::string> MachineView::mounts_within() const {
   std::vector<std::string> found;
   for (const MountRecord& mount : read_mount_table()) {
-    const auto holds_it = [&](const auto& each) {
-      return each.second.kind == Kind::bind && is_within(mount.folder, each.second.source);
-    };
-    if (std::ranges::any_of(items_, holds_it)) {
+    if (shows(mount.folder)) {
       found.push_back(mount.id + mount.device + mount.root.string() + mount.folder.string());
     }
   }

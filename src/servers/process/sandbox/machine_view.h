@@ -30,6 +30,10 @@ class MachineView {
   const std::map<std::filesystem::path, Item>& items() const { return items_; }
   // It costs one `statx` for each item.
   bool is_current();
+  // The view is no longer current once this file or folder changes, appears or goes.
+  void end_with(const std::filesystem::path& path) { depend_on(path, Stamp::Depth::content); }
+  // For a path of the machine with no links in it.
+  bool shows(const std::filesystem::path& path) const;
 
  private:
   // What is at a path. Only for what is copied or listed does the time of its last change count.

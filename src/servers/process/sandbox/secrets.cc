@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "client/connect/disks_file.h"
 #include "platform/linux/mount_table.h"
 #include "servers/process/sandbox/system.h"
 
@@ -15,19 +16,31 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An administrator may have moved a node's data or identity to another disk, and left a link.
-std::vector<fs::path> real_paths(const fs::path& folder) {
+// A server's disks may be anywhere, and an administrator may have moved any part of a node and left a link.
+Result<std::vector<fs::path>> real_paths(const fs::path& folder) {
   std::error_code error;
   std::vector<fs::path> paths = {fs::canonical(folder, error)};
   if (error) return {};
-  const auto follow = [&](const fs::path& path) {
-    if (!fs::is_symlink(path, error)) return;
+  const auto add = [&](const fs::path& path) {
     if (const fs::path real = fs::canonical(path, error); !error && !is_within(real, paths[0]))
       paths.push_back(real);
   };
-  for (const fs::path& entry : entries_of(folder)) follow(entry);
+  const auto follow_links_in = [&](const fs::path& parent) {
+    for (const fs::directory_entry& entry : entries_of(parent)) {
+      if (entry.is_symlink(error) && !entry.is_character_file(error)) add(entry);
+    }
+  };
+  follow_links_in(folder);
+  follow_links_in(folder / "nodes");
   for (const fs::path& node : entries_of(folder / "nodes")) {
-    for (const fs::path& part : {node, node / "data", node / "identity.toml"}) follow(part);
+    for (const fs::path& part : {node, node / "data", node / "data/replica"}) follow_links_in(part);
+  }
+  for (const fs::path& list : Secrets::disk_lists(folder)) {
+    if (!fs::exists(list, error)) continue;
+    const DisksFile file = WICK_TRY(read_toml<DisksFile>(list));
+    for (const auto& disks : {file.disks, file.retiring}) {
+      for (const std::string& disk : disks) add(list.parent_path() / "data" / disk);
+    }
   }
   return paths;
 }
@@ -45,7 +58,16 @@ Secrets::Inode Secrets::Inode::at(const fs::path& path) {
   return lstat(path.c_str(), &status) == 0 ? Inode{status.st_dev, status.st_ino} : Inode{};
 }
 
-Secrets Secrets::find(const fs::path& folder) {
+std::vector<fs::path> Secrets::disk_lists(const fs::path& folder) {
+  std::vector<fs::path> lists;
+  for (const fs::path& node : entries_of(folder / "nodes")) {
+    if (std::error_code error; fs::exists(node / "data", error))
+      lists.push_back(DisksFile::of({folder}, node.filename()));
+  }
+  return lists;
+}
+
+Result<Secrets> Secrets::find(const fs::path& folder) {
   const std::vector<MountRecord> table = read_mount_table();
   Secrets found;
   const auto add = [&](const fs::path& path, const MountRecord& mount) {
@@ -55,7 +77,7 @@ Secrets Secrets::find(const fs::path& folder) {
     }
     found.secrets_.push_back(std::move(secret));
   };
-  for (const fs::path& path : real_paths(folder)) {
+  for (const fs::path& path : WICK_TRY(real_paths(folder))) {
     struct statx status{};
     statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &status);
     for (const MountRecord& mount : table) {

@@ -16,8 +16,11 @@ namespace wick::process {
 
 class Secrets {
  public:
-  // Finds the cluster's folder, and what is mounted in it or linked from it. Call it in the machine's root.
-  static Secrets find(const std::filesystem::path& folder);
+  // Finds the cluster's folder, its servers' disks, and what is mounted in them or linked from the folder.
+  // Call it in the machine's root.
+  static Result<Secrets> find(const std::filesystem::path& folder);
+  // Where the folder's servers list their disks, or would. `find` must run again when one changes.
+  static std::vector<std::filesystem::path> disk_lists(const std::filesystem::path& folder);
 
   // For a path of the machine with no links in it.
   bool include(const std::filesystem::path& path) const;

@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "servers/process/sandbox/secrets.h"
+
 namespace wick::process {
 
 Result<Template> Template::build(const LauncherOptions& options, const GpuFiles& gpu_files) {
@@ -22,6 +24,8 @@ Result<void> Template::refresh(const LauncherOptions& options) {
   if (view && view->is_current()) return {};
   view.reset();
   MachineView taken = WICK_TRY(MachineView::take(options.shown));
+  taken.end_with(std::filesystem::path(options.hidden) / "nodes");
+  for (const auto& list : Secrets::disk_lists(options.hidden)) taken.end_with(list);
   root = WICK_TRY(JobRoot::build(options, taken, gpu_files, edition == 0 ? nullptr : &root));
   view = std::move(taken);
   ++edition;
