@@ -22,6 +22,7 @@ class Mount:
         self.path = cluster.root / f"{node}-{os.urandom(4).hex()}"
         self.path.mkdir()
         self.unmounted = False
+        self.statuses = [0, 1, -signal.SIGKILL]  # Those with which it may end.
         self.log = self.path.with_suffix(".log")
         with open(self.log, "wb") as log:
             self.process = cluster.start("mount", "--foreground", self.path, *options, node=node, stderr=log,
@@ -44,7 +45,7 @@ class Mount:
         finally:
             self.process.kill()
         said = self.log.read_bytes()
-        if status not in (0, 1, -signal.SIGKILL) or any(mark in said for mark in CRASH_MARKS):
+        if status not in self.statuses or any(mark in said for mark in CRASH_MARKS):
             raise AssertionError(f"the mount ended with status {status}: {said.decode(errors='replace')}")
 
 

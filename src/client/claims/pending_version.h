@@ -65,6 +65,10 @@ class PendingVersion {
   static Result<std::vector<Entry>> publish_together(
       std::span<const std::unique_ptr<PendingVersion>> versions);
   Result<void> withdraw();
+  // Whether the entry has the bytes that were last saved.
+  bool is_ours(const Entry& entry) const {
+    return saved_ && entry.capability.same_object(saved_->capability);
+  }
   // The name's entry, if the servers have made it from what was last saved. Asks only if they have had time.
   Result<std::optional<Entry>> named_by_servers();
   // Whether the servers have dealt with it, so that `publish` only tells its fate. Asks only if they have had
@@ -82,7 +86,6 @@ class PendingVersion {
   void end_named(const NameOptions& options);
   Result<void> amend(bool lapses);
   Result<Entry> find_fate();
-  bool is_ours(const Entry& entry) const { return entry.capability.same_object(saved_->capability); }
 
   Client client_;
   Capability directory_;

@@ -30,6 +30,8 @@ Subject QueuedDrafts::subject_at(const Place& place) {
   Subject subject;
   for (const InodeRef& inode : tree_.inodes.at_name(*place.parent, place.name)) {
     if (inode->entry.links > 1 || (inode->turn && !inode->turn->try_acquire())) subject.plain = false;
+    // It may be the writer of a file that has left the name, which only `NamedFile` finds out.
+    if (inode->writing && inode->writing->handles > 0) subject.plain = false;
     if (!inode->writing || inode->writing->is(DraftState::saved) || inode->writing->spoiled()) continue;
     const Batch::Change* change = queue_.open_change(place);
     const auto* save = change == nullptr ? nullptr : std::get_if<Batch::Save>(&change->what);
@@ -99,7 +101,7 @@ void QueuedDrafts::add_save(const Place& place, const ClaimedRef& claimed, Inode
 bool QueuedDrafts::can_save(const Inode& inode) const {
   const Writing& writing = *inode.writing;
   const Capability& directory = inode.parent->entry.capability;
-  if (!inode.unpublished() || writing.is_merged() || writing.in_doubt || writing.lost_lock ||
+  if (!inode.unpublished() || writing.is_merged() || writing.unheard || writing.lost_lock ||
       !directory.allows(kRead | kWrite)) {
     return false;
   }

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "mount/behind/behind.h"
+#include "mount/drafts/footing.h"
 #include "mount/drafts/write_calls.h"
 #include "mount/fuse/request.h"
 #include "protocol/outage.h"
@@ -33,6 +34,9 @@ bool is_closed_by_writers(const InodeRef& inode) {
   };
   return writing && is_sound() && !writing->writers.any_keeps_it() && is_sound();
 }
+
+// `truncate` opens the file for its one call, and must not wait for programs that merely have it open too.
+bool is_resized_beside_others(const Writing& writing) { return writing.only_resized && writing.handles > 1; }
 
 // Those who still have it open read the draft, unless a saved file holds the same bytes. A writer may have
 // opened it while it was being saved.
@@ -130,6 +134,20 @@ Result<void> Drafts::notice_namings_in(const Inode& directory) {
   return {};
 }
 
+bool Drafts::may_be_overtaken(const Inode& inode) const {
+  const Writing* writing = inode.writing.get();
+  if (!may_publish(inode) || writing->handles == 0 || writing->closing || writing->reservation) return false;
+  if (inode.entry.version == 0 && (writing->replaces() || writing->writers.is_log())) return false;
+  // It goes on from a version that the servers have yet to get.
+  return std::ranges::none_of(inodes_.at_name(*inode.parent, inode.entry.name), [&](const InodeRef& other) {
+    return other->unpublished() && other->writing->continued_by.lock().get() == &inode;
+  });
+}
+
+void Drafts::note_entry(Inode& inode, const std::optional<Entry>& current) const {
+  if (inode.writing) inode.writing->overtaken = may_be_overtaken(inode) && !is_ahead_of(current, inode);
+}
+
 bool Drafts::may_change(const Inode& directory) const {
   constexpr size_t kMostSearched = 64;
   return open_.size() > kMostSearched ||
@@ -169,7 +187,7 @@ Result<Draft*> Drafts::begin_change(Inode& inode, pid_t thread) {
     writing.draft = Files(client_).draft(writing.has_saved_bytes ? &base : nullptr);
   }
   writing.upload.reset();
-  writing.close_covered = false;
+  writing.close_covered = writing.only_resized = false;
   writing.failed_close.reset();
   if (writing.is(DraftState::saved)) writing.writers.forget_changes();
   writing.writers.changed_by(thread);
@@ -221,8 +239,9 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
   note_returned_opens(inode, write.handle, request.thread());
   const bool appends = is_append(inode, request, write);
   Draft* draft = WICK_TRY(begin_change(inode, request.thread()));
-  if (!appends) writing->changed_in_place(write.handle);
   const uint64_t offset = appends ? inode.entry.size : write.offset;
+  const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
+  if (!appends) writing->changed_in_place(write.handle, adds_to_log);
   const bool agreed = appends ? offset == write.offset : inode.agreed_size == inode.entry.size;
   if (write.kind == WriteKind::mapped) {
     // Linux sends whole pages, so it is not known which bytes are this machine's.
@@ -233,7 +252,6 @@ Result<std::optional<uint64_t>> Drafts::write(Inode& inode, Request& request, co
           inode, fail(Code::version_conflict, "another machine changed it while it was mapped here")));
   }
   if (offset < inode.entry.size) writing->interim_version = 0;
-  const bool adds_to_log = offset == draft->size() && (appends || writing->writers.is_log());
   Result<void> written = draft->write(offset, write.data);
   // A write that added nothing leaves a sound log, which its program may write for days. A job fails
   // instead.
@@ -257,7 +275,9 @@ Result<void> Drafts::truncate(Inode& inode, pid_t thread, uint64_t size, uint64_
   Writing& writing = *inode.writing;
   writing.writers.resized_by(thread, size);
   note_returned_opens(inode, handle, thread);
+  const bool was_saved = writing.is(DraftState::saved);
   Draft* draft = WICK_TRY(begin_change(inode, thread));
+  writing.only_resized = was_saved && handle != 0 && (handle & kTruncatingHandle) == 0;
   size == 0 ? writing.emptied(handle) : writing.changed_in_place(handle);
   writing.interim_version = 0;
   writing.edits.reset();
@@ -446,7 +466,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
     if (behind_ != nullptr && !may_publish(inode)) return {};
     WICK_TRY(wait_for_append(inode, client_.deadline()));
     if (behind_ != nullptr && !writing->pending_version && behind_->covers_close(inode) &&
-        !writing->appender) {
+        !writing->appender && !is_resized_beside_others(*writing)) {
       writing->close_covered = true;
       publisher_.stamp(inode, publisher_.wall_time());
       return {};
@@ -475,7 +495,7 @@ Result<void> Drafts::save_at_close(Inode& inode, pid_t thread) {
 Result<void> Drafts::save_closed(Inode& inode) {
   Writing& writing = *inode.writing;
   writing.heed_lost_lock();
-  if (writing.writers.is_log() || !writing.draft || writing.lost_lock)
+  if (writing.writers.is_log() || !writing.draft || writing.lost_lock || is_resized_beside_others(writing))
     return finish(inode, is_lasting_log(writing));
   // Only a close can tell the writer that the name has changed, or a lock been lost, since an earlier one.
   if (std::exchange(writing.passed_over, false) && writing.is(DraftState::pending)) {
@@ -536,6 +556,8 @@ Result<void> Drafts::release(Inode& inode) {
     return {};
   }
   writing->closing = true;
+  // It is about to take the name or be refused, and lookups must wait for that.
+  writing->overtaken = false;
   const Releases::Ticket ticket(releases_);
   Writers& writers = writing->writers;
   writers.released();
@@ -633,6 +655,8 @@ Result<void> Drafts::finish(Inode& inode, bool outlasts_outage) {
 void Drafts::hold(Inode& inode) {
   WICK_CHECK(for_job_);
   inode.writing->pending_version = nullptr;
+  // The servers judge an output by the order of its name's changes.
+  if (inode.writing->replaces() && !inode.writing->takes_name()) inode.writing->replace_any_version();
   inode.writing->become(DraftState::held);
   held_.emplace(inode.id, inode.shared_from_this());
   if (behind_ != nullptr) behind_->queue().uploads().add(inode.shared_from_this());

@@ -52,6 +52,11 @@ class Drafts {
   Result<void> notice_naming(Inode& inode);
   Result<void> notice_namings_in(const Inode& directory);
 
+  // Whether it is an open draft that answers for its name only until another machine changes that.
+  bool may_be_overtaken(const Inode& inode) const;
+  // Settles that, given the name's entry. That must be no older than the inode's last save.
+  void note_entry(Inode& inode, const std::optional<Entry>& current) const;
+
   // Whether a draft that is open may change the directory, or its time, without Linux asking.
   bool may_change(const Inode& directory) const;
 

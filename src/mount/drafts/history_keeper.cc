@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <syslog.h>
 
+#include "mount/drafts/late_log.h"
 #include "mount/fuse/detached.h"
 #include "protocol/retry.h"
 
@@ -32,10 +33,6 @@ std::vector<Home> homes_of(const Place& place) {
   return homes;
 }
 
-bool is_same_save(const Entry& stored, const Entry& ours) {
-  return stored.serial == ours.serial && stored.size == ours.size && stored.modified == ours.modified;
-}
-
 }  // namespace
 
 struct HistoryKeeper::Case {
@@ -45,34 +42,15 @@ struct HistoryKeeper::Case {
     std::shared_ptr<Draft> draft;
     std::shared_ptr<void> hold;
     std::vector<Home> homes;
-    bool is_late_log = false;
-    std::optional<Entry> in_doubt;
+    std::optional<LateLog> late_log = std::nullopt;
   };
 
-  static Result<Entry> name_log(const Client& client, const Work& work) {
-    const Entry& ours = work.entry;
-    const Target target = {work.homes.front().directory, {ours.name}};
-    NameOptions options = {.if_version = ours.version,
-                           .mode = ours.mode,
-                           .modified = ours.modified,
-                           .serial = ours.serial,
-                           .builds_on = true};
-    // A save whose outcome was unknown may have taken effect.
-    if (const Result<Entry> current = Names(client).lookup(target)) {
-      if (is_same_save(*current, ours)) return current;
-      if (work.in_doubt && is_same_save(*current, *work.in_doubt)) options.if_version = current->version;
-    } else if (current.error().code != Code::not_found) {
-      return current;
-    }
-    return Names(client).save(target, WICK_TRY(work.draft->upload()), options);
-  }
-
-  void save(const Client& client, const Work& work, bool patient) {
-    const auto patiently = [&](const std::function<Result<Entry>()>& attempt) {
+  void save(const Client& client, Work& work, bool patient) {
+    const auto patiently = [&](const auto& attempt) {
       return retry({client.session.loop(), kRetryPause}, std::cref(attempt),
                    [&](const Error& error) { return patient && may_pass(error); });
     };
-    if (work.is_late_log && patiently([&] { return name_log(client, work); })) {
+    if (work.late_log && patiently([&] { return work.late_log->save(client); })) {
       remedy = "it has been saved since";
       return;
     }
@@ -117,13 +95,13 @@ void HistoryKeeper::keep(const Inode& inode) {
   Case::Work work = {.entry = inode.entry,
                      .draft = writing.draft,
                      .hold = writing.hold,
-                     .homes = homes_of(writing.spoiled_at()),
-                     .in_doubt = writing.in_doubt};
+                     .homes = homes_of(writing.spoiled_at())};
   work.entry.name = writing.spoiled_at().name;
-  // A job may change no name after its end, and a merged draft lacks the lines of other machines.
-  work.is_late_log = !for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&
-                     may_pass(writing.failure()) && !writing.is_merged() && inode.parent &&
-                     inode.parent == writing.spoiled_at().parent && inode.entry.name == work.entry.name;
+  // A job may change no name after its end.
+  if (!for_job_ && writing.writers.is_log() && writing.may_be_named_late && writing.draft &&
+      may_pass(writing.failure()) && inode.parent == writing.spoiled_at().parent &&
+      inode.entry.name == work.entry.name)
+    work.late_log.emplace(inode);
   client_.session.background().spawn([one, work = std::move(work), &loop = loop_, client = client_,
                                       for_job = for_job_, ended = ended_]() mutable {
     one->save(client, work, ended.use_count() < kMostWaiting);

@@ -1,5 +1,5 @@
 // Rule 1: a draft that is not published goes into its name's history, and is reported. Rule 3: a
-// workstation's log whose save was refused is named after all, unless its name has changed meanwhile.
+// workstation's log whose save was refused is saved after all, as a `LateLog`.
 //
 // The saving belongs to the session and not to the mount, so it outlasts a job that ends while the servers
 // are away.

@@ -2,6 +2,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/leases/permits.h"
+#include "mount/drafts/footing.h"
 #include "mount/drafts/others_lines.h"
 #include "protocol/retry.h"
 
@@ -16,40 +17,6 @@ constexpr size_t kMostPagesSearched = 16;
 constexpr Duration kUploadStaysGood = 10s;
 constexpr Duration kPatienceAfterClose = 1h;
 constexpr Duration kRetryPause = 100ms;
-
-bool lost_race(const Error& error) {
-  return error.code == Code::version_conflict || error.code == Code::exists;
-}
-
-bool same_file(const std::optional<Entry>& current, const Entry& ours) {
-  return current && ours.version != 0 && current->kind == ours.kind && current->serial == ours.serial &&
-         current->capability.same_object(ours.capability);
-}
-
-// Whether the entry is of the file or directory that programs take this one for.
-bool is_version_of(const std::optional<Entry>& entry, const Entry& ours) {
-  if (!entry || entry->kind != ours.kind || entry->serial != ours.serial) return false;
-  return (ours.kind == EntryKind::file && ours.serial != 0) || entry->capability.same_object(ours.capability);
-}
-
-uint64_t version_of(const std::optional<Entry>& entry) { return entry ? entry->version : 0; }
-
-// Whether the name has the bytes that the draft began from. Only its mode or time may have been changed.
-bool is_unchanged(const std::optional<Entry>& current, const Inode& inode) {
-  return current ? same_file(current, inode.entry) && current->links <= 1 : inode.entry.version == 0;
-}
-
-// How a draft can follow what its name has now.
-enum class Footing : uint8_t { as_it_is, by_appends, by_edits, none };
-
-Footing footing_on(const std::optional<Entry>& current, const Inode& inode) {
-  const Writing& writing = *inode.writing;
-  if (writing.replaces() || (!writing.merges() && is_unchanged(current, inode))) return Footing::as_it_is;
-  if (!writing.draft || (current && (current->links > 1 || current->kind != EntryKind::file)))
-    return Footing::none;
-  if (writing.only_appended()) return Footing::by_appends;
-  return writing.edits && current && current->serial == inode.serial ? Footing::by_edits : Footing::none;
-}
 
 std::unexpected<Error> changed_elsewhere() {
   return fail(Code::version_conflict, "another machine changed it while it was being edited here");
@@ -73,6 +40,7 @@ NameOptions options_for(Loop& loop, const Inode& inode, bool yields = false) {
   if (writing.reservation ? !is_reserved || writing.only_appended() : !writing.replaces())
     options.if_version = inode.entry.version;
   if (!options.if_version) options.if_version = writing.replaces_only;
+  if (!options.if_version && replaces_only_own_file(inode)) options.if_serial = inode.entry.serial;
   // A file that has been moved here takes the name's place with its own number and mode.
   if (writing.hides_entry || !inode.is(EntryKind::file) || inode.entry.links > 1) return options;
   const bool is_saved = inode.entry.version != 0;
@@ -88,11 +56,26 @@ Claimant::Operation while_lock_holds(const Client& client, const Inode& inode) {
   return {*client.claimant, [writing = inode.writing] { return writing->lost_lock.has_value(); }};
 }
 
+// The draft's bytes go to the stored file with this serial from now on.
+void join(Inode& inode, uint64_t serial) {
+  if (inode.entry.version == 0 && !inode.was_locked) inode.lost_creation = serial != inode.entry.serial;
+  inode.entry.version = std::max(inode.entry.version, kSomeVersion);
+  inode.entry.serial = serial;
+}
+
+// Makes the next try of a draft that fits as it is conditional on what its name has now.
+void aim_at(const std::optional<Entry>& current, Inode& inode) {
+  Writing& writing = *inode.writing;
+  if (!writing.replaces()) inode.entry.version = version_of(current);
+  if (replaces_only_own_file(inode))
+    writing.replaces_only =
+        current && current->links <= 1 ? std::nullopt : std::optional(version_of(current));
+}
+
 // For a save of this draft that took effect without the mount hearing of it.
 void build_on(Inode& inode, const Entry& saved) {
-  inode.entry.version = saved.version;
-  inode.entry.capability = saved.capability;
-  inode.entry.content = saved.content;
+  join(inode, saved.serial);
+  inode.writing->go_on_from(saved, inode.entry);
   inode.writing->rest_on(saved.size);
   inode.writing->reservation = nullptr;
 }
@@ -107,13 +90,9 @@ Result<void> Publisher::publish(Inode& inode) {
 Result<void> Publisher::publish_queued(Inode& inode) {
   WICK_CHECK(inode.unpublished() && inode.parent);
   const auto operation = while_lock_holds(client_, inode);
-  WICK_TRY(resolve_doubt(inode));
   // An older pending version must not be named after this one.
   if (!inode.writing->is(DraftState::pending)) WICK_TRY(withdraw_pending(inode));
-  if (Result<void> saved = save(inode); !saved) {
-    if (saved.error().code == Code::outcome_unknown) inode.writing->in_doubt = inode.entry;
-    return saved;
-  }
+  WICK_TRY(save(inode));
   published(inode);
   return {};
 }
@@ -122,7 +101,11 @@ Result<void> Publisher::publish_as_new(Inode& inode) {
   NameOptions options = options_for(client_.session.loop(), inode);
   options.if_version = 0;
   options.rewrite.reset();
-  take_entry(inode, WICK_TRY(name(inode, options)));
+  Result<Entry> named = name(inode, options);
+  // Making an empty file again does no harm, but emptying it would.
+  if (!named && named.error().code == Code::outcome_unknown && !inode.writing->reservation)
+    inode.writing->has_taken_effect({});
+  take_entry(inode, WICK_TRY(std::move(named)));
   published(inode);
   return {};
 }
@@ -142,34 +125,21 @@ Result<std::vector<Entry>> Publisher::publish_with_change(Inode& inode, const Na
   return entries;
 }
 
-// Finds out whether a save with an unknown outcome took effect. Otherwise a log's own earlier save would be
-// taken for another machine's, and its lines added again.
-Result<void> Publisher::resolve_doubt(Inode& inode) {
-  Writing& writing = *inode.writing;
-  if (!writing.in_doubt) return {};
-  const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
-  const Entry sent = *std::exchange(writing.in_doubt, {});
-  if (current && current->serial == inode.serial && current->size == sent.size &&
-      current->modified == sent.modified) {
-    build_on(inode, *current);
-    writing.interim_version = current->version;
-    writing.unheard.reset();
-  }
-  return {};
-}
-
+// Otherwise the draft's own earlier save would be taken for another machine's, and be made again.
 Result<void> Publisher::resolve_unheard(Inode& inode) {
   Writing& writing = *inode.writing;
-  if (!writing.only_appended()) writing.unheard.reset();
-  if (!writing.unheard) return {};
-  const std::optional<uint64_t> through = WICK_TRY(writing.unheard->added_through(client_));
-  if (!through) return {};
-  // The name may have been moved since, and look as it did before that save.
-  writing.merge_through(*through);
-  inode.superseded = true;
-  writing.same_lines.reset();
-  writing.reservation = nullptr;
-  writing.unheard.reset();
+  const auto done = writing.unheard ? WICK_TRY(writing.unheard->ask(client_)) : std::nullopt;
+  if (!done) return {};
+  const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
+  writing.has_taken_effect(*done);
+  if (current && done->has_made(*current)) {
+    build_on(inode, *current);
+    if (writing.only_appended() && writing.writers.is_log()) writing.interim_version = current->version;
+    return {};
+  }
+  join(inode, inode.entry.serial);
+  if (writing.only_appended()) writing.merge_through(done->size);
+  inode.superseded |= writing.is_merged();
   return {};
 }
 
@@ -221,13 +191,16 @@ Result<void> Publisher::save_as_pending(Inode& inode, std::function<void()> on_r
     return {};
   };
   Race race(client_);
-  const auto is_loss = [&](const Error& error) { return lost_race(error) && !writing.replaces(); };
+  const auto is_loss = [&](const Error& error) {
+    return lost_race(error) && (!writing.replaces() || replaces_only_own_file(inode));
+  };
   const auto may_merge = [&] { return writing.only_appended() || writing.edits; };
   const auto rebase = [&](const Error&) -> Result<uint64_t> {
     const std::optional<Entry> current = WICK_TRY(committer_.current(inode.target()));
     if (writing.reservation || footing_on(current, inode) != Footing::as_it_is || !race.yields())
       return changed_elsewhere();
-    return inode.entry.version = version_of(current);
+    aim_at(current, inode);
+    return version_of(current);
   };
   Result<void> saved =
       race.run({attempt, [&](const Error& error) { return is_loss(error) && !may_merge(); }, rebase});
@@ -298,27 +271,15 @@ Result<std::optional<uint64_t>> Publisher::move_appends_onto_current(std::span<c
     if (footing_on(current, *inode) != Footing::by_appends) continue;
     // If the log has been renamed or removed, the lines start a new file.
     const Entry base = current.value_or(Entry());
-    writing.draft = WICK_TRY(with_appends(*inode, current.transform(&Entry::file)));
+    writing.draft = WICK_TRY(with_appends(client_, current, *writing.draft, writing.appended_from()));
     writing.upload.reset();
     writing.rest_on(base.size);
     writing.go_on_from(base, inode->entry);
     if (!current) writing.own_serial = Inodes::new_serial(client_.session.loop());
-    inode->entry.serial = base.serial;
     inode->entry.size = writing.draft->size();
     newest = std::max(newest.value_or(0), base.version);
   }
   return newest;
-}
-
-// A new draft, of the base and then the lines that the inode has not saved.
-Result<std::unique_ptr<Draft>> Publisher::with_appends(const Inode& inode, const std::optional<File>& base) {
-  const Writing& writing = *inode.writing;
-  std::unique_ptr<Draft> merged = Files(client_).draft(base ? &*base : nullptr);
-  for (uint64_t offset = writing.appended_from(); offset < inode.entry.size; offset += kCopyStep) {
-    const Bytes bytes = WICK_TRY(writing.draft->read(offset, kCopyStep));
-    WICK_TRY(merged->write(merged->size(), bytes.view()));
-  }
-  return merged;
 }
 
 Result<std::vector<Entry>> Publisher::name_in_one_directory(std::span<const InodeRef> inodes) {
@@ -376,7 +337,7 @@ Result<NameChange::Action> Publisher::action_for(Inode& inode) {
   return WICK_TRY(writing.draft->upload());
 }
 
-Result<Entry> Publisher::name(Inode& inode, NameOptions options) {
+Result<Entry> Publisher::name(Inode& inode, NameOptions& options) {
   Writing& writing = *inode.writing;
   // What `stat` shows of a closed file must not change any more.
   const auto stamp_if_open = [&] {
@@ -400,7 +361,7 @@ Result<Entry> Publisher::name(Inode& inode, NameOptions options) {
     stamp_if_open();
     Entry named = WICK_TRY(retry({loop, kRetryPause}, publish, is_worth_waiting));
     // One that has left the name again has no version. It must not pass for a file that was never saved.
-    if (named.version == 0) named.version = std::max<uint64_t>(inode.entry.version, 1);
+    if (named.version == 0) named.version = std::max(inode.entry.version, kSomeVersion);
     return named;
   }
   NameChange::Action action = WICK_TRY(action_for(inode));
@@ -425,47 +386,38 @@ Result<void> Publisher::save(Inode& inode) {
     footing = footing_on(current, inode);
     if (footing == Footing::none) return changed_elsewhere();
     if (footing == Footing::by_edits) WICK_TRY(move_edits_onto(inode, *current));
-    if (footing == Footing::as_it_is && !writing.replaces()) inode.entry.version = version_of(current);
+    if (footing == Footing::as_it_is) aim_at(current, inode);
     return version_of(current);
   };
-  const bool looks_first = writing.merges() || writing.unheard;
+  // A pending version is named at most once by itself, and the servers may have done that.
+  const bool looks_first = writing.merges() || (writing.unheard && !writing.is(DraftState::pending));
   const auto may_try_again = [&](const Error& error) {
     // With a reservation, `exists` says that another machine has taken the name from this one.
     if (looks_first || !race.is_first_attempt())
       return lost_race(error) && !(writing.reservation && error.code == Code::exists);
     // A version that another machine has appended to is soon reclaimed, and a merge does not need it.
     const bool lacks_base = error.code == Code::not_found && writing.only_appended();
-    return (lost_race(error) || lacks_base) && !writing.replaces();
+    return (lost_race(error) || lacks_base) && (!writing.replaces() || replaces_only_own_file(inode));
   };
   if (looks_first) WICK_TRY(rebase());
   return race.run({attempt, may_try_again, [&](const Error&) { return rebase(); }});
 }
 
-// Runs `send`, for a save with these options, so that its appends are added only once.
-Result<Entry> Publisher::append_once(Inode& inode, NameOptions& options,
-                                     const std::function<Result<Entry>()>& send) {
+Result<Entry> Publisher::save_once(Inode& inode, NameOptions& options,
+                                   const std::function<Result<Entry>()>& send) {
   Writing& writing = *inode.writing;
-  if (!options.rewrite || !writing.only_appended() || !writing.draft) return send();
-  UnheardAppends save = writing.unheard ? *writing.unheard : savers_.take();
-  options.rewrite->saver = save.saver;
-  options.rewrite->save_number = save.number;
-  options.rewrite->saved_through = inode.entry.size;
-  const Capability directory = inode.parent->entry.capability;
-  Result<Entry> saved = send();
-  if (!saved && saved.error().code == Code::outcome_unknown) {
-    if (std::ranges::count(save.directories, directory) == 0) save.directories.push_back(directory);
-    writing.unheard = std::move(save);
-  } else if (!writing.unheard) {
-    savers_.give_back(save.saver);
-  }
-  return saved;
+  // Only a rewrite has a saver. Any other draft but a log is given up after one try.
+  if (!options.rewrite && !writing.writers.is_log()) return send();
+  if (!options.rewrite) options.rewrite = {.new_serial = inode.serial};
+  return savers_.save_once(writing.unheard, {inode.parent->entry.capability, inode.entry.size}, options,
+                           send);
 }
 
 Result<void> Publisher::save_whole(Inode& inode, const Race& race) {
   Writing& writing = *inode.writing;
   NameOptions options = options_for(client_.session.loop(), inode, race.yields());
   options.interim = writing.writers.is_log();
-  Result<Entry> saved = append_once(inode, options, [&] { return name(inode, options); });
+  Result<Entry> saved = save_once(inode, options, [&] { return name(inode, options); });
   if (saved) writing.interim_version = options.interim ? saved->version : 0;
   take_entry(inode, WICK_TRY(std::move(saved)));
   return {};
@@ -482,13 +434,14 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
   for (const std::weak_ptr<Inode>& each : inode.split_off) {
     if (const InodeRef follower = each.lock(); follower && follower->follows) follower->emptied = true;
   }
-  if (current) inode.entry.serial = current->serial;
+  if (current) join(inode, current->serial);
   if ((current || was_merged) && writing.appended_from() == inode.entry.size && !inode.mode_set &&
       !writing.reservation)
     return {};
 
   const std::optional<File> base = current ? std::optional(current->file()) : std::nullopt;
-  const std::unique_ptr<Draft> merged = WICK_TRY(with_appends(inode, base));
+  const std::unique_ptr<Draft> merged =
+      WICK_TRY(with_appends(client_, current, *writing.draft, writing.appended_from()));
   const Upload upload = WICK_TRY(merged->upload());
   const uint64_t serial = current ? current->serial : Inodes::new_serial(client_.session.loop());
   NameOptions options = {.if_version = version_of(current),
@@ -502,10 +455,10 @@ Result<void> Publisher::save_appends(Inode& inode, const std::optional<Entry>& c
                                             .keeps_mode = !inode.mode_set,
                                             .yields = race.yields() && !writing.reservation},
                          .builds_on = true};
-  const Entry saved = WICK_TRY(
-      append_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
+  const Entry saved =
+      WICK_TRY(save_once(inode, options, [&] { return committer_.change(inode.target(), upload, options); }));
   merged->saved_as(saved.file());
-  inode.entry.serial = saved.serial;
+  join(inode, saved.serial);
   writing.merge_through(inode.entry.size);
   if (!note_others_lines(client_, inode, base.value_or(File()), saved.file())) writing.same_lines.reset();
   // A reader at the end then asks for the size, and so waits to be shown the lines.
@@ -539,6 +492,7 @@ void Publisher::take_entry(Inode& inode, Entry saved) {
   Writing& writing = *inode.writing;
   saved.name = inode.entry.name;
   if (saved.mode != inode.entry.mode) kernel_cache_.drop_attributes(inode);
+  join(inode, saved.serial);
   inode.entry = std::move(saved);
   if (inode.handles > 0) inode.hold = Files(client_).hold(inode.entry.file());
   if (writing.draft) writing.draft->saved_as(inode.entry.file());
@@ -577,7 +531,10 @@ Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) 
     Result<Entry> changed = committer_.change(target, NameChange::SetAttributes{}, options);
     if (changed && is_current) {
       changed->name = inode.entry.name;
-      inode.entry = *changed;
+      if (!inode.unpublished()) inode.entry = *changed;
+      if (inode.writing && inode.writing->interim_version != 0)
+        inode.writing->interim_version = changed->version;
+      inode.entry.version = changed->version;
     }
     if (changed) return {};
     if (!lost_race(changed.error()) && changed.error().code != Code::not_found) return fail(changed.error());
@@ -587,11 +544,30 @@ Result<void> Publisher::set_saved_attributes(Inode& inode, NameOptions options) 
     if (tries > kMostConditionalTries) return fail(Code::timeout, "other machines kept changing it");
     // A file that is rewritten faster than it can be looked up is changed at whatever version it has.
     const bool at_any_version = tries == kMostConditionalTries && current->serial != 0;
-    is_current = is_current && !at_any_version && same_file(current, inode.entry);
+    is_current = is_current && !at_any_version && has_bytes_of(current, inode.entry);
     options.if_version = at_any_version ? std::nullopt : std::optional(current->version);
     options.if_serial = at_any_version ? current->serial : 0;
   }
   return {};
+}
+
+Result<void> Publisher::truncate_saved(Inode& inode, uint64_t size) {
+  WICK_TRY(withdraw_pending(inode));
+  std::optional<Entry> current;
+  const auto attempt = [&]() -> Result<void> {
+    current = WICK_TRY(committer_.current(inode.target()));
+    if (!is_version_of(current, inode.entry) || current->links > 1) return fail(Code::not_found);
+    const File base = current->file();
+    const std::unique_ptr<Draft> cut = Files(client_).draft(&base);
+    WICK_TRY(cut->truncate(size));
+    const Entry saved = WICK_TRY(committer_.change(inode.target(), WICK_TRY(cut->upload()),
+                                                   {.if_version = current->version,
+                                                    .rewrite = Rewrite{.new_serial = current->serial},
+                                                    .builds_on = size > 0}));
+    if (has_bytes_of(current, inode.entry)) inode.writing->go_on_from(saved, inode.entry);
+    return {};
+  };
+  return Race(client_).run({attempt, lost_race, [&](const Error&) { return version_of(current); }});
 }
 
 // For a file or directory that is no longer at its name. Nothing says where it has gone, so it is found only

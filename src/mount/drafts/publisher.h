@@ -21,7 +21,7 @@ class Publisher {
   Result<void> publish(Inode& inode);
   // The same for the commit queue, which owns a queued draft without having its turn.
   Result<void> publish_queued(Inode& inode);
-  // As `publish`, but `exists` if another machine has made the name meanwhile.
+  // As `publish` for an empty file, but `exists` if another machine has made the name meanwhile.
   Result<void> publish_as_new(Inode& inode);
   // Names a pending version with another mode or time, or with a sequel. Gives the entries, or none if that
   // was refused. The two must then be done one after the other.
@@ -54,6 +54,8 @@ class Publisher {
 
   // Gives the inode's saved file a new mode or time, unless that has been replaced or removed.
   Result<void> set_saved_attributes(Inode& inode, NameOptions options);
+  // Truncates the saved version of a file that has a draft, which then goes on from the result.
+  Result<void> truncate_saved(Inode& inode, uint64_t size);
 
   // Called once a draft has been saved, before Linux is made to drop its name. It must not block.
   std::function<void(Inode&)> on_saved = [](Inode&) {};
@@ -62,14 +64,12 @@ class Publisher {
  private:
   Result<std::vector<Entry>> name_in_one_directory(std::span<const InodeRef> inodes);
   Result<std::vector<Entry>> name_in_several_directories(std::span<const InodeRef> inodes);
-  Result<std::unique_ptr<Draft>> with_appends(const Inode& inode, const std::optional<File>& base);
-  Result<void> resolve_doubt(Inode& inode);
   Result<void> resolve_unheard(Inode& inode);
   Result<void> notice_naming(Inode& inode);
   Result<NameChange::Action> action_for(Inode& inode);
-  Result<Entry> name(Inode& inode, NameOptions options);
+  Result<Entry> name(Inode& inode, NameOptions& options);
   Result<void> save(Inode& inode);
-  Result<Entry> append_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
+  Result<Entry> save_once(Inode& inode, NameOptions& options, const std::function<Result<Entry>()>& send);
   Result<void> save_whole(Inode& inode, const Race& race);
   Result<void> save_appends(Inode& inode, const std::optional<Entry>& current, const Race& race);
   Result<void> set_attributes_if_renamed(const Inode& inode, const InodeRef& parent, NameOptions options);

@@ -14,7 +14,7 @@ constexpr Duration kExpectedFor = 1s;
 bool is_soundly_pending(const Inode& inode) {
   const Writing& writing = *inode.writing;
   return inode.parent && writing.is(DraftState::pending) && !writing.lost_lock &&
-         !writing.lost_while_pending && !writing.in_doubt && !writing.unheard && !writing.own_serial;
+         !writing.lost_while_pending && !writing.unheard && !writing.own_serial;
 }
 
 // Any other draft may yet have to be merged with another machine's version, renumbered or refused.

@@ -44,7 +44,8 @@ void Writing::was_saved(uint64_t size) {
   failed_close.reset();
   settles.clear();
   lost_while_pending.reset();
-  hides_entry = false;
+  hides_entry = emptied_by_path_ = overtaken = false;
+  replaces_only.reset();
   if (origin_ != Origin::merged) {
     origin_ = Origin::appended;
     same_lines.reset();
@@ -58,25 +59,42 @@ void Writing::was_saved(uint64_t size) {
 
 void Writing::forget_emptying() {
   origin_ = Origin::appended;
+  emptied_by_path_ = false;
   appended_from_ = 0;
   enter(DraftState::saved);
 }
 
 void Writing::merge_through(uint64_t offset) {
-  WICK_CHECK(only_appended());
+  WICK_CHECK(only_appended() || interim_version != 0);
   origin_ = Origin::merged;
   appended_from_ = offset;
 }
 
+void Writing::has_taken_effect(const UnheardSave::Try& done) {
+  if (!done.emptied) {
+    if (origin_ != Origin::merged) origin_ = done.edited ? Origin::edited : Origin::appended;
+    emptied_by_path_ = false;
+  }
+  appended_from_ = done.size;
+  hides_entry = false;
+  replaces_only.reset();
+  same_lines.reset();
+  reservation = nullptr;
+  unheard.reset();
+}
+
 void Writing::emptied(uint64_t handle) {
   origin_ = Origin::truncated;
+  if (unheard) std::ranges::for_each(unheard->tries, [](auto& each) { each.emptied = true; });
   has_saved_bytes = false;
   undecided = false;
   emptied_by_ = handle;
   if (handle != 0) first_unshared_ = std::min(first_unshared_, handle);
 }
 
-void Writing::changed_in_place(uint64_t handle) {
+void Writing::changed_in_place(uint64_t handle, bool adds_to_log) {
+  if (adds_to_log && is_merged()) return;
+  if (unheard && !adds_to_log) std::ranges::for_each(unheard->tries, [](auto& each) { each.edited = true; });
   has_appender = false;
   if (origin_ == Origin::truncated) return;
   if (edits) first_unshared_ = UINT64_MAX;
@@ -102,7 +120,7 @@ void Writing::start_from(uint64_t size) {
   upload.reset();
   edits.reset();
   has_saved_bytes = true;
-  hides_entry = false;
+  hides_entry = emptied_by_path_ = overtaken = false;
   origin_ = Origin::appended;
   first_unshared_ = UINT64_MAX;
   appended_from_ = size;
@@ -113,11 +131,13 @@ void Writing::go_on_from(const Entry& saved, Entry& own) {
   own.version = saved.version;
   own.capability = saved.capability;
   own.content = saved.content;
+  own.serial = saved.serial;
   hides_entry = false;
 }
 
 void Writing::take_place_of(const Writing& dropped) {
   if (origin_ == Origin::appended || dropped.origin_ == Origin::truncated) origin_ = dropped.origin_;
+  emptied_by_path_ |= dropped.emptied_by_path_;
   appended_from_ = dropped.appended_from_;
 }
 

@@ -15,7 +15,7 @@
 #include <optional>
 
 #include "client/claims/pending_version.h"
-#include "mount/drafts/unheard_appends.h"
+#include "mount/drafts/savers.h"
 #include "mount/drafts/writers.h"
 #include "mount/fuse/inodes.h"
 #include "protocol/lock_ranges.h"
@@ -43,6 +43,9 @@ enum class Origin : uint8_t {
   edited,     // The draft is refused.
   truncated,  // The draft replaces it.
 };
+
+// The version of a file that is stored, but whose entry this mount has not seen. No name has it.
+inline constexpr uint64_t kSomeVersion = 1;
 
 // Set in a handle that was opened with `O_TRUNC`.
 inline constexpr uint64_t kTruncatingHandle = 0x80;
@@ -72,6 +75,8 @@ class Writing {
   bool is_edited() const { return origin_ == Origin::edited; }
   bool merges() const { return origin_ == Origin::merged && !hides_entry; }
   bool replaces() const { return origin_ == Origin::truncated || hides_entry; }
+  // Whether it replaces even another file, because a call that named the path has yet to be published.
+  bool takes_name() const { return emptied_by_path_ || hides_entry; }
   // Whether it began from whatever its name had, or would have if there had been anything.
   bool builds_on_name() const { return !replaces() && !reservation; }
   // For a held draft: whether it can be added to a version that another machine has saved meanwhile.
@@ -93,12 +98,17 @@ class Writing {
 
   // For a truncation to no bytes.
   void emptied(uint64_t handle);
-  // For any other change but an append.
-  void changed_in_place(uint64_t handle);
-  // For a new file that takes its name whatever that has by then.
-  void replace_any_version() { origin_ = Origin::truncated; }
+  // For any other change but an append. One that `adds_to_log` is a write that happens to be at the end.
+  void changed_in_place(uint64_t handle, bool adds_to_log = false);
+  // For a file that takes its name whatever that has by then.
+  void replace_any_version() {
+    origin_ = Origin::truncated;
+    emptied_by_path_ = true;
+  }
   // Its bytes below the offset have been added to another machine's version.
   void merge_through(uint64_t offset);
+  // That try of the unheard save has taken effect, so only what has been done since is left to save.
+  void has_taken_effect(const UnheardSave::Try& done);
   // Its appends now follow a saved version of this size.
   void rest_on(uint64_t size) { appended_from_ = size; }
 
@@ -127,6 +137,7 @@ class Writing {
   // A writer has closed it and nothing has been written since, so a claim must hide its name until its
   // release.
   bool close_covered = false;
+  bool only_resized = false;  // Its one unsaved change is an `ftruncate`.
   // The error of a log's close, if it has been neither written nor saved since.
   std::optional<Error> failed_close;
   bool close_expected = false;        // A claim for its close was asked for when it was opened.
@@ -151,9 +162,8 @@ class Writing {
   bool has_saved_bytes = true;
   std::shared_ptr<void> hold;  // Keeps that file from being reclaimed while it has no name.
 
-  uint64_t interim_version = 0;   // The version that was last published of a growing log.
-  std::optional<Entry> in_doubt;  // The entry as it was at a save of a growing log whose outcome is unknown.
-  std::optional<UnheardAppends> unheard;
+  uint64_t interim_version = 0;  // The version that was last published of a log that has only grown since.
+  std::optional<UnheardSave> unheard;
   // While it is `merged`: a saved file that has the bytes below `appended_from` and the unshown ones, though
   // in another order.
   struct SameLines {
@@ -177,7 +187,9 @@ class Writing {
   std::unique_ptr<PendingVersion> pending_version;  // It may be older than the draft, unless `pending`.
   bool passed_over = false;  // Somebody has asked about that version, and was shown the one before it.
   bool hides_entry = false;  // The servers still have another entry at its name.
-  std::optional<uint64_t> replaces_only;  // It is held, and was made from this version.
+  // Another machine has changed its name in a way that it does not show, so lookups pass it over.
+  bool overtaken = false;
+  std::optional<uint64_t> replaces_only;  // Its next save must meet this version.
   // It has been moved from a declared output, whose old version may stay and keep its serial.
   std::optional<uint64_t> own_serial;
   std::vector<MoveId> settles;  // As in `NameOptions`, for its next save.
@@ -200,6 +212,7 @@ class Writing {
   // writes are kept, even if one of those handles once truncated it.
   uint64_t first_unshared_ = 0;
   uint64_t emptied_by_ = 0;  // The handle that truncated it, whose edits go on replacing other versions.
+  bool emptied_by_path_ = false;
   uint64_t appended_from_;
   std::optional<Error> failure_;  // Set if and only if it is spoiled.
   Place spoiled_at_;

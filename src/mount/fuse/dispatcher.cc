@@ -207,7 +207,7 @@ void on_setattr(fuse_req_t raw, fuse_ino_t id, struct stat* values, int which, f
     }
     if (handle != 0 && inode->writing) {
       WICK_TRY(tree.drafts.truncate(*inode, request.thread(), values.st_size, handle));
-    } else if (!WICK_TRY(truncate_closed_file(tree, request, inode, values.st_size))) {
+    } else if (!WICK_TRY(truncate_by_path(tree, request, inode, values.st_size))) {
       return {};
     }
     if (request.see_through()) inode->agreed_size = values.st_size;

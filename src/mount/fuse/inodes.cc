@@ -156,7 +156,8 @@ InodeRef Inodes::unpublished(const Inode& parent, std::string_view name) const {
   for (const Inode* directory : sharing_drafts(parent)) {
     for (Inode* inode : values_at(directory->directory->children, name) | std::views::reverse) {
       // A merged log lacks the lines of other machines.
-      if (inode->unpublished() && !inode->writing->is_merged()) return inode->shared_from_this();
+      if (inode->unpublished() && !inode->writing->is_merged() && !inode->writing->overtaken)
+        return inode->shared_from_this();
     }
   }
   return nullptr;

@@ -71,7 +71,7 @@ struct Directory {
 
 struct Inode : std::enable_shared_from_this<Inode> {
   bool is(EntryKind kind) const { return entry.kind == kind; }
-  // It has contents that the servers lack, and stands in for its name on this mount.
+  // It has contents that the servers lack.
   bool unpublished() const;
   bool being_written() const;
   // A save has gone to another file than the one that it began as, or to a new one.
@@ -94,7 +94,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::set<uint64_t> readers;  // The handles that only read.
   std::set<uint64_t> write_handles;
   bool was_locked = false;
-  bool was_opened = false;  // Or truncated, which needs no open.
+  bool lost_creation = false;  // Its first save went to a file that another machine had made meanwhile.
+  bool was_opened = false;     // Or truncated, which needs no open.
   bool pages_pushed = false;
   bool has_stale_pages = false;  // It has come to stand for another version, under a lock.
   bool displaced = false;        // When it was last locked, another machine had removed or renamed it.

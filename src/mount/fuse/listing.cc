@@ -67,7 +67,10 @@ Result<void> Listing::fetch_page(Tree& tree) {
     for (const Inode* directory : tree.inodes.sharing_drafts(*directory_)) {
       const auto& children = directory->directory->children;
       for (auto child = children.upper_bound(after_); child != children.end(); ++child) {
-        if (child->second->unpublished()) merged.emplace(child->first, child->second->entry);
+        // A stored file is listed for as long as the servers list it.
+        const Inode& file = *child->second;
+        if (file.unpublished() && (file.entry.version == 0 || !tree.drafts.may_be_overtaken(file)))
+          merged.emplace(child->first, file.entry);
       }
     }
   };
@@ -157,7 +160,8 @@ uint64_t Listing::number_of(const Tree& tree, const Entry& entry) const {
   if (entry.name == ".." && directory_->parent) return directory_->parent->number;
   if (entry.name == "." || entry.name == "..") return directory_->number;
   const InodeRef draft = tree.inodes.unpublished(*directory_, entry.name);
-  return draft ? draft->number : tree.inodes.number_of(*directory_, entry);
+  return draft && draft->entry.serial == entry.serial ? draft->number
+                                                      : tree.inodes.number_of(*directory_, entry);
 }
 
 Result<void> Listing::read(Tree& tree, Request& request, uint64_t offset, size_t size, bool plus) {

@@ -6,6 +6,7 @@
 
 #include "client/claims/claimant.h"
 #include "client/names/cached_directories.h"
+#include "mount/drafts/footing.h"
 #include "mount/fuse/hard_links.h"
 #include "mount/fuse/permissions.h"
 #include "protocol/outage.h"
@@ -31,6 +32,22 @@ Result<void> merge_shared_logs(Tree& tree, const Inode& parent, const std::strin
     if (log->entry.version != (entry ? entry->version : 0) || logs.size() > 1 ||
         (log->writing && log->writing->is_merged()))
       WICK_TRY(tree.drafts.publish_so_far(log));
+  }
+  return {};
+}
+
+// Finds out which of the name's drafts another machine's change has overtaken.
+Result<void> notice_overtaking(Tree& tree, const Inode& parent, const std::string& name) {
+  if (!tree.drafts.any_open()) return {};
+  for (const InodeRef& inode : tree.inodes.at_name(parent, name)) {
+    const uint64_t version = inode->entry.version;
+    std::optional<Entry> entry;
+    if (tree.drafts.may_be_overtaken(*inode)) entry = WICK_TRY(find_entry(tree, parent, name)).value;
+    // The entry may come from a save or a rename of this mount's own that has not been answered yet.
+    Semaphore::Held turn;
+    if (tree.drafts.may_be_overtaken(*inode) && !is_ahead_of(entry, *inode))
+      turn = take_turn(tree.loop, *inode);
+    if (inode->entry.version == version && inode->entry.name == name) tree.drafts.note_entry(*inode, entry);
   }
   return {};
 }
@@ -145,11 +162,39 @@ bool changes_nothing(Tree& tree, const Inode& inode, const NameOptions& options)
          current->value->mode == ours.mode;
 }
 
-Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options) {
+// The draft may never be published, so the saved version gets the change too. But its writer's time is that
+// of the new bytes, and would make the old ones look up to date.
+Result<bool> change_saved_version(Tree& tree, Inode& inode, const NameOptions& options, pid_t thread) {
+  const auto has_one = [&] { return tree.drafts.may_be_overtaken(inode) && inode.entry.version != 0; };
+  if (!has_one()) return false;
+  NameOptions saved = options;
+  if (const Writers& writers = inode.writing->writers; writers.may_have_changed(thread) && !writers.is_log())
+    saved.modified.reset();
+  const Place place = {inode.parent, inode.entry.name};
+  if (!saved.modified && !saved.mode) return false;
+  const std::optional<Entry> current = WICK_TRY(find_entry(tree, *place.parent, place.name)).value;
+  const bool is_needed =
+      saved.modified || !is_version_of(current, inode.entry) || current->mode != saved.mode;
+  if (is_needed) tree.drafts.wait_for_releases();
+  const auto turn = take_turn(tree.loop, inode);
+  if (!has_one()) return false;
+  const Result<void> changed = is_needed ? tree.publisher.set_saved_attributes(inode, saved) : Result<void>();
+  // A file that cannot be found any more leaves only the draft to change.
+  if (!changed && changed.error().code == Code::version_conflict) return false;
+  WICK_TRY(changed);
+  inode.entry.changed = tree.committer.wall_time();
+  apply_attributes(inode, options);
+  // The draft's save then keeps the stored mode, which another machine may change again.
+  if (options.mode) inode.mode_set = false;
+  return true;
+}
+
+Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& options, pid_t thread) {
   if (tree.behind.set_attributes(inode, options)) return apply_attributes(inode, options);
   if (WICK_TRY(name_with_attributes(tree, inode, options))) return true;
   if (needs_no_naming(tree, inode)) WICK_TRY(tree.drafts.wait_until_named(inode));
-  if (changes_nothing(tree, inode, options)) return true;
+  if (changes_nothing(tree, inode, options) || WICK_TRY(change_saved_version(tree, inode, options, thread)))
+    return true;
   if (!inode.unpublished() || inode.writing->closing) tree.drafts.wait_for_releases();
   // Naming a file that has been closed would set the directory's time again.
   if (inode.directory && options.modified) WICK_TRY(tree.drafts.notice_namings_in(inode));
@@ -161,7 +206,7 @@ Result<bool> change_attributes(Tree& tree, Inode& inode, const NameOptions& opti
     // As a draft, the old version would compete with the new one for the name.
     if (const InodeRef newer = rewritten_version(tree, inode)) {
       turn = {};
-      if (newer->serial == inode.serial) WICK_TRY(change_attributes(tree, *newer, options));
+      if (newer->serial == inode.serial) WICK_TRY(change_attributes(tree, *newer, options, thread));
       tree.kernel_cache.drop_attributes(*newer);
       return apply_attributes(inode, options);
     }
@@ -207,6 +252,7 @@ Result<bool> change_linked_attributes(Tree& tree, Inode& inode, const NameOption
 Result<Found> find(Tree& tree, const InodeRef& parent, const std::string& name) {
   if (tree.behind.prepare_lookup({parent, name})) return Found{};
   WICK_TRY(merge_shared_logs(tree, *parent, name));
+  WICK_TRY(notice_overtaking(tree, *parent, name));
   if (const InodeRef draft = tree.inodes.unpublished(*parent, name);
       draft && !tree.drafts.sequels().note_lookup(*draft) && !needs_no_naming(tree, *draft)) {
     WICK_TRY(tree.drafts.notice_naming(*draft));
@@ -316,8 +362,9 @@ Result<void> set_attributes(Tree& tree, Request& request, const InodeRef& inode,
     const auto yielding = tree.lock_holders.add(request);
     const auto open = tree.open_changes.begin();
     if (!inode->directory) WICK_TRY(tree.outputs.recognise({inode->parent, inode->entry.name}));
-    const Result<bool> changed = inode->entry.links > 1 ? change_linked_attributes(tree, *inode, options)
-                                                        : change_attributes(tree, *inode, options);
+    const Result<bool> changed = inode->entry.links > 1
+                                     ? change_linked_attributes(tree, *inode, options)
+                                     : change_attributes(tree, *inode, options, request.thread());
     if (!changed) tree.open_changes.failed(inode->entry.name, changed.error());
     if (!WICK_TRY(changed)) return request.refuse(EPERM);
     if (inode->directory && options.modified) tree.inodes.forget_own_time(*inode);

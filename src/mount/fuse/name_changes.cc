@@ -6,7 +6,8 @@
 #include <ranges>
 
 #include "client/connect/name_guards.h"
-#include "mount/fuse/hard_links.h"
+#include "mount/drafts/footing.h"
+#include "mount/fuse/named_file.h"
 #include "mount/fuse/permissions.h"
 
 namespace wick::mount {
@@ -53,45 +54,6 @@ Result<void> make_entry(Tree& tree, Request& request, const Place& place, Make m
   });
 }
 
-// The inodes at a name. Their changes in progress have ended, and no more start while this lives.
-struct LockedInodes {
-  LockedInodes(Tree& tree, const Place& place) : inodes(tree.inodes.at_name(*place.parent, place.name)) {
-    // Calls that come by different paths must take the turns in one order.
-    std::vector<InodeRef> ordered = inodes;
-    std::ranges::sort(ordered, {}, &Inode::id);
-    for (const InodeRef& inode : ordered) turns.push_back(take_turn(tree.loop, *inode));
-    tree.behind.queue().flush();
-    draft = tree.inodes.unpublished(*place.parent, place.name);
-  }
-
-  bool has_drafts_inside(const Tree& tree) const {
-    const auto has_drafts = [](const Inode* directory) {
-      return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
-    };
-    return std::ranges::any_of(inodes, [&](const InodeRef& inode) {
-      return inode->directory &&
-             (inode->entry.home ? std::ranges::any_of(tree.inodes.sharing_drafts(*inode), has_drafts)
-                                : has_drafts(inode.get()));
-    });
-  }
-  bool has_links() const { return !draft && !inodes.empty() && inodes.back()->entry.links > 1; }
-  bool draft_never_saved() const { return draft && draft->entry.version == 0; }
-  void unlink(const Place& place, HardLinks& links) const {
-    for (const InodeRef& inode : inodes) Inodes::unlink(*inode);
-    const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
-    if (has_links())
-      links.lost_name(place,
-                      writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
-    for (const InodeRef& inode : inodes) {
-      if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
-    }
-  }
-
-  std::vector<InodeRef> inodes;
-  std::vector<Semaphore::Held> turns;
-  InodeRef draft;
-};
-
 // Fails with `not_empty` if the directory has a name that the job has not removed.
 Result<void> check_shows_no_names(Tree& tree, const Inode& directory) {
   return Names(tree.client).list({directory.entry.capability}, [&](const Entry& entry) {
@@ -102,7 +64,7 @@ Result<void> check_shows_no_names(Tree& tree, const Inode& directory) {
 // The servers replace a link as they would an empty directory. As with `wick mv`, one whose directory is seen
 // to have names gives way only to another link.
 Result<void> spare_linked_directory(Tree& tree, const Place& from, const Place& to,
-                                    const LockedInodes& replaced) {
+                                    const NamedFile& replaced) {
   if (std::ranges::none_of(replaced.inodes, is_link_to_directory, &Inode::entry)) return {};
   const std::optional<Entry> old = WICK_TRY(tree.committer.current(to.target()));
   const std::optional<Entry> moved = WICK_TRY(tree.committer.current(from.target()));
@@ -113,7 +75,7 @@ Result<void> spare_linked_directory(Tree& tree, const Place& from, const Place& 
 }
 
 // Whether the directory at the name has only entries whose removal waits for the job's outcome.
-Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
+Result<bool> has_only_hidden_entries(Tree& tree, const NamedFile& there) {
   const auto hides_any = [&](const InodeRef& inode) {
     return inode->directory && tree.outputs.hides_any_in(*inode);
   };
@@ -123,11 +85,10 @@ Result<bool> has_only_hidden_entries(Tree& tree, const LockedInodes& there) {
   return true;
 }
 
-// A draft's name may be gone from the servers, or never have been there.
-Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& there, Removal removal,
-                          const NameOptions& options = {}) {
-  if (there.draft) WICK_TRY(tree.publisher.withdraw_pending(*there.draft));
-  if (there.draft_never_saved() && !there.draft->writing->hides_entry) {
+// A new file's name may be gone from the servers, or never have been there.
+Result<void> remove_entry(Tree& tree, const Place& place, const NamedFile& there, Removal removal,
+                          NameOptions options = {}) {
+  if (there.draft_never_saved() && !there.draft->writing->hides_entry && !there.entry) {
     // It is released in the background, and whoever wants the name before that is told so by a recall.
     there.draft->writing->reservation = nullptr;
     tree.inodes.note_own_change(*place.parent, tree.committer.wall_time());
@@ -140,8 +101,11 @@ Result<void> remove_entry(Tree& tree, const Place& place, const LockedInodes& th
     return tree.outputs.hide(
         place, is_directory ? std::optional(there.inodes.back()->entry.capability.object) : std::nullopt);
   }
+  if (there.has_writers() && there.entry->links > 1) options.if_version = there.entry->version;
+  if (there.has_writers() && !options.if_version) options.if_serial = there.entry->serial;
   Result<Entry> removed = tree.committer.change(place.target(), removal, options);
-  if (!removed && !(there.draft && removed.error().code == Code::not_found && !options.if_version))
+  if (!removed &&
+      !(there.draft_never_saved() && removed.error().code == Code::not_found && !options.if_version))
     return fail(removed.error());
   return {};
 }
@@ -154,21 +118,33 @@ void send_directory_time(Tree& tree, const Place& left) {
                                       {.modified = tree.committer.wall_time()});
 }
 
-// Whether the draft's saved version, if any, has no business at the new name: it is only the empty file that
-// `mktemp` made, or has been overwritten and would replace a good one.
-bool moves_without_entry(const Inode& draft, bool replaces) {
-  const Writing& writing = *draft.writing;
-  if (draft.entry.version == 0) return true;
-  return !writing.writers.is_log() && writing.is_all_new() && (replaces || writing.appended_from() == 0);
-}
+// What a rename does with its source's draft.
+enum class DraftMove : uint8_t {
+  follows_entry,
+  published_first,
+  alone,  // The source's entry is removed, and the new name keeps its own until the draft is published.
+};
 
-// A writer that renames its own file over another, or has `mv` do so, says that it is ready. Anybody else
-// means the file that was last saved, and knows nothing of the edit.
-bool is_moved_under_editor(const Tree& tree, const Request& request, const Inode& draft) {
+// A writer that renames its own file, or has `mv` do so, means what it has written. Anybody else means the
+// file that was last saved, and knows nothing of the edit. May block.
+DraftMove how_draft_moves(Tree& tree, pid_t mover, const NamedFile& source, const NamedFile& replaced) {
+  const Inode& draft = *source.draft;
   const Writing& writing = *draft.writing;
-  if (request.thread() == 0 || writing.close_covered || writing.writers.is_log()) return false;
-  const pid_t mover = tree.processes.process_of(request.thread());
-  return !writing.writers.includes(mover) && !writing.writers.includes(tree.processes.parent_of(mover));
+  // Other machines may append to the new name at once.
+  if (writing.writers.is_log()) return DraftMove::published_first;
+  const bool means_draft = writing.handles == 0 || writing.closing || writing.writers.may_include(mover) ||
+                           (writing.close_covered && !writing.writers.any_keeps_it());
+  if (!means_draft) return source.entry ? DraftMove::follows_entry : DraftMove::alone;
+  // The servers must know which file has the name, if a lock or another writer's bytes hang on that.
+  if ((draft.was_locked || replaced.has_writers()) && tree.drafts.may_publish(draft))
+    return DraftMove::published_first;
+  const bool is_all_new =
+      writing.is_all_new() && (writing.replaces() || has_bytes_of(source.entry, draft.entry));
+  // The saved version is only the empty file that `mktemp` made, or is outdated and would replace a good one.
+  const bool replaces = !replaced.inodes.empty();
+  if (draft.entry.version == 0 || (is_all_new && (replaces || writing.appended_from() == 0)))
+    return DraftMove::alone;
+  return replaces ? DraftMove::published_first : DraftMove::follows_entry;
 }
 
 // Another task's output keeps its name reserved until that task ends, and `mv` cannot cope with a name that
@@ -180,7 +156,7 @@ Result<std::unique_ptr<Reservation>> reserve_for_rename(Tree& tree, const Place&
 }
 
 // The servers never hear of the move, so the new name keeps its old version until the draft is published.
-Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
+Result<void> rename_draft(Tree& tree, const Place& from, const NamedFile& source, const Place& to,
                           bool replace, bool moves_input) {
   replace = replace || tree.outputs.hides(*to.parent, to.name);
   std::unique_ptr<Reservation> reservation;
@@ -188,6 +164,8 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
   Writing& writing = *source.draft->writing;
   const auto remove = [&]() -> Result<void> {
     NameOptions options = {.renamed = true};
+    // An edit takes the place of no other version than the one that it began from.
+    if (source.has_writers() && !writing.replaces()) options.if_version = source.entry->version;
     if (moves_input) options = WICK_TRY(tree.moved_inputs.begin_move(from, source.draft));
     return remove_entry(tree, from, source, Removal::not_directory, options);
   };
@@ -215,7 +193,7 @@ Result<void> rename_draft(Tree& tree, const Place& from, const LockedInodes& sou
 }
 
 // A saved file that is moved onto or off a declared output becomes a draft, so that the output can wait.
-Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
+Result<void> adopt_source(Tree& tree, const Place& from, NamedFile& source) {
   if (source.draft) {
     if (tree.outputs.covers(from)) tree.output_looks.moved_aside(*source.draft);
     return {};
@@ -232,17 +210,25 @@ Result<void> adopt_source(Tree& tree, const Place& from, LockedInodes& source) {
 
 // A directory's rename cannot wait for the job's outcome, so the hidden entries that it replaces are removed
 // now.
-Result<void> remove_hidden_at(Tree& tree, const Place& place, const LockedInodes& there) {
+Result<void> remove_hidden_at(Tree& tree, const Place& place, const NamedFile& there) {
   if (!tree.outputs.hides(*place.parent, place.name) && !WICK_TRY(has_only_hidden_entries(tree, there)))
     return {};
   return tree.outputs.remove_hidden(place.path());
 }
 
-Result<void> rename_entry(Tree& tree, const Place& from, const LockedInodes& source, const Place& to,
-                          std::optional<uint64_t> if_version) {
-  Result<Entry> moved = tree.committer.rename(from.target(), to.target(), {.if_version = if_version});
-  if (!moved && moved.error().code == Code::version_conflict && if_version == 0) return fail(Code::exists);
+Result<void> rename_entry(Tree& tree, const Place& from, NamedFile& source, const Place& to,
+                          const NamedFile& replaced, bool replace) {
+  NameOptions options;
+  if (!replace || replaced.has_writers()) options.if_version = replace ? replaced.entry->version : 0;
+  Result<Entry> moved = tree.committer.rename(from.target(), to.target(), options);
+  if (!moved && moved.error().code == Code::version_conflict && !replace) return fail(Code::exists);
   const Entry entry = WICK_TRY(std::move(moved));
+  source.keep_only(entry);
+  if (Writing* creator = source.draft ? source.draft->writing.get() : nullptr;
+      creator && creator->reservation) {
+    if (!creator->only_appended()) creator->replace_any_version();
+    creator->let_go_of_name();
+  }
   for (const InodeRef& inode : source.inodes) {
     Entry& ours = inode->entry;
     const bool same = ours.capability == entry.capability && ours.serial == entry.serial;
@@ -271,11 +257,12 @@ Result<bool> rename_as_sequel(Tree& tree, const Place& from, const Place& to, bo
                               HardLinks& links) {
   const InodeRef closed = tree.drafts.sequels().borrow(from);
   if (!closed || from.parent != to.parent) return false;
-  const LockedInodes replaced(tree, to);
+  const NamedFile replaced(tree, to);
   const Sequel rename = {replace ? Sequel::Kind::RENAME : Sequel::Kind::RENAME_IF_FREE, to.name};
-  if (replaced.draft || WICK_TRY(tree.publisher.publish_with_change(*closed, {}, rename)).empty())
+  if (std::ranges::any_of(replaced.inodes, &Inode::being_written) ||
+      WICK_TRY(tree.publisher.publish_with_change(*closed, {}, rename)).empty())
     return false;
-  replaced.unlink(to, links);
+  replaced.unlink(links);
   tree.inodes.move(*closed, to.parent, to.name);
   for (const Place* place : {&from, &to}) tree.kernel_cache.changed(place->parent, place->name);
   return true;
@@ -290,15 +277,16 @@ Result<void> remove_at_servers(Tree& tree, const Place& place, Removal removal, 
   }
   if (removal == Removal::only_directory && tree.behind.has_names_in(place)) return fail(Code::not_empty);
   tree.drafts.wait_for_releases();
-  const LockedInodes there(tree, place);
-  if (there.has_drafts_inside(tree)) return fail(Code::not_empty);
+  NamedFile there(tree, place);
+  WICK_TRY(there.ask_servers());
+  if (there.has_drafts_inside()) return fail(Code::not_empty);
   if (there.has_links() && std::ranges::none_of(there.inodes, &Inode::being_written) &&
       WICK_TRY(links.remove_first_of_pair(place))) {
     for (const InodeRef& inode : there.inodes) Inodes::unlink(*inode);
     return {};
   }
-  WICK_TRY(remove_entry(tree, place, there, removal));
-  there.unlink(place, links);
+  WICK_TRY(there.end_by([&] { return remove_entry(tree, place, there, removal); }));
+  there.unlink(links);
   if (there.draft_never_saved()) send_directory_time(tree, place);
   return {};
 }
@@ -467,9 +455,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     if (!has_only_new_draft(tree, from)) tree.claimed_names.give_back(directory_of(from), from.name);
     const Finally left([&] { tree.claimed_names.give_back_soon(directory_of(from), from.name); });
     tree.drafts.wait_for_releases();
-    LockedInodes source(tree, from);
-    const LockedInodes replaced(tree, to);
-    if (replaced.has_drafts_inside(tree)) return fail(Code::not_empty);
+    NamedFile source(tree, from);
+    NamedFile replaced(tree, to);
+    for (NamedFile* each : {&source, &replaced}) WICK_TRY(each->ask_servers());
+    if (replaced.has_drafts_inside()) return fail(Code::not_empty);
     WICK_TRY(spare_linked_directory(tree, from, to, replaced));
     // A rename between two names of one file does nothing. Linux takes them for two files, so it must forget
     // both.
@@ -480,14 +469,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
     }
     const bool declared = tree.outputs.covers(from) || tree.outputs.covers(to);
     if (declared) WICK_TRY(adopt_source(tree, from, source));
-    for (const InodeRef& draft : {source.draft, replaced.draft}) {
-      if (draft) WICK_TRY(tree.publisher.withdraw_pending(*draft));
-    }
-    const bool replaces = flags == 0 && !replaced.inodes.empty();
-    const bool moves_alone = source.draft && (declared || moves_without_entry(*source.draft, replaces));
-    // The servers' outdated version of the source must not take a good file's place.
-    if (source.draft && !moves_alone && replaces && !is_moved_under_editor(tree, request, *source.draft))
-      WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
+    DraftMove how = source.draft ? DraftMove::alone : DraftMove::follows_entry;
+    if (source.draft && !declared) how = how_draft_moves(tree, request.thread(), source, replaced);
+    if (how == DraftMove::published_first) WICK_TRY(tree.drafts.sync_in_turn(*source.draft));
+    const bool moves_alone = how == DraftMove::alone;
     if (!moves_alone) WICK_TRY(remove_hidden_at(tree, to, replaced));
     std::shared_ptr<void> entered;
     if (moves_alone) {
@@ -496,10 +481,10 @@ Result<void> move_name(Tree& tree, Request& request, const Place& from, const Pl
       if (replaced.has_links()) tree.inodes.lost_names().note(to, replaced.inodes.back()->entry);
       if (tree.outputs.covers(from)) tree.moved_inputs.note_move_away(*source.draft);
     } else {
-      WICK_TRY(rename_entry(tree, from, source, to, flags == 0 ? std::nullopt : std::optional<uint64_t>(0)));
+      WICK_TRY(replaced.end_by([&] { return rename_entry(tree, from, source, to, replaced, flags == 0); }));
     }
     tree.brackets.renamed(from, to, flags != 0);
-    replaced.unlink(to, links);
+    replaced.unlink(links);
     for (const InodeRef& inode : source.inodes) tree.inodes.move(*inode, to.parent, to.name);
     tree.kernel_cache.changed(from.parent, from.name);
     tree.kernel_cache.changed(to.parent, to.name);

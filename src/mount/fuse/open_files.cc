@@ -239,6 +239,7 @@ Result<void> open_file(Tree& tree, Request& request, const InodeRef& inode, int 
       truncates ? tree.drafts.truncate(*inode, request.thread(), 0, handle.fh) : Result<void>();
   if (!ready) request.refuse(ready.error());
   if (ready && truncates) {
+    if (inode->unpublished()) inode->writing->replace_any_version();
     if (request.see_through()) inode->writing->truncators[handle.fh] = request.thread();
     inode->agreed_size = request.see_through() ? std::optional<uint64_t>(inode->entry.size) : std::nullopt;
     tree.moved_inputs.note_made(*inode);
@@ -309,13 +310,32 @@ Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write&
   return tell_linux(tree, inode);
 }
 
-Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {
+Result<bool> truncate_by_path(Tree& tree, Request& request, const InodeRef& inode, uint64_t size) {
   if (const int refusal = refusal_by_mode(tree, request, *inode, W_OK)) return !request.refuse(refusal);
   tree.inputs.pages().stop(*inode);
+  const auto has_edit = [&] {
+    return inode->writing && inode->writing->is(DraftState::changed) && !inode->writing->writers.is_log() &&
+           !inode->writing->close_covered;
+  };
+  const bool is_own_edit = has_edit() && inode->writing->writers.may_have_changed(request.thread());
   if (!begin_writing(tree, request, *inode, O_WRONLY)) return false;
-  Result<void> truncated = tree.drafts.truncate(*inode, request.thread(), size);
-  // A release may be left behind the job only once a claim hides the name, as after a close.
-  if (truncated && tree.behind.enabled()) truncated = tree.drafts.flush(*inode, request.thread());
+  const auto truncate = [&]() -> Result<void> {
+    // Half an edit must not be published, so its file is truncated twice: as it is saved, and in the draft.
+    const bool meets_edit = has_edit();
+    if (meets_edit && !is_own_edit) {
+      tree.drafts.wait_for_releases();
+      const auto turn = take_turn(tree.loop, *inode);
+      if (tree.drafts.may_publish(*inode) && inode->entry.version != 0)
+        WICK_TRY(tree.publisher.truncate_saved(*inode, size));
+    }
+    WICK_TRY(tree.drafts.truncate(*inode, request.thread(), size));
+    if (meets_edit) return {};
+    if (size == 0 && inode->unpublished()) inode->writing->replace_any_version();
+    if (inode->writing->handles > 1) return tree.drafts.sync_under_lock(*inode);
+    // A release may be left behind the job only once a claim hides the name, as after a close.
+    return tree.behind.enabled() ? tree.drafts.flush(*inode, request.thread()) : Result<void>();
+  };
+  const Result<void> truncated = truncate();
   WICK_TRY(release_file(tree, inode, Access::write));
   WICK_TRY(truncated);
   return true;

@@ -32,7 +32,7 @@ Result<void> make_file(Tree& tree, Request& request, const Place& place, uint32_
 Result<void> read_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t offset, size_t size);
 Result<void> write_file(Tree& tree, Request& request, Inode& inode, const Write& write);
 // For a truncation by name. False if the request has been answered instead.
-Result<bool> truncate_closed_file(Tree& tree, Request& request, const InodeRef& inode, uint64_t size);
+Result<bool> truncate_by_path(Tree& tree, Request& request, const InodeRef& inode, uint64_t size);
 Result<void> release_file(Tree& tree, const InodeRef& inode, Access access);
 
 // Whether it is a small saved file whose pages Linux has not been given yet. Such a file is nearly always

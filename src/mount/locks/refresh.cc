@@ -71,8 +71,8 @@ void follow_draft(Tree& tree, Inode& inode) {
 // unsaved.
 bool may_have_rival(const Inode& inode) {
   const Writing& writing = *inode.writing;
-  return inode.entry.version == 0 && !writing.replaces() && !writing.reservation && !writing.spoiled() &&
-         !writing.lost_lock && (inode.entry.size == 0 || writing.is(DraftState::saved));
+  return inode.lost_creation || (inode.entry.version == 0 && inode.entry.size == 0 && !writing.replaces() &&
+                                 !writing.reservation && !writing.spoiled() && !writing.lost_lock);
 }
 
 // A taker that finds its lock file gone from its name starts again with a new one, so it must be able to
@@ -109,12 +109,28 @@ Result<void> notice_displacement(Tree& tree, Inode& inode) {
   return {};
 }
 
-// An appender that lost the race to create its file has added to the winner's, and never had an entry.
-Result<void> join_merged_file(Tree& tree, Inode& inode) {
-  const std::optional<Entry> theirs = WICK_TRY(tree.committer.current(inode.target()));
-  if (!theirs || theirs->kind != EntryKind::file || !inode.parent) return {};
-  tree.index.will_change(inode);
-  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
+// The caller has the inode's turn.
+Result<void> name_new_file(Tree& tree, Inode& inode) {
+  if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
+  // A declared output has no stored file until its task ends.
+  if (inode.entry.version != 0 || !tree.drafts.may_publish(inode)) return {};
+  Writing& writing = *inode.writing;
+  WICK_TRY(tree.publisher.withdraw_pending(inode));
+  if (inode.entry.version != 0) return {};
+  // What has been written replaces a rival's version or is added to it, as it would with no lock.
+  if (writing.hides_entry || writing.unheard || inode.entry.size > 0) return tree.drafts.sync_in_turn(inode);
+  std::optional<Entry> theirs;
+  // The winner's file may be gone again by the time that it is looked up.
+  for (const Instant deadline = tree.client.deadline(); !theirs;) {
+    if (!inode.parent) return {};
+    if (tree.loop.now() > deadline) return fail(Code::timeout, "other machines kept making and removing it");
+    const Result<void> published = tree.publisher.publish_as_new(inode);
+    if (published || published.error().code != Code::exists || writing.reservation) return published;
+    theirs = WICK_TRY(tree.committer.current(inode.target()));
+    if (theirs && theirs->kind != EntryKind::file) return published;
+  }
+  become_version(tree, inode, *std::move(theirs));
+  inode.lost_creation = true;
   return {};
 }
 
@@ -181,31 +197,15 @@ Result<void> refresh_others(Tree& tree, const Inode& locked, std::span<const Ino
 }
 
 Result<void> give_stored_number(Tree& tree, Inode& inode) {
-  if (inode.entry.version != 0) return {};
-  tree.drafts.wait_for_releases();
-  const auto turn = WICK_TRY(tree.drafts.take_turn_to_save(inode));
-  if (inode.writing && inode.writing->is(DraftState::queued)) tree.behind.queue().flush();
-  if (inode.entry.version == 0 && inode.parent && inode.writing && inode.writing->is_merged())
-    return join_merged_file(tree, inode);
-  // A draft that was renamed over an entry, or is a declared output, cannot be in a race to create the name.
-  if (inode.entry.version != 0 || !tree.drafts.may_publish(inode) || inode.writing->hides_entry) return {};
-  Writing& writing = *inode.writing;
-  WICK_TRY(tree.publisher.withdraw_pending(inode));
-  if (inode.entry.version != 0) return {};
-  std::optional<Entry> theirs;
-  // The winner's file may be gone again by the time that it is looked up.
-  for (const Instant deadline = tree.client.deadline(); !theirs;) {
-    if (!inode.parent) return {};
-    if (tree.loop.now() > deadline) return fail(Code::timeout, "other machines kept making and removing it");
-    const Result<void> published = tree.publisher.publish_as_new(inode);
-    if (published || published.error().code != Code::exists || writing.reservation) return published;
-    theirs = WICK_TRY(tree.committer.current(inode.target()));
-    if (theirs && theirs->kind != EntryKind::file) return published;
+  Semaphore::Held turn;
+  if (inode.entry.version == 0) {
+    tree.drafts.wait_for_releases();
+    turn = WICK_TRY(tree.drafts.take_turn_to_save(inode));
+    WICK_TRY(name_new_file(tree, inode));
   }
+  if (!inode.parent || !std::exchange(inode.lost_creation, false)) return {};
   tree.index.will_change(inode);
-  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, *theirs));
-  // What has been written already replaces their version or is added to it, as it would have with no lock.
-  if (inode.entry.size == 0) become_version(tree, inode, *std::move(theirs));
+  tree.inodes.give_serial(inode, Inodes::serial_of(*inode.parent, inode.entry));
   return {};
 }
 

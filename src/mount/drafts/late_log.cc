@@ -1,0 +1,61 @@
+#include "mount/drafts/late_log.h"
+
+#include "mount/drafts/footing.h"
+#include "mount/drafts/race.h"
+
+namespace wick::mount {
+
+LateLog::LateLog(const Inode& log)
+    : target_(log.target()), entry_(log.entry), draft_(log.writing->draft), unheard_(log.writing->unheard) {
+  const Writing& writing = *log.writing;
+  if (writing.only_appended() || writing.interim_version != 0) appended_from_ = writing.appended_from();
+}
+
+Result<void> LateLog::save(const Client& client) {
+  uint64_t tried_at = 0;
+  const auto attempt = [&] {
+    tried_at = last_seen_;
+    return try_once(client);
+  };
+  // Only a name that has changed again can give another result.
+  const auto may_try_again = [&](const Error& error) { return lost_race(error) && last_seen_ != tried_at; };
+  last_seen_ = UINT64_MAX;
+  return Race(client).run({attempt, may_try_again, [&](const Error&) { return last_seen_; }});
+}
+
+Result<void> LateLog::try_once(const Client& client) {
+  const std::optional<UnheardSave::Try> done = unheard_ ? WICK_TRY(unheard_->ask(client)) : std::nullopt;
+  std::optional<uint64_t> from = appended_from_;
+  if (done) from = done->edited || done->emptied ? std::nullopt : std::optional(done->size);
+  if (done && from == draft_->size()) return {};
+
+  const Result<Entry> found = Names(client).lookup(target_);
+  if (!found && found.error().code != Code::not_found) return fail(found.error());
+  const std::optional<Entry> current = found ? std::optional(*found) : std::nullopt;
+  last_seen_ = version_of(current);
+  if (done) {
+    unheard_.reset();
+    appended_from_ = from;
+    entry_.version = std::max(entry_.version, kSomeVersion);
+    if (is_version_of(current, entry_) && done->has_made(*current)) entry_.capability = current->capability;
+  }
+  const bool fits = from ? is_version_of(current, entry_) : has_bytes_of(current, entry_);
+  if (current ? !fits || current->links > 1 : entry_.version != 0)
+    return fail(Code::version_conflict, "its name has changed");
+
+  const std::shared_ptr<Draft> whole =
+      from ? WICK_TRY(with_appends(client, current, *draft_, *from)) : draft_;
+  const Upload upload = WICK_TRY(whole->upload());
+  NameOptions options = {.if_version = version_of(current),
+                         .mode = entry_.mode,
+                         .modified = std::max(entry_.modified, current ? current->modified : 0),
+                         .serial = entry_.serial,
+                         .rewrite = Rewrite{.new_serial = entry_.serial, .keeps_mode = true},
+                         .builds_on = true};
+  WICK_TRY(Savers(client.session.loop()).save_once(unheard_, {target_.start, draft_->size()}, options, [&] {
+    return Names(client).save(target_, upload, options);
+  }));
+  return {};
+}
+
+}  // namespace wick::mount

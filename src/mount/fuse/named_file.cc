@@ -1,0 +1,84 @@
+#include "mount/fuse/named_file.h"
+
+#include <ranges>
+
+#include "mount/drafts/footing.h"
+
+namespace wick::mount {
+
+NamedFile::NamedFile(Tree& tree, const Place& place)
+    : inodes(tree.inodes.at_name(*place.parent, place.name)), tree_(tree), place_(place), all_(inodes) {
+  // Calls that come by different paths must take the turns in one order.
+  std::vector<InodeRef> ordered = inodes;
+  std::ranges::sort(ordered, {}, &Inode::id);
+  for (const InodeRef& inode : ordered) turns_.push_back(take_turn(tree.loop, *inode));
+  tree.behind.queue().flush();
+  draft = tree.inodes.unpublished(*place.parent, place.name);
+}
+
+Result<void> NamedFile::ask_servers() {
+  // A declared output's draft takes the name whatever that has, and the servers judge it then.
+  const auto is_at_stake = [&](const InodeRef& inode) {
+    return inode->being_written() && !(inode == draft && tree_.outputs.covers(place_));
+  };
+  if (std::ranges::none_of(all_, is_at_stake) && !has_drafts_inside()) return {};
+  // Others who ask about a pending version wait for this call, and the lookup may have to wait for them.
+  if (draft) WICK_TRY(tree_.publisher.withdraw_pending(*draft));
+  const std::optional<Entry> found = WICK_TRY(tree_.committer.current(place_.target()));
+  for (const InodeRef& inode : all_) tree_.drafts.note_entry(*inode, found);
+  draft = tree_.inodes.unpublished(*place_.parent, place_.name);
+  if (draft) WICK_TRY(tree_.publisher.withdraw_pending(*draft));
+  keep_only(found);
+  return {};
+}
+
+void NamedFile::keep_only(const std::optional<Entry>& found) {
+  entry = found;
+  const bool is_declared = draft && tree_.outputs.covers(place_);
+  inodes = all_;
+  // Machines that create a name at once make one file.
+  std::erase_if(inodes, [&](const InodeRef& inode) {
+    return inode->entry.version != 0 && !is_version_of(entry, inode->entry) &&
+           !(is_declared && is_version_of(draft->entry, inode->entry));
+  });
+  if (std::ranges::count(inodes, draft) == 0) draft = nullptr;
+}
+
+bool NamedFile::has_writers() const {
+  return entry && std::ranges::any_of(inodes, [&](const InodeRef& inode) {
+           return inode->being_written() && is_version_of(entry, inode->entry);
+         });
+}
+
+Result<void> NamedFile::end_by(const std::function<Result<void>()>& change) {
+  for (const Instant deadline = tree_.client.deadline();;) {
+    const bool is_conditional = has_writers();
+    Result<void> changed = change();
+    if (changed || !is_conditional || changed.error().code != Code::version_conflict) return changed;
+    if (tree_.loop.now() > deadline) return fail(Code::timeout, "other machines kept changing it");
+    WICK_TRY(ask_servers());
+  }
+}
+
+void NamedFile::unlink(HardLinks& links) const {
+  for (const InodeRef& inode : inodes) Inodes::unlink(*inode);
+  const auto writer = std::ranges::find_if(inodes, &Inode::being_written);
+  if (has_links())
+    links.lost_name(place_, writer != inodes.end() && (*writer)->entry.links > 1 ? **writer : *inodes.back());
+  for (const InodeRef& inode : inodes) {
+    if (!inode->parent && inode->writing) std::shared_ptr(inode->writing)->let_go_of_name();
+  }
+}
+
+bool NamedFile::has_drafts_inside() const {
+  const auto has_drafts = [](const Inode* directory) {
+    return std::ranges::any_of(directory->directory->children | std::views::values, &Inode::unpublished);
+  };
+  return std::ranges::any_of(inodes, [&](const InodeRef& inode) {
+    return inode->directory &&
+           (inode->entry.home ? std::ranges::any_of(tree_.inodes.sharing_drafts(*inode), has_drafts)
+                              : has_drafts(inode.get()));
+  });
+}
+
+}  // namespace wick::mount

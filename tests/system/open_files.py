@@ -1,0 +1,231 @@
+"""What must hold when a name changes while its file is open, on a workstation and in a job alike."""
+
+import fcntl
+import os
+import select
+import stat
+import subprocess
+
+from cluster import eventually
+from mounts import MountTest, shell
+from test_mount_locks import Holder
+
+# It is a stranger to the files of its child, the writer, to which it passes the lines that start with "|".
+DRIVER = f"""
+import subprocess, sys
+writer = subprocess.Popen([sys.executable, "-c", {Holder.PROGRAM!r}], text=True, stdin=-1, stdout=-1)
+def own_lines(lines):
+    for line in lines:
+        if line[0] != "|":
+            yield line
+            continue
+        print(line[1:], end="", file=writer.stdin, flush=True)
+        print(writer.stdout.readline(), end="", flush=True)
+def sh(script):
+    subprocess.run(script, shell=True, check=True, stdin=subprocess.DEVNULL)
+sys.stdin = own_lines(sys.stdin)
+{Holder.PROGRAM}"""
+KILL = "writer.kill(); writer.wait()"
+
+
+class OpenFilesCases(MountTest):
+    """`do` acts on the machine under test, and `self.b` is the other."""
+
+    def start_driver(self) -> "subprocess.Popen[bytes]":
+        raise NotImplementedError
+
+    def setUp(self):
+        super().setUp()
+        self.new_driver()
+
+    def new_driver(self):
+        self.driver = self.start_driver()
+        self.addCleanup(self.driver.__exit__, None, None, None)
+
+    def ask(self, line):
+        self.driver.stdin.write(line.encode() + b"\n")
+        self.driver.stdin.flush()
+        self.assertTrue(select.select([self.driver.stdout], [], [], 120)[0], line)
+        return self.driver.stdout.readline().decode().strip()
+
+    def do(self, *lines):
+        for line in lines:
+            self.assertEqual(self.ask(line), "ok", line)
+
+    def check_refused(self, line):
+        """A job that is told of a close before its save fails instead, and says no more."""
+        said = self.driver.communicate(line.encode() + b"\n", timeout=120)[0]
+        self.assertTrue(said == b"ESTALE\n" or self.driver.returncode == 125, said)
+        self.new_driver()
+
+    def sees(self, expression):
+        return self.ask(f"print({expression}, end=' ')").removesuffix(" ok")
+
+    def check(self, **expected):
+        self.assertEqual({path.name: path.read_text() for path in self.b.iterdir()}, expected)
+
+    def check_kept(self, name, text):
+        def unfinished():
+            past = self.cluster.json("history", f"{self.name}/{name}", status=None)
+            past = past if isinstance(past, list) else []
+            return [self.cluster.text("cat", each["capability"]) for each in past if each["unfinished"]]
+
+        self.assertEqual(eventually(unfinished), [text])
+
+    def check_locked(self, name):
+        with open(self.b / name) as file, self.assertRaises(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_a_rotated_logs_lines_are_kept_when_its_successor_is_replaced_or_removed(self):
+        for change, start in (("printf 'new ' > t; mv t log", "new "), ("touch log; rm log", "")):
+            shell("rm -f *; printf old > log", self.b)
+            self.do("|f = open('log', 'ab', 0)")
+            shell("mv log older", self.b)
+            self.do(f"sh({change!r})", "|f.write(b'line'); os.fsync(f); f.close()")
+            self.check(log=start + "line", older="old")
+
+    def test_a_rotated_files_edit_is_refused_and_kept(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'r+b', 0)")
+        shell("mv f older", self.b)
+        self.do("sh('printf new > t; mv t f')", "|f.write(b'O')")
+        self.check_refused("|f.close()")
+        self.check(f="new", older="old")
+        self.check_kept("f", "Old")
+
+    def test_a_removed_files_writer_does_not_follow_its_names_next_file(self):
+        self.do("|f = open('tmp', 'wb', 0); f.write(b'slow'); os.fsync(f)")
+        shell("rm tmp", self.b)
+        self.do("sh('printf good > tmp; mv tmp final')", "|f.write(b'er'); f.close()")
+        self.check(final="good", tmp="slower")
+
+    def test_a_writer_does_not_replace_the_file_that_has_taken_its_name(self):
+        for name, last, kept in (("1", "f.truncate(0)", ""), ("2", "f.write(b'er')", "older")):
+            self.do(f"|f = open('{name}', 'wb', 0); f.write(b'old'); os.fsync(f)")
+            shell(f"mv {name} moved; printf new > {name}", self.b)
+            self.check_refused(f"|{last}; f.close()")
+            self.assertEqual((self.b / name).read_text(), "new")
+            self.check_kept(name, kept)
+
+    def test_standard_error_goes_on_after_the_lines_of_its_successor(self):
+        self.do("|os.dup2(os.open('log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 2)",
+                "|os.write(2, b'old'); os.fsync(2)")
+        shell("mv log older; printf 'new ' > log", self.b)
+        self.do("|os.write(2, b'one '); os.fsync(2)", "|os.write(2, b'two'); os.fsync(2)")
+        self.check(log="new one two", older="old")
+
+    def test_truncating_an_open_log_erases_no_later_line(self):
+        for unsaved in (b"", b"unsaved"):
+            shell("printf old > log", self.b)
+            self.do(f"|f = open('log', 'ab', 0); f.write({unsaved!r})", "os.truncate('log', 0)")
+            self.check(log="")
+            shell("printf later >> log", self.b)
+            self.do("|f.close()")
+            self.check(log="later")
+
+    def test_a_truncation_outlives_whoever_has_the_file_open(self):
+        for edit, cut in ((b"", "os.truncate('f', 2)"), (b"", "sh('truncate -s 2 f')"),
+                          (b"X", "os.truncate('f', 2)")):
+            shell("printf good > f", self.b)
+            self.do(f"|f = open('f', 'r+b', 0); f.write({edit!r})", cut)
+            self.check(f="go")
+            self.do(KILL)
+            self.check(f="go")
+            self.new_driver()
+
+    def test_an_edit_goes_on_after_a_truncation(self):
+        shell("printf good > f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'n')", "os.truncate('f', 2)", "|f.close()")
+        self.check(f="no")
+
+    def test_renaming_a_new_log_erases_no_later_line(self):
+        for before in ("printf old > log", "rm log"):
+            shell(before, self.b)
+            self.do("|f = open('new', 'ab', 0); f.write(b'head '); os.rename('new', 'log')")
+            self.check(log="head ")
+            shell("printf later >> log", self.b)
+            self.do("|f.close()")
+            self.check(log="head later")
+
+    def test_a_backup_that_is_made_during_a_rewrite_has_the_good_version(self):
+        shell("printf good > frame; printf older > backup", self.b)
+        self.do("|f = open('frame', 'wb', 0); f.write(b'half'); os.close(os.dup(f.fileno()))",
+                "os.rename('frame', 'backup')")
+        self.check(backup="good")
+        self.do(KILL)
+        self.check(backup="good")
+
+    def test_a_draft_hides_no_change_of_its_name(self):
+        for way, change in (("r+b", "mv f g; printf new > f"), ("wb", "mv f g; printf new > f"),
+                            ("r+b", "printf new > f"), ("r+b", "rm f"), ("wb", "mv f g")):
+            shell("rm -f *; printf old > f", self.b)
+            self.do(f"|f = open('f', '{way}', 0); f.write(b'X')")
+            shell(change, self.b)
+            self.assertEqual(self.sees("sorted(os.listdir())"), str(sorted(os.listdir(self.b))), change)
+            self.assertEqual(self.sees("open('f').read()"), "new" if "new" in change else "ENOENT", change)
+            (self.do if way == "wb" else self.check_refused)("|f.close()")
+
+    def test_a_draft_shows_again_once_its_file_is_back(self):
+        shell("printf old > f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'X')")
+        for change, seen in (("mv f g", "ENOENT"), ("mv g f", "Xld")):
+            shell(change, self.b)
+            self.assertEqual(self.sees("open('f').read()"), seen)
+        self.do("|f.close()")
+        self.check(f="Xld")
+
+    def test_a_mode_and_a_time_are_set_whatever_becomes_of_an_edit(self):
+        for end, text in (("|f.close()", "Xood"), (KILL, "good")):
+            shell("printf good > f; chmod 644 f", self.b)
+            self.do("|f = open('f', 'r+b', 0); f.write(b'X')", "os.chmod('f', 0o600); os.utime('f', (5, 5))")
+            for step in ("pass", end):
+                self.do(step)
+                seen = (self.b / "f").stat()
+                self.assertEqual((stat.S_IMODE(seen.st_mode), seen.st_mtime), (0o600, 5))
+            self.check(f=text)
+
+    def test_a_killed_copier_leaves_the_old_version_its_time(self):
+        shell("printf good > f; touch -d @5 f", self.b)
+        self.do("|f = open('f', 'wb', 0); f.write(b'copy'); os.utime(f.fileno(), (9, 9))", KILL)
+        self.assertEqual((self.b / "f").stat().st_mtime, 5)
+
+    def test_a_name_goes_although_another_machine_has_made_it_since_it_was_opened(self):
+        for change, left in (("os.unlink('f')", {}), ("|os.rename('f', 'g')", {"g": "ours"}),
+                             ("os.rename('f', 'g')", {"g": "ours"})):
+            for way in ("wb", "xb"):
+                self.do(f"|f = open('f', '{way}', 0); f.write(b'ours')")
+                shell("printf theirs > f", self.b)
+                self.do(change)
+                self.assertNotIn("f", os.listdir(self.b))
+                self.do("|f.close()")
+                self.check(**left)
+
+    def test_renaming_an_edit_of_an_empty_file_keeps_anothers_save(self):
+        shell("touch f", self.b)
+        self.do("|f = open('f', 'r+b', 0); f.write(b'edit')")
+        shell("printf saved > f", self.b)
+        self.do("|os.rename('f', 'g')")
+        self.check_refused("|f.close()")
+        self.check(g="saved")
+
+    def test_a_folder_is_empty_although_a_file_is_being_written_in_the_last_of_its_name(self):
+        self.do("os.mkdir('d')", "|f = open('d/f', 'wb', 0); f.write(b'text')")
+        shell("mv d e; mkdir d", self.b)
+        self.do("os.rmdir('d')", "|f.close()")
+        self.assertEqual(shell("ls; cat e/f", self.b), "e\ntext")
+
+    def test_a_new_file_that_an_unlock_has_published_is_locked_as_the_stored_one(self):
+        self.do("|one, two = open('one', 'w'), open('two', 'w')")
+        shell(": > two", self.b)
+        self.do("|fcntl.flock(one, fcntl.LOCK_EX); fcntl.flock(one, fcntl.LOCK_UN)",
+                "|fcntl.flock(two, fcntl.LOCK_EX)")
+        self.check_locked("two")
+
+    def test_a_file_that_is_renamed_over_another_is_locked_at_its_new_name(self):
+        steps = ["|fcntl.flock(f, fcntl.LOCK_EX)", "|f.write(b'new'); os.rename('tmp', 'state')"]
+        for order in (steps, steps[::-1]):
+            shell("printf old > state", self.b)
+            self.do("|f = open('tmp', 'xb', 0)", *order)
+            self.check_locked("state")
+            self.check(state="new")
+            self.do("|f.close()")
