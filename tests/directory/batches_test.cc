@@ -58,7 +58,9 @@ struct Holder {
   Capability directory;
   proto::DirectoryStub stub{client.session.kernel()};
   proto::BatchRequest behind;
+  Task when_recalled = [] {};
   Claim claim{client, {[this](const proto::RecallRequest&) {
+                when_recalled();
                 EXPECT_OK(commit());
                 return Claim::answer(RecallReply::RELEASED);
               }}};
@@ -78,6 +80,30 @@ TEST(Batches, APathHasAnotherVersionOnceItsDirectoryIsReplacedByOneOfTheSameBatc
     must(names.rename(names.at("/a/b/live"), names.at("/a/b/previous")));
     must(names.rename(names.at("/a/b/next"), names.at("/a/b/live")));
     EXPECT_CODE(names.put("/a/b/live/cut", "stale", {.if_version = version}), Code::version_conflict);
+  });
+}
+
+// The claim holds the top of the walk back, while its guess below is answered.
+TEST(Batches, AWalkUsesNoAnswerFromBeforeItsFolderCameBack) {
+  with_names([](SimCluster& cluster, NameSpace& names) {
+    const Capability top = names.make("/a/b");
+    const Capability far = names.make("/far");
+    ASSERT_NE(group_holding(far), group_holding(names.make("/a/b/live")));
+    must(names.link(names.at("/a/b/live/lib"), far));
+    must(names.put("/far/release", "first"));
+    const Target release{top, {"live", "lib", "release"}};
+    EXPECT_EQ(must(names.lookup(release)).content, "first");
+    must(names.rename({top, {"live"}}, {top, {"spare"}}));
+    cluster.loop().sleep_for(1min);
+
+    Holder holder(cluster.client(), top);
+    must(holder.granted);
+    holder.when_recalled = [&] {
+      cluster.loop().sleep_for(100ms);
+      must(names.put("/far/release", "third"));
+      must(Names(holder.client).rename({top, {"spare"}}, {top, {"live"}}));
+    };
+    EXPECT_EQ(must(names.lookup(release)).content, "third");
   });
 }
 

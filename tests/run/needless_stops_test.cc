@@ -29,6 +29,24 @@ TEST(NeedlessStops, DependantsAreOnlyThoseMadeFromTheRetriedFrames) {
   });
 }
 
+TEST(NeedlessStops, ARushThatLacksMemoryStopsOnlyItsHolder) {
+  Studio::test({.processors = 1, .slots = 4}, [](Studio& studio) {
+    Command large = studio.command(lasting(1min));
+    large.memory = must(studio.jobs().pool()).processors(0).memory();
+    must(studio.jobs().submit(large, {}));
+    studio.sleep(1s);
+    const Capability younger = studio.submit(lasting(1min), {.frames = "1-2"});
+    studio.sleep(1s);
+    Command shot = studio.command(lasting(1s));
+    shot.memory = large.memory;
+    const Capability rushed = must(studio.jobs().submit(shot, {}));
+    rush(studio, rushed, Rush::preempting);
+    EXPECT_OK(studio.jobs().result(rushed, studio.now() + 30s));
+    EXPECT_EQ(studio.status_of(younger), 0);
+    EXPECT_EQ(studio.executions(younger), 2);
+  });
+}
+
 TEST(NeedlessStops, NoSlotIsClearedForAJobWhoseUnitsAreKeptForALaterRush) {
   Studio::test({.processors = 1, .slots = 2}, [](Studio& studio) {
     EXPECT_OK(studio.jobs().set_limit("nuke", 2));

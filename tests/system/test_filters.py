@@ -6,6 +6,7 @@ import unittest
 from mounts import MountTest
 
 LATE = "read line; sleep 1; echo $line"
+OUTLIVE = "while kill -0 $$ 2> /dev/null; do sleep .01; done"
 HELPER = 'import subprocess; subprocess.Popen(["tail", "-f", "/dev/null"])'
 
 # With arguments it gives them a pipe. Without, it is a filter whose child is the first to record that pipe.
@@ -58,6 +59,37 @@ class Filters(MountTest):
         self.expect(b"whole\n",
                     "trap '' INT QUIT; exec > >(read line; exec <&-; sleep 1; echo $line); echo whole",
                     "exec > >(all=$(cat); while read x; do sleep 1; echo $x; done <<< $all); echo whole")
+
+    def test_nor_which_file_gets_the_number_of_its_input(self):
+        (self.a / "filter.py").write_text("import sys, time\nlines = open(0).read()\n"
+                                          "with open(*sys.argv[1:]): time.sleep(1); print(lines, end='')")
+        files = "log a", "filter.py r", "/etc/passwd r", "/dev/shm/scratch w+"
+        self.expect(b"whole\n", *(f"exec > >(exec python3 filter.py {file}); echo whole" for file in files))
+
+    def start(self, script):
+        """Returns once the job has said a line."""
+        run = self.enterContext(self.cluster.start("run", "--cwd", self.name, "--grace=1m", "--", "bash",
+                                                   "-c", script, stdin=subprocess.DEVNULL,
+                                                   stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+        self.assertTrue(run.stdout.readline())
+        return run
+
+    def test_one_that_is_told_to_end_fails_the_task(self):
+        for manner in ":", "trap exit TERM":
+            run = self.start(f"exec > >({manner}; {OUTLIVE}; echo part; while :; do sleep .1 || :; done)")
+            run.terminate()
+            self.assertNotEqual(run.wait(), 0)
+
+    def test_so_does_one_that_crashes(self):
+        done = self.job(f"exec > >({OUTLIVE}; sleep 1; kill -SEGV $BASHPID)", status=125)
+        self.assertIn(b"did not finish", done.stderr)
+
+    def test_a_shells_child_has_the_grace_period_after_run_is_told_to_end(self):
+        child = 'trap "sleep 1; echo saved > checkpoint; exit" TERM; echo; while :; do sleep .1; done'
+        run = self.start(f"bash -c '{child}'; :")
+        run.terminate()
+        run.wait()
+        self.assertEqual((self.a / "checkpoint").read_text(), "saved\n")
 
     def test_nor_does_the_way_in_which_it_got_the_pipe(self):
         subprocess.run(["gcc", "-static", "-o", self.a / "static", "-xc", "-"], input=STATIC.encode(),

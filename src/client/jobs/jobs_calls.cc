@@ -97,6 +97,9 @@ Result<JobResult> result_of(const proto::JobNews& news) {
       if (result.cause == proto::Ending::EXITED && result.status == 0) return result;
       return JobResult{proto::Ending::EXITED, 0, "", result.node};
     case proto::KILLED:
+      // It may have succeeded, and changed its outputs, before its processor fell silent.
+      if (result.cause == proto::Ending::LOST && !job.service())
+        return fail(Code::outcome_unknown, "it was killed, but may have finished first: " + result.reason);
       result.cause = proto::Ending::KILLED;
       result.status = kKilled;
       result.reason = (job.why().empty() ? "killed" : job.why()) + others;

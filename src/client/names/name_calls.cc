@@ -78,9 +78,11 @@ Result<Entry> fetch_entry(const Client& client, const Capability& start, std::sp
       answered.notify_all();
     });
   }
+  bool is_unchanged = true;  // Every name so far has had its entry since before the guesses were asked.
   const auto answer_from = [&](const Trails::Crossing& from) -> Result<proto::LookupReply> {
     const auto index = static_cast<size_t>(std::ranges::find(guesses, from) - guesses.begin());
-    if (index == guesses.size()) return walk_from(from);
+    is_unchanged = is_unchanged && (from.depth == 0 || index < guesses.size());
+    if (index == guesses.size() || !is_unchanged) return walk_from(from);
     ++loop.counter("name_walks_shortened_total");
     answered.wait_for([&] { return early[index].has_value(); });
     return *std::move(early[index]);
@@ -92,6 +94,7 @@ Result<Entry> fetch_entry(const Client& client, const Capability& start, std::sp
       return fail(Code::corrupt, "the reply is malformed");
     Entry entry = WICK_TRY(entry_from(std::move(*reply.mutable_entry())));
     const bool crosses = entry.kind == EntryKind::directory && entry.capability.port != at.directory.port;
+    is_unchanged = is_unchanged && reply.walked() == 1;
     at = {at.depth + reply.walked(), entry.capability, entry.version};
     if (crosses) trails.remember(start, names, at);
     if (at.depth == names.size()) {

@@ -1,7 +1,7 @@
 // Where earlier walks crossed from one group to another, so that a later walk can ask all its groups at once.
 //
-// These are only guesses. A walk uses an answer from below a crossing once the group above has shown the same
-// entry at the same version, which therefore stood all the while. So nothing here needs a lease.
+// These are only guesses. A walk uses an answer from below a crossing once every name above it has shown the
+// same entry at the same version, which therefore stood all the while. So nothing here needs a lease.
 #pragma once
 
 #include <span>

@@ -38,6 +38,7 @@ Result<Order> read_order(const proto::Descriptor& descriptor, const std::string&
   order.network = descriptor.network();
   order.time_limit = std::chrono::milliseconds(std::min(descriptor.time_limit_ms(), kLongestTimeLimitMs));
   order.grace = std::chrono::milliseconds(descriptor.grace_ms());
+  order.plan.set_grace_ms(descriptor.grace_ms());
   order.input = descriptor.input();
   order.input_open = descriptor.input_open();
   order.whole_output = descriptor.whole_output();

@@ -46,7 +46,7 @@ bool stands_alone(const Ending& ending) {
 Progress judge(Placement& attempt, Processor& processor, Blame& blame, Instant now) {
   Job& job = *attempt.job;
   const Ending& ending = attempt.ending();
-  const bool success = has_succeeded(ending) && !job.record.service();
+  const bool success = has_succeeded(ending) && !job.record.service() && !attempt.record.outdated();
   // Started again, it would take its port back.
   if (job.record.service() && ending.replaced() && !has_ended(attempt.record.stop_as())) {
     job.record.set_why("a newer instance of the service has taken its port");

@@ -130,14 +130,14 @@ class Chooser {
       const uint64_t fitting = room->second.fill(need, wanted_ - found);
       if (fitting == 0) continue;
       found += fitting;
-      std::vector<uint64_t> spared = need.gpus == 0 ? std::vector<uint64_t>() : spare(theirs, room->second);
+      std::vector<uint64_t> spared = spare(theirs, room->second);
       if (commit) victims_.insert(theirs.begin(), theirs.end());
       theirs = std::move(spared);
     }
     return found;
   }
 
-  // The search for a GPU passes younger tasks that hold nothing which is needed. This takes out the
+  // The search passes younger tasks that hold nothing which is needed. This takes out the
   // candidates that still fit in the room that is left.
   std::vector<uint64_t> spare(std::vector<uint64_t>& candidates, Room left) const {
     std::vector<uint64_t> spared;

@@ -214,7 +214,9 @@ void Steering::follow_stale(Job& job, Span slice, bool redo, StaleTasks& stale) 
       queue_again(job, task);
       continue;
     }
-    attempts_.find(job.running.at(task))->record.clear_preempted_for();
+    stored::Placement& running = attempts_.find(job.running.at(task))->record;
+    running.clear_preempted_for();
+    running.set_outdated(true);
     attempts_.stop(job.running.at(task), proto::WAITING);
   }
 }

@@ -115,6 +115,7 @@ struct Probe {
     struct stat status{};
     if (!copy || fstat(copy.get(), &status) != 0) return;
     is_pipe = S_ISFIFO(status.st_mode);
+    is_file = S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
     if (!is_pipe && !S_ISSOCK(status.st_mode)) return;
     pollfd state{copy.get(), POLLRDHUP, 0};
     has_ended = poll(&state, 1, 0) == 1;
@@ -122,6 +123,7 @@ struct Probe {
   }
 
   bool is_pipe = false;
+  bool is_file = false;
   bool has_ended = false;
   int unread = 0;
 };
@@ -173,14 +175,24 @@ class Census {
     bool is_named = false;  // A named pipe can serve one filter after another, so its record means little.
   };
 
+  const GivenPipes& given() { return given_ ? *given_ : given_.emplace(); }
+
+  // The next file that a process opens gets the number of the input that it has closed.
+  bool has_closed_input(pid_t pid) {
+    const std::map<int, OpenFile>& files = processes_.at(pid).files;
+    const auto input = files.find(STDIN_FILENO);
+    if (input == files.end() || !input->second.reads) return true;
+    return (name_space_.contains(input->second.id.mount) || Probe(pid, STDIN_FILENO).is_file) &&
+           (input->second.writes || given().was_given_any(pid));
+  }
+
   bool is_background(pid_t pid, const Input& input) {
     if (input.unread > 0 || !input.kept_open_by.empty() || input.is_named) return false;
-    if (!given_) given_.emplace();
-    if (given_->was_given_any(pid)) return false;
+    if (given().was_given_any(pid)) return false;
     const Leftover& process = processes_.at(pid);
     std::vector<FileId> pipes = given_->inherited_by(pid);
-    if (const auto held = process.files.find(STDIN_FILENO); held != process.files.end()) {
-      pipes.push_back(held->second.id);
+    if (!has_closed_input(pid)) {
+      pipes.push_back(process.files.at(STDIN_FILENO).id);
     } else if (!given_->are_complete() || !has_library(pid) ||
                (process.is_only_forked && given_->was_any_given_before(process.started))) {
       return false;  // No record says what it has closed.
@@ -233,7 +245,7 @@ class Census {
   std::optional<Input> spent_input_of(pid_t pid, const std::set<pid_t>& group) {
     const Leftover& process = processes_.at(pid);
     std::optional<Input> input;
-    if (!process.files.contains(STDIN_FILENO)) input.emplace();
+    if (has_closed_input(pid)) input.emplace();
     for (const auto& [number, file] : process.files) {
       if (!file.reads || is_jobs_stream(file) || name_space_.contains(file.id.mount)) continue;
       const Probe probe(pid, number);

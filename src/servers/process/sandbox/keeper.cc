@@ -172,7 +172,7 @@ class Keeper {
   Result<void> watch() {
     std::array<pollfd, 2> sources{{{socket_, POLLIN}, {child_signals_.get(), POLLIN}}};
     while (!reap()) {
-      const int usual = meter_ ? kMeterMilliseconds : -1;
+      const int usual = meter_ || status_ ? kMeterMilliseconds : -1;
       const int pause = stragglers_ ? static_cast<int>(stragglers_->pause().count()) : usual;
       poll(sources.data(), sources.size(), meter_ ? std::min(pause, usual) : pause);
       if (sources[0].revents != 0) {
@@ -191,6 +191,8 @@ class Keeper {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   Result<void> fork_command(const std::array<int, 3>& streams, int gate) {
     DescriptorPair sockets = WICK_TRY(make_note_sockets());
     command_ = fork_into(0);
@@ -238,6 +240,10 @@ class Keeper {
       return {};
     }
     if (order.kind == Note::Kind::signal_all) paused_ = order.value == SIGSTOP;
+    if (order.kind == Note::Kind::signal) {
+      if (reap(); stragglers_) stragglers_->before_signal(order.value);
+      if (order.value == SIGTERM || order.value == SIGHUP) grace_ends_ = Clock::now() + grace_;
+    }
     // A signal is for the command's process group, as a terminal's is.
     kill(order.kind == Note::Kind::signal ? -command_ : -1, order.value);
     return {};
@@ -253,6 +259,7 @@ class Keeper {
 
   Result<void> start(const std::vector<Descriptor>& cgroup) {
     const proto::Plan plan = read_plan(plan_.get());
+    grace_ = std::chrono::milliseconds(plan.grace_ms());
     if (!plan.segments().empty()) WICK_TRY(show_segments(plan));
     if (plan.gpus() != 0) WICK_TRY(show_gpus(plan, all_segments_.get()));
     if (const std::string& index = plan.index_file(); !index.empty()) {
@@ -293,11 +300,12 @@ class Keeper {
     for (int status = 0; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
       if (pid == command_ && !status_) status_ = status;
       input_tracer_.note_exit(pid, status);
+      if (stragglers_) stragglers_->note_exit(pid, status);
     }
     if (!status_ || pid < 0) return status_.has_value();
     input_tracer_.stop();
     if (terminating_) return false;
-    if (!WIFEXITED(*status_)) return true;
+    if (!WIFEXITED(*status_)) return Clock::now() >= grace_ends_ || kill(-command_, 0) != 0;
     if (!stragglers_) {
       stragglers_.emplace(std::array{outputs_[0].get(), outputs_[1].get()}, streams_);
       std::ignore = send_note(socket_, {.kind = Note::Kind::command_exited});
@@ -342,6 +350,8 @@ class Keeper {
   pid_t command_ = 0;
   std::optional<int> status_;
   bool terminating_ = false;
+  Clock::duration grace_ = {};
+  Clock::time_point grace_ends_;  // For those who were asked to end together with the command.
   bool paused_ = false;
   DescriptorPair outputs_;
   JobStreams streams_{};

@@ -36,6 +36,8 @@ constexpr std::array kWaits = {
     SYS_epoll_pwait, SYS_epoll_pwait2,    SYS_accept, SYS_accept4,       SYS_recvfrom,
     SYS_recvmsg,     SYS_recvmmsg,        SYS_msgrcv, SYS_semop,         SYS_semtimedop,
     SYS_flock,       SYS_mq_timedreceive};
+constexpr std::array kCrashes = {SIGSEGV, SIGABRT, SIGBUS, SIGFPE, SIGILL};
+constexpr std::array kRequestsToEnd = {SIGTERM, SIGINT, SIGHUP};
 constexpr std::array kTransfers = {SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_splice};
 
 bool is_resting(const fs::path& thread, const std::string& status) {
@@ -95,7 +97,7 @@ bool Stragglers::may_be_killed() {
   const bool others_are_due = at_rest || worked_ > kPatience;
   if (!others_are_due && !awaits_filter_) return false;
 
-  const Filters filters = find_filters(streams_);
+  const Filters& filters = filters_ = find_filters(streams_);
   const auto works = [&](pid_t pid) { return working.contains(pid); };
   // A filter that is exiting has closed its files, and so looks like any other process that is working.
   if (std::exchange(awaits_filter_, !filters.members.empty()) && !awaits_filter_ && !at_rest) {
@@ -119,8 +121,23 @@ bool Stragglers::may_be_killed() {
   if (std::exchange(unread_, filters.unread) != filters.unread) idled_ = lasted_ = {};
   if (!held_up) lasted_ += step;
   if (!held_up && std::ranges::none_of(filters.members, works)) idled_ += step;
-  if (idled_ > kPatienceWithIdleFilter || lasted_ > kPatienceWithBusyFilter) stuck_filter_ = filters.name;
-  return stuck_filter_.has_value();
+  if (idled_ <= kPatienceWithIdleFilter && lasted_ <= kPatienceWithBusyFilter) return false;
+  stuck_filter_ = filters.name;
+  return true;
+}
+
+void Stragglers::before_signal(int signal) {
+  filters_ = find_filters(streams_);
+  signalled_ = true;
+  // A filter may obey such a request by stopping early, with status 0.
+  if (!filters_.members.empty() && std::ranges::count(kRequestsToEnd, signal) > 0)
+    stuck_filter_ = filters_.name;
+}
+
+void Stragglers::note_exit(pid_t pid, int status) {
+  const bool has_crashed = WIFSIGNALED(status) && std::ranges::count(kCrashes, WTERMSIG(status)) > 0;
+  if ((has_crashed || (signalled_ && status != 0)) && std::ranges::count(filters_.members, pid) > 0)
+    stuck_filter_ = filters_.name;
 }
 
 std::chrono::milliseconds Stragglers::pause() const {

@@ -15,17 +15,21 @@ namespace wick::process {
 class Stragglers {
  public:
   // `outputs` are the reading ends of the pipes that take the job's output and errors.
-  Stragglers(std::array<int, 2> outputs, const JobStreams& streams) : outputs_(outputs), streams_(streams) {}
+  Stragglers(std::array<int, 2> outputs, const JobStreams& streams)
+      : outputs_(outputs), streams_(streams), filters_(find_filters(streams)) {}
 
   // Whether all that are left may be killed. It kills the others itself if a filter is waiting for them.
   bool may_be_killed();
+  // A filter that ends of a crash, or of a signal that was sent to the job, has not finished.
+  void before_signal(int signal);
+  void note_exit(pid_t pid, int status);
   // Until the keeper should ask again.
   std::chrono::milliseconds pause() const;
   // Whether they would have been killed by now, but for a filter.
   bool awaits_filter() const { return awaits_filter_; }
   // Whether one that is no filter was to be killed while it was working.
   bool cut_off() const { return cut_off_; }
-  // The name of a filter that was given up.
+  // The name of a filter that was given up, or has not finished.
   const std::optional<std::string>& stuck_filter() const { return stuck_filter_; }
 
   static constexpr std::chrono::seconds kPatience{10};
@@ -38,6 +42,8 @@ class Stragglers {
 
   std::array<int, 2> outputs_;
   JobStreams streams_;
+  Filters filters_;  // As they were last found.
+  bool signalled_ = false;
   std::optional<uint64_t> switches_at_rest_;
   bool still_ = false;
   Clock::time_point began_ = Clock::now();
