@@ -17,6 +17,8 @@ enum class Gate : ProtocolVersion {
   checked_commands = 4,
   // Each entry's writes go into a digest, which members compare.
   state_digests = 4,
+  // A group keeps a copy of each symlink or link that is moved to another.
+  handovers = 5,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
 };
