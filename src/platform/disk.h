@@ -20,7 +20,8 @@ namespace wick {
 enum class DiskPriority : uint8_t { log, read, write, repair, scrub };
 
 // Errors are `no_space`, `not_found`, `corrupt` or `io`, or `unavailable` if too many requests of a later
-// priority are waiting. After a failed sync, what was written is unknown.
+// priority are waiting. After a failed sync, what was written is unknown. Linux then keeps the pages that it
+// could not write as if it had, even for the next process, and later syncs succeed.
 class DiskFile {
  public:
   virtual ~DiskFile() = default;
@@ -33,8 +34,10 @@ class DiskFile {
                              DiskPriority priority = DiskPriority::log) = 0;
   virtual Result<void> sync() = 0;
   virtual Result<void> truncate(uint64_t size) = 0;
-  // Frees the memory in which the system keeps what has been synced.
-  virtual void uncache() {}
+  // Makes the next reads of what has been synced in this range come from the device, and not from memory.
+  virtual void uncache(uint64_t offset, uint64_t size) = 0;
+  // False once the file has been removed or replaced, so that no later start would find it. Syncs fail then.
+  virtual Result<bool> has_its_name() = 0;
 };
 
 // One change to an ordered store; no value means erase.

@@ -121,6 +121,14 @@ void Racked::fill(size_t count) {
   ASSERT_TRUE(gets_third_copies(cluster));
 }
 
+void Racked::restart(bool reboot, const std::function<void()>& meanwhile) {
+  for (const std::string& name : cluster.names(Role::server))
+    reboot ? cluster.machine(name).lose_power() : cluster.kill(name);
+  meanwhile();
+  for (const std::string& name : cluster.names(Role::server)) cluster.start(name);
+  cluster.wait_until_serving();
+}
+
 void Racked::expect_whole() {
   ASSERT_TRUE(gets_third_copies(cluster));
   expect_two_good_copies(cluster, saved);

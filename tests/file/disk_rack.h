@@ -56,6 +56,9 @@ struct Racked {
   void save_more(size_t count, size_t size = 2 * kChunk + 100);
   // The same, and waits for their third copies.
   void fill(size_t count = 45);
+  // Stops every server at once, runs `meanwhile`, and starts them. With `reboot`, their caches are emptied
+  // too.
+  void restart(bool reboot, const std::function<void()>& meanwhile = [] {});
   // Every listed holder is asked for every byte.
   void expect_whole();
   int64_t count(const char* counter) { return cluster.world().total(counter); }

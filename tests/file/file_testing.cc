@@ -3,6 +3,7 @@
 #include "client/files/file_cache.h"
 #include "client/locate/locator.h"
 #include "platform/random.h"
+#include "protocol/scrub.wick.h"
 
 namespace wick::test {
 namespace {
@@ -132,6 +133,27 @@ bool becomes_whole(SimCluster& cluster) {
 
 bool gets_third_copies(SimCluster& cluster) {
   return cluster.wait_until_serving() && becomes(cluster, [&] { return short_of_third_copy(cluster) == 0; });
+}
+
+bool scrub(SimCluster& cluster) {
+  proto::ScrubRequest request;
+  request.set_id(cluster.loop().random_below(UINT64_MAX));
+  bool is_sound = true;
+  for (const std::string& name : cluster.names(Role::server)) {
+    const Port port = must(Port::from_wire(cluster.config(name).server_record().port()));
+    Result<proto::ScrubState> state;
+    const auto has_ended = [&] {
+      state = proto::ScrubberStub(cluster.client().session.kernel())
+                  .scrub(cluster.keys().server_pass(), request, {cluster.client().deadline(), port});
+      return state && state->done() && state->mending() == 0;
+    };
+    is_sound &= cluster.eventually(has_ended, 3min) && state->unmendable() == 0;
+  }
+  return is_sound;
+}
+
+void destroy(SimCluster& cluster, const Saved& saved) {
+  must(object::destroy(cluster.client().session.kernel(), saved.file.capability, kNever));
 }
 
 uint64_t volume_bytes(SimCluster& cluster, const std::string& server) {

@@ -53,6 +53,9 @@ uint64_t short_of_third_copy(SimCluster& cluster);
 bool becomes(SimCluster& cluster, const std::function<bool()>& holds, Duration patience = 3min);
 bool becomes_whole(SimCluster& cluster);
 bool gets_third_copies(SimCluster& cluster);
+// As `wick server scrub`. False if some copy could not be mended.
+bool scrub(SimCluster& cluster);
+void destroy(SimCluster& cluster, const Saved& saved);
 uint64_t volume_bytes(SimCluster& cluster, const std::string& server);
 uint64_t volume_bytes(SimCluster& cluster);
 

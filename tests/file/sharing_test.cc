@@ -1,5 +1,6 @@
 // The versions of a file share the chunks that they have in common, and each outlives the others.
 #include "file/file_testing.h"
+#include "protocol/file.wick.h"
 
 namespace wick::test {
 namespace {
@@ -15,11 +16,6 @@ std::vector<Saved> versions(SimCluster& cluster, size_t count) {
                        all.size() % 2 ? all.back().data.size() : all.size() * kChunk, "edit"));
   }
   return all;
-}
-
-void destroy(SimCluster& cluster, const Saved& saved) {
-  must(
-      object::destroy(cluster.client().session.kernel(), saved.file.capability, cluster.client().deadline()));
 }
 
 TEST(Sharing, AnEditOrAnAppendStoresAboutOneChunk) {
@@ -86,14 +82,15 @@ TEST(Sharing, AnEditIsSavedWhileAHolderOfItsBaseIsDown) {
   });
 }
 
-// A reader takes alternate chunks from each holder, so it needs both orders to see all the damage.
-void read_from_both_holders(SimCluster& cluster, Saved saved) {
-  files::Content content = must(files::OpenFile::from(saved.file)).content;
-  for (int order = 0; order < 2; ++order) {
-    EXPECT_TRUE(reads_as(Fresh(cluster).client(), saved.file, saved.data));
-    std::swap(content.places[0], content.places[1]);
-    saved.file.content = content.wire();
-  }
+void complain_of_every_chunk(SimCluster& cluster, const std::string& holder, const Saved& saved) {
+  const files::OpenFile file = must(files::OpenFile::from(saved.file));
+  proto::ReadRequest request;
+  request.set_complaint(true);
+  for (uint32_t child = 0; child < file.shape().count(0); ++child)
+    (*request.add_chunks() = file.request_for(file.content.root)).set_child(child);
+  const Port port = must(Port::from_wire(cluster.config(holder).server_record().port()));
+  must(proto::StorageStub(cluster.client().session.kernel())
+           .read({port}, request, {cluster.client().deadline()}));
 }
 
 void check_that_seen_damage_is_not_lent(uint64_t seed) {
@@ -116,20 +113,32 @@ void check_that_seen_damage_is_not_lent(uint64_t seed) {
         if (name != "OWNER") machine.flip_disk_bits("volumes/" + name, 5);
     });
     const Saved second = edit(cluster.client(), first, 0, "edit");
-    const auto borrowed = [&] { return cluster.world().total("file_chunks_borrowed_total"); };
-    const int64_t when_unseen = borrowed();
+    const auto borrowed = [&] {
+      return cluster.machine(holders[0]).loop().counter("file_chunks_borrowed_total");
+    };
     ASSERT_TRUE(gets_third_copies(cluster));
+    const int64_t when_unseen = borrowed();
 
-    // Only the first version is read, and so only that is mended.
     EXPECT_FALSE(has_two_good_copies(cluster, first));
-    read_from_both_holders(cluster, first);
-    const auto mended = [&] { return cluster.world().total("file_blobs_mended_total"); };
-    ASSERT_TRUE(becomes(cluster, [&] { return mended() > 0; }));
     EXPECT_FALSE(has_two_good_copies(cluster, second));
-    const int64_t before = borrowed();
-    const Saved third = edit(cluster.client(), second, 0, "more");
-    EXPECT_LT(borrowed() - before, when_unseen);
+    const auto draft = Files(cluster.client()).draft(&second.file);
+    must(draft->write(0, "more"));
+    // Only the first version is complained of. The other disks stall, so that nothing is mended yet.
+    for (const std::string& name : cluster.names(Role::server)) {
+      if (name != holders[0]) cluster.machine(name).stall_disk(300ms);
+    }
+    complain_of_every_chunk(cluster, holders[0], first);
+    Threads saving(cluster.loop());
+    Saved third{{}, "more" + second.data.substr(4)};
+    saving.spawn([&] { third.file = must(Files(cluster.client()).commit(must(draft->upload()))); });
+    cluster.loop().sleep_for(100ms);
+    EXPECT_GT(borrowed(), when_unseen);
+    EXPECT_LT(borrowed(), 2 * when_unseen);
+    saving.join();
     EXPECT_TRUE(has_two_good_copies(cluster, third));
+    const int64_t scrubs_before = scrubs();
+    EXPECT_TRUE(becomes(cluster, [&] { return bool(has_two_good_copies(cluster, second)); }));
+    EXPECT_EQ(scrubs(), scrubs_before);
   });
 }
 

@@ -31,6 +31,21 @@ Result<int> count_keys(StoreReader& reader) {
   return count;
 }
 
+TEST_P(DiskTest, AFileThatHasLostItsNameCannotBeSynced) {
+  run_with_disk([](Loop&, Disk& disk) {
+    const auto file = disk.open_file("folder/file").value();
+    const std::array piece{Bytes("bytes")};
+    EXPECT_TRUE(file->write(0, piece, true));
+    EXPECT_EQ(file->has_its_name(), true);
+    ASSERT_TRUE(disk.remove("folder"));
+    EXPECT_EQ(file->has_its_name(), false);
+    EXPECT_FALSE(file->write(0, piece, true));
+    ASSERT_TRUE(disk.open_file("folder/file"));
+    EXPECT_EQ(file->has_its_name(), false);
+    EXPECT_FALSE(file->sync());
+  });
+}
+
 TEST(LinuxStore, ItsCacheFollowsWhatIsStoredAndNotWhatWasWritten) {
   const ScratchFolder folder;
   const auto loop = LinuxLoop::create();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/sim/memory_disk.h"
 #include "platform/sim/world.h"
 #include "support/expect.h"
 
@@ -45,6 +46,14 @@ class LogOnDisk : public testing::Test {
   void spoil(int number, uint64_t frame) {
     must(file(number)->write(frame * kSector + 40, std::array{Bytes("?")}, true));
   }
+  void fail_to_append(WriteAheadLog& log, char letter) {
+    auto& disk = dynamic_cast<sim::MemoryDisk&>(machine_.disk());
+    disk.set_pool_full(true);
+    EXPECT_CODE(log.append(Bytes(std::string(10 * kSector, letter)), std::isupper(letter) != 0),
+                Code::no_space);
+    disk.set_pool_full(false);
+  }
+  void forget_cache() { dynamic_cast<sim::MemoryDisk&>(machine_.disk()).lose_power(); }
   bool set_aside() { return !must(machine_.disk().list("replica/log.damaged")).empty(); }
 
   std::unique_ptr<sim::World> world_ = sim::World::create(1);
@@ -58,6 +67,33 @@ TEST_F(LogOnDisk, KeepsTheFramesOfItsLastTwoTurns) {
     write("gHi");
     EXPECT_EQ(read(), "EfgHi");
     EXPECT_FALSE(set_aside());
+  });
+}
+
+TEST_F(LogOnDisk, AFrameWhoseSyncFailedLeavesNoHoleBeforeLaterOnes) {
+  run([&] {
+    write("ab");
+    for (const char letter : std::string_view("cdefGHIJ")) {
+      WriteAheadLog log =
+          must(WriteAheadLog::open(machine_.loop(), machine_.disk(), [](std::string_view) {}));
+      fail_to_append(log, letter);
+      write("z");
+      const std::string acknowledged = read();
+      forget_cache();
+      EXPECT_EQ(read(), acknowledged);
+      EXPECT_TRUE(acknowledged.ends_with('z'));
+    }
+    EXPECT_FALSE(set_aside());
+  });
+}
+
+TEST_F(LogOnDisk, AHoleThatTheCacheStillHidesIsFilledFromIt) {
+  run([&] {
+    write("abc");
+    ASSERT_EQ(dynamic_cast<sim::MemoryDisk&>(machine_.disk()).rot(std::string(100, 'b')), 1);
+    EXPECT_EQ(read(), "abc");
+    forget_cache();
+    EXPECT_EQ(read(), "abc");
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -20,6 +21,18 @@ constexpr size_t kLargestReadOnLoop = 64 << 10;
 constexpr size_t kLargestReadInSpareTime = 256 << 10;
 // Linux may ignore the rest of any longer advice.
 constexpr size_t kLongestAdvice = 256 << 10;
+// Linux caches a file in pieces of up to this size, and drops only whole ones.
+constexpr uint64_t kLargestFolio = 2 << 20;
+
+using FileId = std::tuple<uint32_t, uint32_t, uint64_t>;
+
+// It asks for no times, since Linux would then record finer ones at each write.
+Result<FileId> identify(int at, const std::string& name) {
+  struct statx found{};
+  if (statx(at, name.c_str(), AT_EMPTY_PATH, STATX_INO, &found) != 0)
+    return system_error("cannot find " + name);
+  return FileId(found.stx_dev_major, found.stx_dev_minor, found.stx_ino);
+}
 
 // Tells what Linux has cached of a file. Trying a read with `RWF_NOWAIT` would not do, since that starts the
 // disk.
@@ -118,8 +131,14 @@ class LinuxFile final : public DiskFile {
     });
   }
 
-  void uncache() override {
-    loop_.offload([this] { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); });
+  void uncache(uint64_t offset, uint64_t size) override {
+    const uint64_t first = offset / kLargestFolio * kLargestFolio;
+    const uint64_t end = (offset + size) / kLargestFolio * kLargestFolio + kLargestFolio;
+    loop_.offload([&] { posix_fadvise(file_.get(), first, end - first, POSIX_FADV_DONTNEED); });
+  }
+
+  Result<bool> has_its_name() override {
+    return offloaded(loop_, [this] { return has_its_name_now(); });
   }
 
  private:
@@ -160,8 +179,20 @@ class LinuxFile final : public DiskFile {
     return {};
   }
 
+  Result<bool> has_its_name_now() const {
+    const Result<FileId> named = identify(AT_FDCWD, name_);
+    if (!named) return named.error().code == Code::not_found ? Result<bool>(false) : fail(named.error());
+    return *named == WICK_TRY(identify(file_.get(), ""));
+  }
+
   Result<void> sync_now() const {
-    if (fdatasync(file_.get()) != 0) return failure("sync");
+    if (fdatasync(file_.get()) != 0) {
+      const int error = errno;
+      // The file system takes these pages for written, so neither a read nor the next write may find them.
+      posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+      return failure("sync", error);
+    }
+    if (!WICK_TRY(has_its_name_now())) return fail(Code::io, name_ + " was removed or replaced while in use");
     return {};
   }
 

@@ -2,6 +2,7 @@
 // off the loop only if it would have had to.
 #include "platform/linux/rocks_store.h"
 
+#include <fcntl.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
@@ -267,6 +268,12 @@ class RocksStore final : public Store {
     options.fill_cache = false;
     WICK_TRY(reread());
     return offloaded(loop_, [&] {
+      std::vector<rocksdb::LiveFileMetaData> tables;
+      db_->GetLiveFilesMetaData(&tables);
+      for (const rocksdb::LiveFileMetaData& table : tables) {
+        const Descriptor file(open((table.db_path + table.name).c_str(), O_RDONLY | O_CLOEXEC));
+        posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+      }
       return check(TableReads::blaming_reads([&] { return db_->VerifyChecksum(options); }));
     });
   }

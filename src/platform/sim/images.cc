@@ -9,18 +9,22 @@ namespace wick::sim {
 namespace {
 
 constexpr uint64_t kSector = 512;
+constexpr uint64_t kPage = 4096;
 // A real store flushes by itself when its memory fills.
 constexpr size_t kMostUnflushedBatches = 4096;
 
 }  // namespace
 
 void FileImage::write(uint64_t offset, std::string data) {
+  on_device_.erase(on_device_.lower_bound(offset / kPage * kPage),
+                   on_device_.lower_bound(offset + data.size()));
   std::string replaced = offset < bytes_.size() ? bytes_.substr(offset, data.size()) : "";
   unsynced_.push_back({offset, std::move(data), std::move(replaced), bytes_.size()});
   put(offset, *unsynced_.back().data);
 }
 
 void FileImage::truncate(uint64_t size) {
+  on_device_.erase(on_device_.lower_bound(size), on_device_.end());
   unsynced_.push_back({size, std::nullopt, size < bytes_.size() ? bytes_.substr(size) : "", bytes_.size()});
   bytes_.resize(size);
 }
@@ -30,6 +34,34 @@ void FileImage::make_durable(uint64_t changes) {
 }
 
 void FileImage::crash(Random& random) {
+  tear_unsynced(random);
+  uncache(0, size());
+}
+
+void FileImage::fail_sync(Random& random) {
+  const std::string cached = bytes_;
+  tear_unsynced(random);
+  bytes_.resize(cached.size());
+  for (uint64_t page = 0; page < size(); page += kPage) {
+    if (bytes_.compare(page, kPage, cached, page, kPage) != 0) on_device_[page] = bytes_.substr(page, kPage);
+  }
+  bytes_ = cached;
+}
+
+void FileImage::rot(uint64_t offset) {
+  const uint64_t page = offset / kPage * kPage;
+  on_device_.try_emplace(page, bytes_.substr(page, kPage)).first->second.at(offset - page) =
+      static_cast<char>(~bytes_.at(offset));
+}
+
+void FileImage::uncache(uint64_t offset, uint64_t size) {
+  for (auto page = on_device_.lower_bound(offset / kPage * kPage);
+       page != on_device_.end() && page->first < std::min(offset + size, this->size());
+       page = on_device_.erase(page))
+    put(page->first, std::string_view(page->second).substr(0, this->size() - page->first));
+}
+
+void FileImage::tear_unsynced(Random& random) {
   for (const Change& change : unsynced_ | std::views::reverse) {
     bytes_.resize(change.old_size);
     put(change.offset, change.replaced);

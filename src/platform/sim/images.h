@@ -22,10 +22,16 @@ class FileImage {
 
   // Changes are counted, so that a sync covers only those made before it began.
   uint64_t changes() const { return durable_ + unsynced_.size(); }
+  bool is_synced() const { return unsynced_.empty(); }
   void make_durable(uint64_t changes);
 
   void crash(Random& random);
   void flip_bit(Random& random);
+  // As in Linux, the unsynced changes stay readable, and no later sync writes those that did not get through.
+  void fail_sync(Random& random);
+  // Spoils a byte on the device. Reads do not show that until its page has been dropped.
+  void rot(uint64_t offset);
+  void uncache(uint64_t offset, uint64_t size);
 
  private:
   struct Change {
@@ -37,9 +43,11 @@ class FileImage {
 
   void put(uint64_t offset, std::string_view data);
   void tear(const Change& change, Random& random);
+  void tear_unsynced(Random& random);
 
   std::string bytes_;
   std::deque<Change> unsynced_;
+  std::map<uint64_t, std::string> on_device_;  // By offset, the pages that differ from their cached copies.
   uint64_t durable_ = 0;
 };
 

@@ -19,6 +19,8 @@ constexpr double kWriteStallChance = 0.005;
 
 Duration time_to_move(uint64_t bytes) { return Duration(bytes / 2); }  // 2 GB/s.
 
+std::unexpected<Error> pool_is_full() { return fail(Code::no_space, "the disk's pool is full"); }
+
 std::string as_folder(std::string_view name) {
   return std::string(name) + (name.empty() || name.ends_with('/') ? "" : "/");
 }
@@ -27,7 +29,8 @@ std::string as_folder(std::string_view name) {
 
 class MemoryDisk::OpenFile final : public DiskFile {
  public:
-  OpenFile(MemoryDisk& disk, std::shared_ptr<FileImage> image) : disk_(disk), image_(std::move(image)) {}
+  OpenFile(MemoryDisk& disk, std::string_view name, std::shared_ptr<FileImage> image)
+      : disk_(disk), name_(name), image_(std::move(image)) {}
 
   uint64_t size() const override { return image_->bytes().size(); }
 
@@ -59,16 +62,29 @@ class MemoryDisk::OpenFile final : public DiskFile {
     return {};
   }
 
+  void uncache(uint64_t offset, uint64_t count) override { image_->uncache(offset, count); }
+
+  Result<bool> has_its_name() override {
+    const auto named = disk_.images_.find(name_);
+    return named != disk_.images_.end() && std::get_if<FileImage>(named->second.get()) == image_.get();
+  }
+
  private:
   Result<void> sync_taking(Duration time) {
     const uint64_t changes = image_->changes();
     disk_.take_time(time);
     WICK_TRY(disk_.require_working());
+    if (disk_.pool_full_ && !image_->is_synced()) {
+      image_->fail_sync(disk_.random_);
+      return pool_is_full();
+    }
     image_->make_durable(changes);
+    if (!WICK_TRY(has_its_name())) return fail(Code::io, name_ + " was removed or replaced while in use");
     return {};
   }
 
   MemoryDisk& disk_;
+  std::string name_;
   std::shared_ptr<FileImage> image_;
 };
 
@@ -174,7 +190,7 @@ Result<std::shared_ptr<Kind>> MemoryDisk::open(std::string_view name) {
 
 Result<std::unique_ptr<DiskFile>> MemoryDisk::open_file(std::string_view name) {
   auto image = WICK_TRY(open<FileImage>(name));
-  return std::make_unique<OpenFile>(*this, std::move(image));
+  return std::make_unique<OpenFile>(*this, name, std::move(image));
 }
 
 Result<std::unique_ptr<Store>> MemoryDisk::open_store(std::string_view name) {
@@ -217,7 +233,8 @@ Result<DiskSpace> MemoryDisk::space(std::string_view /*folder*/) {
 
 Result<void> MemoryDisk::self_test() {
   take_time(kSyncTime);
-  return require_working();
+  WICK_TRY(require_working());
+  return pool_full_ ? pool_is_full() : Result<void>();
 }
 
 Result<void> MemoryDisk::require_working() const {
@@ -240,6 +257,19 @@ void MemoryDisk::flip_bits(std::string_view name_prefix, int count) {
   }
 }
 
+int MemoryDisk::rot(std::string_view bytes) {
+  int places = 0;
+  for (const auto& [name, image] : images_) {
+    FileImage* const file = std::get_if<FileImage>(image.get());
+    if (file == nullptr) continue;
+    for (size_t at = file->bytes().find(bytes); at < file->size(); at = file->bytes().find(bytes, at + 1)) {
+      file->rot(at);
+      ++places;
+    }
+  }
+  return places;
+}
+
 MemoryDisk::Images MemoryDisk::copy_of(const Images& images) {
   Images copy;
   for (const auto& [name, image] : images) copy[name] = std::make_shared<Image>(*image);
@@ -257,7 +287,7 @@ std::vector<std::string> MemoryDisk::names_at(std::string_view name) const {
 }
 
 uint64_t MemoryDisk::used() const {
-  uint64_t sum = 0;
+  uint64_t sum = used_by_others_;
   for (const auto& [name, image] : images_)
     sum += std::visit([](const auto& kind) { return kind.size(); }, *image);
   return sum;

@@ -31,9 +31,14 @@ class MemoryDisk final : public Disk {
   void flip_bits(std::string_view name_prefix, int count);
   void stall(Duration time) { stalled_until_ = loop_.now() + time; }
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
+  void set_used_by_others(uint64_t bytes) { used_by_others_ = bytes; }
   void set_delay(Duration for_each_call) { delay_ = for_each_call; }
   // While it is, its files can be neither read nor written.
   void set_broken(bool broken) { broken_ = broken; }
+  // As a thin volume whose pool is full: it shows room and takes writes, but their syncs give `no_space`.
+  void set_pool_full(bool full) { pool_full_ = full; }
+  // Spoils these bytes wherever a file has them, on the device only. Returns in how many places.
+  int rot(std::string_view bytes);
 
  private:
   class OpenFile;
@@ -60,6 +65,8 @@ class MemoryDisk final : public Disk {
   Instant stalled_until_;
   Duration delay_{};
   bool broken_ = false;
+  bool pool_full_ = false;
+  uint64_t used_by_others_ = 0;
   std::optional<uint64_t> capacity_;
 };
 

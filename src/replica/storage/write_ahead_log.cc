@@ -78,6 +78,24 @@ bool has_frame_after(const Chain& chain, const ParsedFrame& last) {
   return false;
 }
 
+// The cache may show frames whose sync failed. They are written again and not just dropped, because 0.3.0
+// went on to acknowledge others behind them.
+Result<Chain> read_durable_chain(DiskFile& file) {
+  Chain cached = WICK_TRY(read_chain(file));
+  file.uncache(0, file.size());
+  const Result<Bytes> durable = file.read(0, file.size());
+  const std::string_view frames = cached.file.view().substr(0, round_up(cached.end, kSector));
+  const uint64_t same = durable ? std::ranges::mismatch(frames, durable->view()).in1 - frames.begin() : 0;
+  if (durable && same == frames.size()) return cached;
+  // After a failed sync, ext4 may be unable to read the end of a file until that has been cut off.
+  if (!durable && !cached.frames.empty() && !has_frame_after(cached, cached.frames.back()))
+    WICK_TRY(file.truncate(frames.size()));
+  const uint64_t from = same / kSector * kSector;
+  std::ignore = file.write(from, std::array{cached.file.slice(from, frames.size() - from)}, true);
+  file.uncache(0, file.size());
+  return read_chain(file);
+}
+
 bool damaged(const Chain& older, const Chain& newer) {
   if (newer.frames.empty()) return !older.file.empty() || !newer.file.empty();
   const ParsedFrame& last = newer.frames.back();
@@ -94,7 +112,7 @@ Result<WriteAheadLog> WriteAheadLog::open(Loop& loop, Disk& disk, const Visitor&
   const Result<void> read = outlast_failure(loop, disk, consent, [&]() -> Result<void> {
     for (size_t i = 0; i < 2; ++i) {
       log.files_[i] = WICK_TRY(disk.open_file(fmt::format("{}/{}", kLogFolder, i)));
-      chains[i] = WICK_TRY(read_chain(*log.files_[i]));
+      chains[i] = WICK_TRY(read_durable_chain(*log.files_[i]));
     }
     return {};
   });
@@ -147,16 +165,19 @@ Result<void> WriteAheadLog::append(const Bytes& payload, bool turn) {
   DiskFile& file = *files_[which];
   const uint64_t offset = turn ? 0 : offset_;
   const uint64_t end = round_up(offset + kHeaderSize + payload.size(), kSector);
-  // Growing a file makes a sync write its metadata too, so it grows in large steps.
-  const uint64_t growth = end > file.size() ? std::clamp(file.size(), kLeastGrowth, kMostGrowth) : 0;
+  // Growing a file makes a sync write its metadata too, so it grows in large steps while there is room.
+  const uint64_t growth =
+      end > file.size() && !has_failed_ ? std::clamp(file.size(), kLeastGrowth, kMostGrowth) : 0;
   const uint64_t padding = end - offset - kHeaderSize - payload.size();
   const std::array pieces{Bytes(std::move(header)), payload, zeros_.slice(0, padding + growth)};
   if (const Result<void> written = file.write(offset, pieces, true); !written) {
     // Writing a part of a block reads it first. Nothing from here on is needed, so a bad sector can be cut
-    // off.
-    if (is_disk_failure(written.error().message)) std::ignore = file.truncate(offset);
+    // off. So can the blocks that a file system wrongly takes for written after a failed sync.
+    std::ignore = file.truncate(offset);
+    has_failed_ = true;
     return written;
   }
+  has_failed_ = false;
   current_ = which;
   offset_ = end;
   ++sequence_;

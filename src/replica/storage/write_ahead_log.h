@@ -46,7 +46,8 @@ class WriteAheadLog {
   size_t current_ = 0;
   uint64_t offset_ = 0;
   uint64_t salt_ = 0;
-  uint64_t sequence_ = 0;  // The sequence number of the last frame.
+  uint64_t sequence_ = 0;    // The sequence number of the last frame.
+  bool has_failed_ = false;  // The last append did.
   Bytes zeros_;
 };
 

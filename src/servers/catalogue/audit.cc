@@ -59,7 +59,9 @@ void Audit::run() {
     const uint64_t now = is_steady() ? holdings_.stamp_now() : inherited_time();
     // A failure only puts off erasing. An idle server commits nothing, since all its stamps are below the
     // horizon already.
-    if (now > horizon_ + kReceiptLife.count() && horizon_ <= holdings_.newest_stamp())
+    // Hurried rounds may come twice a second, so they commit nothing until it would pass some blob's stamp.
+    const uint64_t to_pass = is_hurried() ? std::max(horizon_, std::min(oldest_unexpired_, now)) : horizon_;
+    if (now > to_pass + kReceiptLife.count() && horizon_ <= holdings_.newest_stamp())
       std::ignore = raise_horizon(now - kReceiptLife.count());
   }
 }
@@ -171,6 +173,7 @@ Result<std::string> Audit::compare_page(const std::string& from, Findings& findi
     const BlobId& blob = seal.blob.id;
     if (!in_page(blob)) continue;
     holdings_.note_stamp(seal.stamp);
+    if (seal.stamp >= listing.horizon) oldest_unexpired_ = std::min(oldest_unexpired_, seal.stamp);
     // If the wall clock was set back, a fresh blob is below the horizon. Its receipt will be renewed from it.
     const bool may_be_fresh = !is_steady() && holdings_.is_by_wall_clock(seal.stamp);
     if (!may_be_fresh) inherit(seal.stamp);
@@ -202,6 +205,7 @@ Result<Audit::Findings> Audit::survey() {
   WICK_TRY(shelves_.settle());
   const uint64_t changes = shelves_.changes();
   Findings findings;
+  oldest_unexpired_ = UINT64_MAX;
   std::string from;
   do {
     const Instant started = loop_.now();

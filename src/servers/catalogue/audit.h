@@ -59,7 +59,8 @@ class Audit {
   Restorer& restorer_;
   Repairer& repairer_;
   proto::LedgerStub ledger_;
-  uint64_t horizon_ = 0;  // Every group has committed at least this.
+  uint64_t horizon_ = 0;                    // Every group has committed at least this.
+  uint64_t oldest_unexpired_ = UINT64_MAX;  // Of the stamps that the last survey saw.
   // The newest stamp that follows on from earlier runs, and when it was seen.
   uint64_t inherited_stamp_ = 0;
   Instant inherited_at_{};

@@ -1,7 +1,9 @@
 #include "servers/catalogue/giving_way.h"
 
+#include "client/locate/locator.h"
 #include "servers/catalogue/copy_check.h"
 #include "servers/catalogue/file_table.h"
+#include "servers/catalogue/placement.h"
 #include "servers/common/growth.h"
 
 namespace wick::files {
@@ -60,7 +62,7 @@ Result<bool> GivingWay::has_surplus(GroupId group) {
       ledger_.totals(context_.keys.server_pass(), {}, context_.to_group(group, loop_.now() + kCallTime)));
   return std::ranges::any_of(totals.totals(), [&](const proto::HolderTotal& total) {
     const Places places = places_of(total);
-    return places.size() > kCopies && std::ranges::count(places, context_.self) > 0 &&
+    return is_surplus(*context_.session.locator().known(), places, context_.self) &&
            std::ranges::none_of(places, [&](ServerId server) { return is_unreliable(context_, server); });
   });
 }

@@ -11,7 +11,19 @@ namespace {
 // A file that is larger than the room there is may be mostly holes, so a copy is worth a try.
 constexpr uint64_t kSparseRoom = 1 << 30;
 
+bool share_a_machine(const proto::ClusterMap& map, ServerId one, ServerId other) {
+  const proto::ServerRecord* first = find_server(map, one);
+  const proto::ServerRecord* second = find_server(map, other);
+  return first != nullptr && second != nullptr && first->machine() == second->machine();
+}
+
 }  // namespace
+
+bool is_surplus(const proto::ClusterMap& map, const Places& places, ServerId server) {
+  const Places kept = without(places, server);
+  return places.size() > kCopies && kept.size() == kCopies &&
+         (!share_a_machine(map, kept[0], kept[1]) || share_a_machine(map, server, kept[0]));
+}
 
 double Placement::Target::fill(int64_t more) const {
   return (static_cast<double>(bytes) + static_cast<double>(more)) / static_cast<double>(disk.total());
@@ -41,11 +53,7 @@ bool Placement::must_leave(ServerId server) const {
 }
 
 size_t Placement::neighbours(ServerId server, const Places& others) const {
-  const proto::ServerRecord* record = find_server(*map_, server);
-  return std::ranges::count_if(others, [&](ServerId other) {
-    const proto::ServerRecord* beside = find_server(*map_, other);
-    return record != nullptr && beside != nullptr && record->machine() == beside->machine();
-  });
+  return std::ranges::count_if(others, [&](ServerId other) { return share_a_machine(*map_, server, other); });
 }
 
 Need Placement::need_without(const Places& places, ServerId from) const {
@@ -94,7 +102,7 @@ bool Placement::is_near_loss(const Places& places) const {
                        kCopies);
 }
 
-ServerId Placement::misplaced(const Places& places) {
+ServerId Placement::misplaced(const Places& places, uint64_t size) {
   const auto absent = [&](ServerId server) { return is_absent(server); };
   if (std::ranges::all_of(places, absent)) return 0;
   Places absent_first = places;
@@ -108,7 +116,7 @@ ServerId Placement::misplaced(const Places& places) {
   for (const ServerId server : places) {
     const Places others = without(places, server);
     if (neighbours(server, others) == 0) continue;
-    const Target* apart = target_for(places, server, 0);
+    const Target* apart = target_for(places, server, size);
     if (apart != nullptr && neighbours(apart->server.id(), others) == 0) return server;
   }
   return 0;

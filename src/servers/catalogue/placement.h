@@ -8,6 +8,9 @@
 
 namespace wick::files {
 
+// Whether the server's copy is one of three, and is not the only one that is apart from the others' machine.
+bool is_surplus(const proto::ClusterMap& map, const Places& places, ServerId server);
+
 class Placement {
  public:
   struct Target {
@@ -32,7 +35,7 @@ class Placement {
   // Whether the loss of one more server could lose the file.
   bool is_near_loss(const Places& places) const;
   // Which of a file's places to give up; 0 for none.
-  ServerId misplaced(const Places& places);
+  ServerId misplaced(const Places& places, uint64_t size);
   // What a copy in place of the one at `from` would be for.
   Need need_without(const Places& places, ServerId from) const;
   // Null if no server can take the copy.

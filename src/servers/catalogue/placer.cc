@@ -48,11 +48,12 @@ Result<proto::Surplus> Placer::relieve(const proto::Surplus& surplus) {
   if (std::cmp_greater(surplus.files_size(), kPage))
     return fail(Code::too_large, "too many files in one call");
   WICK_TRY(look());
-  const std::vector<uint64_t> files =
-      move_all({surplus.files().data(), static_cast<size_t>(surplus.files_size())},
-               [&](const Places& places, uint64_t) {
-                 return std::ranges::count(places, surplus.server()) > 0 ? surplus.server() : 0;
-               });
+  const std::vector<uint64_t> files = move_all(
+      {surplus.files().data(), static_cast<size_t>(surplus.files_size())},
+      [&](const Places& places, uint64_t) {
+        return std::ranges::count(places, surplus.server()) > 0 ? surplus.server() : 0;
+      },
+      Motive::safety);
   proto::Surplus moved;
   moved.mutable_files()->Add(files.begin(), files.end());
   return moved;
@@ -61,7 +62,7 @@ Result<proto::Surplus> Placer::relieve(const proto::Surplus& surplus) {
 // Returns whether it moved anything.
 Result<bool> Placer::round() {
   const proto::HolderTotals totals = WICK_TRY(look());
-  const Judge any = [&](const Places& places, uint64_t) { return placement_->misplaced(places); };
+  const Judge any = [&](const Places& places, uint64_t size) { return placement_->misplaced(places, size); };
   const Judge urgent = [&](const Places& places, uint64_t size) {
     return placement_->is_near_loss(places) ? any(places, size) : 0;
   };
@@ -79,7 +80,7 @@ uint64_t Placer::count_near_loss(const proto::HolderTotals& totals) {
   uint64_t count = 0;
   for (const proto::HolderTotal& total : totals.totals()) {
     const Places places = places_of(total);
-    if (placement_->is_near_loss(places) && placement_->misplaced(places) != 0) count += total.files();
+    if (placement_->is_near_loss(places) && placement_->misplaced(places, 0) != 0) count += total.files();
   }
   return count;
 }
@@ -98,7 +99,7 @@ Result<size_t> Placer::sweep(const Judge& judge, uint64_t near_loss) {
       after = file;
     }
     if (!page.empty() && files.size() < kFilesBetweenLooks) continue;
-    moved += move_all(std::exchange(files, {}), judge).size();
+    moved += move_all(std::exchange(files, {}), judge, Motive::safety).size();
     if (page.empty() || count_near_loss(WICK_TRY(look())) > near_loss) return moved;
   }
 }
@@ -118,7 +119,7 @@ Result<size_t> Placer::even_out() {
   const Judge helps = [&](const Places& places, uint64_t size) -> ServerId {
     const Placement::Target* to = placement_->target_for(places, from, size);
     const Places staying = without(places, from);
-    if (to == nullptr || to->disk.owes_copies() || to->room(placement_->need_without(places, from)) <= size ||
+    if (to == nullptr || to->disk.owes_copies() || to->room(Need::third_copy) <= size ||
         std::ranges::any_of(places, [&](ServerId server) { return placement_->is_absent(server); }))
       return 0;
     if (placement_->neighbours(to->server.id(), staying) > placement_->neighbours(from, staying)) return 0;
@@ -133,11 +134,11 @@ Result<size_t> Placer::even_out() {
 Result<size_t> Placer::move_page(ServerId server, std::string& cursor, const Judge& judge) {
   const auto files = WICK_TRY(group_.query(
       [&](View& view) -> Result<std::vector<uint64_t>> { return files_on(view, server, cursor, kPage); }));
-  return move_all(files, judge).size();
+  return move_all(files, judge, Motive::evenness).size();
 }
 
 // Returns those that moved.
-std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Judge& judge) {
+std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Judge& judge, Motive motive) {
   size_t disks = 0;
   for (const auto& [server, target] : placement_->targets()) disks += target.disk.disks();
   const size_t width = std::clamp(disks * kWidthForADisk, kLeastWidth, kMostWidth);
@@ -145,7 +146,7 @@ std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Ju
   Threads copying(loop_);
   copying.spawn([&] {
     std::ignore = parallel_for(loop_, files.size(), width, [&](size_t index) -> Result<void> {
-      if (Result<proto::CopyMove> move = prepare_move(files[index], judge))
+      if (Result<proto::CopyMove> move = prepare_move(files[index], judge, motive))
         *prepared.add_moves() = std::move(*move);
       loop_.yield();
       return {};
@@ -166,13 +167,14 @@ std::vector<uint64_t> Placer::move_all(std::span<const uint64_t> files, const Ju
   return moved;
 }
 
-Result<proto::CopyMove> Placer::prepare_move(uint64_t file, const Judge& judge) {
+Result<proto::CopyMove> Placer::prepare_move(uint64_t file, const Judge& judge, Motive motive) {
   const auto record = WICK_TRY(group_.query([&](View& view) { return read_record(view, file); }));
   const Content content = WICK_TRY(Content::parse(record.content()));
   const ServerId from = judge(content.places, record.size());
   if (from == 0) return fail(Code::unavailable);
   Placement::Target* to = placement_->target_for(content.places, from, record.size());
-  const Need need = placement_->need_without(content.places, from);
+  const Need need =
+      motive == Motive::evenness ? Need::third_copy : placement_->need_without(content.places, from);
   Result<proto::CopyMove> moved = fail(Code::no_space);
   if (to != nullptr) {
     to->bytes += record.size();

@@ -24,14 +24,17 @@ class Placer {
   // Which of a file's places to give up; 0 for none.
   using Judge = std::function<ServerId(const Places&, uint64_t size)>;
 
+  // Evening out uses only the room that third copies may, or it would make those give way.
+  enum class Motive : uint8_t { evenness, safety };
+
   Result<proto::HolderTotals> look();
   Result<bool> round();
   uint64_t count_near_loss(const proto::HolderTotals& totals);
   Result<size_t> sweep(const Judge& judge, uint64_t near_loss);
   Result<size_t> even_out();
   Result<size_t> move_page(ServerId server, std::string& cursor, const Judge& judge);
-  std::vector<uint64_t> move_all(std::span<const uint64_t> files, const Judge& judge);
-  Result<proto::CopyMove> prepare_move(uint64_t file, const Judge& judge);
+  std::vector<uint64_t> move_all(std::span<const uint64_t> files, const Judge& judge, Motive motive);
+  Result<proto::CopyMove> prepare_move(uint64_t file, const Judge& judge, Motive motive);
 
   ServerContext& context_;
   Loop& loop_;

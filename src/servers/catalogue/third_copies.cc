@@ -1,5 +1,6 @@
 #include "servers/catalogue/third_copies.h"
 
+#include "client/locate/locator.h"
 #include "replica/skipped_numbers.h"
 #include "servers/catalogue/catalogue_keys.h"
 #include "servers/catalogue/renewal.h"
@@ -236,7 +237,10 @@ Result<uint64_t> drop_surplus(ServerContext& context, Group& group, const proto:
   WICK_TRY(parallel_for(context.loop(), surplus.files_size(), kDropWidth, [&](size_t index) -> Result<void> {
     const uint64_t file = surplus.files(static_cast<int>(index));
     const auto record = group.query([&](View& view) { return read_record(view, file); });
-    if (!record || pair_of(*record) || bytes >= surplus.bytes()) return {};
+    if (!record || bytes >= surplus.bytes()) return {};
+    const Result<Content> content = Content::parse(record->content());
+    if (!content || !is_surplus(*context.session.locator().known(), content->places, surplus.server()))
+      return {};
     bytes += sizes[file] = record->size();
     if (Result<proto::CopyMove> drop = plan_drop(context, file, *record, surplus.server())) {
       *drops.add_moves() = std::move(*drop);

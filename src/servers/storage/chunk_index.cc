@@ -196,6 +196,10 @@ Result<void> ChunkIndex::share(std::span<const Indexed> entries) {
   return batch.empty() ? Result<void>() : watch(store_->write(batch));
 }
 
+Result<void> ChunkIndex::restore(const Seal& seal) {
+  return watch(store_->write(std::array{line_of(seal), StoreChange{unchecked_key(seal.blob.id), ""}}));
+}
+
 Result<void> ChunkIndex::set_released(Seal seal) {
   seal.released = has_unflushed_release_ = true;
   return watch(store_->write(std::array{line_of(seal)}));

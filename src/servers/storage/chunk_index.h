@@ -60,6 +60,8 @@ class ChunkIndex {
 
   // Adds lines, none of them roots, for chunks that other lines have already.
   Result<void> share(std::span<const Indexed> entries);
+  // Adds a seal whose root is in the volumes already.
+  Result<void> restore(const Seal& seal);
   Result<void> set_released(Seal seal);
   Result<void> set_checked(const BlobId& blob);
   Result<void> erase(std::span<const Indexed> entries);

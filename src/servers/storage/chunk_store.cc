@@ -83,15 +83,17 @@ void ChunkStore::keep_open() {
   }
 }
 
-// Keeps the store open until its index is damaged, or could list more.
+// Keeps the store open until its index is damaged, could list more, or lists volumes that have gone.
 void ChunkStore::tend() {
   open_ = true;
   ++openings_;
   owed_ = UINT64_MAX;
   changed_.notify_all();
   if (in_doubt()) spdlog::error("parts of {} volumes cannot be read", volumes_.gaps().size());
-  for (int turn = 1; !index_->damaged() && (turn % kTurnsBetweenRereads != 0 || !volumes_.can_read_a_gap());
-       ++turn) {
+  for (int turn = 1; !index_->damaged() && !volumes_.are_outdated(); ++turn) {
+    if (turn % kTurnsBetweenRereads == 0) {
+      if (volumes_.can_read_a_gap() || (volumes_.check_names() && volumes_.are_outdated())) break;
+    }
     if (!rest(kFlushEvery)) break;
     const bool release_waits = turn % kTurnsBeforeReleasesAreFlushed == 0 && index_->has_unflushed_release();
     if (unflushed_bytes_ < kFlushBytes && !release_waits) continue;
@@ -99,6 +101,10 @@ void ChunkStore::tend() {
     std::ignore = index_->flush();
   }
   open_ = false;
+  if (volumes_.are_outdated()) {
+    spdlog::error("volumes were removed or replaced while in use, so their disk is read again");
+    ++upsets_;
+  }
   changed_.wait_for([&] { return users_ == 0; });
 }
 
@@ -114,6 +120,7 @@ Result<void> ChunkStore::open_index() {
   index_.reset();
   index_ = std::make_unique<ChunkIndex>(loop_, index_disk_, WICK_TRY(index_disk_.open_store(index_name_)));
   std::map<VolumeId, uint64_t> ends = WICK_TRY(index_->indexed_ends());
+  was_rebuilt_ = ends.empty();
   for (const auto& [volume, end] : ends) {
     const auto found = volumes_.sizes().find(volume);
     if (found == volumes_.sizes().end() ? !volumes_.gaps().contains(volume) : found->second < end) {
@@ -195,7 +202,9 @@ Result<std::shared_ptr<void>> ChunkStore::take_room(uint64_t bytes, Need need) {
   // reserve.
   const uint64_t reserve = reserve_of(measured_.total);
   const bool has_written_much = measured_.free > free_ + reserve + reserve / 8;
-  if (loop_.now() >= measured_at_ + kMeasureEvery || has_written_much || room(need) < promised_ + 2 * bytes)
+  // Nobody waits for a third copy, and no reserve makes up for an old measurement of its room.
+  if (need == Need::third_copy || loop_.now() >= measured_at_ + kMeasureEvery || has_written_much ||
+      room(need) < promised_ + 2 * bytes)
     WICK_TRY(space());
   if (room(need) < bytes) {
     if (need == Need::ordinary && making_room_) return fail(Code::unavailable, std::string(kMakingRoom));

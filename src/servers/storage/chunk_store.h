@@ -52,6 +52,10 @@ class ChunkStore {
   Result<Access> access();
   // Rises each time the index is opened or rebuilt.
   uint64_t openings() const { return openings_; }
+  // Whether the latest opening made the index from nothing.
+  bool was_rebuilt() const { return was_rebuilt_; }
+  // Rises each time that volumes are found to have been removed or replaced.
+  uint64_t upsets() const { return upsets_; }
   // Blocks until it is above `seen`, or until the deadline.
   void await_opening(uint64_t seen, Instant deadline) {
     changed_.wait_for([&] { return openings_ > seen || closed_; }, deadline);
@@ -108,6 +112,8 @@ class ChunkStore {
   bool closed_ = false;
   Result<void> loaded_;
   uint64_t openings_ = 0;
+  bool was_rebuilt_ = false;
+  uint64_t upsets_ = 0;
   uint64_t whole_at_ = 0;
   size_t users_ = 0;
   uint64_t unflushed_bytes_ = 0;

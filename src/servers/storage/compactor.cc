@@ -18,8 +18,6 @@ constexpr size_t kMoveWidth = 64;
 struct Live {
   uint64_t bytes = 0;
   size_t chunks = 0;
-  // Only full chunks are shared, and no two of those start within one chunk's length of the volume.
-  std::vector<bool> full_chunks;
 };
 
 using Moves = std::map<VolumeId, std::deque<Indexed>>;
@@ -27,15 +25,12 @@ using Moves = std::map<VolumeId, std::deque<Indexed>>;
 Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkStore::Access& access) {
   const std::map<VolumeId, uint64_t> sizes = access.volumes().sizes();
   std::map<VolumeId, Live> live;
+  ChunkSet counted;
   WICK_TRY(access.index().visit_all(loop, [&](const Indexed& entry) {
     Live& volume = live[entry.location.volume];
     ++volume.chunks;
-    if (entry.location.size == kChunkSize) {
-      const size_t slot = entry.location.offset / kChunkSize;
-      volume.full_chunks.resize(std::max(volume.full_chunks.size(), slot + 1));
-      if (volume.full_chunks[slot]) return;
-      volume.full_chunks[slot] = true;
-    }
+    if (counted.contains(entry.location)) return;
+    counted.insert(entry.location);
     volume.bytes += kRecordHeaderSize + entry.location.size;
     // A record that begins a write stands for that write's padding, which compaction would only make again.
     if (entry.location.offset % kSectorSize == kRecordHeaderSize) volume.bytes += kSectorSize;
@@ -45,7 +40,7 @@ Result<Moves> choose_volumes(Loop& loop, ChunkStore& chunk_store, const ChunkSto
   size_t chunks = 0;
   for (const auto& [volume, size] : sizes) {
     const bool wasteful = live[volume].bytes + size / tolerated_share < size || size == 0;
-    if (access.volumes().gaps().contains(volume) ? chunk_store.in_doubt() : !wasteful) continue;
+    if (!wasteful && !access.volumes().gaps().contains(volume)) continue;
     if (chunks > 0 && chunks + live[volume].chunks > kMaxMovesPerRound) continue;
     chunks += live[volume].chunks;
     moves[volume];
@@ -58,6 +53,8 @@ Result<size_t> compact_once(Loop& loop, Holdings& holdings, Shelf& shelf) {
   // Held throughout, since a rebuilt index could point into the chosen volumes again.
   const ChunkStore::Access access = WICK_TRY(shelf.store.access());
   if (!shelf.shared_chunks.recovered()) return fail(Code::unavailable);
+  // A blob whose root lies in a gap may need chunks in any volume, although no line lists them.
+  if (shelf.store.in_doubt()) return 0;
   Moves moves = WICK_TRY(choose_volumes(loop, shelf.store, access));
   if (moves.empty()) return 0;
   const auto chosen = moves | std::views::keys;

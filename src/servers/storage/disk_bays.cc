@@ -164,8 +164,9 @@ Result<void> DiskBays::use_shelf(Bay& bay, const std::shared_ptr<WatchedDisk>& d
 
   Threads measuring(loop_);
   Result<void> health;
-  while (bay.listed && health) {
+  for (uint64_t upsets = 0; bay.listed && health;) {
     loop_.sleep_for(kLookEvery);
+    if (std::exchange(upsets, shelf->store.upsets()) != shelf->store.upsets()) on_loss_();
     if (!disk) continue;
     // The audit waits for a disk that is opening, so one that cannot be opened must go.
     health = disk->examine();

@@ -15,7 +15,7 @@ namespace wick::files {
 
 class DiskBays {
  public:
-  // `on_loss` is called just after a shelf has gone. It must not block.
+  // `on_loss` is called just after a shelf, or any of its volumes, has gone. It must not block.
   DiskBays(ServerContext& context, Shelves& shelves, DiskSource source, std::function<void()> on_loss);
 
   // It waits for no disk but the server's own folder.

@@ -57,14 +57,13 @@ Result<ShelfPointer> Gatherer::choose_home(const Parts& parts, uint64_t more, Ne
 // A chunk that is damaged is left behind. If it is needed, the seal fails for lack of it.
 Result<void> Gatherer::copy(const Indexed& line, Shelf& from, Shelf& to, Need need) {
   const std::shared_ptr<void> turn = recent_.take_turn({line.hash});
-  Result<Bytes> bytes = to.read_verified(line.blob, line.hash, DiskPriority::repair);
-  if (const std::optional<BlobId> lender = recent_.blob_with(line.hash); !bytes && lender) {
+  Result<void> there = to.confirm(line.blob, line.hash);
+  if (const std::optional<BlobId> lender = recent_.blob_with(line.hash); !there && lender) {
     WICK_TRY(to.shared_chunks.borrow(line.blob, *lender, {&line.hash, 1}));
-    bytes = to.read_verified(line.blob, line.hash, DiskPriority::repair);
+    there = to.confirm(line.blob, line.hash);
   }
-  if (bytes) return {};
-  if (bytes.error().code == Code::corrupt)
-    bytes = from.read_verified(line.blob, line.hash, DiskPriority::repair);
+  if (there || there.error().code != Code::corrupt) return there;
+  const Result<Bytes> bytes = from.read_verified(line.blob, line.hash, DiskPriority::repair);
   if (!bytes) return bytes.error().code == Code::corrupt ? Result<void>() : fail(bytes.error());
   WICK_TRY(to.append({{line.blob, {line.hash, *bytes}}}, Lane::background, need));
   loop_.counter("file_bytes_gathered_total") += line.location.size;

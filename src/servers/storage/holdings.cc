@@ -2,6 +2,7 @@
 
 #include "client/files/staging.h"
 #include "protocol/safety_times.h"
+#include "servers/storage/unearthing.h"
 
 namespace wick::files {
 namespace {
@@ -261,7 +262,7 @@ Result<void> Holdings::check_tree(Shelf& shelf, const BlobSummary& blob, const B
       return new_one->bytes;
     }
     const std::optional<Location> location = WICK_TRY(access.index().location_of(blob.id, hash));
-    if (!location) return lacking();
+    if (!location || shelf.shared_chunks.is_damaged(*location)) return lacking();
     if (location->size != shape.size_at(position)) return misshapen();
     return position.level == 0 ? Bytes() : shelf.read_verified(blob.id, hash, DiskPriority::read);
   });
@@ -284,6 +285,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   const ShelfPointer home = WICK_TRY(gatherer_.gather(blob, parts, room_for(chunks), need));
   const Result<void> whole = check_tree(*home, summary, chunks.back().bytes, chunks.first(chunks.size() - 1));
   if (!whole) return shelves_.is_settled() ? fail(whole.error()) : still_reading();
+  if (lane == Lane::background) WICK_TRY(home->shared_chunks.flush_replacements());
 
   std::vector<Record> records = records_of(blob, chunks);
   const Duration backdated = need == Need::third_copy ? kReceiptLife - kThirdReceiptLife : Duration();
@@ -296,6 +298,7 @@ Result<proto::Receipt> Holdings::seal(const BlobId& blob, uint64_t size, std::sp
   // On a further disk, the root joins its chunks.
   if (home->disk && lane == Lane::quick && size > kChunkSize) lane = Lane::bulk;
   WICK_TRY(home->append(std::move(records), lane, need));
+  if (home->latecomers && !parts.empty() && size > kChunkSize) home->latecomers->push_back(summary);
   if (const auto writer = writers_.find(blob); writer != writers_.end()) {
     writer->second.sealed = true;
     writer->second.shelf = home;
@@ -363,6 +366,12 @@ Result<Bytes> Holdings::read(const BlobId& blob, const Hash& hash, DiskPriority 
 Result<Bytes> Holdings::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
   return search(blob, [&](Shelf& shelf) {
     return unless_recovering(shelf, [&] { return shelf.read_verified(blob, hash, priority); });
+  });
+}
+
+Result<void> Holdings::confirm(const BlobId& blob, const Hash& hash) {
+  return search(blob, [&](Shelf& shelf) {
+    return unless_recovering(shelf, [&] { return shelf.confirm(blob, hash); });
   });
 }
 
@@ -453,11 +462,11 @@ Result<void> Holdings::tidy_one(Shelf& shelf, const BlobId& blob) {
 }
 
 Result<std::vector<BlobId>> Holdings::tidy(Shelf& shelf) {
-  WICK_TRY(shelf.shared_chunks.recover([&](const BlobId& blob, const Hash& hash) -> Result<Bytes> {
-    Bytes node = WICK_TRY(shelf.read(blob, hash, DiskPriority::read));
-    if (hash_of(loop_, node) != hash) return lacking();
-    return node;
-  }));
+  WICK_TRY(shelf.shared_chunks.recover(
+      [&](const BlobId& blob, const Hash& hash) {
+        return shelf.read_verified(blob, hash, DiskPriority::read);
+      },
+      [&](const Blobs& blobs) { return unearth(shelf, blobs); }));
   std::vector<BlobId> incomplete;
   std::string after;
   while (true) {

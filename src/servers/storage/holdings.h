@@ -59,6 +59,8 @@ class Holdings {
                      Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash,
                               DiskPriority priority = DiskPriority::read);
+  // As `Shelf::confirm`.
+  Result<void> confirm(const BlobId& blob, const Hash& hash);
   // As `Shelf::read_run`.
   Result<std::vector<Chunk>> read_run(const BlobId& blob, std::span<const Hash> hashes);
 

@@ -44,6 +44,7 @@ Repairer::Repairer(Loop& loop, Holdings& holdings, Restorer& restorer)
     : loop_(loop), holdings_(holdings), restorer_(restorer), reported_(loop_), threads_(loop_) {
   threads_.spawn([this] { keep_mending(); });
   threads_.spawn([this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_tidying(shelf); }); });
+  threads_.spawn([this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_tracing(shelf); }); });
   threads_.spawn(
       [this] { holdings_.shelves().attend_each([this](Shelf& shelf) { keep_scrubbing(shelf); }); });
 }
@@ -51,17 +52,26 @@ Repairer::Repairer(Loop& loop, Holdings& holdings, Restorer& restorer)
 Result<void> Repairer::check(const BlobSummary& blob) {
   if (!WICK_TRY(holdings_.is_sealed(blob.id)))
     return fail(Code::corrupt, "this server has no copy of the file");
-  const auto read = [&](Position, const Hash& hash) {
-    Result<Bytes> bytes = holdings_.read_verified(blob.id, hash, DiskPriority::repair);
-    if (!bytes && bytes.error().code == Code::corrupt) report(blob.id);
-    return bytes;
+  const auto read = [&](Position position, const Hash& hash) -> Result<Bytes> {
+    const Result<void> sound = holdings_.confirm(blob.id, hash);
+    if (!sound && sound.error().code == Code::corrupt) report(blob.id);
+    if (!sound) return fail(sound.error());
+    return position.level == 0 ? Bytes() : holdings_.read_verified(blob.id, hash, DiskPriority::repair);
   };
-  return visit_below(loop_, TreeShape(blob.size).root(), WICK_TRY(read({}, blob.root)), kChunksChecked, read);
+  const Position root = TreeShape(blob.size).root();
+  return visit_below(loop_, root, WICK_TRY(read(root, blob.root)), kChunksChecked, read);
 }
 
 void Repairer::report(const BlobId& blob) {
+  if (const auto mending = being_mended_.find(blob); mending != being_mended_.end()) mending->second = true;
   if (damaged_.size() < kMaxDamaged && damaged_.emplace(blob, Mending::untried).second)
     reported_.notify_one();
+}
+
+size_t Repairer::unmended() const {
+  return damaged_.size() + std::ranges::count_if(holdings_.shelves().all(), [](const ShelfPointer& shelf) {
+           return shelf->shared_chunks.has_untraced_damage();
+         });
 }
 
 size_t Repairer::unmendable() const {
@@ -79,7 +89,9 @@ uint64_t Repairer::request_scrub() {
 }
 
 bool Repairer::has_scrubbed(uint64_t request) const {
-  const auto has = [&](const ShelfPointer& shelf) { return shelf->served_request >= request; };
+  const auto has = [&](const ShelfPointer& shelf) {
+    return shelf->served_request >= request && shelf->scrubbed_opening == shelf->store.openings();
+  };
   return holdings_.shelves().is_settled() && std::ranges::all_of(holdings_.shelves().all(), has);
 }
 
@@ -89,7 +101,8 @@ bool Repairer::is_hurrying(const Shelf& shelf) const {
 
 bool Repairer::has_checked() const {
   return std::ranges::all_of(holdings_.shelves().all(), [&](const ShelfPointer& shelf) {
-    return shelf->tidied_opening == shelf->store.openings() && !is_hurrying(*shelf);
+    return shelf->tidied_opening == shelf->store.openings() &&
+           shelf->hurried_opening == shelf->store.openings() && !is_hurrying(*shelf);
   });
 }
 
@@ -110,8 +123,11 @@ void Repairer::keep_mending() {
     const std::vector<BlobId> blobs(reported.begin(), reported.end());
     bool all_mended = true;
     std::ignore = parallel_for(loop_, blobs.size(), kMendWidth, [&](size_t index) -> Result<void> {
-      if (const Result<void> mended = mend(blobs[index])) {
-        damaged_.erase(blobs[index]);
+      being_mended_[blobs[index]] = false;
+      const Result<void> mended = mend(blobs[index]);
+      const bool reported_again = being_mended_.extract(blobs[index]).mapped();
+      if (mended) {
+        if (!reported_again) damaged_.erase(blobs[index]);
       } else {
         damaged_[blobs[index]] =
             mended.error().code == Code::corrupt ? Mending::no_good_copy : Mending::failed;
@@ -129,9 +145,18 @@ void Repairer::keep_tidying(Shelf& shelf) {
     const uint64_t opening = shelf.store.openings();
     if (const auto incomplete = holdings_.tidy(shelf)) {
       for (const BlobId& blob : *incomplete) report(blob);
-      shelf.tidied_opening = opening;
+      if (std::exchange(shelf.tidied_opening, opening) != opening) requested_.notify_all();
     }
     shelf.store.await_opening(opening, loop_.now() + kTidyEvery);
+  }
+}
+
+void Repairer::keep_tracing(Shelf& shelf) {
+  SharedChunks& shared = shelf.shared_chunks;
+  while (!shelf.store.is_closed()) {
+    shared.await_damage(loop_.now() + kClosingNoticedWithin);
+    if (shared.has_untraced_damage() && !shared.trace_damage([&](const BlobId& blob) { report(blob); }))
+      shelf.store.rest(kRetryAfter);
   }
 }
 
@@ -151,7 +176,7 @@ void Repairer::keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> r
   if (until > loop_.now() + kScrubBurst / 4) loop_.sleep_until(until);
 }
 
-Result<void> Repairer::verify(Shelf& shelf, const BlobSummary& blob) {
+Result<void> Repairer::verify(Shelf& shelf, Pass& pass, const BlobSummary& blob) {
   if (!shelf.shared_chunks.recovered()) return still_reading();
   const auto read_one = [&](const Hash& hash) -> Result<Bytes> {
     const Instant started = loop_.now();
@@ -159,7 +184,21 @@ Result<void> Repairer::verify(Shelf& shelf, const BlobSummary& blob) {
     keep_pace(shelf, started, {&chunk, 1});
     return chunk.bytes;
   };
-  const auto verify_run = [&](std::span<const Hash> hashes) -> Result<void> {
+  const auto verify_run = [&](std::span<const Hash> all) -> Result<void> {
+    const std::shared_ptr<void> turn = pass.turns.take_turn({all.begin(), all.end()});
+    std::vector<Hash> hashes;
+    std::vector<Location> locations;
+    for (const Hash& hash : all) {
+      const Location location = WICK_TRY(shelf.locate(blob.id, hash)).value_or(Location());
+      if (pass.sound.contains(location)) continue;
+      hashes.push_back(hash);
+      locations.push_back(location);
+    }
+    if (hashes.empty()) {
+      // Looking the chunks up counts as reading a small one.
+      keep_pace(shelf, loop_.now(), std::array<Chunk, 1>());
+      return {};
+    }
     const Semaphore::Held memory = shelf.scrub_memory.acquire(hashes.size());
     const Instant started = loop_.now();
     const auto run = shelf.read_run(blob.id, hashes, DiskPriority::scrub).value_or(std::vector<Chunk>());
@@ -169,26 +208,71 @@ Result<void> Repairer::verify(Shelf& shelf, const BlobSummary& blob) {
     for (const Hash& hash : hashes) {
       if (std::ranges::count(sound, hash) == 0) WICK_TRY(read_one(hash));
     }
+    // A chunk that has been mended meanwhile was read somewhere else.
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      if (WICK_TRY(shelf.locate(blob.id, hashes[index])) == locations[index])
+        pass.sound.insert(locations[index]);
+    }
     return {};
   };
   return visit_runs(loop_, blob.size, WICK_TRY(read_one(blob.root)), 1, read_one, verify_run);
 }
 
-// It ends early if there is a later request.
-Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
-  while (!shelf.shared_chunks.recovered() && shelf.store.rest(kRecoveryCheckEvery)) {
+// False if the blob has just been moved or erased.
+Result<bool> Repairer::scrub_blob(Shelf& shelf, Pass& pass, const BlobSummary& blob) {
+  const Result<void> verified = verify(shelf, pass, blob);
+  if (verified) return true;
+  if (verified.error().code != Code::corrupt) return fail(verified.error());
+  if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(blob.id))) return false;
+  // A report for which there is no room would be forgotten.
+  while (damaged_.size() == kMaxDamaged && unmendable() < kMaxDamaged / 2 && shelf.store.rest(kRetryAfter)) {
   }
-  if (shelf.served_request < request || loop_.now() >= shelf.uncached_at + kUncacheEvery) {
+  report(blob.id);
+  if (is_hurrying(shelf)) shelf.hurry_until = Instant::max();
+  return true;
+}
+
+// A blob that goes before the scrub reaches it may have lent its chunks to one that the scrub has passed.
+Result<void> Repairer::scrub_latecomers(Shelf& shelf, Pass& pass) {
+  for (bool found_all = false; shelf.latecomers && !std::exchange(found_all, true);) {
+    for (const BlobSummary& blob : std::exchange(*shelf.latecomers, {}))
+      found_all &= WICK_TRY(scrub_blob(shelf, pass, blob));
+  }
+  return {};
+}
+
+Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
+  while (!(shelf.store.is_open() && shelf.shared_chunks.recovered()) &&
+         shelf.store.rest(kRecoveryCheckEvery)) {
+  }
+  const uint64_t opening = shelf.store.openings();
+  if (std::exchange(shelf.hurried_opening, opening) != opening) shelf.hurry_until = loop_.now() + kHurryFor;
+  if (is_hurrying(shelf) || loop_.now() >= shelf.uncached_at + kUncacheEvery) {
     WICK_TRY(shelf.store.access()).volumes().uncache();
     shelf.uncached_at = loop_.now();
   }
+  if (is_hurrying(shelf)) shelf.latecomers.emplace();
+  const Finally stop_listing([&] { shelf.latecomers.reset(); });
+  Pass pass{RecentChunks(loop_)};
+  WICK_TRY(scrub_listed(shelf, pass, request));
+  WICK_TRY(scrub_latecomers(shelf, pass));
+  // The reads went through open descriptors, which outlast the volumes' names.
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  WICK_TRY(access.volumes().check_names());
+  if (access.volumes().are_outdated() || shelf.store.openings() != opening) return still_reading();
+  shelf.scrubbed_opening = opening;
+  return {};
+}
+
+// It ends early if there is a later request, or if the index has been opened again.
+Result<void> Repairer::scrub_listed(Shelf& shelf, Pass& pass, uint64_t request) {
   // The scrub starts at a random blob and wraps around, or a server that restarts daily would never reach the
   // end.
   BlobId start;
   loop_.fill_random(start);
   std::string from(view_of(start));
   bool wrapped = false;
-  while (request == last_request_) {
+  while (request == last_request_ && shelf.hurried_opening == shelf.store.openings()) {
     const std::vector<Seal> page = WICK_TRY(WICK_TRY(shelf.store.access()).index().seals(from, kScrubPage));
     const auto is_due = [&](const Seal& seal) { return !wrapped || seal.blob.id < start; };
     const size_t due = std::ranges::count_if(page, is_due);
@@ -196,12 +280,7 @@ Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
         is_hurrying(shelf) ? kHurriedBlobs / std::clamp<size_t>(holdings_.shelves().size(), 1, kHurriedBlobs)
                            : 1;
     WICK_TRY(parallel_for(loop_, due, width, [&](size_t index) -> Result<void> {
-      Result<void> verified = verify(shelf, page[index].blob);
-      if (verified || verified.error().code != Code::corrupt) return verified;
-      // It may have just been moved or erased.
-      if (!WICK_TRY(WICK_TRY(shelf.store.access()).index().seal_of(page[index].blob.id))) return {};
-      report(page[index].blob.id);
-      if (is_hurrying(shelf)) shelf.hurry_until = Instant::max();
+      WICK_TRY(scrub_blob(shelf, pass, page[index].blob));
       return {};
     }));
     if (due < page.size()) return {};
@@ -217,13 +296,13 @@ Result<void> Repairer::scrub_once(Shelf& shelf, uint64_t request) {
 }
 
 void Repairer::keep_scrubbing(Shelf& shelf) {
-  shelf.hurry_until = loop_.now() + kHurryFor;
   while (!shelf.store.is_closed()) {
     const Instant started = loop_.now();
     const uint64_t request = last_request_;
     const auto rest = [&](Duration time) {
       const Instant end = loop_.now() + time;
-      while (loop_.now() < end && last_request_ == request && !shelf.store.is_closed())
+      while (loop_.now() < end && last_request_ == request &&
+             shelf.hurried_opening == shelf.store.openings() && !shelf.store.is_closed())
         requested_.wait(std::min(end, loop_.now() + kClosingNoticedWithin));
     };
     if (!scrub_once(shelf, request)) {

@@ -13,7 +13,7 @@ class Repairer {
  public:
   Repairer(Loop& loop, Holdings& holdings, Restorer& restorer);
 
-  // Reads the whole blob now. `corrupt` if it is missing or damaged.
+  // Reads the whole blob from the device now. `corrupt` if it is missing or damaged.
   Result<void> check(const BlobSummary& blob);
   // Has the blob checked and mended soon. Never blocks.
   void report(const BlobId& blob);
@@ -22,7 +22,8 @@ class Repairer {
   uint64_t request_scrub();
   bool has_scrubbed(uint64_t request) const;
 
-  size_t unmended() const { return damaged_.size(); }
+  // Damage counts as one more blob until all that share it have been found.
+  size_t unmended() const;
   bool is_damaged(const BlobId& blob) const { return damaged_.contains(blob); }
   // How many of those it has failed to mend, for any reason.
   size_t unmendable() const;
@@ -34,19 +35,30 @@ class Repairer {
  private:
   enum class Mending : uint8_t { untried, failed, no_good_copy };
 
+  // A pass reads each chunk once, however many blobs share it.
+  struct Pass {
+    RecentChunks turns;
+    ChunkSet sound = {};
+  };
+
   bool is_hurrying(const Shelf& shelf) const;
   Result<void> mend(const BlobId& blob);
   void keep_pace(Shelf& shelf, Instant started, std::span<const Chunk> read);
-  Result<void> verify(Shelf& shelf, const BlobSummary& blob);
+  Result<void> verify(Shelf& shelf, Pass& pass, const BlobSummary& blob);
+  Result<bool> scrub_blob(Shelf& shelf, Pass& pass, const BlobSummary& blob);
+  Result<void> scrub_listed(Shelf& shelf, Pass& pass, uint64_t request);
+  Result<void> scrub_latecomers(Shelf& shelf, Pass& pass);
   Result<void> scrub_once(Shelf& shelf, uint64_t request);
   void keep_mending();
   void keep_tidying(Shelf& shelf);
+  void keep_tracing(Shelf& shelf);
   void keep_scrubbing(Shelf& shelf);
 
   Loop& loop_;
   Holdings& holdings_;
   Restorer& restorer_;
   std::map<BlobId, Mending> damaged_;
+  std::map<BlobId, bool> being_mended_;  // Each with whether it has been reported again meanwhile.
   uint64_t last_request_ = 0;
   Signal requested_{loop_};
   Signal reported_;

@@ -117,11 +117,16 @@ class Restorer::Restoration {
     return chunks;
   }
 
+  Result<bool> is_sound_here(const Hash& hash) {
+    const Result<void> sound = holdings_.confirm(blob_.id, hash);
+    if (!sound && sound.error().code != Code::corrupt) return fail(sound.error());
+    return sound.has_value();
+  }
+
   // Nothing unless it is here and sound.
   Result<std::optional<Bytes>> read_here(const Hash& hash) {
-    Result<Bytes> bytes = holdings_.read_verified(blob_.id, hash, DiskPriority::repair);
-    if (!bytes && bytes.error().code == Code::corrupt) return std::nullopt;
-    return WICK_TRY(std::move(bytes));
+    if (!WICK_TRY(is_sound_here(hash))) return std::nullopt;
+    return WICK_TRY(holdings_.read_verified(blob_.id, hash, DiskPriority::repair));
   }
 
   Result<Bytes> root_bytes() {
@@ -134,7 +139,7 @@ class Restorer::Restoration {
     const std::optional<BlobId> version = restorer_.recent_.blob_with(hash);
     if (!version) return false;
     WICK_TRY(holdings_.borrow(blob_.id, *version, {&hash, 1}));
-    if (read_here(hash).value_or(std::nullopt)) return true;
+    if (is_sound_here(hash).value_or(false)) return true;
     // Borrowing counts as writing, so trying again and again would keep an unwanted blob from being erased.
     restorer_.recent_.forget(hash);
     return false;
@@ -142,12 +147,9 @@ class Restorer::Restoration {
 
   // Hands `keep` those of these distinct data chunks that are not here and cannot be borrowed.
   Result<void> obtain(std::span<const Hash> hashes, const Keeper& keep) {
-    std::vector<Hash> sound;
-    if (may_be_here_ && !hashes.empty())
-      sound = sound_among(loop_, holdings_.read_run(blob_.id, hashes).value_or(std::vector<Chunk>()));
     std::vector<Hash> lacking;
     for (const Hash& hash : hashes) {
-      if (std::ranges::count(sound, hash) > 0 || (may_be_here_ && WICK_TRY(read_here(hash)))) continue;
+      if (may_be_here_ && WICK_TRY(is_sound_here(hash))) continue;
       if (!lender_ || !WICK_TRY(holdings_.borrow(blob_.id, *lender_, {&hash, 1})).front())
         lacking.push_back(hash);
     }
@@ -225,7 +227,10 @@ Restorer::Restorer(ServerContext& context, Holdings& holdings)
 Result<proto::Receipt> Restorer::restore(const BlobSummary& blob, const Places& places, Need need,
                                          const std::optional<BlobId>& lender) {
   WICK_TRY(require_admitted(context_));
-  return Restoration(*this, blob, places, need, lender).run();
+  Result<proto::Receipt> receipt = Restoration(*this, blob, places, need, lender).run();
+  const bool is_holder = places.empty() || std::ranges::count(places, context_.self) > 0;
+  if (!receipt && receipt.error().code == Code::corrupt && is_holder) unearther_.seek(blob);
+  return receipt;
 }
 
 }  // namespace wick::files

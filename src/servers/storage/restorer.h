@@ -4,6 +4,7 @@
 
 #include "servers/common/context.h"
 #include "servers/storage/holdings.h"
+#include "servers/storage/unearthing.h"
 
 namespace wick::files {
 
@@ -25,6 +26,7 @@ class Restorer {
   // These bound the chunks in memory.
   Semaphore pulls_;
   Semaphore third_pulls_;
+  Unearther unearther_{context_.loop(), holdings_.shelves()};
 };
 
 }  // namespace wick::files

@@ -7,8 +7,15 @@ constexpr size_t kQuickLaneBytes = 64 << 10;
 // A hard disk passes over this much in less time than a seek takes.
 constexpr uint64_t kLongestGapRead = 1 << 20;
 constexpr uint64_t kLongestRead = 6 << 20;
+constexpr Duration kConfirmedFor = 5s;
 
 uint64_t end_of(const Indexed& line) { return line.location.offset + line.location.size; }
+
+Result<std::optional<Location>> locate_in(ChunkIndex& index, const BlobId& blob, const Hash& hash) {
+  const std::optional<Seal> seal = WICK_TRY(index.seal_of(blob));
+  if (seal && seal->blob.root == hash) return seal->root;
+  return index.location_of(blob, hash);
+}
 
 // In the order in which they are on the disk.
 Result<std::vector<Indexed>> lines_of_run(ChunkIndex& index, const BlobId& blob,
@@ -37,6 +44,32 @@ size_t count_neighbours(std::span<const Indexed> lines) {
   return apart == lines.end() ? lines.size() : apart - lines.begin() + 1;
 }
 
+// Tries `attempt` where the chunk is, and notes damage there if that fails.
+Result<Bytes> at_location(Shelf& shelf, const BlobId& blob, const Hash& hash,
+                          const std::function<Result<Bytes>(Volumes&, const Location&)>& attempt) {
+  const ChunkStore::Access access = WICK_TRY(shelf.store.access());
+  std::optional<Location> tried;
+  while (const std::optional<Location> location = WICK_TRY(locate_in(access.index(), blob, hash))) {
+    if (location == tried) {
+      shelf.shared_chunks.note_damage(*location);
+      break;
+    }
+    Result<Bytes> bytes = attempt(access.volumes(), *location);
+    if (bytes || bytes.error().code == Code::unavailable) return bytes;
+    // Compaction may have just moved it.
+    tried = location;
+  }
+  return lacking();
+}
+
+Result<Bytes> verify_at(Shelf& shelf, Volumes& volumes, const Location& location, const Hash& hash,
+                        DiskPriority priority) {
+  Bytes bytes = WICK_TRY(volumes.read(location, priority));
+  if (hash_of(shelf.loop, bytes) != hash) return lacking();
+  shelf.shared_chunks.note_sound(location);
+  return bytes;
+}
+
 }  // namespace
 
 Shelf::Shelf(Loop& loop, std::shared_ptr<WatchedDisk> disk, Disk& own_folder, std::string index_name,
@@ -50,28 +83,40 @@ bool Shelf::takes(uint64_t bytes, Need need) const {
   return store.is_open() && !retiring && !is_suspect() && store.room(need) > bytes;
 }
 
+Result<std::optional<Location>> Shelf::locate(const BlobId& blob, const Hash& hash) {
+  return locate_in(WICK_TRY(store.access()).index(), blob, hash);
+}
+
 Result<Bytes> Shelf::read(const BlobId& blob, const Hash& hash, DiskPriority priority, Extent part) {
-  const ChunkStore::Access access = WICK_TRY(store.access());
-  std::optional<Location> tried;
-  while (true) {
-    const std::optional<Seal> seal = WICK_TRY(access.index().seal_of(blob));
-    const std::optional<Location> location =
-        seal && seal->blob.root == hash ? seal->root : WICK_TRY(access.index().location_of(blob, hash));
-    if (!location || location == tried) return lacking();
-    const Extent stored = part.within({0, location->size});
-    Result<Bytes> bytes = access.volumes().read(
-        {location->volume, location->offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
-    if (bytes || bytes.error().code == Code::unavailable) return bytes;
-    // Compaction may have just moved it.
-    tried = location;
-  }
+  return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) {
+    const Extent stored = part.within({0, location.size});
+    return volumes.read(
+        {location.volume, location.offset + stored.begin, static_cast<uint32_t>(stored.size())}, priority);
+  });
 }
 
 Result<Bytes> Shelf::read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority) {
-  Result<Bytes> bytes = read(blob, hash, priority);
-  if (bytes && hash_of(loop, *bytes) != hash) bytes = lacking();
-  if (!bytes && bytes.error().code == Code::corrupt) shared_chunks.note_damage(blob, hash);
-  return bytes;
+  return at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) {
+    return verify_at(*this, volumes, location, hash, priority);
+  });
+}
+
+Result<void> Shelf::confirm(const BlobId& blob, const Hash& hash) {
+  if (loop.now() >= confirmed_since + kConfirmedFor) {
+    confirmed = {};
+    confirmed_since = loop.now();
+  }
+  WICK_TRY(at_location(*this, blob, hash, [&](Volumes& volumes, const Location& location) -> Result<Bytes> {
+    if (confirmed.contains(location) && !shared_chunks.is_damaged(location)) {
+      loop.yield();
+      return Bytes();
+    }
+    WICK_TRY(volumes.uncache(location));
+    WICK_TRY(verify_at(*this, volumes, location, hash, DiskPriority::repair));
+    confirmed.insert(location);
+    return Bytes();
+  }));
+  return {};
 }
 
 Result<std::vector<Chunk>> Shelf::read_run(const BlobId& blob, std::span<const Hash> hashes,

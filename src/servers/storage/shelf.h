@@ -2,6 +2,8 @@
 // another, so one that goes takes only its own copies with it.
 #pragma once
 
+#include <deque>
+
 #include "client/files/extent.h"
 #include "servers/storage/runs.h"
 #include "servers/storage/shared_chunks.h"
@@ -22,10 +24,14 @@ struct Shelf {
   // Whether it is a good place for so many more bytes.
   bool takes(uint64_t bytes, Need need) const;
 
+  Result<std::optional<Location>> locate(const BlobId& blob, const Hash& hash);
   // Both are `corrupt` if the index has no such chunk. Only the second checks the bytes.
   Result<Bytes> read(const BlobId& blob, const Hash& hash, DiskPriority priority,
                      Extent part = Extent::of_chunk(0));
   Result<Bytes> read_verified(const BlobId& blob, const Hash& hash, DiskPriority priority);
+  // `corrupt` unless the device itself has the chunk, or had it a moment ago. Another copy may be given up
+  // on the strength of this, but never of a read, which Linux's cache may have answered.
+  Result<void> confirm(const BlobId& blob, const Hash& hash);
   // Those of the chunks that can be read, unverified, with as few seeks as may be. No hashes stand for the
   // whole of a small blob. `corrupt` if there is none.
   Result<std::vector<Chunk>> read_run(const BlobId& blob, std::span<const Hash> hashes,
@@ -42,11 +48,19 @@ struct Shelf {
 
   // How far the repairer has got in looking for damage.
   std::optional<uint64_t> tidied_opening;
+  uint64_t hurried_opening = 0;
   Instant hurry_until = kNever;
   Semaphore scrub_memory{loop, 8 * kChunksInARun};
   Instant scrubbed_until{};
-  Instant uncached_at = loop.now();
+  Instant uncached_at{};
+  uint64_t scrubbed_opening = 0;
   uint64_t served_request = 0;
+  // During a hurried scrub: the blobs that have been sealed since it began, and may have borrowed chunks.
+  std::optional<std::deque<BlobSummary>> latecomers;
+
+  // The versions of a file share most of their chunks, which are confirmed once for all of them.
+  ChunkSet confirmed;
+  Instant confirmed_since{};
 };
 
 using ShelfPointer = std::shared_ptr<Shelf>;

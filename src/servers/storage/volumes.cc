@@ -19,6 +19,7 @@ constexpr size_t kStreamBatch = 4 << 20;
 constexpr size_t kZerosAhead = 512 << 10;
 constexpr size_t kMaxOpenFiles = 256;
 constexpr size_t kReplayWindow = 4 << 20;
+constexpr size_t kRecordsPerTurn = 1024;
 // A drive can take seconds over each, so the rest of such a volume is left to the other copies.
 constexpr int kMostBadBlocks = 64;
 constexpr size_t kSummaryLineSize = sizeof(uint64_t) + kRecordHeaderSize;
@@ -50,6 +51,24 @@ uint64_t short_hash(const std::string& input, const Secret& key) {
   std::array<uint8_t, crypto_shorthash_BYTES> sum{};
   crypto_shorthash(sum.data(), as_octets(input).data(), input.size(), key.data());
   return get_big_endian<uint64_t>(sum.data());
+}
+
+// What cannot be read comes as zeros.
+Bytes salvage(DiskFile& file, uint64_t offset, size_t size, int& bad_blocks, std::optional<uint64_t>& gap) {
+  if (Result<Bytes> whole = file.read(offset, size, DiskPriority::read)) return *whole;
+  std::string bytes;
+  const uint64_t end = std::min(offset + size, file.size());
+  for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {
+    const size_t count = std::min(kSectorSize - at % kSectorSize, end - at);
+    if (const Result<Bytes> block = file.read(at, count)) {
+      bytes += block->view();
+    } else {
+      if (!gap) gap = at;
+      ++bad_blocks;
+    }
+    bytes.resize(at + count - offset);
+  }
+  return Bytes(std::move(bytes));
 }
 
 }  // namespace
@@ -100,7 +119,9 @@ Result<void> Volumes::load(uint64_t volume_limit) {
   for (const auto& writer : writers_) writer->volume = 0;
   sizes_.clear();
   gaps_.clear();
+  unremoved_.clear();
   open_.clear();
+  are_outdated_ = false;
   stored_ = 0;
   const std::vector<std::string> names = WICK_TRY(disk_.list(kVolumeFolder));
   return parallel_for(loop_, names.size(), 8, [&](size_t index) -> Result<void> {
@@ -124,6 +145,8 @@ Result<std::shared_ptr<DiskFile>> Volumes::file_of(VolumeId volume) {
   if (!sizes_.contains(volume)) return fail(Code::corrupt, "a volume is missing");
   std::shared_ptr<DiskFile> file = WICK_TRY(disk_.open_file(volume_name(volume)));
   if (!sizes_.contains(volume)) return file;
+  // Opening makes a volume again that has been removed.
+  if (!open_.contains(volume) && file->size() < sizes_[volume]) are_outdated_ = true;
   if (open_.size() >= kMaxOpenFiles) {
     // Ids are random, so closing a neighbour is as good as closing one at random. A writer's file must stay
     // open, since it knows the volume's size.
@@ -206,9 +229,13 @@ Result<void> Volumes::write(Writer& writer, std::vector<Record>& records) {
     pieces.push_back(zeros_);
   sizes_[volume] = end;
   stored_ += end - start;
-  WICK_TRY(file->write(start, pieces, true, priority_of(writer.lane)));
+  if (Result<void> written = file->write(start, pieces, true, priority_of(writer.lane)); !written) {
+    sizes_[volume] = std::clamp(file->size(), start, end);
+    stored_ -= end - sizes_[volume];
+    return written;
+  }
   ++loop_.counter("file_volume_syncs_total");
-  if (writer.lane == Lane::stream || writer.lane == Lane::background) file->uncache();
+  if (writer.lane == Lane::stream || writer.lane == Lane::background) file->uncache(0, end);
   return indexer_(volume, end, records);
 }
 
@@ -285,8 +312,51 @@ bool Volumes::has_queue() const {
 
 void Volumes::uncache() {
   for (const auto& [volume, size] : std::map(sizes_)) {
-    if (const auto file = file_of(volume)) (*file)->uncache();
+    if (const auto file = file_of(volume)) (*file)->uncache(0, size);
   }
+}
+
+Result<void> Volumes::uncache(const Location& location) {
+  const std::shared_ptr<DiskFile> file = WICK_TRY(file_of(location.volume));
+  if (!WICK_TRY(file->has_its_name())) return fail(Code::corrupt, "a volume is missing");
+  file->uncache(location.offset, location.size);
+  return {};
+}
+
+// The volumes that only one of the folder and this object knows of.
+Result<std::set<VolumeId>> Volumes::strays() {
+  const std::vector<std::string> names = WICK_TRY(disk_.list(kVolumeFolder));
+  std::vector<VolumeId> written;
+  for (const auto& [volume, size] : sizes_) {
+    if (size > 0) written.push_back(volume);
+  }
+  std::set<VolumeId> gone;
+  std::set<VolumeId> come;
+  loop_.offload([&] {
+    for (const std::string& name : names) {
+      if (const std::optional<VolumeId> volume = volume_id(name)) come.insert(*volume);
+    }
+    for (const VolumeId volume : written) {
+      if (come.erase(volume) == 0) gone.insert(volume);
+    }
+  });
+  std::erase_if(come, [&](VolumeId volume) {
+    return sizes_.contains(volume) || gaps_.contains(volume) || unremoved_.contains(volume) ||
+           !ids_.is_own(volume);
+  });
+  gone.merge(come);
+  return gone;
+}
+
+Result<void> Volumes::check_names() {
+  // A volume that is made or removed during a listing seems astray, but not in two listings.
+  if (const std::set<VolumeId> first = WICK_TRY(strays()); !first.empty()) {
+    for (const VolumeId volume : WICK_TRY(strays())) are_outdated_ |= first.contains(volume);
+  }
+  for (const auto& [volume, file] : std::map(open_)) {
+    if (!WICK_TRY(file->has_its_name()) && sizes_.contains(volume)) are_outdated_ = true;
+  }
+  return {};
 }
 
 void Volumes::close(VolumeId volume) {
@@ -301,7 +371,10 @@ Result<void> Volumes::remove(VolumeId volume) {
   sizes_.erase(volume);
   gaps_.erase(volume);
   open_.erase(volume);
-  return disk_.remove(volume_name(volume));
+  unremoved_.insert(volume);
+  WICK_TRY(disk_.remove(volume_name(volume)));
+  unremoved_.erase(volume);
+  return {};
 }
 
 uint64_t Volumes::checksum(std::string_view bytes, VolumeId volume, uint64_t offset) const {
@@ -355,24 +428,6 @@ Result<Volumes::Sample> Volumes::sample(VolumeId volume) {
   return sample;
 }
 
-// What cannot be read comes as zeros.
-Bytes Volumes::salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks) {
-  if (Result<Bytes> whole = file.read(offset, size, DiskPriority::read)) return *whole;
-  std::string bytes;
-  const uint64_t end = std::min(offset + size, file.size());
-  for (uint64_t at = offset; at < end && bad_blocks < kMostBadBlocks; at = offset + bytes.size()) {
-    const size_t count = std::min(kSectorSize - at % kSectorSize, end - at);
-    if (const Result<Bytes> block = file.read(at, count)) {
-      bytes += block->view();
-    } else {
-      gaps_.try_emplace(volume, at);
-      ++bad_blocks;
-    }
-    bytes.resize(at + count - offset);
-  }
-  return Bytes(std::move(bytes));
-}
-
 bool Volumes::can_read_a_gap() {
   return std::ranges::any_of(std::map(gaps_), [&](const auto& gap) {
     const auto file = disk_.open_file(volume_name(gap.first));
@@ -381,18 +436,40 @@ bool Volumes::can_read_a_gap() {
 }
 
 Result<void> Volumes::replay(VolumeId volume, uint64_t offset, const Indexer& indexer) {
+  std::optional<uint64_t> gap;
+  WICK_TRY(read_through(volume, offset, indexer, gap));
+  if (gap) gaps_[volume] = *gap;
+  return {};
+}
+
+Result<void> Volumes::visit(VolumeId volume, const std::function<Result<void>(const Record&)>& visitor) {
+  const auto visit_each = [&](VolumeId, uint64_t, std::span<const Record> records) -> Result<void> {
+    for (size_t seen = 0; const Record& record : records) {
+      WICK_TRY(visitor(record));
+      if (++seen % kRecordsPerTurn == 0) loop_.yield();
+    }
+    return {};
+  };
+  if (const auto records = read_summary(volume)) return visit_each(volume, 0, *records);
+  std::optional<uint64_t> gap;
+  return read_through(volume, 0, visit_each, gap);
+}
+
+Result<void> Volumes::read_through(VolumeId volume, uint64_t offset, const Indexer& indexer,
+                                   std::optional<uint64_t>& gap) {
   const std::shared_ptr<DiskFile> file = file_of(volume).value_or(nullptr);
-  // The volume is synced first, because a killed server leaves writes that are readable but not yet on the
-  // disk.
+  // A killed server leaves writes that are readable but not yet on the disk, and a failed sync leaves some
+  // that never will be.
   if (file == nullptr || !file->sync()) {
-    gaps_[volume] = offset;
+    gap = offset;
     return {};
   }
+  file->uncache(offset, file->size());
   uint64_t end = offset;
   for (int bad_blocks = 0; offset < file->size() && bad_blocks < kMostBadBlocks;) {
     // It overlaps the next window by the largest record.
     const Bytes window =
-        salvage(volume, *file, offset, kReplayWindow + kRecordHeaderSize + kChunkSize, bad_blocks);
+        salvage(*file, offset, kReplayWindow + kRecordHeaderSize + kChunkSize, bad_blocks, gap);
     std::vector<Record> records;
     size_t at = 0;
     loop_.offload([&] {
@@ -409,7 +486,8 @@ Result<void> Volumes::replay(VolumeId volume, uint64_t offset, const Indexer& in
     });
     offset = std::min(offset + at, file->size());
     loop_.counter("file_records_replayed_total") += static_cast<int64_t>(records.size());
-    if (bad_blocks == 0) end = offset;
+    if (bad_blocks == 0 && !records.empty())
+      end = records.back().location.offset + records.back().location.size;
     WICK_TRY(indexer(volume, end, records));
   }
   return {};

@@ -21,6 +21,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -105,11 +106,18 @@ class Volumes {
   bool has_queue() const;
   // Makes the next reads come from the device, and not from Linux's cache.
   void uncache();
+  // The same for one chunk. `corrupt` if no later start would find its volume.
+  Result<void> uncache(const Location& location);
+  // Finds out whether somebody else has removed, replaced or put back any volume since `load`.
+  Result<void> check_names();
+  bool are_outdated() const { return are_outdated_; }
   // Hands the intact records from `offset` on to `indexer`, and passes over the others. The `end` that it
-  // gives stays before any gap, so that the next replay tries that again.
+  // gives is that of a record, and before any gap. What follows may be a record in a later copy of the disk.
   Result<void> replay(VolumeId volume, uint64_t offset, const Indexer& indexer);
   // All the records, unverified and without their bytes. Nothing if it has no summary, or a damaged one.
   std::optional<std::vector<Record>> read_summary(VolumeId volume);
+  // Visits all the records that either of those two gives. It leaves no gap on record.
+  Result<void> visit(VolumeId volume, const std::function<Result<void>(const Record&)>& visitor);
   // Where each volume first failed to be opened or replayed, since `load`. Wanted chunks may lie there.
   const std::map<VolumeId, uint64_t>& gaps() const { return gaps_; }
   bool can_read_a_gap();
@@ -145,8 +153,10 @@ class Volumes {
   Result<void> write(Writer& writer, std::vector<Record>& records);
   bool is_summary_short(const Writer& writer) const;
   Result<void> write_summary(Writer& writer);
+  Result<std::set<VolumeId>> strays();
   Result<std::shared_ptr<DiskFile>> file_of(VolumeId volume);
-  Bytes salvage(VolumeId volume, DiskFile& file, uint64_t offset, size_t size, int& bad_blocks);
+  Result<void> read_through(VolumeId volume, uint64_t offset, const Indexer& indexer,
+                            std::optional<uint64_t>& gap);
   uint64_t checksum(std::string_view bytes, VolumeId volume, uint64_t offset) const;
   std::string header_of(const Record& record) const;
   std::optional<Record> parse_header(std::string_view bytes, VolumeId volume, uint64_t offset) const;
@@ -166,6 +176,8 @@ class Volumes {
   Bytes padding_{std::string(kSectorSize, '\0')};
   std::map<VolumeId, uint64_t> sizes_;
   std::map<VolumeId, uint64_t> gaps_;
+  std::set<VolumeId> unremoved_;  // Their removal has begun, or has failed.
+  bool are_outdated_ = false;
   std::map<VolumeId, std::shared_ptr<DiskFile>> open_;
   std::vector<std::unique_ptr<Writer>> writers_;  // The quick lane's comes first.
   Signal written_;

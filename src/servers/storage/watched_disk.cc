@@ -71,11 +71,15 @@ class WatchedDisk::File final : public DiskFile {
     return disk_.call([size, file = file_] { return file->truncate(size); });
   }
 
-  void uncache() override {
-    std::ignore = disk_.call([file = file_] {
-      file->uncache();
+  void uncache(uint64_t offset, uint64_t size) override {
+    std::ignore = disk_.call([=, file = file_] {
+      file->uncache(offset, size);
       return Result<void>();
     });
+  }
+
+  Result<bool> has_its_name() override {
+    return disk_.call([file = file_] { return file->has_its_name(); });
   }
 
  private:
