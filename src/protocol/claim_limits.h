@@ -8,8 +8,10 @@
 
 namespace wick {
 
+// A task's outputs and their journals, which change in one step.
+inline constexpr size_t kMostNamedTogether = 3072;
 // Edits, renames, new directories and parts together.
-inline constexpr size_t kMaxJobBatch = 2048;
+inline constexpr size_t kMaxJobBatch = 4096;
 // A claim on a directory brings all of its entries, so a larger one is not claimed.
 inline constexpr uint64_t kMostClaimedEntries = 1024;
 // Numbers for new directories that come with one claim.

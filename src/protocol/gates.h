@@ -19,6 +19,8 @@ enum class Gate : ProtocolVersion {
   state_digests = 4,
   // A group keeps a copy of each symlink or link that is moved to another.
   handovers = 5,
+  // A transaction holds up to `kMostNamedTogether` names of one directory.
+  outputs_with_journals = 5,
   // One command gives different versions to entries of the same name in different directories.
   versions_by_name = 5,
 };

@@ -28,6 +28,9 @@ std::string take_name(std::string& path) {
   return name;
 }
 
+// With `..` after a symlink, the normal form is another path.
+std::string spelling_of(const std::string& path) { return path.contains("/../") ? path : normal_path(path); }
+
 }  // namespace
 
 std::string normal_path(const std::string& path) {
@@ -50,11 +53,13 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
   // Most paths have no symlink, and one lookup shows that.
   if (!path.contains("..")) {
     Result<FollowedPath> plain = find(normal_path(path));
+    if (plain) plain->spellings = {plain->path};
     if (plain ? !is_link(*plain) : plain.error().code != Code::not_directory) return plain;
   }
 
   fs::path reached = "/";
   std::vector<std::string> last_links;
+  std::set<std::string> spellings = {spelling_of(path)};
   int links = 0;
   for (std::string rest = path, name; !(name = take_name(rest)).empty();) {
     if (name == "." || name == "..") {
@@ -67,13 +72,18 @@ Result<FollowedPath> follow_path(const std::string& path, const MountedFolders& 
       continue;
     }
     if (++links > kMostLinks) return fail(Code::invalid, "there are too many symlinks on the way");
-    if (rest.empty()) last_links.push_back(found.path);
+    const bool is_last = rest.empty();
     const std::string& target = found.entry->content;
     if (target.starts_with('/')) reached = "/";
     rest.insert(0, target.starts_with('/') ? WICK_TRY(from_root(target, mounts)) : target);
+    if (!is_last) continue;
+    last_links.push_back(found.path);
+    spellings.insert({found.path, spelling_of(reached / fs::path(rest).relative_path())});
   }
   FollowedPath found = WICK_TRY(find(reached));
   found.last_links = std::move(last_links);
+  found.spellings = std::move(spellings);
+  found.spellings.insert(found.path);
   return found;
 }
 

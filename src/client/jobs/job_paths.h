@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct FollowedPath {
   std::string path;                          // From the root, with no symlink in it.
   std::optional<Entry> entry = {};           // Nothing if it is missing.
   std::vector<std::string> last_links = {};  // The symlinks that stood for the last name itself.
+  // Every path by which it may be changed: as it was given, each of those symlinks, what each says, and where
+  // they end. Symlinks on the way are kept in some, since they may come to lead elsewhere.
+  std::set<std::string> spellings = {};
 };
 
 // Looks up a path from the root that is in its normal form. May block.

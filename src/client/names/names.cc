@@ -4,6 +4,7 @@
 #include "client/locate/locator.h"
 #include "client/names/name_calls.h"
 #include "client/names/tree_walk.h"
+#include "protocol/claim_limits.h"
 
 namespace wick {
 namespace {
@@ -91,9 +92,9 @@ Result<int64_t> Names::directory_time(const Capability& directory) {
 }
 
 Result<std::vector<Entry>> Names::change(const Capability& directory, std::span<const NameChange> changes) {
-  if (changes.size() > kMaxBatchSize) {
-    return fail(Code::too_large, "a batch can have at most " + std::to_string(kMaxBatchSize) + " changes");
-  }
+  const size_t most = client_.claimant ? kMostNamedTogether : kMaxBatchSize;
+  if (changes.size() > most)
+    return fail(Code::too_large, "a batch can have at most " + std::to_string(most) + " changes");
   proto::ChangeRequest request;
   std::string bulk;
   std::vector<TouchedName> touched;

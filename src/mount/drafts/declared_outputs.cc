@@ -33,13 +33,17 @@ bool is_journal(std::string_view name) {
 
 void DeclaredOutputs::declare(std::span<const std::string> paths, const MountedFolders& mounts) {
   mounts_ = mounts;
-  for (const std::string& path : paths) {
-    for (const char* ending : kEndings) {
-      const std::string whole = path + ending;
-      if (paths_.insert(whole).second) paths_by_name_[whole.substr(whole.rfind('/') + 1)].push_back(whole);
-    }
-    for (const auto& name : std::filesystem::path(path).parent_path()) folder_names_.insert(name);
+  for (const std::string& path : paths) add(path);
+}
+
+bool DeclaredOutputs::add(const std::string& path) {
+  const size_t known = paths_.size();
+  for (const char* ending : kEndings) {
+    const std::string whole = path + ending;
+    if (paths_.insert(whole).second) paths_by_name_[whole.substr(whole.rfind('/') + 1)].push_back(whole);
   }
+  for (const auto& name : std::filesystem::path(path).parent_path()) folder_names_.insert(name);
+  return paths_.size() > known;
 }
 
 void DeclaredOutputs::keep_from(IndexFeeder& index) const {
@@ -63,9 +67,22 @@ Result<void> DeclaredOutputs::recognise(const Place& place) {
   return {};
 }
 
-Result<void> DeclaredOutputs::recognise_hidden() {
-  for (const auto hidden = hidden_; const Place& place : hidden | std::views::values)
-    WICK_TRY(recognise(place));
+// Each path is followed once, however many outputs have its last name.
+Result<void> DeclaredOutputs::recognise_all(std::vector<Place> places) {
+  std::ranges::copy(hidden_ | std::views::values, std::back_inserter(places));
+  std::set<std::string> names;
+  for (const Place& place : places) {
+    if (may_cover(place.name)) names.insert(place.name);
+  }
+  std::map<PlaceKey, std::vector<std::string>> found;
+  for (const std::string& name : names) {
+    for (const auto paths = paths_by_name_.at(name); const std::string& path : paths) {
+      if (const auto folder = WICK_TRY(folder_at(path.substr(0, path.size() - name.size()))))
+        found[{folder->object, name}].push_back(path);
+    }
+  }
+  for (const Place& place : places) recognised_.erase(place.key());
+  recognised_.merge(found);
   return {};
 }
 
@@ -95,7 +112,7 @@ Result<DeclaredOutputs::Chain> DeclaredOutputs::follow(const std::string& path) 
   Result<FollowedPath> found =
       follow_path(path, mounts_, {}, std::bind_front(&DeclaredOutputs::look_up, this));
   if (!found) return is_outage(found.error()) ? fail(found.error()) : Result<Chain>();
-  Chain chain;
+  Chain chain = {.spellings = std::move(found->spellings)};
   found->last_links.push_back(found->path);
   for (const std::filesystem::path each : found->last_links) {
     const std::optional<Capability> folder = WICK_TRY(folder_at(each.parent_path()));

@@ -31,8 +31,9 @@ class DeclaredOutputs {
  public:
   // The symlinks that stand for a path's last name, and then the name at which they end.
   struct Chain {
-    std::vector<Target> names;
+    std::vector<Target> names = {};
     uint64_t object = 0;  // 0 if they lead nowhere.
+    std::set<std::string> spellings = {};
   };
 
   DeclaredOutputs(const Client& client, Committer& committer) : client_(client), committer_(committer) {}
@@ -40,11 +41,14 @@ class DeclaredOutputs {
   // The paths are from the root, in their normal form unless they have `..`. Symlinks on the way are followed
   // at each change.
   void declare(std::span<const std::string> paths, const MountedFolders& mounts);
+  // Adds a path that an output has been found to lead to. False if it is known.
+  bool add(const std::string& path);
   bool empty() const { return paths_.empty(); }
   // Finds out which declared paths lead to the place now. Call it before a change there. Blocks only if an
   // output has that name and another path.
   Result<void> recognise(const Place& place);
-  Result<void> recognise_hidden();
+  // The same for these places and the hidden ones, with every path that leads to each.
+  Result<void> recognise_all(std::vector<Place> places);
   // Fails if the place's own path is declared, but another machine has moved a folder on the way. Blocks.
   Result<void> check_not_moved(const Place& place);
   // Whether an output has this last name, so that a declared path may lead to it now or later.

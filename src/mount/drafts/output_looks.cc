@@ -31,6 +31,11 @@ Result<void> OutputLooks::looked_up(const Place& place, Inode* found, pid_t thre
   if (found != nullptr && found->is(EntryKind::symlink)) {
     const DeclaredOutputs::Chain chain = WICK_TRY(tree_.outputs.follow(place.path()));
     version = chain.object;
+    // It may have come to stand for an output since the task began.
+    WICK_TRY(tree_.outputs.recognise(place));
+    for (const std::string& path : chain.spellings) {
+      if (tree_.outputs.covers(place) && tree_.outputs.add(path)) tree_.outputs.keep_from(tree_.index);
+    }
     if (version != 0) symlinks_[key_of(chain.names.back())].insert(place.key());
   }
   give(place.key(), version);
@@ -160,7 +165,9 @@ void OutputLooks::note_read(const Inode& file) {
 }
 
 void OutputLooks::moved_aside(const Inode& file) {
-  read(Place{file.parent, file.entry.name}.key(), file);
+  const PlaceKey key = Place{file.parent, file.entry.name}.key();
+  // A symlink's version is that of the file which it leads to, as its lookup has found.
+  file.is(EntryKind::symlink) && shows_old_version(file) ? bind(key) : read(key, file);
   watched_.erase(file.id);
 }
 

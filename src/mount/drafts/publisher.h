@@ -42,7 +42,7 @@ class Publisher {
   // The halves of `publish`, for a draft that is named in a batch. Nothing else may touch it in between.
   Result<NameChange> change_for(Inode& inode);
   void committed(Inode& inode, Entry saved);
-  // Uploads them all, and then names them in one step. There may be `kMaxBatchSize`. Appends are added to
+  // Uploads them all, and then names them in one step. Appends are added to
   // versions that others have saved meanwhile, unless they replace only one.
   Result<void> publish_together(std::span<const InodeRef> inodes);
   Result<std::optional<uint64_t>> move_appends_onto_current(std::span<const InodeRef> inodes);

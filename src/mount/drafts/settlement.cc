@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mount/drafts/patience.h"
+#include "protocol/claim_limits.h"
 #include "protocol/descriptor.h"
 
 namespace wick::mount {
@@ -47,11 +48,13 @@ Result<void> Settlement::publish(bool command_succeeded, const Verdict& verdict)
 Result<HeldOutputs> Settlement::held_outputs() const {
   HeldOutputs held;
   // The job may have moved their folders since it changed them.
-  WICK_TRY(tree_.outputs.recognise_hidden());
+  std::vector<Place> places;
+  for (const InodeRef& inode : tree_.drafts.held_files())
+    places.push_back({inode->parent, inode->entry.name});
+  WICK_TRY(tree_.outputs.recognise_all(std::move(places)));
   for (const std::string& path : tree_.outputs.hidden_paths()) held[path] = std::nullopt;
   for (const InodeRef& inode : tree_.drafts.held_files()) {
     const Place place = {inode->parent, inode->entry.name};
-    WICK_TRY(tree_.outputs.recognise(place));
     WICK_TRY(tree_.outputs.check_not_moved(place));
     Entry entry = inode->entry;
     if (has_new_bytes(*inode)) entry.version = 0;
@@ -112,18 +115,18 @@ Result<void> Settlement::publish_held() {
   return {};
 }
 
-// The declared outputs all fit in one step. That comes last, so that no failure can follow it.
+// The declared outputs are one step, or are refused. That comes last, so that no failure can follow it.
 Result<void> Settlement::publish_in_steps(std::vector<InodeRef> inodes) {
-  static_assert(kMaxOutputs <= kMaxBatchSize);
-  std::ranges::partition(inodes, [&](const InodeRef& inode) {
+  static_assert(size_t{3} * kMaxOutputs <= kMostNamedTogether, "each may have two journals");
+  const std::span<const InodeRef> outputs = std::ranges::partition(inodes, [&](const InodeRef& inode) {
     return !tree_.outputs.covers({inode->parent, inode->entry.name});
   });
-  for (std::span<const InodeRef> left = inodes; !left.empty();) {
-    const size_t count = (left.size() - 1) % kMaxBatchSize + 1;
+  for (auto left = std::span(inodes).first(inodes.size() - outputs.size()); !left.empty();) {
+    const size_t count = std::min(left.size(), kMaxBatchSize);
     WICK_TRY(tree_.publisher.publish_together(left.first(count)));
     left = left.subspan(count);
   }
-  return {};
+  return outputs.empty() ? Result<void>() : tree_.publisher.publish_together(outputs);
 }
 
 Result<void> Settlement::finish_behind() {

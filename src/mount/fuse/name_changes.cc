@@ -8,6 +8,7 @@
 #include "client/connect/name_guards.h"
 #include "mount/drafts/footing.h"
 #include "mount/fuse/named_file.h"
+#include "mount/fuse/output_guard.h"
 #include "mount/fuse/permissions.h"
 
 namespace wick::mount {
@@ -365,10 +366,8 @@ Result<void> make_directory(Tree& tree, Request& request, const Place& place, ui
 }
 
 Result<void> make_symlink(Tree& tree, Request& request, const Place& place, const std::string& points_to) {
-  // A declared output must be a file, and a symlink could not be held back until the job succeeds.
-  WICK_TRY(tree.outputs.recognise(place));
-  if (tree.outputs.covers(place)) return request.refuse(EPERM);
   return make_entry(tree, request, place, [&]() -> Result<InodeRef> {
+    if (tree.outputs.covers(place)) return hold_symlink(tree, place, points_to);
     if (InodeRef made = tree.behind.make_symlink(place, points_to)) return made;
     tree.drafts.wait_for_releases();
     Result<Entry> made = tree.committer.change(place.target(), NameChange::Symlink{points_to},

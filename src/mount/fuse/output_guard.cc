@@ -48,4 +48,18 @@ Result<void> guard_outputs(Tree& tree, std::span<const Place> places) {
   return tree.dropped_outputs.before_other_change();
 }
 
+InodeRef hold_symlink(Tree& tree, const Place& output, const std::string& points_to) {
+  Entry entry = {.name = output.name, .kind = EntryKind::symlink, .mode = 0777};
+  entry.content = points_to;
+  entry.size = points_to.size();
+  entry.modified = entry.changed = tree.committer.wall_time();
+  entry.serial = Inodes::new_serial(tree.loop);
+  InodeRef symlink = tree.inodes.add(output.parent, entry);
+  tree.inodes.note_own_change(*output.parent, entry.changed);
+  tree.drafts.adopt(*symlink);
+  symlink->writing->hides_entry = tree.outputs.hides(*output.parent, output.name);
+  tree.output_intents.note_write(output);
+  return symlink;
+}
+
 }  // namespace wick::mount

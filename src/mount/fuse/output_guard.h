@@ -10,4 +10,7 @@ namespace wick::mount {
 // `places` are all that the request names. Blocks.
 Result<void> guard_outputs(Tree& tree, std::span<const Place> places);
 
+// Makes a symlink that takes an output's name only once the job has succeeded.
+InodeRef hold_symlink(Tree& tree, const Place& output, const std::string& points_to);
+
 }  // namespace wick::mount

@@ -32,8 +32,9 @@ Result<void> check_way_back(const NameEdit& edit, const proto::ChangeOrigin& ori
 }
 
 Result<void> check_batch(const proto::ChangeRequest& request) {
-  if (static_cast<size_t>(request.edits_size()) > kMaxBatchSize) {
-    return fail(Code::too_large, "a batch can have at most " + std::to_string(kMaxBatchSize) + " changes");
+  if (static_cast<size_t>(request.edits_size()) > kMostNamedTogether) {
+    return fail(Code::too_large,
+                "a batch can have at most " + std::to_string(kMostNamedTogether) + " changes");
   }
   std::set<std::string_view> seen;
   for (const NameEdit& edit : request.edits()) {

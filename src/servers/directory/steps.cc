@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "client/claims/claimant.h"
+#include "protocol/claim_limits.h"
+#include "protocol/gates.h"
 #include "replica/skipped_numbers.h"
 #include "servers/directory/appends.h"
 #include "servers/directory/claims/claim_commands.h"
@@ -24,7 +26,8 @@ using stored::Step;
 // Every change to a directory rewrites its record, so the list of holds in it stays short.
 constexpr int kMaxHolds = 64;
 // All of a job's outputs must be held at once.
-constexpr int kMaxHoldsOfStaged = 2048;
+constexpr int kMaxHoldsOfStaged = kMostNamedTogether;
+constexpr int kMaxHoldsOfStagedBeforeGate = 2048;
 // Backups rely on the time of a change, so a client may not set one that is further than this from the
 // server's.
 constexpr Duration kFurthestOwnTime = 1min;
@@ -171,7 +174,10 @@ Result<void> Steps::hold(Step& step) {
     *ended_links_.add_links() = subject.entry->link();
   if (names_version && !names_.claims().find(step.put().pending())->staged())
     return fail(Code::invalid, "only a staged version can be named from another group");
-  if (subject.directory.held_size() >= (names_version ? kMaxHoldsOfStaged : kMaxHolds)) return held_up();
+  const int most_staged = is_open(Gate::outputs_with_journals, transaction_.version())
+                              ? kMaxHoldsOfStaged
+                              : kMaxHoldsOfStagedBeforeGate;
+  if (subject.directory.held_size() >= (names_version ? most_staged : kMaxHolds)) return held_up();
   subject.directory.add_held(step.name());
   // The caller may be answered before the step is finished, and may then ask for the time.
   if (!step.name().empty()) subject.directory.set_modified(transaction_.wall_time());

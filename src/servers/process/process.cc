@@ -276,19 +276,15 @@ void Process::check_directory() {
          fmt::format("cannot start in {}: {}", order_.plan.directory(), checked.error().message));
 }
 
-// The mount knows a file only by its real path. A command may write through a symlink or replace it, so the
-// symlink's own name is declared too.
+// A command may write through a symlink or replace it, so each name on the way to the file is declared.
 void Process::declare_outputs() {
   const bool limited = order_.time_limit > 0s && order_.time_limit < kPatienceWithOutputs;
   const Instant deadline = loop_.now() + (limited ? order_.time_limit : kPatienceWithOutputs);
   std::ignore = parallel_for(loop_, order_.outputs.size(), kOutputsCheckedAtOnce, [&](size_t i) {
     const std::string& path = order_.outputs[i];
     const Result<FollowedPath> found = follow(path, {}, deadline);
-    order_.plan.add_outputs(found ? found->path : normal_path(path));
-    // The command may change the symlinks on the way. With `..` after one, the normal form is another path.
-    if (found && found->path != normal_path(path))
-      order_.plan.add_outputs(path.contains("/../") ? path : normal_path(path));
-    if (found && !found->last_links.empty()) order_.plan.add_outputs(found->last_links.front());
+    for (const std::string& each : found ? found->spellings : std::set{normal_path(path)})
+      order_.plan.add_outputs(each);
     return Result<void>();
   });
 }
@@ -393,9 +389,10 @@ Result<void> Process::check_outputs(const HeldOutputs& held) const {
     if (found->entry->size == 0) return missing("is empty");
     if (found->entry->version == 0) return {};
     Result<bool> outdated = is_outdated(found->path, deadline);
-    // The failed attempt may have replaced the symlink instead of writing through it.
-    if (outdated && !*outdated && !found->last_links.empty() && !held.contains(found->last_links.front()))
-      outdated = is_outdated(found->last_links.front(), deadline);
+    // The failed attempt may have replaced a symlink instead of writing through it.
+    for (const std::string& link : found->last_links) {
+      if (outdated && !*outdated && !held.contains(link)) outdated = is_outdated(link, deadline);
+    }
     if (!outdated) return missing("could not be checked: " + outdated.error().message);
     if (*outdated) {
       return missing(
