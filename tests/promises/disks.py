@@ -10,7 +10,7 @@ import struct
 import subprocess
 from pathlib import Path
 
-from system import shell, wait_until
+from system import prove, shell, wait_until
 
 EXT4_IOC_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
@@ -31,6 +31,8 @@ class Disk:
         folder = os.open(self.folder, os.O_RDONLY)
         fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, NO_FLUSH)
         os.close(folder)
+        written = subprocess.run(["touch", self.folder / "probe"], capture_output=True)
+        prove(written.returncode != 0, "a disk's shutdown")
 
     def unmount(self) -> None:
         wait_until(lambda: subprocess.run(["umount", "--quiet", self.folder]).returncode == 0, "an unmount")
@@ -50,13 +52,16 @@ class Disk:
 
     def replace(self, contents: Path | None) -> None:
         shell("find", self.folder, "-mindepth", 1, "-delete")
+        prove(not os.listdir(self.folder), "the wiping of a disk")
         if contents:
             shell("cp", "-a", f"{contents}/.", self.folder)
         self.sync()
 
     def fill(self) -> None:
         room = max(shutil.disk_usage(self.folder).free - (4 << 20), 1)
-        shell("sh", "-c", f'fallocate -l {room} "$0"; cat /dev/zero >> "$0"; true', self.folder / "filler")
+        said = shell("sh", "-c", f'fallocate -l {room} "$0"; LC_ALL=C cat /dev/zero 2>&1 >> "$0"; true',
+                     self.folder / "filler")
+        prove("No space left" in said, "the filling of a disk")
 
     def make_room(self) -> None:
         (self.folder / "filler").unlink(missing_ok=True)

@@ -1,10 +1,16 @@
-"""Faults from outside the product. Each is a block: the fault holds inside it, and is undone at its end."""
+"""Faults from outside the product. Each is a block: the fault holds inside it, and is undone at its end.
+
+Each proves that it took effect, or the run is stuck: a fault that misses would break no promise.
+"""
 
 import errno
 import os
 import random
+import re
 import shutil
 import signal
+import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -16,7 +22,7 @@ from delays import RESENT_TTL, resending
 from disks import Disk
 from ground import Ground
 from record import REACH_SECONDS, load
-from system import shell
+from system import await_effect, is_frozen, prove, shell
 
 T = TypeVar("T")
 Fault = Callable[[Ground], AbstractContextManager[object]]
@@ -50,11 +56,13 @@ def victims(ground: Ground) -> list[str]:
 
 @contextmanager
 def firewall(*rules: str, hook: str = "input") -> Iterator[None]:
-    body = "".join(f"meta l4proto udp {rule}\n" for rule in rules)
+    counted = (re.sub(r"\b(drop|dup)\b", r"counter \1", rule) for rule in rules)
+    body = "".join(f"meta l4proto udp {rule}\n" for rule in counted)
     table = f"table ip t{random.getrandbits(64)}"
     chain = f"chain c {{\ntype filter hook {hook} priority 0\n{body}}}"
     shell("nft", "-f", "-", text=f"{table} {{\n{chain}\n}}\n")
     yield
+    await_effect(lambda: re.search("counter packets [1-9]", shell("nft", f"list {table}")), str(rules))
     shell("nft", f"delete {table}")
 
 
@@ -119,8 +127,7 @@ def restart(ground: Ground) -> Iterator[object]:
 
 @fault
 def move_server(ground: Ground) -> Iterator[object]:
-    ground.kill(names := some(ground.mortal(ground.servers), 1) + some(ground.mortal(ground.processors), 1))
-    ground.start(names, "--new-address")
+    ground.move(names := some(ground.mortal(ground.servers), 1) + some(ground.mortal(ground.processors), 1))
     yield names
 
 
@@ -128,8 +135,7 @@ def move_server(ground: Ground) -> Iterator[object]:
 def move_all_servers(ground: Ground) -> Iterator[object]:
     """One after another, until no address that a client started with is right. Then the clients are timed."""
     for name in ground.mortal(ground.servers):
-        ground.kill([name])
-        ground.start([name], "--new-address")
+        ground.move([name])
     ground.log.note("servers_moved")
     time.sleep(REACH_SECONDS)
     yield None
@@ -138,6 +144,9 @@ def move_all_servers(ground: Ground) -> Iterator[object]:
 @fault
 def pause(ground: Ground) -> Iterator[object]:
     ground.signal(names := victims(ground), signal.SIGSTOP)
+    for node in (ground.nodes[name] for name in names):
+        await_effect(lambda: is_frozen(node["pid"]), f"pausing {node['name']}")
+        prove(samples.is_bound(node["pid"], node["address"]), f"the pause of {node['name']}")
     yield names
     ground.signal(names, signal.SIGCONT)
 
@@ -149,7 +158,13 @@ def pause_mounts(ground: Ground) -> Iterator[object]:
     ground.harmed.update(clients := some(sorted(mounts), len(mounts) // 2))
     for client in clients:
         os.kill(mounts[client], signal.SIGSTOP)
+    await_effect(lambda: all(is_frozen(mounts[client]) for client in clients), "pausing mounts")
+    lookups = [threading.Thread(target=os.path.exists, args=[ground.folder / client / str(random.random())],
+                                daemon=True) for client in clients]
+    for lookup in lookups:
+        lookup.start()
     yield clients
+    prove(lookups and all(lookup.is_alive() for lookup in lookups), f"the pause of {clients}")
     for client in clients:
         os.kill(mounts[client], signal.SIGCONT)
 
@@ -194,12 +209,22 @@ def wrong_time() -> int:
     return random.choice([-1, 1]) * random.choice([5, 3600, 400 * 86400])
 
 
+def await_a_wrong_reading(ground: Ground, names: list[str]) -> None:
+    await_effect(lambda: any(ground.shim_row(name).wrong_readings for name in names), "a wrong clock")
+
+
+def spoil_writes(ground: Ground, name: str, milliseconds: int) -> None:
+    ground.skew(name, disk_milliseconds=milliseconds)
+    await_effect(lambda: ground.shim_row(name).spoiled_writes, f"spoiling the writes of {name}")
+
+
 @fault
 def restart_with_wrong_clock(ground: Ground) -> Iterator[object]:
     ground.kill(names := ground.mortal(victims(ground)))
     ground.skew(None, clock_seconds=(seconds := wrong_time()))
     ground.start(names)
     ground.skew(None)
+    await_a_wrong_reading(ground, names)
     yield seconds, names
 
 
@@ -208,12 +233,13 @@ def clock_jump(ground: Ground) -> Iterator[object]:
     """The clocks stay wrong, through later faults, until their next jump or restart."""
     for name in (names := victims(ground)):
         ground.skew(name, clock_seconds=wrong_time())
+    await_a_wrong_reading(ground, names)
     yield names
 
 
 @fault
 def slow_disk(ground: Ground) -> Iterator[object]:
-    ground.skew(name := random.choice(ground.servers), disk_milliseconds=random.choice([50, 400, 30_000]))
+    spoil_writes(ground, name := random.choice(ground.servers), random.choice([50, 400, 30_000]))
     yield name
     ground.log.note("spoiled_writes", count=ground.skew(name))
 
@@ -223,7 +249,7 @@ def failing_disk(ground: Ground) -> Iterator[object]:
     """Writes and syncs give EIO, and then work again. The manual lets the server stop, if it says why."""
     name = random.choice(ground.mortal(ground.servers))
     earlier = len((log := ground.dir / "nodes" / name / "log").read_bytes())
-    ground.skew(name, disk_milliseconds=-1)
+    spoil_writes(ground, name, -1)
     yield name
     ground.log.note("spoiled_writes", count=ground.skew(name))
     time.sleep(0.5)
@@ -242,6 +268,10 @@ def bad_sector(ground: Ground) -> Iterator[object]:
         status = os.fstat(held.fileno())
         offset = random.choice([0, random.randrange(status.st_size)])
         ground.spoil_sector(status.st_dev, status.st_ino, offset)
+        # The server may have no reason to read that place, so another program does, through the same shim.
+        read = subprocess.run(["dd", f"if={path}", "bs=1", f"skip={offset}", "count=1"],
+                              env=ground.environment(), capture_output=True)
+        prove(read.returncode != 0, "a bad sector")
         ground.start([name])
         yield name, str(path.relative_to(ground.disks[name].folder))
         ground.spoil_sector(0, 0, 0)
@@ -291,8 +321,9 @@ def damage(disk: Disk, files: list[Path]) -> list[str]:
                 file.truncate(random.randrange(size))
             else:
                 for _ in range(random.choice([1, 20])):
-                    file.seek(random.randrange(size))
-                    file.write(random.randbytes(random.choice([1, 512])))
+                    at, length = random.randrange(size), random.choice([1, 512])
+                    sound = os.pread(file.fileno(), length, at).ljust(length)
+                    os.pwrite(file.fileno(), bytes(byte ^ random.randrange(1, 256) for byte in sound), at)
     disk.sync()
     return [str(path.relative_to(disk.folder)) for path in chosen]
 

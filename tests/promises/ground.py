@@ -10,20 +10,27 @@ import shutil
 import struct
 import uuid
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from crew import Crew
 from disks import Disk
 from record import Recorder
 from samples import samples
-from system import HERE, shell, wait_until
+from system import HERE, prove, shell, wait_until
 
 # Four cores are the fewest with which a server has shards both for files and for other calls.
 SETTINGS = ('retention = "20s"\nrepair_after = "10s"\njob_memory = "2m"\nfile_cache = "16M"\n'
             'server_cores = 4\n')
 SLOTS = 8
 DISK_GIBIBYTES = 3  # For each crew. A disk that the load itself filled would look like a false refusal.
-SHIM_ROW, SHIM_ROWS = struct.Struct("iii"), 1 << 22
+SHIM_ROW, SHIM_ROWS = struct.Struct("iiii"), 1 << 22
+
+
+class ShimRow(NamedTuple):
+    clock_seconds: int
+    disk_milliseconds: int
+    spoiled_writes: int
+    wrong_readings: int
 
 
 class Ground:
@@ -127,22 +134,34 @@ class Ground:
         wait_until(lambda: not any(process.exists() for process in processes), "an exit")
 
     def start(self, names: list[str], *options: str) -> None:
+        ended = {self.nodes[name]["pid"] for name in names if self.nodes[name]["up"]}
         for upgraded in (False, True):
             if chosen := [name for name in names if (name in self.upgraded) == upgraded]:
                 self.wick("node", "start", *chosen, *options, upgraded=upgraded)
         self.status()
+        prove(ended.isdisjoint(node["pid"] for node in self.nodes.values()), f"the restart of {names}")
+
+    def move(self, names: list[str]) -> None:
+        left = {name: self.nodes[name]["address"] for name in names}
+        self.kill(names)
+        self.start(names, "--new-address")
+        prove(all(self.nodes[name]["address"] != left[name] for name in names), f"the move of {names}")
+
+    def shim_row(self, name: str) -> ShimRow:
+        at = self.nodes[name]["pid"] * SHIM_ROW.size
+        return ShimRow(*SHIM_ROW.unpack(os.pread(self.table, SHIM_ROW.size, at)))
 
     def skew(self, name: str | None, clock_seconds: int = 0, disk_milliseconds: int = 0) -> int:
         """Sets the shim's row for a node, or for those yet to start. Gives the writes that it spoiled."""
         if name and disk_milliseconds:
             self.harmed.add(name)
         at = self.nodes[name]["pid"] * SHIM_ROW.size if name else 0
-        spoiled = SHIM_ROW.unpack(os.pread(self.table, SHIM_ROW.size, at))[2]
-        os.pwrite(self.table, SHIM_ROW.pack(clock_seconds, disk_milliseconds, 0), at)
-        return int(spoiled)
+        spoiled = self.shim_row(name).spoiled_writes if name else 0
+        os.pwrite(self.table, SHIM_ROW.pack(clock_seconds, disk_milliseconds, 0, 0), at)
+        return spoiled
 
     def spoil_sector(self, device: int, inode: int, offset: int) -> None:
-        os.pwrite(self.table, SHIM_ROW.pack(device, inode, offset), SHIM_ROW.size * (SHIM_ROWS - 1))
+        os.pwrite(self.table, SHIM_ROW.pack(device, inode, offset, 0), SHIM_ROW.size * (SHIM_ROWS - 1))
 
     def whole(self) -> bool:
         """Whether the manual lets an operator take the next disk away."""

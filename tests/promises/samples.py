@@ -1,5 +1,6 @@
 """What each node and mount on this machine holds, for the rule `levels`."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -8,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from record import Event
+from system import shell
 
 SAMPLE_SECONDS = 10
 CACHES = ["store_cache_bytes", "store_write_buffer_bytes", "replica_key_cache_bytes", "replica_log_bytes",
@@ -15,9 +17,17 @@ CACHES = ["store_cache_bytes", "store_write_buffer_bytes", "replica_key_cache_by
 
 
 def processes(pattern: str) -> Iterator[tuple[int, list[str]]]:
+    """A mount's `last-answers` child is left out. It has the mount's command line."""
     found = subprocess.run(["pgrep", "--list-full", "--full", pattern], capture_output=True, text=True)
     for pid, *words in map(str.split, found.stdout.splitlines()):
-        yield int(pid), words
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if Path(f"/proc/{pid}/comm").read_text() != "last-answers\n":
+                yield int(pid), words
+
+
+def is_bound(pid: int, address: str) -> bool:
+    """Whether the process has a UDP socket at that address."""
+    return f"pid={pid}," in shell("ss", "--udp", "--all", "--numeric", "--processes", "src", address)
 
 
 def mounts() -> dict[str, int]:

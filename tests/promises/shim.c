@@ -19,6 +19,7 @@ struct row {
   int clock_seconds;
   int disk_milliseconds;  // Each write or sync takes this long, or fails if it is negative.
   int spoiled_writes;
+  int wrong_readings;  // Of the clock.
 };
 struct sector {
   int device, inode, offset;
@@ -43,8 +44,11 @@ __attribute__((constructor)) static void map_table(void) {
 int clock_gettime(clockid_t clock, struct timespec* now) {
   REAL(clock_gettime);
   int result = real(clock, now);
-  if (table && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE))
-    now->tv_sec += table[getpid()].clock_seconds;
+  if (table && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+    volatile struct row* mine = &table[getpid()];
+    now->tv_sec += mine->clock_seconds;
+    if (mine->clock_seconds) mine->wrong_readings++;
+  }
   return result;
 }
 

@@ -20,12 +20,27 @@ def shell(*words: object, text: str = "", **options: Any) -> str:
     return str(done.stdout)
 
 
-def wait_until(look: Callable[[], object], what: str, seconds: float = 180) -> None:
+def wait_until(look: Callable[[], object], what: str, seconds: float = 180, gap: float = 0.2) -> None:
     deadline = now() + seconds
     while not look():
         if now() > deadline:
             raise RuntimeError(f"{what} did not come about in {seconds} s")
-        time.sleep(0.2)
+        time.sleep(gap)
+
+
+def prove(shown: object, fault: str) -> None:
+    if not shown:
+        raise RuntimeError(f"{fault} did not take effect")
+
+
+def await_effect(look: Callable[[], object], fault: str) -> None:
+    """It looks often, so that the fault hardly lasts longer for being proved."""
+    wait_until(look, f"the effect of {fault}", gap=0.005)
+
+
+def is_frozen(pid: int) -> bool:
+    """Once one thread has stopped, the others can only finish their system calls."""
+    return "T" in shell("ps", "-L", "-o", "state=", pid)
 
 
 def on_one_machine() -> bool:
