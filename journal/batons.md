@@ -32,3 +32,21 @@ always did if they had only been cut off.
 
 The stall had also hidden a race, in 2 runs of 9 of `test_its_early_roster_gives_way_however_often_it_has_started_alone`. A founder with another history answered a starting
 server before it stopped. That server then showed the founder's points to the real groups, which now had leaders, and stopped them. So servers that have just met exchange no points.
+
+## Every order of stops and starts
+
+An independent check then showed that [an orderly stop was less safe than SIGKILL](bugs/orderly-restarts-beside-a-dead-server-stall-for-good.md). Reading for the whole kind found six ways
+to lose a baton with no power cut.
+
+| It was lost when | Option that lost | Chosen |
+| --- | --- | --- |
+| The peer had just ended, or either end died as it moved | Ping first. That only narrows the window. Keep a copy too. That loses data in the model | The peer holds it reserved for a receipt, which the server swaps for the baton in its own memory |
+| A short run wrote frames before fetching it | Write nothing until it is back. Its keeper may be down, and other groups would wait for that | Frames name the baton that is sought, for the groups that have taken no life |
+| Its keeper was stopped and rebooted | Keep it on the keeper's disk. A copy of both disks would then bring it along | The keeper passes it on |
+| The server ended between saving a life and announcing it. If its peer stopped meanwhile, that moment lasted until the peer was back | Take no new life with a baton. Lives also show old disks | A life without a baton begins a new series of 256, so the holder's unannounced lives cannot hide it |
+| The server died as its first frame was synced, whose mark is random | | That mark is noted beforehand |
+| A frame began after the baton had left | | A closed writer begins none |
+
+The model has the series and the seeking, and finds a loss without either's condition. `restarts_test.cc` tries every order of four steps for three servers, and random orders at the spacings that matter.
+
+If both servers that run are rebooted at once, no memory survives, and nothing tells their disks from old copies. That stalls, as a power cut does.

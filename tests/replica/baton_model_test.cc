@@ -7,7 +7,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <set>
+#include <string_view>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -19,13 +20,16 @@ struct Rule {
   bool erases_memory = true;
   bool leaves_it_with_one = true;
   bool checks_lives = true;
-  bool needs_announced_life = true;
+  bool needs_announced_life = true;  // If that is the first of its series.
+  bool begins_new_series = true;
+  bool seeks_only_before_a_life = true;
 };
 
 struct ModelDisk {
   uint8_t mark = 1;
   uint8_t life = 1;
   uint8_t promises = 0;
+  uint8_t sought = 0;
 
   auto operator<=>(const ModelDisk&) const = default;
 };
@@ -45,15 +49,24 @@ struct State {
   uint8_t promises = 0;
   // These are of the present run.
   bool has_baton = false;
+  uint8_t sought = 0;
   uint8_t answered = 0;  // A bit for each peer.
   uint8_t life_heard = 0;
 
   auto operator<=>(const State&) const = default;
 };
 
+struct HashOfBytes {
+  static_assert(std::has_unique_object_representations_v<State>);
+  size_t operator()(const State& state) const {
+    return std::hash<std::string_view>()({reinterpret_cast<const char*>(&state), sizeof state});
+  }
+};
+
 class Searcher {
  public:
-  explicit Searcher(const Rule& rule) : rule_(rule) {
+  // With two lives in a series, the next life begins one. With three, it does not.
+  explicit Searcher(const Rule& rule, int lives_in_series = 3) : rule_(rule), series_(lives_in_series) {
     for (reach({}); !pending_.empty() && safe;) {
       const State state = pending_.back();
       pending_.pop_back();
@@ -77,6 +90,7 @@ class Searcher {
 
   static void write_frame(State& state, bool with_baton) {
     state.disk.mark = ++state.marks;
+    state.disk.sought = state.sought;
     state.in_memory[state.machine] = with_baton ? state.disk.mark : 0;
   }
 
@@ -95,6 +109,7 @@ class Searcher {
     state.machine = which;
     state.phase = numbering;
     state.has_baton = state.in_memory[which] == state.disk.mark;
+    if (!state.has_baton) state.sought = state.disk.sought != 0 ? state.disk.sought : state.disk.mark;
     reach(state);
   }
 
@@ -102,6 +117,7 @@ class Searcher {
     crash(state);
     stop_in_order(state, peer);
     if (state.phase == recovered) return promise(state);
+    if (state.sought != 0) save_for_another_group(state);
     fetch_baton(state, peer);
     hear_from(state, peer);
     if (std::popcount(state.answered) + (state.has_baton ? 1 : 0) >= 2) end_round(state);
@@ -110,7 +126,7 @@ class Searcher {
   void crash(State state) {
     state.phase = stopped;
     state.has_baton = false;
-    state.machine = state.answered = state.life_heard = 0;
+    state.machine = state.answered = state.life_heard = state.sought = 0;
     reach(state);
   }
 
@@ -127,9 +143,15 @@ class Searcher {
     reach(state);
   }
 
+  void save_for_another_group(State state) {
+    write_frame(state, false);
+    reach(state);
+  }
+
   void fetch_baton(State state, int peer) {
-    if (state.with_peer[peer] != state.disk.mark) return;
-    state.in_memory[state.machine] = std::exchange(state.with_peer[peer], 0);
+    if (state.sought == 0 || state.with_peer[peer] != state.sought) return;
+    state.with_peer[peer] = state.sought = 0;
+    state.in_memory[state.machine] = state.disk.mark;
     state.has_baton = state.life_heard <= state.disk.life || !rule_.checks_lives;
     reach(state);
   }
@@ -145,8 +167,10 @@ class Searcher {
   void end_round(State state) {
     const bool heard_both = std::popcount(std::exchange(state.answered, 0)) == 2;
     if (state.phase == numbering) {
-      state.disk.life = std::max(state.disk.life, state.life_heard) + 1;
-      write_frame(state, state.has_baton && !rule_.needs_announced_life);
+      const int known = std::max(state.disk.life, state.life_heard);
+      state.disk.life = known + (state.has_baton || !rule_.begins_new_series ? 1 : series_ - known % series_);
+      if (rule_.seeks_only_before_a_life) state.sought = 0;
+      write_frame(state, state.has_baton && (state.disk.life % series_ != 0 || !rule_.needs_announced_life));
       state.phase = announcing;
       return reach(state);
     }
@@ -159,21 +183,26 @@ class Searcher {
   }
 
   Rule rule_;
-  std::set<State> seen_;
+  int series_;
+  std::unordered_set<State, HashOfBytes> seen_;
   std::vector<State> pending_;
 };
 
 TEST(BatonModel, NoDiskThatLacksAPromiseHasIt) {
-  const Searcher search({});
-  EXPECT_TRUE(search.safe);
-  EXPECT_GT(search.starts_with_one_peer, 0);
+  for (const int lives_in_series : {2, 3}) {
+    const Searcher search({}, lives_in_series);
+    EXPECT_TRUE(search.safe);
+    EXPECT_GT(search.starts_with_one_peer, 0);
+  }
 }
 
 TEST(BatonModel, EveryPartOfTheRuleIsNeeded) {
   EXPECT_FALSE(Searcher({.erases_memory = false}).safe);
   EXPECT_FALSE(Searcher({.leaves_it_with_one = false}).safe);
   EXPECT_FALSE(Searcher({.checks_lives = false}).safe);
-  EXPECT_FALSE(Searcher({.needs_announced_life = false}).safe);
+  EXPECT_FALSE(Searcher({.needs_announced_life = false}, 2).safe);
+  EXPECT_FALSE(Searcher({.begins_new_series = false}).safe);
+  EXPECT_FALSE(Searcher({.seeks_only_before_a_life = false}).safe);
 }
 
 }  // namespace

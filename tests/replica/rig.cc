@@ -121,6 +121,7 @@ void Rig::serve(Node& node) {
     node.batons = batons;
   };
   record.batons = node.batons;
+  record.place = node.place;
   record.save = [&node](const Witnessed& witnessed) -> Result<void> {
     node.machine->loop().sleep_for(1ms);
     node.saved = witnessed;
@@ -185,6 +186,11 @@ void Rig::lose_power(ServerId server) {
   node(server).noted = {};
   node(server).batons.clear();
   node(server).running = false;
+}
+
+void Rig::reboot(ServerId server) {
+  lose_power(server);
+  ++node(server).place;
 }
 
 Result<replica::RecoveryPlan> Rig::recover(const std::vector<ServerId>& servers, Duration patience,

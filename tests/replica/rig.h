@@ -25,6 +25,7 @@ class Rig : private Resolver {
     Witnessed saved = {};                          // In the node's folder, beside its data.
     Witnessed noted = {};                          // In its machine's memory.
     std::string batons = {};                       // So are these.
+    uint64_t place = 1;                            // Each boot has another.
     std::optional<proto::ClusterMap> roster = {};  // If it is of a history that was given up.
     VersionRange versions = built_versions();      // These two take effect at its next start.
     std::optional<GroupId> miscounts_in = {};
@@ -63,6 +64,8 @@ class Rig : private Resolver {
   void start(ServerId server);
   void kill(ServerId server);
   void lose_power(ServerId server);
+  // The same, and it comes back in another place.
+  void reboot(ServerId server);
   // As `wick recover` does. It starts these servers.
   Result<replica::RecoveryPlan> recover(const std::vector<ServerId>& servers, Duration patience = 30s,
                                         const std::function<void()>& once_planned = nullptr);

@@ -3,69 +3,108 @@
 #include <set>
 
 namespace wick::replica {
+namespace {
 
-void BatonRelay::begin_at(uint64_t mark) { hand_out(witness_.batons().begin_at(mark)); }
+// A stop waits this long for its disk, and for a silent peer.
+constexpr Duration kPatience = 2s;
+
+}  // namespace
+
+void BatonRelay::begin_at(const Frame& last) {
+  hand_out(batons_.begin_at(last));
+  seeks();
+}
 
 void BatonRelay::hand_out(GroupSet groups) {
-  found_ |= groups.any();
   for (const auto& member : members_) {
     if (groups[member->id()]) member->raft().take_baton(host_.loop.now());
   }
 }
 
-bool BatonRelay::is_needed() const {
-  return !found_ && std::ranges::any_of(members_, [](const auto& member) {
-    return member->raft().trusted() && member->raft().phase() != Raft::Phase::recovered;
-  });
+bool BatonRelay::seeks() {
+  batons_.seek_only_for(groups_where(members_, &Raft::may_take_baton));
+  return batons_.seeks();
 }
 
+void BatonRelay::take(const Baton& own) {
+  const GroupSet gained = seeks() ? batons_.take(own) : GroupSet();
+  witness_.note();
+  hand_out(gained);
+}
+
+// Every peer is asked again and again, since one that stops passes the baton on to another.
 void BatonRelay::fetch() {
-  for (std::set<ServerId> asked; is_needed();) {
+  while (seeks()) {
     host_.loop.sleep_for(kLapse);
     for (const proto::ServerRecord& peer : host_.peers.records()) {
-      if (!is_needed() || !host_.peers.is_in_touch(peer.id()) || asked.contains(peer.id())) continue;
-      const Result<Baton> baton = host_.peers.ask_for_baton(peer.id(), witness_.batons().sought());
-      if (!baton) continue;
-      asked.insert(peer.id());
-      hand_out(witness_.batons().take(*baton));
+      if (leaving_ || !seeks() || !host_.peers.is_in_touch(peer.id())) continue;
+      const Baton query = batons_.make_query();
       witness_.note();
+      asking_ = true;
+      if (const Result<Baton> baton = host_.peers.ask_for_baton(peer.id(), query)) take(*baton);
+      asking_ = false;
     }
   }
 }
 
 // While all the others run, the baton stays in memory, where it helps whichever of them fails next.
 void BatonRelay::leave(const proto::ClusterMap& roster, LogWriter& writer) {
-  ServerId keeper = 0;
-  bool one_is_down = false;
+  leaving_ = true;
+  std::set<ServerId> keepers;
   for (const proto::ServerRecord& server : roster.servers()) {
-    if (server.id() == host_.self || server.state() == proto::ServerRecord::GONE) continue;
-    if (host_.peers.is_in_touch(server.id())) keeper = server.id();
-    one_is_down |= !host_.peers.is_in_touch(server.id());
+    if (server.id() != host_.self && server.state() != proto::ServerRecord::GONE) keepers.insert(server.id());
   }
-  if (!one_is_down || keeper == 0) return;
-  const std::optional<Baton> baton = witness_.batons().give_up();
-  if (!baton) return;
+  if (std::ranges::all_of(keepers, std::bind_front(&Peers::is_in_touch, &host_.peers))) return;
+  Loop& loop = host_.loop;
+  for (const Instant end = loop.now() + kPatience; (asking_ || batons_.wants_frame()) && loop.now() < end;)
+    loop.sleep_for(kHeartbeat);
   writer.close();
+  const auto silence = std::bind_front(&Peers::silence, &host_.peers);
+  for (const Instant end = loop.now() + kPatience; !keepers.empty() && loop.now() < end;) {
+    const std::vector<Baton> batons = batons_.to_pass_on();
+    const ServerId keeper = std::ranges::min(keepers, {}, silence);
+    if (batons.empty() || silence(keeper) >= kPatience) return;
+    const Result<void> passed = pass_on(batons.front(), keeper);
+    if (passed) continue;
+    if (passed.error().code == Code::denied) keepers.erase(keeper);
+    loop.sleep_for(kHeartbeat);
+  }
+}
+
+Result<void> BatonRelay::pass_on(Baton baton, ServerId keeper) {
+  if (baton.server() == host_.self) baton.set_progress(witness_.progress());
+  const Baton offer = batons_.make_offer(baton);
+  WICK_TRY(host_.peers.leave_baton(keeper, offer));
+  batons_.give_up(offer);
   witness_.note();
-  // It may have arrived even if the call fails, so it cannot be taken back.
-  std::ignore = host_.peers.leave_baton(keeper, *baton);
+  baton.set_receipt(offer.receipt());
+  Result<void> passed = host_.peers.leave_baton(keeper, baton);
+  if (passed || passed.error().code == Code::outcome_unknown) return passed;
+  batons_.take_back(baton);
+  witness_.note();
+  return passed;
 }
 
 Result<void> BatonRelay::require_peers(const Baton& baton) const {
-  if (!host_.peers.address(baton.server())) return fail(Code::invalid, "the baton is no other server's");
+  if (leaving_) return fail(Code::denied, "this server is stopping");
+  if (!host_.peers.address(baton.server())) return fail(Code::denied, "the baton is no other server's");
   return {};
 }
 
 Result<void> BatonRelay::keep(const Baton& baton) {
+  if (baton.server() == host_.self && !leaving_) {
+    take(baton);
+    return {};
+  }
   WICK_TRY(require_peers(baton));
-  witness_.batons().keep(baton);
+  if (!batons_.keep(baton)) return fail(Code::not_found, "the baton is not reserved here");
   witness_.note();
   return {};
 }
 
-Result<Baton> BatonRelay::give_back(const Baton& sought) {
-  WICK_TRY(require_peers(sought));
-  Baton baton = witness_.batons().give_back(sought);
+Result<Baton> BatonRelay::give_back(const Baton& query) {
+  WICK_TRY(require_peers(query));
+  Baton baton = batons_.give_back(query);
   witness_.note();
   return baton;
 }

@@ -1,4 +1,4 @@
-// Carries a server's baton over a restart of its machine, by leaving it with a peer. See batons.h.
+// Carries batons over a restart of their machine, by leaving them with a peer. See batons.h.
 #pragma once
 
 #include "replica/storage/log_writer.h"
@@ -10,26 +10,30 @@ class BatonRelay {
   BatonRelay(MemberContext& host, Witness& witness, const std::vector<std::unique_ptr<Member>>& members)
       : host_(host), witness_(witness), members_(members) {}
 
-  // Gives the members the baton in this machine's memory, if it is for the log that ends with that mark.
-  void begin_at(uint64_t mark);
-  // Failing that, asks each peer for it. Blocks until the members need it no longer.
+  // Gives the members the baton in this machine's memory, if it is for the log that ends with that frame.
+  void begin_at(const Frame& last);
+  // Failing that, asks the peers for it. Blocks until the members need it no longer.
   void fetch();
-  // At the end of an orderly stop. Blocks briefly.
+  // At the end of an orderly stop. Blocks for a few seconds at most.
   void leave(const proto::ClusterMap& roster, LogWriter& writer);
 
   // These answer a peer that does the same.
   Result<void> keep(const Baton& baton);
-  Result<Baton> give_back(const Baton& sought);
+  Result<Baton> give_back(const Baton& query);
 
  private:
-  bool is_needed() const;
+  bool seeks();
+  void take(const Baton& own);
   void hand_out(GroupSet groups);
+  Result<void> pass_on(Baton baton, ServerId keeper);
   Result<void> require_peers(const Baton& baton) const;
 
   MemberContext& host_;
   Witness& witness_;
+  Batons& batons_ = witness_.batons();
   const std::vector<std::unique_ptr<Member>>& members_;
-  bool found_ = false;
+  bool asking_ = false;
+  bool leaving_ = false;  // From then on no peer changes what is held here.
 };
 
 }  // namespace wick::replica

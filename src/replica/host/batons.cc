@@ -1,65 +1,154 @@
 #include "replica/host/batons.h"
 
+#include <utility>
+
 namespace wick::replica {
 namespace {
 
 static_assert(kMostGroups <= 64);
 
 // The server may have ended between syncing one more frame and acknowledging anything in it.
-bool fits(const Baton& baton, uint64_t mark) { return mark - baton.mark() <= 1; }
+bool fits(const Baton& baton, uint64_t mark) {
+  return mark - baton.mark() <= 1 || (baton.has_next_mark() && mark == baton.next_mark());
+}
+
+void reserve(Baton& baton, uint64_t receipt) {
+  baton.set_reserved_groups(baton.groups() | baton.reserved_groups());
+  baton.clear_groups();
+  baton.set_receipt(receipt);
+}
 
 }  // namespace
 
-Batons::Batons(ServerId self, const std::string& found, uint64_t random) : self_(self) {
+Batons::Batons(ServerId self, const std::string& found, uint64_t random)
+    : self_(self), last_receipt_made_(random) {
   next_.set_server(self);
   next_.set_mark(random);
   BatonRecord record;
   if (!record.ParseFromString(found)) return;
-  for (const Baton& baton : record.batons()) keep(baton);
+  for (const Baton& baton : record.batons()) held_[baton.server()] = baton;
+  receipt_ = record.receipt();
 }
 
 std::string Batons::wire() const {
   BatonRecord record;
   for (const auto& [server, baton] : held_) *record.add_batons() = baton;
+  record.set_receipt(receipt_);
   return record.SerializeAsString();
 }
 
-GroupSet Batons::begin_at(uint64_t mark) {
-  found_mark_ = mark;
-  return take(give_back(sought()));
+// The log
+
+GroupSet Batons::begin_at(const Frame& last) {
+  log_mark_ = last.mark();
+  log_seeks_ = last.sought_groups() != 0;
+  sought_mark_ = log_seeks_ ? last.sought_mark() : last.mark();
+  sought_groups_ = log_seeks_ ? last.sought_groups() : UINT64_MAX;
+  const auto own = held_.find(self_);
+  if (own == held_.end() || !fits(own->second, log_mark_)) return {};
+  own->second.set_mark(log_mark_);
+  own->second.clear_next_mark();
+  sought_groups_ = last.sought_groups() & ~own->second.groups();
+  return own->second.groups();
 }
 
-GroupSet Batons::take(const Baton& own) {
-  // A frame of this run has made a newer one, which gains the groups with the next.
-  if (own.groups() != 0) held_.try_emplace(self_, own);
-  return own.groups();
-}
-
-Baton Batons::sought() const {
-  Baton sought;
-  sought.set_server(self_);
-  sought.set_mark(found_mark_);
-  return sought;
-}
-
-bool Batons::begin_frame(GroupSet groups) {
+bool Batons::begin_frame(Frame& frame, GroupSet groups) {
   next_.set_mark(next_.mark() + 1);
   next_.set_groups(groups.to_ullong());
-  const auto own = held_.find(self_);
-  if (own == held_.end() || (own->second.groups() & ~next_.groups()) == 0) return false;
-  own->second.set_groups(own->second.groups() & next_.groups());
+  next_seeks_ = seeks();
+  frame.set_mark(next_.mark());
+  frame.set_sought_mark(seeks() ? sought_mark_ : 0);
+  frame.set_sought_groups(sought_groups_);
+  const auto found = held_.find(self_);
+  if (found == held_.end() || found->second.mark() != log_mark_) return false;
+  Baton& own = found->second;
+  if (fits(own, next_.mark()) && (own.groups() & ~next_.groups()) == 0) return false;
+  own.set_next_mark(next_.mark());
+  own.set_groups(own.groups() & next_.groups());
   return true;
 }
 
-std::optional<Baton> Batons::give_up() {
-  auto own = held_.extract(self_);
-  return own ? std::optional(std::move(own.mapped())) : std::nullopt;
+void Batons::end_frame() {
+  held_[self_] = next_;
+  log_mark_ = next_.mark();
+  log_seeks_ = next_seeks_;
 }
 
-Baton Batons::give_back(const Baton& sought) {
-  const auto found = held_.find(sought.server());
-  if (found == held_.end() || !fits(found->second, sought.mark())) return {};
-  return std::move(held_.extract(found).mapped());
+// Fetching
+
+Baton Batons::make_query() {
+  if (receipt_ == 0) receipt_ = ++last_receipt_made_;
+  Baton query;
+  query.set_server(self_);
+  query.set_mark(sought_mark_);
+  query.set_receipt(receipt_);
+  return query;
+}
+
+GroupSet Batons::take(const Baton& own) {
+  if (!seeks() || own.groups() == 0 || !fits(own, sought_mark_)) return {};
+  const uint64_t gained = own.groups() & std::exchange(sought_groups_, 0);
+  receipt_ = 0;
+  Baton& held = held_[self_];
+  held.set_groups(gained | (held.mark() == log_mark_ ? held.groups() : 0));
+  held.set_server(self_);
+  held.set_mark(log_mark_);
+  // A frame may be on its way.
+  held.set_next_mark(next_.mark());
+  next_.set_groups(next_.groups() | gained);
+  return gained;
+}
+
+// Passing on
+
+std::vector<Baton> Batons::to_pass_on() const {
+  std::vector<Baton> batons;
+  for (const auto& [server, baton] : held_) {
+    const bool will_be_sought = server != self_ || (baton.mark() == log_mark_ && !log_seeks_ && !next_seeks_);
+    if (baton.groups() != 0 && will_be_sought) batons.push_back(baton);
+  }
+  return batons;
+}
+
+Baton Batons::make_offer(Baton baton) {
+  reserve(baton, ++last_receipt_made_);
+  return baton;
+}
+
+void Batons::give_up(const Baton& offer) {
+  held_.erase(offer.server());
+  if (offer.server() == self_) receipt_ = offer.receipt();
+}
+
+void Batons::take_back(const Baton& baton) {
+  held_[baton.server()] = baton;
+  if (baton.server() == self_) receipt_ = 0;
+}
+
+// Keeping
+
+bool Batons::keep(const Baton& baton) {
+  Baton& held = held_[baton.server()];
+  // One that was never fetched may be passed on long after it has lapsed.
+  if (held.groups() != 0 && baton.receipt() != 0 && baton.progress() < held.progress()) return true;
+  const bool ends_reservation = baton.groups() != 0 && baton.receipt() != 0;
+  if (ends_reservation && (held.receipt() != baton.receipt() || held.given_back())) return false;
+  held = baton;
+  return true;
+}
+
+Baton Batons::give_back(const Baton& query) {
+  const auto found = held_.find(query.server());
+  if (found == held_.end()) return {};
+  Baton& held = found->second;
+  if (!fits(held, query.mark()) || (held.groups() == 0 && held.receipt() != query.receipt())) return {};
+  reserve(held, query.receipt());
+  held.set_given_back(true);
+  Baton baton = held;
+  baton.set_groups(held.reserved_groups());
+  // Release 0.3.0 shows no receipt.
+  if (query.receipt() == 0) held_.erase(found);
+  return baton;
 }
 
 }  // namespace wick::replica

@@ -5,12 +5,15 @@
 // mark of the last frame synced, and the groups whose members had lost nothing by then. There is only ever
 // one of it: in the memory of the server's machine, or else in that of one peer. So no copy of a disk brings
 // its baton along.
+//
+// Either end may die while a baton moves. So meanwhile the peer holds it *reserved*, for whoever shows a
+// *receipt*, and the server swaps baton and receipt in one change of its own memory.
 #pragma once
 
 #include <bitset>
 #include <map>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/cluster.h"
 #include "replica/host/peers.pb.h"
@@ -25,27 +28,51 @@ class Batons {
   Batons(ServerId self, const std::string& found, uint64_t random);
   std::string wire() const;
 
-  // The mark that the log ends with. This and `take` give the groups that the baton holds good for.
-  GroupSet begin_at(uint64_t mark);
+  // It is given the frame that the log ends with. This and `take` give the groups that have gained the baton.
+  GroupSet begin_at(const Frame& last);
+  // Gives the frame its marks. `groups` is what the baton will be good for once the frame is synced. True if
+  // the baton has changed already.
+  bool begin_frame(Frame& frame, GroupSet groups);
+  void end_frame();
+
+  // A baton that was not in memory is *sought*. Every frame names it meanwhile, so that later runs seek it
+  // too.
+  bool seeks() const { return sought_groups_ != 0; }
+  void seek_only_for(GroupSet groups) { sought_groups_ &= groups.to_ullong(); }
+  // The log still names one that is sought no longer.
+  bool wants_frame() const { return log_seeks_ && !seeks(); }
+  Baton make_query();
+  // Gives no groups unless it is the one that is sought.
   GroupSet take(const Baton& own);
-  // The query to which a peer gives this disk's baton.
-  Baton sought() const;
 
-  // `groups` is what the baton will be good for once the frame is synced. True if it has lost any already.
-  bool begin_frame(GroupSet groups);
-  uint64_t mark_of_frame() const { return next_.mark(); }
-  void end_frame() { held_[self_] = next_; }
+  // Those that a reboot would lose, and that a peer could keep. No further frame may begin or be
+  // acknowledged.
+  std::vector<Baton> to_pass_on() const;
+  // The reserved form of one of those, under a new receipt.
+  Baton make_offer(Baton baton);
+  void give_up(const Baton& offer);
+  // Undoes that, if the peer has surely kept it reserved.
+  void take_back(const Baton& baton);
 
-  // No frame may be acknowledged afterwards.
-  std::optional<Baton> give_up();
-  void keep(const Baton& peers) { held_[peers.server()] = peers; }
-  Baton give_back(const Baton& sought);
+  // These are for other servers' batons. False if it ends a reservation that no longer stands.
+  bool keep(const Baton& baton);
+  Baton give_back(const Baton& query);
 
  private:
   ServerId self_;
   std::map<ServerId, Baton> held_;
-  uint64_t found_mark_ = 0;
+  uint64_t receipt_ = 0;
+  uint64_t last_receipt_made_;
+
+  uint64_t sought_mark_ = 0;
+  uint64_t sought_groups_ = 0;
+
+  // Of the last frame that was synced.
+  uint64_t log_mark_ = 0;
+  bool log_seeks_ = false;
+  // Of the last that was begun.
   Baton next_;
+  bool next_seeks_ = false;
 };
 
 }  // namespace wick::replica

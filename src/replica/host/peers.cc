@@ -18,7 +18,7 @@ constexpr int kTicksBetweenAnnouncements = 4;
 constexpr Duration kCallTime = 500ms;
 constexpr Duration kCallTimePerByte = 1us;
 constexpr Duration kSilentSourceTime = 3s;
-// A call that is given up may lose the baton.
+// A call that is given up may leave a baton reserved, which a reboot would lose.
 constexpr Duration kBatonTime = 4s;
 
 size_t entry_bytes(const RaftMessage& message) {
@@ -210,7 +210,8 @@ Result<Holdings> Peers::ask_for_holdings(ServerId server, const HoldingsQuery& q
 }
 
 Result<void> Peers::leave_baton(ServerId server, const Baton& baton) {
-  WICK_TRY(ReplicaStub(kernel_).keep_baton(keys_.server_pass(), baton, via(server, kBatonTime)));
+  const Duration patience = baton.groups() == 0 ? kCallTime : kBatonTime;
+  WICK_TRY(ReplicaStub(kernel_).keep_baton(keys_.server_pass(), baton, via(server, patience)));
   return {};
 }
 

@@ -98,7 +98,8 @@ class ServerReplicas final : public Replicas, public ReplicaService {
       members_.push_back(std::make_unique<Member>(host_, group, std::move(persistent[group])));
     }
     if (host_.version.is_too_old()) return fail(Code::invalid, host_.version.refusal());
-    found_mark_ = frame.mark();
+    frame.clear_records();
+    last_frame_ = frame;
     writer_ = std::make_unique<LogWriter>(host_, reserve_, std::move(log), witness_, members_);
     return {};
   }
@@ -109,7 +110,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   void start() override {
     for (const auto& member : members_) member->start();
     running_ = true;
-    relay_.begin_at(found_mark_);
+    relay_.begin_at(last_frame_);
     writer_->start();
     threads_.spawn([this] { reserve_.keep(); });
     threads_.spawn([this] { witness_.keep_saving(); });
@@ -306,6 +307,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   }
 
   Result<proto::Nothing> keep_baton(Call& /*call*/, const Baton& baton) override {
+    if (!running_) return fail(Code::busy);
     WICK_TRY(relay_.keep(baton));
     return proto::Nothing();
   }
@@ -475,7 +477,7 @@ class ServerReplicas final : public Replicas, public ReplicaService {
   std::vector<std::unique_ptr<Member>> members_;
   std::unique_ptr<LogWriter> writer_;
   BatonRelay relay_{host_, witness_, members_};
-  uint64_t found_mark_ = 0;
+  Frame last_frame_;  // At the start, without its records.
   std::function<void()> on_new_era_;
   bool running_ = false;
   bool has_heard_any_ = false;

@@ -30,7 +30,7 @@ Witness::Witness(Loop& loop, ServerId self, WitnessRecord record)
       learned_(loop) {}
 
 bool Witness::begin_at(uint64_t progress) {
-  progress_ = progress;
+  progress_ = synced_progress_ = progress;
   return falls_behind();
 }
 
@@ -54,13 +54,12 @@ void Witness::tell(Envelope& envelope, bool of_all_servers) const {
   }
 }
 
-// The latest frame may not be synced yet, and what is known may be a copy's, so the lower counts.
+// It is never more than the next run on this disk will begin with, so that cannot take this one for a rival.
 Presence Witness::presence(Address address) const {
-  const auto known = known_.progress.find(self_);
   Presence presence;
   presence.set_place(record_.place);
   presence.set_address(address.packed());
-  presence.set_progress(known == known_.progress.end() ? 0 : std::min(settled_progress(), known->second));
+  presence.set_progress(std::min(settled_progress(), synced_progress_));
   return presence;
 }
 
@@ -73,11 +72,11 @@ void Witness::begin_frame(Frame& frame, bool counts, GroupSet with_baton) {
     progress_ = known_.progress[self_] + kJump;
   }
   frame.set_progress(counts ? ++progress_ : progress_);
-  if (batons_.begin_frame(with_baton)) note();
-  frame.set_mark(batons_.mark_of_frame());
+  if (batons_.begin_frame(frame, with_baton)) note();
 }
 
 void Witness::end_frame(uint64_t progress) {
+  synced_progress_ = progress;
   known_.merge({{{self_, progress}}});
   batons_.end_frame();
   note();

@@ -71,6 +71,7 @@ class Witness {
   Witnessed known_;
   Witnessed saved_;
   uint64_t progress_ = 0;  // That of the latest frame, which may not be synced or even begun yet.
+  uint64_t synced_progress_ = 0;
   uint64_t before_jump_ = 0;
   Instant settled_at_ = Instant::min();
   bool behind_ = false;

@@ -97,7 +97,11 @@ class Raft {
   bool outdated() const { return outdated_; }
   // Its disk is the very one with which it last ran, unless a later life turns up. See host/batons.h.
   void take_baton(Instant now);
-  // Whether that can be said at the next start, of a disk that has all of its present state.
+  // It has promised nothing since its start, and has taken no number for a life.
+  bool may_take_baton() const {
+    return trusted_ && !beyond_doubt_ && phase_ == Phase::numbering && life_ == 0;
+  }
+  // Whether the first can be said at the next start, of a disk that has all of its present state.
   bool has_baton() const;
   // The member to campaign first.
   void prefer(ServerId leader) { preferred_ = leader; }

@@ -1,8 +1,8 @@
 // Recovery. A disk cannot tell that it is old, so after every start a member makes sure that it knows all it
 // may ever have promised, before it votes or acknowledges anything again.
 //
-//   numbering    It asks a majority of the other voters which lives of its own they have seen, and takes the
-//                next number.
+//   numbering    It asks a majority of the other voters which lives of its own they have seen, and takes a
+//                higher number.
 //   announcing   It asks them again. Each saves the new number before it answers, and passes it on in every
 //                message, so whoever holds a vote or acknowledgement from an earlier life drops it before it
 //                can complete a majority with them.
@@ -23,6 +23,9 @@ namespace {
 
 // The others get this long to answer first, since any of them may have evidence against the disk.
 constexpr Duration kWaitDespiteBaton = 500ms;
+// A life without a baton begins a new series of numbers. So it is later than any that the baton's holder has
+// taken, announced or not.
+constexpr uint32_t kLivesInSeries = 256;
 
 Position last_of(const Answer& answer) { return {answer.last_term(), answer.last_index()}; }
 
@@ -32,7 +35,8 @@ void Raft::begin_round(Phase phase, Instant now) {
   phase_ = phase;
   ++nonce_;
   if (phase == Phase::announcing) {
-    life_ = ++lives_[self_];
+    life_ = lives_[self_] +=
+        counts_self_from_ != kNever ? 1 : kLivesInSeries - lives_[self_] % kLivesInSeries;
     state_changed_ = true;
   }
   for (auto& [server, answered] : answers_) {
@@ -87,10 +91,13 @@ void Raft::take_baton(Instant now) {
   if (trusted_ && !beyond_doubt_) counts_self_from_ = now + kWaitDespiteBaton;
 }
 
-// A copy of this disk could take the same number as a life that has not been announced, and so go unnoticed.
+// Until the first life of a series has been announced, a copy of this disk could take the same number
+// unnoticed.
 bool Raft::has_baton() const {
   if (phase_ == Phase::recovered) return true;
-  return trusted_ && counts_self_from_ != kNever && (life_ == 0 || phase_ == Phase::catching_up);
+  const bool within_series = phase_ == Phase::announcing && life_ % kLivesInSeries != 0;
+  return trusted_ && counts_self_from_ != kNever &&
+         (life_ == 0 || within_series || phase_ == Phase::catching_up);
 }
 
 void Raft::distrust_disk() {

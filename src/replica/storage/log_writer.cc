@@ -5,6 +5,12 @@
 
 namespace wick::replica {
 
+GroupSet groups_where(std::span<const std::unique_ptr<Member>> members, bool (Raft::*holds)() const) {
+  GroupSet groups;
+  for (const auto& member : members) groups[member->id()] = (member->raft().*holds)();
+  return groups;
+}
+
 LogWriter::LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, Witness& witness,
                      const std::vector<std::unique_ptr<Member>>& members)
     : host_(host),
@@ -45,7 +51,8 @@ bool LogWriter::may_promise() const {
 }
 
 bool LogWriter::has_work() const {
-  return (witness_.is_behind() && may_promise()) ||
+  if (closed_) return false;
+  return (witness_.is_behind() && may_promise()) || witness_.batons().wants_frame() ||
          std::ranges::any_of(in_use(), [](const auto& member) { return member->raft().needs_save(); });
 }
 
@@ -70,9 +77,8 @@ void LogWriter::write_frame() {
     member->raft().begin_save(*frame.add_records(), turn ? std::optional(member->applied()) : std::nullopt);
     saving.push_back(member.get());
   }
-  GroupSet with_baton;
-  for (const auto& member : in_use()) with_baton[member->id()] = member->raft().has_baton();
-  witness_.begin_frame(frame, may_promise(), with_baton);
+  witness_.batons().seek_only_for(groups_where(in_use(), &Raft::may_take_baton));
+  witness_.begin_frame(frame, may_promise(), groups_where(in_use(), &Raft::has_baton));
   const uint64_t progress = frame.progress();
   const Bytes payload(std::exchange(frame, {}).SerializeAsString());
   for (Result<void> written; !(written = log_.append(payload, turn));) reserve_.wait_out(written.error());

@@ -12,6 +12,8 @@
 
 namespace wick::replica {
 
+GroupSet groups_where(std::span<const std::unique_ptr<Member>> members, bool (Raft::*holds)() const);
+
 class LogWriter {
  public:
   LogWriter(MemberContext& host, Reserve& reserve, WriteAheadLog log, Witness& witness,
@@ -19,7 +21,7 @@ class LogWriter {
 
   void start();
   void stop();
-  // No further save ends. Unlike `stop`, it does not wait for the disk.
+  // No further save begins or ends. Unlike `stop`, it does not wait for the disk.
   void close() { closed_ = true; }
   // A group may have something to save.
   void wake();
