@@ -42,7 +42,7 @@ to lose a baton with no power cut.
 | --- | --- | --- |
 | The peer had just ended, or either end died as it moved | Ping first. That only narrows the window. Keep a copy too. That loses data in the model | The peer holds it reserved for a receipt, which the server swaps for the baton in its own memory |
 | A short run wrote frames before fetching it | Write nothing until it is back. Its keeper may be down, and other groups would wait for that | Frames name the baton that is sought, for the groups that have taken no life |
-| Its keeper was stopped and rebooted | Keep it on the keeper's disk. A copy of both disks would then bring it along | The keeper passes it on |
+| Its keeper was stopped and rebooted | Keep it on the keeper's disk. A copy of both disks would then bring it along | The keeper passes it on. Pushing it to its owner lost it on one seed in 100, so an owner that runs fetches it |
 | The server ended between saving a life and announcing it. If its peer stopped meanwhile, that moment lasted until the peer was back | Take no new life with a baton. Lives also show old disks | A life without a baton begins a new series of 256, so the holder's unannounced lives cannot hide it |
 | The server died as its first frame was synced, whose mark is random | | That mark is noted beforehand |
 | A frame began after the baton had left | | A closed writer begins none |

@@ -60,11 +60,17 @@ void BatonRelay::leave(const proto::ClusterMap& roster, LogWriter& writer) {
     loop.sleep_for(kHeartbeat);
   writer.close();
   const auto silence = std::bind_front(&Peers::silence, &host_.peers);
+  // An owner that runs fetches its baton itself, which it can do under a receipt.
+  const auto needs_keeper = [&](const Baton& baton) {
+    return baton.server() == host_.self || !host_.peers.is_in_touch(baton.server());
+  };
   for (const Instant end = loop.now() + kPatience; !keepers.empty() && loop.now() < end;) {
     const std::vector<Baton> batons = batons_.to_pass_on();
     const ServerId keeper = std::ranges::min(keepers, {}, silence);
     if (batons.empty() || silence(keeper) >= kPatience) return;
-    const Result<void> passed = pass_on(batons.front(), keeper);
+    const auto next = std::ranges::find_if(
+        batons, [&](const Baton& baton) { return baton.server() != keeper && needs_keeper(baton); });
+    const Result<void> passed = next != batons.end() ? pass_on(*next, keeper) : fail(Code::busy);
     if (passed) continue;
     if (passed.error().code == Code::denied) keepers.erase(keeper);
     loop.sleep_for(kHeartbeat);
@@ -75,7 +81,7 @@ Result<void> BatonRelay::pass_on(Baton baton, ServerId keeper) {
   if (baton.server() == host_.self) baton.set_progress(witness_.progress());
   const Baton offer = batons_.make_offer(baton);
   WICK_TRY(host_.peers.leave_baton(keeper, offer));
-  batons_.give_up(offer);
+  if (!batons_.give_up(offer)) return {};
   witness_.note();
   baton.set_receipt(offer.receipt());
   Result<void> passed = host_.peers.leave_baton(keeper, baton);
@@ -86,16 +92,12 @@ Result<void> BatonRelay::pass_on(Baton baton, ServerId keeper) {
 }
 
 Result<void> BatonRelay::require_peers(const Baton& baton) const {
-  if (leaving_) return fail(Code::denied, "this server is stopping");
   if (!host_.peers.address(baton.server())) return fail(Code::denied, "the baton is no other server's");
   return {};
 }
 
 Result<void> BatonRelay::keep(const Baton& baton) {
-  if (baton.server() == host_.self && !leaving_) {
-    take(baton);
-    return {};
-  }
+  if (leaving_) return fail(Code::denied, "this server is stopping too");
   WICK_TRY(require_peers(baton));
   if (!batons_.keep(baton)) return fail(Code::not_found, "the baton is not reserved here");
   witness_.note();

@@ -33,7 +33,7 @@ class BatonRelay {
   Batons& batons_ = witness_.batons();
   const std::vector<std::unique_ptr<Member>>& members_;
   bool asking_ = false;
-  bool leaving_ = false;  // From then on no peer changes what is held here.
+  bool leaving_ = false;
 };
 
 }  // namespace wick::replica

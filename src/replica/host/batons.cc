@@ -115,9 +115,11 @@ Baton Batons::make_offer(Baton baton) {
   return baton;
 }
 
-void Batons::give_up(const Baton& offer) {
+bool Batons::give_up(const Baton& offer) {
+  if (!held_.contains(offer.server()) || held_.at(offer.server()).given_back()) return false;
   held_.erase(offer.server());
   if (offer.server() == self_) receipt_ = offer.receipt();
+  return true;
 }
 
 void Batons::take_back(const Baton& baton) {

@@ -50,7 +50,8 @@ class Batons {
   std::vector<Baton> to_pass_on() const;
   // The reserved form of one of those, under a new receipt.
   Baton make_offer(Baton baton);
-  void give_up(const Baton& offer);
+  // False if its owner has fetched it meanwhile.
+  bool give_up(const Baton& offer);
   // Undoes that, if the peer has surely kept it reserved.
   void take_back(const Baton& baton);
 
