@@ -187,6 +187,15 @@ TEST(MovingBatons, EitherEndMayBeKilledAtAnyMoment) {
         }
       }
     }
+
+    // If the keeper is soon back, the owner may even be rebooted.
+    person.take({1});
+    while (!is_reserved(false)) rig.loop().sleep_for(20us);
+    person.take({2, true});
+    person.take({2});
+    person.await_stop(1);
+    rig.reboot(1);
+    EXPECT_TRUE(person.all_serve_once_started());
   });
 }
 

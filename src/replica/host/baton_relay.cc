@@ -85,7 +85,9 @@ Result<void> BatonRelay::pass_on(Baton baton, ServerId keeper) {
   witness_.note();
   baton.set_receipt(offer.receipt());
   Result<void> passed = host_.peers.leave_baton(keeper, baton);
-  if (passed || passed.error().code == Code::outcome_unknown) return passed;
+  if (passed) return {};
+  // The keeper may have restarted. Whatever it says now, the first call may have run.
+  if (passed.error().code == Code::outcome_unknown) return host_.peers.leave_baton(keeper, baton);
   batons_.take_back(baton);
   witness_.note();
   return passed;
