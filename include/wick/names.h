@@ -188,9 +188,9 @@ class Names {
   // Gives the name a new version that equals an earlier one; by default, the latest. A directory comes back
   // empty, with the history of its names.
   Result<Entry> restore(const Target& target, std::optional<uint64_t> version = std::nullopt);
-  // Restores a removed directory if it is missing, and every name that was removed from it, at any depth, at
-  // or after the time `since` by this machine's clock, which need not be right. Returns how many names came
-  // back.
+  // Gives each free name at or below the target what was last removed from it, at or after the time `since`
+  // by this machine's clock, which need not be right. Returns how many names came back. It fails if a removed
+  // directory is left behind, but not for a removed file whose name is in use.
   Result<uint64_t> restore_tree(const Target& target, int64_t since = 0);
   // Ends the name's history now, so that its files' space comes back; with `below`, also that of every name
   // under it. It needs `d` on the directories.

@@ -166,11 +166,19 @@ Entry restore(PyConnection& connection, const py::object& target, Version versio
 
 uint64_t restore_tree(PyConnection& connection, const py::object& target, std::optional<double> within) {
   const auto time = within.transform(duration_from);
-  return connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
-    Names names(in_steps(client));
-    const int64_t since = time ? client.session.loop().wall_time() - time->count() : 0;
-    return names.restore_tree(WICK_TRY(names.target(text)), since);
-  });
+  std::string first;
+  size_t count = 0;
+  const auto remark = [&](std::string_view line) {
+    if (count++ == 0) first = line;
+  };
+  const uint64_t restored =
+      connection.call([&, text = text_from(target)](Client& client) -> Result<uint64_t> {
+        return trees::restore(in_steps(client), WICK_TRY(Names(client).target(text)), time, {}, remark);
+      });
+  if (count > 1)
+    first += "; " + std::to_string(count - 1) + " more names have something left in their history";
+  if (count > 0) py::module_::import("warnings").attr("warn")(str_from(first));
+  return restored;
 }
 
 void forget(PyConnection& connection, const py::object& target, bool recursive) {

@@ -53,7 +53,7 @@ Result<void> restore_command(Command& command) {
       const Entry entry = WICK_TRY(names.restore(target, version));
       return command.json() ? print_json(entry_json(entry)) : print_line(entry_line(entry));
     }
-    const uint64_t restored = WICK_TRY(trees::restore(client, target, within, print_error));
+    const uint64_t restored = WICK_TRY(trees::restore(client, target, within, print_error, print_error));
     return command.json() ? print_json({{"restored", restored}})
                           : print_line(fmt::format("names restored: {}", restored));
   });

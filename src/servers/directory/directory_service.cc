@@ -212,6 +212,7 @@ Result<proto::HistoryReply> DirectoryService::history(Call& call, const proto::H
     // Log time stands still while the group is down, and a wall clock may have been set back.
     version.set_age(
         std::max(log_time.count() - past.log_time(), names_.loop().wall_time() - past.wall_time()));
+    version.set_sure_age(log_time.count() - past.log_time());
     version.set_moved(past.narrowed());
     version.set_removed(past.removed());
     version.set_unfinished(past.unfinished());

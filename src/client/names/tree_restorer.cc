@@ -1,0 +1,250 @@
+// `restore -r`: each free name gets back what was last removed from it, and whatever else was removed is
+// named. A directory that is left behind fails the operation, since all that was in it is left too.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "client/names/name_calls.h"
+#include "client/names/past_versions.h"
+#include "client/names/scaffold.h"
+#include "client/names/tree_walk.h"
+#include "client/names/trees.h"
+
+namespace wick {
+namespace {
+
+constexpr size_t kLookedAtOnce = 32;
+constexpr Duration kClockSlack = 2s;  // An idle group's own time moves about once a second.
+
+// What has been removed, restored and removed again has several entries in the history.
+std::string identity_of(const Entry& entry) {
+  if (entry.kind == EntryKind::symlink) return "-> " + entry.content;
+  return fmt::format("{}:{}", entry.capability.port.text(), entry.capability.object);
+}
+
+class TreeRestorer {
+ public:
+  TreeRestorer(const Client& client, std::optional<Duration> within, TreeProgress& progress,
+               const TreeProgress::Report& remark)
+      : client_(client), within_(within), progress_(progress), remark_(remark) {}
+
+  Result<uint64_t> restore(const Target& target) {
+    Target near = target;
+    bool was_ever_removed = false;
+    if (!target.names.empty()) {
+      near = {WICK_TRY(name_calls::resolve_parent(client_, target)), {target.names.back()}};
+      Name top{near.start, near.names.back()};
+      top.is_top = true;
+      WICK_TRY(each_version(client_, near.start, top.path, [&](PastVersion past) {
+        was_ever_removed |= is_removal(past);
+        if (is_wanted(past)) top.removed.push_back(std::move(past));
+        return Result<void>();
+      }));
+      WICK_TRY(settle(top));
+    }
+    const Result<Entry> top = names_.lookup(near);
+    if (!top && !(top.error().code == Code::not_found && was_ever_removed)) return fail(top.error());
+    if (top && top->kind == EntryKind::directory && !top->sealed) WICK_TRY(walk(Branch(top->capability)));
+    if (top && top->kind != EntryKind::directory && restored_ == 0) {
+      say(top->name, top->kind == EntryKind::symlink
+                         ? "it is a symlink, which only a mount follows; give the path that it leads to"
+                         : "it is there; without -r, `wick restore` brings back its earlier version");
+    }
+    WICK_TRY(settle_hard_links());
+    WICK_TRY(parallel_for(client_.session.loop(), left_.size(), kLookedAtOnce,
+                          [&](size_t index) { return report_if_still_removed(left_[index]); }));
+    return restored_;
+  }
+
+ private:
+  struct Name {
+    Capability directory;
+    std::string path;
+    std::vector<PastVersion> removed = {};  // Oldest first.
+    bool is_top = false;
+  };
+
+  struct LeftDirectory {
+    Capability parent;
+    std::string path;
+    PastVersion past;
+    bool is_declined = false;  // Somebody has restored an earlier directory of that name.
+  };
+
+  // Renaming a directory over another removes that one.
+  static bool is_removal(const PastVersion& past) { return past.removed || past.entry.home; }
+
+  // The time counts back from the start of the walk, however long that takes.
+  bool is_recent(const PastVersion& past) const {
+    return !within_ || past.age - (past.asked - began_) <= *within_;
+  }
+
+  // A wall clock that is ahead looks just like a time in which the group was down.
+  bool may_be_recent(const PastVersion& past) const {
+    return within_ && past.age - past.sure_age > kClockSlack &&
+           past.sure_age - (past.asked - began_) < *within_;
+  }
+
+  bool is_wanted(const PastVersion& past) const {
+    return is_removal(past) && (is_recent(past) || may_be_recent(past)) &&
+           !(past.entry.home && is_scaffold_name(past.entry.name));
+  }
+
+  void say(std::string_view path, std::string_view text) const {
+    if (remark_) remark_(fmt::format("{}: {}", path, text));
+  }
+
+  Result<void> walk(const Branch& branch) {
+    std::vector<PastVersion> removed;
+    const auto end_name = [&]() -> Result<void> {
+      if (removed.empty()) return {};
+      WICK_TRY(require_rights(branch.directory(), kWrite));
+      Name name{branch.directory(), branch.path(removed.back().entry.name), std::exchange(removed, {})};
+      if (name.removed.back().entry.link_set == 0) return settle(name);
+      hard_links_.push_back(std::move(name));
+      return {};
+    };
+    WICK_TRY(each_version(client_, branch.directory(), {}, [&](PastVersion past) -> Result<void> {
+      if (!is_wanted(past)) return {};
+      if (!removed.empty() && removed.back().entry.name != past.entry.name) WICK_TRY(end_name());
+      removed.push_back(std::move(past));
+      return {};
+    }));
+    WICK_TRY(end_name());
+    return walk_.each_subdirectory(branch, progress_, [&](const Branch& child) { return walk(child); });
+  }
+
+  // The first of a file's names to come back gives the others its mode and time, so it must be the last that
+  // went.
+  Result<void> settle_hard_links() {
+    const auto set_of = [](const Name& name) { return name.removed.back().entry.link_set; };
+    std::ranges::sort(hard_links_, std::greater(),
+                      [&](const Name& name) { return std::pair(set_of(name), name.removed.back().ended); });
+    return parallel_for(
+        client_.session.loop(), hard_links_.size(), kLookedAtOnce, [&](size_t first) -> Result<void> {
+          const uint64_t set = set_of(hard_links_[first]);
+          if (first > 0 && set_of(hard_links_[first - 1]) == set) return {};
+          for (size_t index = first; index < hard_links_.size() && set_of(hard_links_[index]) == set; ++index)
+            WICK_TRY(settle(hard_links_[index]));
+          return {};
+        });
+  }
+
+  Result<void> settle(const Name& name) { return progress_.pass_over(name.path, restore_last(name)); }
+
+  Result<void> restore_last(const Name& name) {
+    std::vector<const PastVersion*> candidates;
+    for (const PastVersion& past : std::views::reverse(name.removed)) candidates.push_back(&past);
+    std::ranges::stable_partition(candidates, [](const PastVersion* past) { return !past->moved; });
+
+    std::optional<std::string> holder;
+    std::set<std::string> seen;
+    std::vector<uint64_t> left_files;
+    std::vector<LeftDirectory> left_directories;
+    for (const PastVersion* past : candidates) {
+      const std::string identity = identity_of(past->entry);
+      if (!seen.insert(identity).second) continue;
+      // A directory has one home, so bringing back one that was moved would take it from its later name.
+      const bool may_return = name.is_top || !past->moved || !past->entry.home;
+      if (!holder && may_return) holder = WICK_TRY(offer(name, *past));
+      if (holder == identity && past->entry.home) {
+        for (LeftDirectory& later : left_directories) later.is_declined = true;
+      }
+      if (holder == identity || (!holder && may_return)) continue;
+      if (past->entry.home) left_directories.push_back({name.directory, name.path, *past});
+      if (!past->entry.home && !past->moved) left_files.push_back(past->entry.version);
+    }
+    left_.insert(left_.end(), left_directories.begin(), left_directories.end());
+    if (left_files.empty()) return {};
+    const size_t more = left_files.size() - 1;
+    say(name.path, fmt::format("the name is in use, so its history keeps the removed v{}{}",
+                               left_files.front(), more == 0 ? "" : fmt::format(" and {} more", more)));
+    return {};
+  }
+
+  Result<std::vector<Entry>> put_back(const Capability& directory, const Entry& entry) {
+    const NameChange change{entry.name, NameChange::Restore{entry.version}, {.if_version = 0}};
+    return progress_.note(names_.change(directory, {&change, 1}));
+  }
+
+  // Brings the entry back if its name is free. Returns the identity of what has the name afterwards.
+  Result<std::optional<std::string>> offer(const Name& name, const PastVersion& past) {
+    const Capability& directory = name.directory;
+    const Entry& entry = past.entry;
+    const auto result = put_back(directory, entry);
+    if (result) {
+      ++restored_;
+      if (!is_recent(past))
+        say(name.path, "it is back, but may have gone earlier: the servers were down, or a clock is wrong");
+      return identity_of(entry);
+    }
+    const Code code = result.error().code;
+    if (!spoils_one_name(result.error())) return fail(result.error());
+    const Result<Entry> present = names_.lookup({directory, {entry.name}});
+    if (present) return identity_of(*present);
+    if (present.error().code != Code::not_found) return fail(present.error());
+    // It has had another name since. Or it has expired before its entry, as each group sweeps at its own
+    // time.
+    if (entry.home && (code == Code::exists || code == Code::not_found)) return std::nullopt;
+    if (code == Code::exists) return "a file that is being made";
+    if (code == Code::not_found && WICK_TRY(has_left_history(directory, entry))) return std::nullopt;
+    return fail(result.error());
+  }
+
+  Result<bool> has_left_history(const Capability& directory, const Entry& entry) {
+    bool listed = false;
+    WICK_TRY(each_version(client_, directory, entry.name, [&](const PastVersion& past) {
+      listed |= past.entry.version == entry.version;
+      return Result<void>();
+    }));
+    return !listed;
+  }
+
+  // This comes last, since the walk may bring the directory back under another name.
+  Result<void> report_if_still_removed(const LeftDirectory& left) {
+    const Result<int64_t> alive = names_.directory_time(left.past.entry.capability);
+    if (alive || alive.error().code == Code::bad_capability) return {};
+    if (alive.error().code != Code::not_found) return progress_.pass_over(left.path, alive.error());
+    const uint64_t version = left.past.entry.version;
+    if (left.past.moved || left.is_declined) {
+      say(left.path, fmt::format("its history keeps the removed directory v{}", version));
+      return {};
+    }
+    // Only the attempt tells a removed directory from one that has been destroyed.
+    const auto tried = put_back(left.parent, left.past.entry);
+    if (tried)
+      return progress_.pass_over(left.path,
+                                 Error{Code::version_conflict, "it changed meanwhile; do this again"});
+    if (tried.error().code == Code::not_found) return {};
+    if (tried.error().code != Code::exists) return progress_.pass_over(left.path, tried.error());
+    return progress_.pass_over(
+        left.path, Error{Code::exists,
+                         fmt::format("it has taken the name of a removed directory; to get that, rename it "
+                                     "with `wick mv`, `wick restore` the name's v{}, and do this again",
+                                     version)});
+  }
+
+  const Client& client_;
+  Names names_{client_};
+  TreeWalk walk_{client_};
+  const Instant began_ = client_.session.loop().now();
+  std::optional<Duration> within_;
+  TreeProgress& progress_;
+  const TreeProgress::Report& remark_;
+  std::vector<Name> hard_links_;
+  std::vector<LeftDirectory> left_;
+  uint64_t restored_ = 0;
+};
+
+}  // namespace
+
+Result<uint64_t> trees::restore(const Client& client, const Target& target, std::optional<Duration> within,
+                                TreeProgress::Report report, const TreeProgress::Report& remark) {
+  TreeProgress progress(std::move(report));
+  return progress.conclude(TreeRestorer(client, within, progress, remark).restore(target),
+                           "a part of the tree may have been restored");
+}
+
+}  // namespace wick
